@@ -1,8 +1,9 @@
 //! One column of a chunk, in any of its forms.
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::take;
+use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
 use crate::bits;
@@ -16,8 +17,25 @@ pub enum Column {
     Plain(ArrayRef),
     Numbers(Numbers),
     Coded(Coded),
-    /// Only an expression makes these.
+    /// Only an operator makes these two.
     Numerics(Box<Numerics>),
+    Long(Long),
+}
+
+/// 128 bits for each row, where Arrow would have a string: a whole numeric, or a digest.
+#[derive(Debug, Clone)]
+pub struct Long {
+    /// Of [`Long::KIND`], though they may have a 39th digit.
+    pub values: Box<Decimal128Array>,
+    to_arrow: fn(&Decimal128Array) -> ArrayRef,
+}
+
+impl Long {
+    pub const KIND: DataType = DataType::Decimal128(38, 0);
+
+    pub fn new(values: Decimal128Array, to_arrow: fn(&Decimal128Array) -> ArrayRef) -> Long {
+        Long { values: values.with_data_type(Long::KIND).into(), to_arrow }
+    }
 }
 
 /// Decimals that each have a scale of their own, as `coalesce(price, 0)` gives.
@@ -35,6 +53,7 @@ impl Column {
     pub fn rows(&self) -> usize {
         match self {
             Column::Plain(array) => array.len(),
+            Column::Long(long) => long.values.len(),
             Column::Numbers(numbers) => numbers.rows(),
             Column::Coded(coded) => coded.codes.rows(),
             Column::Numerics(numerics) => numerics.units.rows(),
@@ -45,6 +64,7 @@ impl Column {
     pub fn nulls(&self) -> Option<NullBuffer> {
         let nulls = match self {
             Column::Plain(array) => array.logical_nulls(),
+            Column::Long(long) => long.values.nulls().cloned(),
             Column::Numbers(numbers) => numbers.nulls.clone(),
             Column::Coded(coded) => coded.all_nulls(),
             Column::Numerics(numerics) => numerics.units.nulls.clone(),
@@ -55,9 +75,27 @@ impl Column {
     pub fn to_arrow(&self) -> ArrayRef {
         match self {
             Column::Plain(array) => array.clone(),
+            Column::Long(long) => (long.to_arrow)(&long.values),
             Column::Numbers(numbers) => numbers.to_arrow(),
             Column::Coded(coded) => coded.to_arrow(),
             Column::Numerics(numerics) => (numerics.to_arrow)(numerics),
+        }
+    }
+
+    /// `None` unless they are of such a type, and fit.
+    pub fn to_numbers(&self) -> Option<Numbers> {
+        match self {
+            Column::Numbers(numbers) => Some(numbers.clone()),
+            Column::Plain(array) => Numbers::of(array),
+            Column::Coded(coded) if coded.entries.len() <= coded.codes.rows() => {
+                let entries = Numbers::of(&coded.entries)?;
+                let offsets = entries.offsets.take(&coded.codes.map(|code| code as u32));
+                Some(Numbers { offsets, nulls: coded.all_nulls(), ..entries })
+            }
+            Column::Coded(coded) if Numbers::holds(coded.entries.data_type()) => {
+                Numbers::of(&coded.to_arrow())
+            }
+            Column::Coded(_) | Column::Numerics(_) | Column::Long(_) => None,
         }
     }
 
@@ -65,6 +103,7 @@ impl Column {
     pub fn bytes(&self) -> usize {
         match self {
             Column::Plain(array) => array.get_buffer_memory_size(),
+            Column::Long(long) => long.values.get_buffer_memory_size(),
             Column::Numbers(numbers) => numbers.offsets.bytes(),
             Column::Coded(coded) => coded.codes.bytes() + coded.entries.get_buffer_memory_size(),
             Column::Numerics(numerics) => numerics.units.offsets.bytes() + numerics.scales.offsets.bytes(),
@@ -74,6 +113,7 @@ impl Column {
     pub fn slice(&self, start: usize, rows: usize) -> Column {
         match self {
             Column::Plain(array) => Column::Plain(array.slice(start, rows)),
+            Column::Long(long) => Column::Long(Long::new(long.values.slice(start, rows), long.to_arrow)),
             _ => self.with_rows(&|offsets| offsets.slice(start, rows), &|nulls| nulls.slice(start, rows)),
         }
     }
@@ -88,6 +128,10 @@ impl Column {
         };
         Ok(match self {
             Column::Plain(array) => Column::Plain(take(array, rows, None)?),
+            Column::Long(long) => Column::Long(Long::new(
+                take(&*long.values, rows, None)?.as_primitive().clone(),
+                long.to_arrow,
+            )),
             Column::Numbers(numbers) if let Some(value) = numbers.only_value() => Column::Numbers(Numbers {
                 nulls: numbers.nulls.as_ref().map(nulls),
                 ..Numbers::constant(numbers.kind.clone(), value, picked.len())
@@ -109,7 +153,7 @@ impl Column {
             ..*all
         };
         match self {
-            Column::Plain(_) => unreachable!("Arrow has its own ways"),
+            Column::Plain(_) | Column::Long(_) => unreachable!("Arrow has its own ways"),
             Column::Numbers(all) => Column::Numbers(numbers(all)),
             Column::Coded(all) => Column::Coded(Coded {
                 codes: offsets(&all.codes),

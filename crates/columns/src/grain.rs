@@ -38,6 +38,23 @@ impl Grain {
         }
     }
 
+    /// For months and years: the one that has this day since 1970, counted from the year 0.
+    pub fn number_of(self, day: i64) -> Option<i64> {
+        let date = NaiveDate::from_epoch_days(day.try_into().ok()?)?;
+        Some((12 * i64::from(date.year()) + i64::from(date.month0())).div_euclid(self.months()))
+    }
+
+    /// The other way round, for a number up to one that [`Grain::number_of`] gave.
+    pub fn first_day_of(self, number: i64) -> i64 {
+        let month = number * self.months();
+        let date = NaiveDate::from_ymd_opt(month.div_euclid(12) as i32, month.rem_euclid(12) as u32 + 1, 1);
+        date.expect("it lies between two dates").to_epoch_days().into()
+    }
+
+    fn months(self) -> i64 {
+        if self == Grain::Year { 12 } else { 1 }
+    }
+
     /// Of its period, or of a day if that is shorter, in the units of a column of time.
     pub fn length(self, kind: &DataType) -> Option<i64> {
         match (kind, self) {

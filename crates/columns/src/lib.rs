@@ -24,7 +24,7 @@ mod simd;
 
 pub use chunk::Chunk;
 pub use coded::Coded;
-pub use column::{Column, Numerics};
+pub use column::{Column, Long, Numerics};
 pub use grain::Grain;
 pub use numbers::Numbers;
 pub use offsets::{Offsets, Width};

@@ -2,6 +2,7 @@
 
 use std::hint::select_unpredictable;
 
+use berth_columns::{bits, simd};
 use berth_types::hash::seed;
 
 /// 2^64 over the golden ratio.
@@ -32,34 +33,67 @@ impl KeyTable {
         self.width
     }
 
-    pub fn count(&self) -> usize {
-        self.count
+    /// In the order of their numbers.
+    pub fn keys(&self) -> &[u64] {
+        &self.keys[self.width..]
     }
 
     pub fn bytes(&self) -> usize {
         self.keys.capacity() * size_of::<u64>() + size_of_val(&self.slots[..])
     }
 
-    /// Puts the number of each of `keys` in `numbers`, and returns the positions of those that are new.
-    pub fn number(&mut self, keys: &[u64], numbers: &mut Vec<usize>) -> Vec<u32> {
-        numbers.resize(keys.len() / self.width, 0);
+    /// Each row's number. `words` has every row's first word, then every row's second, and so on.
+    pub fn number(&mut self, mut words: Vec<Vec<u64>>) -> Vec<u32> {
+        let (rows, width) = (words[0].len(), self.width);
+        let mut changes = vec![0u8; rows];
+        changes[0] = 1;
+        simd!(for words in &words {
+            for ((changes, word), before) in changes[1..].iter_mut().zip(&words[1..]).zip(words) {
+                *changes |= u8::from(word != before);
+            }
+        });
+        // Sorted and joined rows repeat a key at once. Only the first of each such run is looked up.
+        let firsts = bits::test(&changes, |changes| changes != 0);
+        let has_runs = 4 * firsts.count_set_bits() < 3 * rows;
+        if has_runs {
+            let firsts = bits::positions(&firsts);
+            words.iter_mut().for_each(|all| *all = firsts.iter().map(|row| all[*row as usize]).collect());
+        }
+        let mut numbers = vec![0; words[0].len()];
+        if width == 1 {
+            self.number_keys(&words[0], &mut numbers);
+        } else {
+            let mut keys = vec![0; numbers.len() * width];
+            for (at, words) in words.iter().enumerate() {
+                keys.chunks_exact_mut(width).zip(words).for_each(|(key, word)| key[at] = *word);
+            }
+            self.number_keys(&keys, &mut numbers);
+        }
+        if !has_runs {
+            return numbers;
+        }
+        let (numbers, mut run) = (&numbers[..], usize::MAX);
+        let of_run = move |changes: &u8| {
+            run = run.wrapping_add((*changes).into());
+            numbers[run]
+        };
+        changes.iter().map(of_run).collect()
+    }
+
+    fn number_keys(&mut self, keys: &[u64], numbers: &mut [u32]) {
         // Compiled for each common width, which unrolls the loops over words.
         match self.width {
             1 => self.number_as(1, keys, numbers),
             2 => self.number_as(2, keys, numbers),
             3 => self.number_as(3, keys, numbers),
-            4 => self.number_as(4, keys, numbers),
-            5 => self.number_as(5, keys, numbers),
-            6 => self.number_as(6, keys, numbers),
             width => self.number_as(width, keys, numbers),
         }
     }
 
     #[inline(always)]
-    fn number_as(&mut self, width: usize, keys: &[u64], numbers: &mut [usize]) -> Vec<u32> {
-        let (mut firsts, mut missed) = (Vec::new(), [0; ROWS_TOGETHER]);
-        let chunks = keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER));
-        for (start, (keys, numbers)) in (0..).step_by(ROWS_TOGETHER).zip(chunks) {
+    fn number_as(&mut self, width: usize, keys: &[u64], numbers: &mut [u32]) {
+        let mut missed = [0; ROWS_TOGETHER];
+        for (keys, numbers) in keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER)) {
             // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
             let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0usize);
             let (mask, seed) = (slots.len().wrapping_sub(1), self.seed);
@@ -67,18 +101,15 @@ impl KeyTable {
                 let hash = hash(seed, key);
                 let untagged = (slots[hash & mask] ^ tag(hash, mask)) as usize;
                 let position = select_unpredictable(untagged <= mask, untagged, 0);
-                *number = position.wrapping_sub(1);
+                *number = position.wrapping_sub(1) as u32;
                 missed[misses % ROWS_TOGETHER] = row as u8;
                 let found = &stored[position.wrapping_mul(width)..][..width];
                 misses = misses.wrapping_add(usize::from((position == 0) | differ(found, key)));
             }
             for row in missed[..misses].iter().map(|row| usize::from(*row)) {
-                let count = self.count;
-                numbers[row] = self.find_or_insert(width, &keys[row * width..][..width]);
-                firsts.extend((self.count > count).then_some(start + row as u32));
+                numbers[row] = self.find_or_insert(width, &keys[row * width..][..width]) as u32;
             }
         }
-        firsts
     }
 
     #[inline(always)]
@@ -145,7 +176,7 @@ mod tests {
         let keys = Vec::from_iter((1..=10_000).flat_map(|first| [first, hash(0, &[first]) as u64]));
         assert!(keys.chunks(2).all(|key| hash(0, key) == 0));
         let mut table = KeyTable::new(2);
-        table.number(&keys, &mut Vec::new());
+        table.number_keys(&keys, &mut vec![0; keys.len() / 2]);
         let longest_run = table.slots.split(|slot| *slot == 0).map(<[u32]>::len).max();
         assert!(longest_run < Some(1000), "{longest_run:?}");
     }

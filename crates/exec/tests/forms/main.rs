@@ -46,6 +46,31 @@ const PARTS: &[(&str, &str)] = &[
         "dimension",
         "min(u) AS label, max(p) AS amount, max(f) + 1 AS ratio FROM t {some} {repeats}) x {way} JOIN t ON",
     ),
+    (
+        "digested",
+        "SELECT {key}, sum(DISTINCT {whole} + {hash}) - sum(DISTINCT {hash}), count(DISTINCT {digest}) FROM t GROUP BY 1; \
+         SELECT sum({hash}), max({digest}), min({whole}), avg(DISTINCT {hash} * {exact}) FILTER (WHERE b) FROM t; \
+         SELECT {digest}, {hash} - {whole}, {bits}, count(*) FROM t {where} GROUP BY 1, 2, 3",
+    ),
+    ("digest", "md5(v::text); md5(v::text); md5(k::varchar); md5(abs(h)::text); md5(s); md5(p::text)"),
+    (
+        "bits",
+        "('x' || {digest})::bit(64)::bigint; ('x' || substr({digest}, 17))::bit(64)::bigint; \
+         ('X' || substr({digest}, 24))::bit(60)::bigint; ('x' || substr({digest}, 2))::bit(32)::int; \
+         ('x' || substr({digest}, 33))::bit(7)::int",
+    ),
+    ("hash", "({bits}::decimal(65, 0) * {shift} + {bits}::decimal(65, 0))"),
+    ("shift", "18446744073709551616; 18446744073709551616; 28446744073709551616; 1.5; 3"),
+    (
+        "whole",
+        "floor(coalesce({exact}, 0) * (1000000 * 1.0))::decimal(65, 0); floor(({number})::numeric); ({number})::decimal(40, 0)",
+    ),
+    (
+        "nested",
+        "SELECT a, count(*), max(x), count(DISTINCT x), count(c) FROM \
+         (SELECT {key} AS a, {key} AS c, {inner} AS x FROM t GROUP BY 1, 2) g GROUP BY 1",
+    ),
+    ("inner", "count(*); sum({number}); min({any}); avg({exact}); sum({exact}) FILTER (WHERE b)"),
     ("some", " ; WHERE h > 0; WHERE k = 1 AND v = 2"),
     ("repeats", "GROUP BY 1; GROUP BY 1; GROUP BY 1, b"),
     ("way", "INNER; LEFT; RIGHT; RIGHT; FULL"),
@@ -142,6 +167,16 @@ async fn forms_make_no_difference() {
 #[tokio::test]
 async fn nor_do_they_to_a_join() {
     compare("{joined}", CASES / 3).await
+}
+
+#[tokio::test]
+async fn nor_to_digests_and_long_numerics() {
+    compare("{digested}", CASES / 6).await
+}
+
+#[tokio::test]
+async fn nor_to_an_aggregate_of_an_aggregate() {
+    compare("{nested}", CASES / 5).await
 }
 
 async fn compare(template: &str, cases: u64) {

@@ -6,24 +6,27 @@
 //!  anything ─► all rows, in Arrow ──────────────────────┘
 //! ```
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::filter;
 use berth_columns::{Chunk, Column, bits};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
 use super::call::{Call, Form};
+use super::distinct::DistinctCounts;
 use super::grouping::Grouping;
-use super::shortcuts::SeenValues;
+use super::seen::SeenValues;
 use super::subtotals::Subtotals;
 use crate::operators::narrow::Memos;
 
 /// What a group's subtotal may come to take in the accumulator, over what it takes itself.
-const MERGED_SIZE: usize = 3;
+const MERGED_SIZE: usize = 2;
 
 pub(super) struct Accumulation<'a> {
     call: &'a Call,
     states: States,
+    /// Whether any row has reached `states`.
+    has_rows: bool,
     subtotals: Option<Subtotals>,
     /// `None` if it would not help, or took too much memory.
     pub seen: Option<Box<SeenValues>>,
@@ -32,11 +35,19 @@ pub(super) struct Accumulation<'a> {
 pub(super) enum States {
     Ungrouped(Box<dyn Accumulator>),
     Grouped(Box<dyn GroupsAccumulator>),
+    /// It reads stored forms itself.
+    Distinct(Box<DistinctCounts>),
 }
 
 impl<'a> Accumulation<'a> {
     pub fn new(call: &'a Call, states: States) -> Accumulation<'a> {
-        Accumulation { call, states, subtotals: None, seen: call.ignores_repeats.then(Box::default) }
+        Accumulation {
+            call,
+            states,
+            has_rows: false,
+            subtotals: None,
+            seen: call.ignores_repeats.then(Box::default),
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -44,12 +55,17 @@ impl<'a> Accumulation<'a> {
         let states = match &self.states {
             States::Ungrouped(states) => states.size(),
             States::Grouped(states) => states.size(),
+            States::Distinct(states) => states.size(),
         };
         before + self.seen.as_deref().map_or(0, SeenValues::bytes) + states
     }
 
     pub fn add_batch(&mut self, rows: (&RecordBatch, Form), grouping: &Grouping) -> Result<()> {
+        self.has_rows = true;
         match &mut self.states {
+            States::Distinct(states) => {
+                self.call.add_to_groups(states.as_mut(), rows, grouping.wide(), grouping.count)
+            }
             States::Ungrouped(states) => self.call.add(states.as_mut(), rows),
             States::Grouped(states) => {
                 self.call.add_to_groups(states.as_mut(), rows, grouping.wide(), grouping.count)
@@ -57,16 +73,14 @@ impl<'a> Accumulation<'a> {
         }
     }
 
-    /// Subtotals pay only if groups have several rows each, which `are_groups_large` says.
-    pub fn add_chunk(
-        &mut self,
-        chunk: &Chunk,
-        grouping: &Grouping,
-        are_groups_large: bool,
-        memos: &mut Memos,
-    ) -> Result<()> {
+    pub fn add_chunk(&mut self, chunk: &Chunk, grouping: &Grouping, memos: &mut Memos) -> Result<()> {
         let (values, wanted) = self.call.arguments_in(chunk, memos)?;
-        if let Some(fold) = self.call.fold.filter(|_| are_groups_large) {
+        if let States::Distinct(counts) = &mut self.states {
+            if let (Some(limits), Column::Plain(values)) = (self.call.limits, &values[0]) {
+                limits.admit_arguments(std::slice::from_ref(values))?;
+            }
+            return counts.add(&values[0], wanted.as_ref(), grouping, self.seen.as_deref_mut());
+        } else if let Some(fold) = self.call.fold {
             if self.subtotals.is_none() {
                 self.update_some(&values[0], UInt32Array::from_value(0, 0), grouping)?;
             }
@@ -91,34 +105,43 @@ impl<'a> Accumulation<'a> {
     }
 
     /// The columns of so many groups.
-    pub fn finish(mut self, count: usize, form: Form) -> Result<Vec<ArrayRef>> {
-        let subtotals = self.subtotals.as_mut().and_then(Subtotals::take);
-        self.merge(subtotals, count)?;
-        match (self.states, form) {
-            (States::Grouped(mut states), Form::States) => states.state(EmitTo::All),
-            (States::Grouped(mut states), Form::Values) => Ok(vec![states.evaluate(EmitTo::All)?]),
-            (States::Ungrouped(mut states), _) => {
+    pub fn finish(mut self, count: usize, form: Form) -> Result<Vec<Column>> {
+        let are_results = !self.has_rows && self.subtotals.as_ref().is_some_and(Subtotals::are_results);
+        match self.subtotals.as_mut().and_then(Subtotals::take) {
+            Some(subtotals) if are_results => return Ok(subtotals),
+            subtotals => self.merge(subtotals, count)?,
+        }
+        let of_groups = |states: &mut dyn GroupsAccumulator| match form {
+            Form::States => states.state(EmitTo::All),
+            Form::Values => Ok(vec![states.evaluate(EmitTo::All)?]),
+        };
+        let columns = match self.states {
+            States::Grouped(mut states) => of_groups(states.as_mut()),
+            States::Distinct(states) => of_groups(&mut states.with_groups(count)),
+            States::Ungrouped(mut states) => {
                 self.call.limits.map_or(Ok(()), |limits| limits.admit_result(states.size()))?;
                 let values = if form == Form::States { states.state()? } else { vec![states.evaluate()?] };
                 values.into_iter().map(|value| value.to_array()).collect()
             }
-        }
+        };
+        Ok(columns?.into_iter().map(Column::Plain).collect())
     }
 
     /// It always gives a filter. Until they have seen one, DataFusion's accumulators take every group to have a value.
     fn update_some(&mut self, values: &Column, rows: UInt32Array, grouping: &Grouping) -> Result<()> {
-        let groups = rows.values().iter().map(|row| grouping.narrow()[*row as usize] as usize).collect();
         let all = bits::all(true, rows.len()).into();
-        self.update(&[values.take(&rows)?], Some(all), &Grouping::hashed(groups, grouping.count))
+        self.update(&[values.take(&rows)?], Some(all), &grouping.take(rows.values()))
     }
 
     fn update(&mut self, values: &[Column], wanted: Option<BooleanArray>, grouping: &Grouping) -> Result<()> {
-        let mut values = Vec::from_iter(values.iter().map(Column::to_arrow));
+        self.has_rows |= grouping.rows > 0;
+        let mut values = Vec::from_iter(values.iter().map(|values| self.call.for_accumulator(values)));
         self.call.limits.map_or(Ok(()), |limits| limits.admit_arguments(&values))?;
         match &mut self.states {
             States::Grouped(states) => {
                 states.update_batch(&values, grouping.wide(), wanted.as_ref(), grouping.count)
             }
+            States::Distinct(_) => unreachable!("it takes chunks as they are"),
             States::Ungrouped(states) => {
                 if let Some(wanted) = &wanted {
                     values = values.iter().map(|all| filter(all, wanted)).collect::<Result<_, _>>()?;
@@ -132,13 +155,14 @@ impl<'a> Accumulation<'a> {
         }
     }
 
-    fn merge(&mut self, subtotals: Option<Vec<ArrayRef>>, count: usize) -> Result<()> {
-        match (subtotals, &mut self.states) {
-            (None, _) => Ok(()),
-            (Some(own), States::Ungrouped(states)) => states.merge_batch(&own),
-            (Some(own), States::Grouped(states)) => {
-                states.merge_batch(&own, &Vec::from_iter(0..own[0].len()), count)
-            }
+    fn merge(&mut self, subtotals: Option<Vec<Column>>, count: usize) -> Result<()> {
+        let Some(own) = subtotals else { return Ok(()) };
+        let own = Vec::from_iter(own.iter().map(Column::to_arrow));
+        self.has_rows = true;
+        match &mut self.states {
+            States::Ungrouped(states) => states.merge_batch(&own),
+            States::Grouped(states) => states.merge_batch(&own, &Vec::from_iter(0..own[0].len()), count),
+            States::Distinct(_) => unreachable!("it has no subtotals"),
         }
     }
 }

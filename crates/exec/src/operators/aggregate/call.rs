@@ -8,6 +8,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Column, Grain};
+use berth_sql::functions::aggregate::distinct_numerics::reads_fixed;
 use berth_sql::functions::number::casts::TO_NUMERIC;
 use berth_sql::functions::text::reading::STORED;
 use berth_types::NUMERIC;
@@ -124,6 +125,14 @@ impl Call {
         let wanted = self.filter.as_ref().map(|filter| filter.truths(chunk, memos)).transpose()?;
         let values = self.values.iter().map(|value| value.evaluate(chunk, wanted.as_ref(), memos));
         Ok((values.collect::<Result<_>>()?, wanted))
+    }
+
+    /// An argument in Arrow. Whole numerics stay integers, if the accumulator reads those.
+    pub fn for_accumulator(&self, values: &Column) -> ArrayRef {
+        match values {
+            Column::Long(long) if reads_fixed(self.function.fun()) => Arc::new((*long.values).clone()),
+            other => other.to_arrow(),
+        }
     }
 
     pub fn groups_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {

@@ -83,7 +83,7 @@ impl Aggregate {
         }
         match table.rows_read {
             0 => Ok(RecordBatch::new_empty(self.of_states.clone())),
-            _ => self.finish(table, Form::States),
+            _ => Ok(self.finish(table, Form::States)?.to_batch(&self.of_states)?),
         }
     }
 

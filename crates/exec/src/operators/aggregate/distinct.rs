@@ -1,16 +1,16 @@
-//! `count(DISTINCT ...)` for many groups, in one table of pairs of a group and a value.
-//!
-//! For text and decimals DataFusion keeps a table for each group, which takes kilobytes for one value.
+//! `count(DISTINCT ...)`, by [sets](Sets) of integers. Any other value is numbered first, and so is kept once however many
+//! groups have it.
 
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, ListArray, UInt32Array, new_empty_array,
-};
-use arrow::buffer::OffsetBuffer;
-use arrow::compute::{and, filter, is_not_null, not, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Int32Type};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, UInt32Array, new_empty_array};
+use arrow::buffer::{BooleanBuffer, OffsetBuffer};
+use arrow::datatypes::{DataType, FieldRef};
+use berth_columns::{Column, Numbers, Width, bits, each_width};
+use berth_sql::bounds::meter;
+use berth_sql::functions::aggregate::sets::Sets;
+use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
@@ -18,7 +18,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use crate::operators::groups::{Groups, rows_by_group};
+use super::grouping::Grouping;
+use super::seen::SeenValues;
+use crate::operators::groups::Groups;
+use crate::operators::narrow::{truths_of, within};
+use crate::operators::streams::BATCH_ROWS;
 
 /// DataFusion's `count` with another groups accumulator.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -27,11 +31,12 @@ struct CountDistinct {
     item: FieldRef,
 }
 
-struct DistinctCounts {
+pub(super) struct DistinctCounts {
     /// A group's state is a list of its values, and this is that list's field.
     item: FieldRef,
-    /// `None` while there is no pair.
-    pairs: Option<Groups>,
+    /// `None` if the values are integers themselves.
+    interned: Option<Groups>,
+    sets: Sets<i64>,
     groups: usize,
 }
 
@@ -74,46 +79,67 @@ impl AggregateUDFImpl for CountDistinct {
     }
 
     fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(DistinctCounts::new(self.item.clone())))
+        Ok(Box::new(DistinctCounts::new(self.item.clone())?))
     }
 }
 
 impl DistinctCounts {
-    fn new(item: FieldRef) -> DistinctCounts {
-        DistinctCounts { item, pairs: None, groups: 0 }
+    /// If the function of `call` came from [`in_place_of`].
+    pub fn of(call: &AggregateFunctionExpr) -> Result<Option<DistinctCounts>> {
+        let own = call.fun().inner().downcast_ref::<CountDistinct>();
+        own.map(|own| DistinctCounts::new(own.item.clone())).transpose()
     }
 
-    fn add(&mut self, pairs: [ArrayRef; 2], wanted: Option<&BooleanArray>) -> Result<()> {
-        let present = is_not_null(&pairs[1])?;
-        let wanted = wanted.map_or(Ok(present.clone()), |wanted| and(wanted, &present))?;
-        let pairs = [filter(&pairs[0], &wanted)?, filter(&pairs[1], &wanted)?];
-        let table = match &mut self.pairs {
-            _ if pairs[0].is_empty() => return Ok(()),
-            Some(table) => table,
-            none => {
-                none.insert(Groups::new(&[Field::new("", DataType::Int32, false).into(), self.item.clone()])?)
+    fn new(item: FieldRef) -> Result<DistinctCounts> {
+        let are_integers = Numbers::holds(item.data_type()) && !item.data_type().is_decimal();
+        let interned = (!are_integers).then(|| Groups::new(std::slice::from_ref(&item))).transpose()?;
+        Ok(DistinctCounts { item, interned, sets: Sets::default(), groups: 0 })
+    }
+
+    /// An aggregate without keys has its group before any row.
+    pub fn with_groups(self, groups: usize) -> DistinctCounts {
+        DistinctCounts { groups, ..self }
+    }
+
+    /// `seen` must have been given to no other.
+    pub fn add(
+        &mut self,
+        values: &Column,
+        wanted: Option<&BooleanBuffer>,
+        grouping: &Grouping,
+        seen: Option<&mut SeenValues>,
+    ) -> Result<()> {
+        self.groups = grouping.count;
+        let present = values.nulls().map(|nulls| within(nulls.into_inner(), wanted));
+        let counted = present.as_ref().or(wanted);
+        let count = counted.map_or(grouping.rows, BooleanBuffer::count_set_bits);
+        let numbers = match (&mut self.interned, counted) {
+            _ if count == 0 => return Ok(()),
+            // Values that do not count must take no room.
+            (Some(_), Some(counted)) if wanted.is_some() || 2 * count < grouping.rows => {
+                let rows = UInt32Array::from(bits::positions(counted));
+                return self.add(&values.take(&rows)?, None, &grouping.take(rows.values()), seen);
             }
+            (Some(interned), _) => interned.intern(values)?,
+            (None, _) => values.to_numbers().expect("they are integers"),
         };
-        table.number(&pairs, &mut Vec::new())
+        let new = seen.and_then(|seen| seen.new_numbers(&numbers, counted, grouping));
+        let (groups, base) = (grouping.narrow(), numbers.base);
+        let rows = new.or_else(|| counted.map(|counted| bits::positions(counted).into()));
+        each_width!(&numbers.offsets, offsets => {
+            let value = move |offset| base.wrapping_add_unsigned(Width::wide(offset));
+            match rows.as_ref().map(|rows| rows.values().iter().map(|row| *row as usize)) {
+                Some(rows) => {
+                    self.sets.add(rows.clone().map(|row| value(offsets[row])), rows.map(|row| groups[row]), self.groups)
+                }
+                None => self.sets.add(offsets.iter().copied().map(value), groups.iter().copied(), self.groups),
+            }
+        })
     }
 
-    /// How many groups are emitted, and the group and the value of each of their pairs.
-    fn finish(&mut self, emit: EmitTo) -> Result<(usize, Vec<usize>, ArrayRef)> {
-        let count = if let EmitTo::First(count) = emit { count } else { self.groups };
-        self.groups -= count;
-        let Some(pairs) = self.pairs.take() else {
-            return Ok((count, Vec::new(), new_empty_array(self.item.data_type())));
-        };
-        let pairs = pairs.into_keys()?;
-        let (groups, mut values) = (pairs[0].as_primitive::<Int32Type>(), pairs[1].clone());
-        if self.groups > 0 {
-            let stays = BooleanArray::from_unary(groups, |group| group as usize >= count);
-            let renumbered: Int32Array = groups.unary(|group| group - count as i32);
-            self.add([Arc::new(renumbered), values.clone()], Some(&stays))?;
-            values = filter(&values, &not(&stays)?)?;
-        }
-        let groups = groups.values().iter().map(|group| *group as usize);
-        Ok((count, groups.filter(|group| *group < count).collect(), values))
+    fn take(&mut self, emit: EmitTo) -> Result<(Vec<i64>, Vec<u32>)> {
+        let EmitTo::All = emit else { return internal_err!("distinct values are emitted all at once") };
+        self.sets.take(std::mem::take(&mut self.groups))
     }
 }
 
@@ -125,47 +151,55 @@ impl GroupsAccumulator for DistinctCounts {
         wanted: Option<&BooleanArray>,
         count: usize,
     ) -> Result<()> {
-        self.groups = count;
-        let groups = Int32Array::from_iter_values(groups.iter().map(|group| *group as i32));
-        self.add([Arc::new(groups), values[0].clone()], wanted)
+        let wanted = wanted.map(|wanted| truths_of(&Column::Plain(Arc::new(wanted.clone())))).transpose()?;
+        let grouping = Grouping::new(groups.iter().map(|group| *group as u32).collect(), count);
+        self.add(&Column::Plain(values[0].clone()), wanted.as_ref(), &grouping, None)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         self.groups = count;
         let lists = states[0].as_list::<i32>();
         let each = groups.iter().zip(lists.offsets().lengths());
-        let groups =
-            Int32Array::from_iter_values(each.flat_map(|(group, length)| repeat_n(*group as i32, length)));
-        let values = lists.values().slice(lists.offsets()[0] as usize, groups.len());
-        self.add([Arc::new(groups), values], None)
+        let mut groups = each.flat_map(|(group, length)| repeat_n(*group as u32, length));
+        for start in (lists.offsets()[0]..lists.offsets()[lists.offsets().len() - 1]).step_by(BATCH_ROWS) {
+            meter::check()?;
+            let mut own = Vec::with_capacity(BATCH_ROWS.min(lists.values().len()));
+            groups.by_ref().take(BATCH_ROWS).for_each(|group| own.push(group));
+            let values = Column::Plain(lists.values().slice(start as usize, own.len()));
+            self.add(&values, None, &Grouping::new(own, count), None)?;
+        }
+        Ok(())
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        let (count, groups, _) = self.finish(emit)?;
-        let mut counts = vec![0; count];
-        groups.into_iter().for_each(|group| counts[group] += 1);
-        Ok(Arc::new(Int64Array::from(counts)))
+        Ok(Arc::new(Int64Array::from_iter_values(self.take(emit)?.1.into_iter().map(i64::from))))
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        let (count, groups, values) = self.finish(emit)?;
-        let (rows, sizes) = rows_by_group(&groups, count);
-        let values = take(&values, &UInt32Array::from(rows), None)?;
-        Ok(vec![Arc::new(ListArray::try_new(
-            self.item.clone(),
-            OffsetBuffer::from_lengths(sizes),
-            values,
-            None,
-        )?)])
+        let ((numbers, sizes), kind) = (self.take(emit)?, self.item.data_type().clone());
+        let values = match std::mem::replace(self, DistinctCounts::new(self.item.clone())?).interned {
+            _ if numbers.is_empty() => new_empty_array(&kind),
+            Some(interned) => {
+                let numbers = UInt32Array::from_iter_values(numbers.into_iter().map(|number| number as u32));
+                interned.into_columns()?[0].take(&numbers)?.to_arrow()
+            }
+            None => {
+                let offsets = Vec::from_iter(numbers.into_iter().map(|number| number as u64)).into();
+                Numbers { kind, base: 0, offsets, least: i64::MIN, greatest: i64::MAX, nulls: None }
+                    .to_arrow()
+            }
+        };
+        let offsets = OffsetBuffer::from_lengths(sizes.into_iter().map(|size| size as usize));
+        Ok(vec![Arc::new(ListArray::try_new(self.item.clone(), offsets, values, None)?)])
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], wanted: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (DistinctCounts::new(self.item.clone()), Vec::from_iter(0..values[0].len()));
+        let (mut each, rows) = (DistinctCounts::new(self.item.clone())?, Vec::from_iter(0..values[0].len()));
         each.update_batch(values, &rows, wanted, rows.len())?;
         each.state(EmitTo::All)
     }
 
     fn size(&self) -> usize {
-        self.pairs.as_ref().map_or(0, Groups::bytes)
+        self.sets.bytes() + self.interned.as_ref().map_or(0, Groups::bytes)
     }
 }

@@ -7,8 +7,6 @@ use arrow::array::UInt32Array;
 use berth_columns::{Column, Width, bits, simd};
 use datafusion::error::Result;
 
-use super::ids::Numbered;
-
 /// Shorter runs are not worth a loop each.
 const RUN_ROWS_MIN: usize = 32;
 /// With fewer for each slot, a chunk's own slots save nothing.
@@ -37,44 +35,49 @@ pub(super) struct Few {
 }
 
 impl Grouping {
-    pub fn new(groups: Numbered, rows: usize, count: usize) -> Grouping {
-        let (runs, narrow) = match groups {
-            Numbered::Same(group) => (Some(vec![(group as usize, 0..rows)]), OnceCell::new()),
-            Numbered::Each(groups) => (runs_of(&groups), groups.into()),
-        };
-        Grouping { rows, count, runs, narrow, ..Grouping::default() }
+    pub fn new(groups: Vec<u32>, count: usize) -> Grouping {
+        Grouping {
+            rows: groups.len(),
+            count,
+            runs: runs_of(&groups),
+            narrow: groups.into(),
+            ..Grouping::default()
+        }
     }
 
-    pub fn hashed(groups: Vec<usize>, count: usize) -> Grouping {
-        Grouping { rows: groups.len(), count, wide: groups.into(), ..Grouping::default() }
+    /// All are of the only group.
+    pub fn single(rows: usize) -> Grouping {
+        Grouping { rows, count: 1, runs: Some(vec![(0, 0..rows)]), ..Grouping::default() }
     }
 
-    /// If the codes and ranges of `keys` have few combinations. `number` is given the first row of each that occurs, puts
-    /// their groups in a list, and says how many groups there then are.
+    /// If the codes and ranges of `keys` have few combinations. `number` is given the first row of each that occurs, and says
+    /// their groups, and how many groups there then are.
     pub fn of_few(
         keys: &[&Column],
-        number: impl FnOnce(&UInt32Array, &mut Vec<usize>) -> Result<usize>,
+        number: impl FnOnce(&UInt32Array) -> Result<(Vec<u32>, usize)>,
     ) -> Result<Option<Grouping>> {
         let Some((slots, count)) = slots_of(keys) else { return Ok(None) };
-        let (mut grouping, mut groups) = (Grouping { rows: slots.len(), ..Grouping::default() }, Vec::new());
+        let grouping = Grouping { rows: slots.len(), ..Grouping::default() };
         if let Some(runs) = runs_of(&slots) {
-            grouping.count = number(
-                &UInt32Array::from_iter_values(runs.iter().map(|run| run.1.start as u32)),
-                &mut groups,
-            )?;
-            grouping.runs =
-                Some(groups.into_iter().zip(runs).map(|(group, (_, rows))| (group, rows)).collect());
-            return Ok(Some(grouping));
+            let (groups, count) =
+                number(&UInt32Array::from_iter_values(runs.iter().map(|run| run.1.start as u32)))?;
+            let runs = groups.into_iter().zip(runs).map(|(group, (_, rows))| (group as usize, rows));
+            return Ok(Some(Grouping { count, runs: Some(runs.collect()), ..grouping }));
         }
         let Few { slots, used } = Few::new(slots, count);
         let first = |slot: usize| memchr::memchr(slot as u8, &slots).expect("it has rows") as u32;
         let mut firsts = Vec::from_iter(used.into_iter().map(|(slot, _, rows)| (first(slot), slot, rows)));
         firsts.sort_unstable();
-        grouping.count =
-            number(&UInt32Array::from_iter_values(firsts.iter().map(|(row, ..)| *row)), &mut groups)?;
+        let (groups, count) = number(&UInt32Array::from_iter_values(firsts.iter().map(|(row, ..)| *row)))?;
         let used =
-            firsts.into_iter().zip(groups).map(|((_, slot, rows), group)| (slot, group, rows)).collect();
-        Ok(Some(Grouping { few: Few { slots, used }.into(), ..grouping }))
+            firsts.into_iter().zip(groups).map(|((_, slot, rows), group)| (slot, group as usize, rows));
+        Ok(Some(Grouping { count, few: Few { slots, used: used.collect() }.into(), ..grouping }))
+    }
+
+    /// Of only these rows.
+    pub fn take(&self, rows: &[u32]) -> Grouping {
+        let groups = if rows.is_empty() { &[] } else { self.narrow() };
+        Grouping::new(rows.iter().map(|row| groups[*row as usize]).collect(), self.count)
     }
 
     pub fn few(&self) -> Option<&Few> {
@@ -100,7 +103,7 @@ impl Grouping {
                 used.iter().for_each(|(slot, group, _)| groups[*slot] = *group as u32);
                 slots.iter().map(|slot| groups[usize::from(*slot)]).collect()
             }
-            _ => self.wide.get().expect("it has one form").iter().map(|group| *group as u32).collect(),
+            _ => unreachable!("it has one form"),
         })
     }
 

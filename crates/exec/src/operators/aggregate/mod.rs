@@ -7,7 +7,7 @@
 //! | final | states | each group's final values |
 //!
 //! [`Groups`] gives each distinct key a number, and DataFusion's accumulators keep a state under each number. Rows
-//! come in their stored forms, and most reach neither of the two: see [`shortcuts`] and [`subtotals`].
+//! come in their stored forms, and most reach no accumulator: see [`seen`] and [`subtotals`].
 //!
 //! Invariant: the whole and final phases emit a group exactly once. The partial phase may emit it many times, since
 //! the final phase merges states. So when the table is full they differ:
@@ -26,16 +26,15 @@ mod decomposed;
 mod distinct;
 mod grouping;
 mod grouping_sets;
-mod ids;
-mod shortcuts;
+mod seen;
 mod subtotals;
 mod table;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
-use berth_columns::{Chunk, Grain};
+use berth_columns::{Chunk, Column, Grain};
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
@@ -48,7 +47,7 @@ use self::grouping_sets::GroupingSets;
 use self::table::Table;
 use super::partitioner::Partitioner;
 use super::streams::{BATCH_ROWS, Output, Reader, generate, slices};
-use super::{BatchStream, ChunkStream, Operator, Run, batch, morsels, push_down};
+use super::{BatchStream, ChunkStream, Operator, Run, morsels, push_down};
 use crate::bounds::aggregates::Keeps;
 use crate::bounds::expansion::{Expansion, portions};
 use crate::encoding::{Functions, nameless};
@@ -130,9 +129,24 @@ impl Operator for Aggregate {
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
+        let schema = self.schema().clone();
+        self.start_chunks(run, runtime_filters, Vec::new())
+            .map(move |chunk| Ok(chunk?.to_batch(&schema)?))
+            .boxed()
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        _: Vec<Grain>,
+    ) -> ChunkStream {
         if self.gives == Form::Values
             && !self.keys.is_empty()
-            && let Some(morsels) = morsels::start(&self, run, &runtime_filters)
+            && let (own, filters) = (self.clone(), runtime_filters.clone())
+            && let Some(morsels) = morsels::start_each(&*self, run, move |run| {
+                own.clone().start_chunks(run, filters.clone(), Vec::new())
+            })
         {
             return morsels;
         }
@@ -170,7 +184,7 @@ impl Aggregate {
         Table::new(&self.of_states.fields()[..self.keys.len()], &self.calls)
     }
 
-    async fn ungrouped(&self, mut input: ChunkStream, mut share: Share, output: Output) -> Result<()> {
+    async fn ungrouped(&self, mut input: ChunkStream, mut share: Share, output: Output<Chunk>) -> Result<()> {
         let mut table = self.table()?;
         while let Some(chunk) = input.try_next().await? {
             table.add(&chunk, self.input.schema(), &[], self.reads)?;
@@ -181,7 +195,7 @@ impl Aggregate {
         Ok(())
     }
 
-    async fn grouped(&self, input: ChunkStream, run: &Run, output: Output) -> Result<()> {
+    async fn grouped(&self, input: ChunkStream, run: &Run, output: Output<Chunk>) -> Result<()> {
         let (mut input, mut share) = (Reader::new(input), run.share());
         if let Some(keys) = &self.empty_sets
             && !input.has_more().await?
@@ -212,7 +226,7 @@ impl Aggregate {
                     slices(self.finish(table, Form::States)?, BATCH_ROWS).map(Ok),
                 ));
                 while let Some(states) = states.try_next().await? {
-                    spilled.push(&states).await?;
+                    spilled.push(&states.to_batch(&self.of_states)?).await?;
                 }
             }
             for partition in spilled.map(|spilled| spilled.finish()).transpose()?.into_iter().flatten() {
@@ -224,31 +238,38 @@ impl Aggregate {
         Ok(())
     }
 
-    async fn bypass(&self, input: &mut Reader<Chunk>, mut rows_left: usize, output: &Output) -> Result<()> {
+    async fn bypass(
+        &self,
+        input: &mut Reader<Chunk>,
+        mut rows_left: usize,
+        output: &Output<Chunk>,
+    ) -> Result<()> {
         while rows_left > 0
             && let Some(chunk) = input.next().await?
         {
             let (rows, count) = (chunk.to_batch(self.input.schema())?, chunk.rows);
-            let each_alone = Grouping::hashed(Vec::from_iter(0..count), count);
-            let mut columns: Vec<_> = self.keys.iter().map(|key| rows.column(*key).clone()).collect();
+            let each_alone = Grouping::new(Vec::from_iter(0..count as u32), count);
+            let mut columns: Vec<_> =
+                self.keys.iter().map(|key| Column::Plain(rows.column(*key).clone())).collect();
             for call in &self.calls {
                 let mut states = Accumulation::new(call, States::Grouped(call.groups_accumulator()?));
                 states.add_batch((&rows, self.reads), &each_alone)?;
                 columns.extend(states.finish(count, Form::States)?);
             }
-            output.give(batch(&self.of_states, columns, count)?).await;
+            output.give(Chunk { columns, rows: count }).await;
             rows_left = rows_left.saturating_sub(count);
         }
         Ok(())
     }
 
-    fn without_rows(&self, keys: &[ArrayRef]) -> Result<RecordBatch> {
-        let (mut columns, numbers) = (keys.to_vec(), Vec::from_iter(0..keys[0].len()));
+    fn without_rows(&self, keys: &[ArrayRef]) -> Result<Chunk> {
+        let (mut columns, numbers) =
+            (Vec::from_iter(keys.iter().cloned().map(Column::Plain)), Vec::from_iter(0..keys[0].len()));
         for call in &self.calls {
             let states = States::Grouped(call.over_no_rows(&numbers, self.input.schema())?);
             columns.extend(Accumulation::new(call, states).finish(numbers.len(), self.gives)?);
         }
-        batch(self.schema(), columns, numbers.len())
+        Ok(Chunk { columns, rows: numbers.len() })
     }
 
     /// Groups at least one chunk, and goes on until the input ends or the table is full.
@@ -283,8 +304,7 @@ impl Aggregate {
         Ok(table)
     }
 
-    fn finish(&self, table: Table, form: Form) -> Result<RecordBatch> {
-        let count = table.count();
-        batch(self.schema_of(form), table.finish(form)?, count)
+    fn finish(&self, table: Table, form: Form) -> Result<Chunk> {
+        Ok(Chunk { rows: table.count(), columns: table.finish(form)? })
     }
 }

@@ -1,12 +1,13 @@
 //! Counts, sums and extremes of narrow numbers, in 64 bits for each group.
 //!
 //! They are merged into the call's accumulator as states, like those of another worker: at the end, and before a sum
-//! could overflow. So types, overflow and finishing remain the accumulator's business.
+//! could overflow. So types, overflow and finishing remain the accumulator's business. If it has had no row,
+//! and would only give them back, they are the results.
 
 use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, UInt64Array};
+use arrow::array::{AsArray, Float64Array, Int64Array, UInt64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Float64Type};
 use berth_columns::{Column, Numbers, Offsets, Width, bits, each_width, simd};
@@ -89,7 +90,7 @@ impl Subtotals {
         values: &Column,
         wanted: Option<&BooleanBuffer>,
         grouping: &Grouping,
-        earlier: &mut Option<Vec<ArrayRef>>,
+        earlier: &mut Option<Vec<Column>>,
     ) -> Option<()> {
         let present = values.nulls().map(|nulls| within(nulls.into_inner(), wanted));
         let counted = Counted(grouping, present.as_ref().or(wanted));
@@ -115,8 +116,13 @@ impl Subtotals {
         Some(())
     }
 
+    /// Whether its states are also the call's values, with nothing left to check.
+    pub fn are_results(&self) -> bool {
+        !matches!((self.fold, &self.kind), (Fold::FloatMean, _) | (Fold::Sum, DataType::Decimal128(..19, _)))
+    }
+
     /// The states of the groups from the first on, unless it has had no rows. It is then empty.
-    pub fn take(&mut self) -> Option<Vec<ArrayRef>> {
+    pub fn take(&mut self) -> Option<Vec<Column>> {
         let (cells, scales) = (std::mem::take(&mut self.cells), std::mem::take(&mut self.scales));
         self.magnitude = 0;
         cells.first()?;
@@ -124,29 +130,34 @@ impl Subtotals {
             Some(NullBuffer::new(bits::test(&cells, |cell| cell.rows > 0))).filter(|it| it.null_count() > 0);
         let floats = |bits: fn(i64) -> i64| {
             let floats = cells.iter().map(|cell| f64::from_bits(bits(cell.value) as u64));
-            Arc::new(Float64Array::new(floats.collect(), nulls.clone())) as ArrayRef
+            Column::Plain(Arc::new(Float64Array::new(floats.collect(), nulls.clone())))
         };
-        let numbers = |cells: &[Cell], nulls| {
-            let offsets = Offsets::from(Vec::from_iter(cells.iter().map(|cell| cell.value as u64)));
-            Numbers { kind: self.kind.clone(), base: 0, offsets, least: i64::MIN, greatest: i64::MAX, nulls }
+        let numbers = |values: Vec<i64>, nulls| {
+            let numbers = Numbers::of(&Int64Array::new(values.into(), nulls)).expect("they are integers");
+            Numbers { kind: self.kind.clone(), ..numbers }
         };
+        let values = || Vec::from_iter(cells.iter().map(|cell| if cell.rows > 0 { cell.value } else { 0 }));
         let counts = cells.iter().map(|cell| cell.rows);
         Some(match (self.fold, &self.kind) {
-            (Fold::Count, _) => vec![Arc::new(Int64Array::from_iter_values(counts))],
+            (Fold::Count, _) => vec![Column::Numbers(numbers(counts.collect(), None))],
             (Fold::FloatSum, _) => vec![floats(|bits| bits)],
             (Fold::FloatMean, _) => {
                 vec![
-                    Arc::new(UInt64Array::new(counts.map(|rows| rows as u64).collect(), nulls.clone())),
+                    Column::Plain(Arc::new(UInt64Array::new(
+                        counts.map(|rows| rows as u64).collect(),
+                        nulls.clone(),
+                    ))),
                     floats(|bits| bits),
                 ]
             }
             (_, DataType::Float64) => vec![floats(in_order)],
             (_, &NUMERIC) => {
-                let scales = (!scales.is_empty()).then(|| numbers(&scales, None));
-                let sums = Exact { units: numbers(&cells, nulls), scale: self.scale, scales };
-                vec![sums.into_column(&NUMERIC).expect("its scale was checked").to_arrow()]
+                let scales =
+                    (!scales.is_empty()).then(|| numbers(scales.iter().map(|it| it.value).collect(), None));
+                let sums = Exact { units: numbers(values(), nulls), scale: self.scale, scales };
+                vec![sums.into_column(&NUMERIC).expect("its scale was checked")]
             }
-            _ => vec![numbers(&cells, nulls).to_arrow()],
+            _ => vec![Column::Numbers(numbers(values(), nulls))],
         })
     }
 
@@ -159,10 +170,13 @@ impl Subtotals {
         &mut self,
         values: &Exact,
         counted: Counted,
-        earlier: &mut Option<Vec<ArrayRef>>,
+        earlier: &mut Option<Vec<Column>>,
     ) -> Option<()> {
         let (Numbers { least, greatest, .. }, grouping) = (&values.units, counted.0);
-        let more = least.unsigned_abs().max(greatest.unsigned_abs()).checked_mul(grouping.rows as u64)?;
+        let furthest = least.unsigned_abs().max(greatest.unsigned_abs());
+        // To start again takes a pass over all groups, so there must be room for more rows than that.
+        furthest.checked_mul(4 * grouping.count as u64)?;
+        let more = furthest.checked_mul(grouping.rows as u64)?;
         let has_scale = match self.kind {
             NUMERIC => values.scale <= Exact::SCALE_MAX,
             DataType::Decimal128(_, scale) => values.scale == scale,

@@ -14,8 +14,6 @@ use berth_sql::numeric::{Small, short_ten_to};
 use berth_types::NUMERIC;
 use datafusion::logical_expr::Operator;
 
-use super::numbers_of;
-
 /// Numbers, whatever their type. The `kind` of their units means nothing.
 pub(in crate::operators) struct Exact {
     pub units: Numbers,
@@ -51,7 +49,7 @@ impl Exact {
     pub fn of(column: Column) -> Option<Exact> {
         let (units, scales) = match column {
             Column::Numerics(numerics) => (numerics.units, Some(numerics.scales)),
-            other => (numbers_of(other)?, None),
+            other => (other.to_numbers()?, None),
         };
         let scale = scale_of(&units.kind);
         let scales = scales.filter(|scales| scales.only_value() != Some(scale.into()));
@@ -110,6 +108,21 @@ impl Exact {
         let Ok(dropped @ 1..) = u32::try_from(self.scale - scale) else { return Some(self) };
         let by = 10i64.checked_pow(dropped)?;
         self.divided(by, by / 2, scale)
+    }
+
+    pub fn floor(self) -> Option<Exact> {
+        let by = 10i64.checked_pow(self.scale as u32)?;
+        if self.units.least >= 0 && self.fits_floats() {
+            return self.divided(by, 0, 0);
+        }
+        let [least, greatest] = [self.units.least, self.units.greatest].map(|end| end.div_euclid(by));
+        let offsets =
+            Vec::from_iter(self.units.values().into_iter().map(|it| it.div_euclid(by) as u64)).into();
+        Some(Exact {
+            units: Numbers { base: 0, offsets, least, greatest, ..self.units },
+            scale: 0,
+            scales: None,
+        })
     }
 
     /// Toward zero, after a `nudge` away from it. No processor divides vectors of integers, but floats this small never

@@ -3,7 +3,7 @@
 //! Each part of the expression goes the first of three ways that is open to it:
 //!
 //! 1. [once for each value](per_value) of its only column, if that has a dictionary, a small range or few periods;
-//! 2. [in narrow integers](exact), if the operands' ranges prove that nothing overflows;
+//! 2. [in narrow integers](exact), if the operands' ranges prove that nothing overflows, or else in [128 bits](long);
 //! 3. the *general* way: DataFusion computes it, over the columns that it reads, in Arrow.
 //!
 //! A part's *reach* is the rows that need its value, such as those that take its branch of a CASE.
@@ -13,6 +13,7 @@
 mod bins;
 mod exact;
 mod grains;
+mod long;
 mod node;
 mod per_value;
 
@@ -22,7 +23,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_null
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{not, take};
 use arrow::datatypes::SchemaRef;
-use berth_columns::{Chunk, Coded, Column, Numbers, Width, bits, each_width};
+use berth_columns::{Chunk, Coded, Column, Width, bits, each_width};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 
@@ -113,8 +114,25 @@ impl Evaluation<'_> {
             Operation::ToFloat(operand) => {
                 self.exact(operand, reach)?.and_then(|it| it.to_floats()).map(Column::Plain)
             }
-            Operation::Arithmetic(compute, operands) => {
-                self.both(operands, reach)?.and_then(|(a, b)| compute(a, b)?.into_column(&node.kind))
+            Operation::Arithmetic(narrow, long, operands) => {
+                let Some(a) = self.attempt(&operands[0], reach)? else { return Ok(None) };
+                let Some(b) = self.attempt(&operands[1], reach)? else { return Ok(None) };
+                let narrow = || narrow(Exact::of(a.clone())?, Exact::of(b.clone())?)?.into_column(&node.kind);
+                narrow().or_else(|| (*long)?(&a, &b))
+            }
+            Operation::Floor(operand) => {
+                self.exact(operand, reach)?.and_then(|it| it.floor()?.into_column(&node.kind))
+            }
+            Operation::ToWhole(operand) => self.attempt(operand, reach)?.and_then(|column| match column {
+                Column::Long(_) => Some(column),
+                narrow => Exact::of(narrow)?.rounded(0)?.into_column(&node.kind),
+            }),
+            Operation::Digest(operand) => Some(long::digests(&self.value(operand, reach)?)?),
+            Operation::BitsOfDigits(bits, digits) => {
+                Some(Column::Plain(match self.value(digits, reach)? {
+                    Column::Long(digests) => bits.of(&digests),
+                    _ => self.general(node, reach)?,
+                }))
             }
             Operation::Compare(how, operands) => {
                 self.both(operands, reach)?.and_then(|(a, b)| a.compare(*how, b)).map(plain)
@@ -257,19 +275,4 @@ pub(super) fn truths_of(column: &Column) -> Result<BooleanBuffer> {
         }),
     };
     Ok(within(truths, nulls.as_ref().map(|it| it.inner())))
-}
-
-/// `None` unless they are of such a type, and fit.
-pub(super) fn numbers_of(column: Column) -> Option<Numbers> {
-    match column {
-        Column::Numbers(numbers) => Some(numbers),
-        Column::Plain(array) => Numbers::of(&array),
-        Column::Coded(coded) if coded.entries.len() <= coded.codes.rows() => {
-            let entries = Numbers::of(&coded.entries)?;
-            let offsets = entries.offsets.take(&coded.codes.map(|code| code as u32));
-            Some(Numbers { offsets, nulls: coded.all_nulls(), ..entries })
-        }
-        Column::Coded(coded) if Numbers::holds(coded.entries.data_type()) => Numbers::of(&coded.to_arrow()),
-        Column::Coded(_) | Column::Numerics(_) => None,
-    }
 }

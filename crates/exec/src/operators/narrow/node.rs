@@ -5,6 +5,9 @@ use arrow::datatypes::{DataType, Schema};
 use berth_columns::{Coded, Column as Form};
 use berth_sql::bounds::sizes;
 use berth_sql::functions::number::casts::{CAST, TO_NUMERIC};
+use berth_sql::functions::number::numerics::FIT;
+use berth_sql::functions::text::bit_strings::AS_INTEGER;
+use berth_sql::functions::text::md5::MD5;
 use berth_sql::numeric::Small;
 use berth_sql::numeric::encoding::is_inline;
 use berth_types::NUMERIC;
@@ -19,11 +22,12 @@ use datafusion::physical_expr::utils::collect_columns;
 use datafusion::scalar::ScalarValue;
 
 use super::exact::{Exact, scale_of};
-use super::grains::is_timestamp;
+use super::grains::{is_timestamp, text};
+use super::long;
 use super::per_value::Function;
 use crate::bounds::expression::SHORT_BYTES_MAX;
-use crate::operators::Expr;
 use crate::operators::fast_paths::{bare, is_cheap};
+use crate::operators::{Expr, whole_number};
 
 /// Each branch of a CASE that any row takes costs a pass over all rows.
 const BRANCHES_MAX: usize = 24;
@@ -50,7 +54,14 @@ pub(super) enum Operation {
     ToFloat(Box<Node>),
     /// To a decimal with fewer places.
     Round(Box<Node>),
-    Arithmetic(fn(Exact, Exact) -> Option<Exact>, Box<[Node; 2]>),
+    Floor(Box<Node>),
+    /// To a whole numeric, with room for any of 128 bits.
+    ToWhole(Box<Node>),
+    Arithmetic(fn(Exact, Exact) -> Option<Exact>, Option<long::Arithmetic>, Box<[Node; 2]>),
+    /// `md5` of a column of text, or of an integer's.
+    Digest(Box<Node>),
+    /// `('x' || digits)::bit(n)` as an integer.
+    BitsOfDigits(long::Bits, Box<Node>),
     Compare(Operator, Box<[Node; 2]>),
     /// With false, IS NOT NULL.
     IsNull(bool, Box<Node>),
@@ -80,7 +91,7 @@ impl Node {
             other => matches!(other, Operation::Column(_)),
         };
         if let (&[column], false, true) = (&node.columns[..], is_trivial, Coded::holds(&node.kind)) {
-            node.function = Some(Function::new(expr, column, !node.has_general_part(), schema)?.into());
+            node.function = Some(Function::new(expr, column, !node.has_costly_part(), schema)?.into());
         }
         Ok(node)
     }
@@ -95,9 +106,9 @@ impl Node {
         Ok(Node { expr: expr.clone(), kind, columns, operation, function: None, is_cheap: false })
     }
 
-    fn has_general_part(&self) -> bool {
-        matches!(self.operation, Operation::General)
-            || self.operation.operands().into_iter().any(Node::has_general_part)
+    fn has_costly_part(&self) -> bool {
+        matches!(self.operation, Operation::General | Operation::Digest(_))
+            || self.operation.operands().into_iter().any(Node::has_costly_part)
     }
 }
 
@@ -113,15 +124,19 @@ impl Operation {
         let number = |expr: &Expr| of_type(expr, &is_number).filter(is_narrow);
         let truth = |expr: &Expr| of_type(expr, &|kind| *kind == DataType::Boolean);
         let arithmetic = |name: &str, left: &Expr, right: &Expr| {
-            let compute = match name {
+            let (narrow, long): (fn(_, _) -> _, Option<long::Arithmetic>) = match name {
                 _ if !is_number(kind) => return None,
-                "+" => Exact::plus,
-                "-" => Exact::minus,
-                "*" => Exact::times,
-                "/" if kind.is_integer() && right.is::<Literal>() => Exact::over,
+                "+" => (Exact::plus, Some(long::plus)),
+                "-" => (Exact::minus, Some(long::minus)),
+                "*" => (Exact::times, Some(long::times)),
+                "/" if kind.is_integer() && right.is::<Literal>() => (Exact::over, None),
                 _ => return None,
             };
-            Some(Operation::Arithmetic(compute, [number(left)?, number(right)?].into()))
+            Some(Operation::Arithmetic(
+                narrow,
+                long.filter(|_| *kind == NUMERIC),
+                [number(left)?, number(right)?].into(),
+            ))
         };
         if let Some(column) = expr.downcast_ref::<Column>() {
             Some(Operation::Column(column.index()))
@@ -145,6 +160,32 @@ impl Operation {
                 }
                 (name, [operand, _]) if name == CAST.name && matches!(kind, DataType::Decimal128(_, 0..)) => {
                     Some(Operation::Round(number(operand)?.into()))
+                }
+                ("numeric_floor", [operand, places]) if integer(places)? == 0 => {
+                    Some(Operation::Floor(number(operand)?.into()))
+                }
+                (name, [operand, digits, scale, _]) if name == FIT.name && *kind == NUMERIC => {
+                    (integer(digits)? >= 39 && integer(scale)? == 0).then_some(())?;
+                    Some(Operation::ToWhole(number(operand)?.into()))
+                }
+                (name, [text]) if name == MD5.name => Some(Operation::Digest(Box::new(
+                    match bare(text).downcast_ref::<CastExpr>().filter(|cast| cast.cast_type().is_string()) {
+                        Some(cast) => of_type(cast.expr(), &DataType::is_signed_integer)?,
+                        None => of_type(text, &|kind| kind.is_string() && text.is::<Column>())?,
+                    },
+                ))),
+                (name, [text, length, width]) if name == AS_INTEGER.name => {
+                    let (length, width) = (integer(length)?, integer(width)?);
+                    let (digits, skipped) =
+                        hexadecimal_digits(text).filter(|_| (1..=width.min(64)).contains(&length))?;
+                    let digits = of_type(digits, &|kind| *kind == DataType::Utf8View)
+                        .filter(|it| matches!(it.operation, Operation::Column(_) | Operation::Digest(_)))?;
+                    let bits = long::Bits {
+                        skipped: 4 * skipped,
+                        length: length as u32,
+                        is_signed: length == width,
+                    };
+                    Some(Operation::BitsOfDigits(bits, digits.into()))
                 }
                 ("negate", [operand]) => arithmetic("-", &lit(0), operand),
                 (name, [left, right]) => arithmetic(name, left, right),
@@ -211,7 +252,8 @@ impl Operation {
             Convert(operand) | ToFloat(operand) | Round(operand) | IsNull(_, operand) | Not(operand) => {
                 vec![operand]
             }
-            Arithmetic(_, both) | Compare(_, both) | And(both) | Or(both) => both.iter().collect(),
+            Floor(operand) | ToWhole(operand) | Digest(operand) | BitsOfDigits(_, operand) => vec![operand],
+            Arithmetic(_, _, both) | Compare(_, both) | And(both) | Or(both) => both.iter().collect(),
             Case(branches) => branches.iter().flat_map(|(when, then)| when.iter().chain([then])).collect(),
         }
     }
@@ -222,4 +264,28 @@ fn is_number(kind: &DataType) -> bool {
         *kind,
         DataType::Int16 | DataType::Int32 | DataType::Int64 | DataType::Decimal128(_, 0..) | NUMERIC
     )
+}
+
+fn integer(constant: &Expr) -> Option<i64> {
+    whole_number(bare(constant).downcast_ref::<Literal>()?.value())
+}
+
+/// Of `'x' || digits` or `'x' || substr(digits, n)`: the digits, and how many of a digest's 32 are skipped.
+fn hexadecimal_digits(bit_string: &Expr) -> Option<(&Expr, u32)> {
+    fn operands<'a>(expr: &'a Expr, name: &str) -> Option<&'a [Expr; 2]> {
+        bare(expr)
+            .downcast_ref::<ScalarFunctionExpr>()
+            .filter(|call| call.name() == name)?
+            .args()
+            .try_into()
+            .ok()
+    }
+    let [_, digits] =
+        operands(bit_string, "||").filter(|[prefix, _]| matches!(text(bare(prefix)), Some("x" | "X")))?;
+    match operands(digits, "substr") {
+        Some([digits, first]) => {
+            Some((digits, integer(first).filter(|first| (1..=32).contains(first))? as u32 - 1))
+        }
+        None => Some((digits, 0)),
+    }
 }

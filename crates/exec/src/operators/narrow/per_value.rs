@@ -4,7 +4,7 @@
 //! |---|---|
 //! | a dictionary | that |
 //! | a small range | all the numbers in it |
-//! | times, of which the function reads only the day, say | one of each day in its range |
+//! | times, of which the function reads only the day or the month, say | one of each such period in its range |
 //! | numbers, of which it reads only their [bins](super::bins) | one of each bin |
 //!
 //! Some entries may belong to no row, or to none in reach. So if the function fails for any, it goes another way.
@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema};
-use berth_columns::{Chunk, Coded, Column, Grain, Numbers, Offsets};
+use berth_columns::{Chunk, Coded, Column, Grain, Numbers, Offsets, Width, each_width};
 use berth_sql::bounds::sizes;
 use berth_sql::functions::datetime::zone::{AT_ZONE, is_instant};
 use berth_sql::literals::Zone;
@@ -28,7 +28,6 @@ use datafusion::physical_expr::expressions::{self, CastExpr};
 use super::bins::Bins;
 use super::exact::choose;
 use super::grains::{is_timestamp, refine, text};
-use super::numbers_of;
 use crate::bounds::expression::SHORT_BYTES_MAX;
 use crate::operators::fast_paths::{bare, unmemoized};
 use crate::operators::{Expr, evaluate_over};
@@ -111,16 +110,17 @@ impl Function {
             }
             _ if self.is_only_for_codes => None,
             (Column::Plain(values), _) if !values.data_type().is_temporal() => None,
-            (column, None) => numbers_of(column.clone()),
-            (column, Some(zone)) => {
-                numbers_of(column.clone()).and_then(|instants| local_times(instants, zone))
-            }
+            (column, None) => column.to_numbers(),
+            (column, Some(zone)) => column.to_numbers().and_then(|instants| local_times(instants, zone)),
         };
         let Some(numbers) = numbers else { return Ok(None) };
         if self.expr.is::<expressions::Column>() {
             return Ok(Some(Column::Numbers(numbers)));
         }
         let Numbers { ref kind, least, greatest, .. } = numbers;
+        if let (Grain::Month | Grain::Year, Some(day)) = (self.grain, self.grain.length(kind)) {
+            return self.by_calendar(&numbers, day, memos);
+        }
         let Bins { shift, width: length } = (self.bins.filter(|_| Bins::hold(least, greatest)))
             .unwrap_or(Bins { shift: 0, width: self.grain.length(kind).unwrap_or(1) });
         let (period, start) = (
@@ -143,6 +143,35 @@ impl Function {
         };
         let codes = || periods(&numbers, start(first), length, (last - first) as u32);
         self.coded((None, [first, last]), entries, codes, (kind, &numbers.nulls, chunk.rows), memos)
+    }
+
+    /// Months and years differ in length, so a row's is found by way of its `day`, which has so many units.
+    fn by_calendar(&self, times: &Numbers, day: i64, memos: &mut Memos) -> Result<Option<Column>> {
+        let ([first_day, last_day], rows) =
+            ([times.least, times.greatest].map(|it| it.div_euclid(day)), times.rows());
+        let days = last_day.abs_diff(first_day) as usize + 1;
+        let numbers = [first_day, last_day].map(|day| self.grain.number_of(day));
+        let ([Some(first), Some(last)], true) = (numbers, days <= (8 * rows).min(u16::MAX.into())) else {
+            return Ok(None);
+        };
+        let later_starts = || (first + 1..=last).map(|number| self.grain.first_day_of(number));
+        let entries = || {
+            let starts = [times.least].into_iter().chain(later_starts().map(|start| start * day));
+            let offsets = Vec::from_iter(starts.map(|start| start as u64)).into();
+            Numbers { kind: times.kind.clone(), base: 0, offsets, nulls: None, ..*times }.to_arrow()
+        };
+        let codes = || {
+            if first == last {
+                return Offsets::zeros(rows);
+            }
+            let mut of_day = Vec::with_capacity(days);
+            for (code, end) in (0u16..).zip(later_starts().chain([last_day + 1])) {
+                of_day.resize((end - first_day) as usize, code);
+            }
+            let (days, of_day) = (periods(times, first_day * day, day, days as u32 - 1), &of_day[..]);
+            each_width!(&days, days => Vec::from_iter(days.iter().map(move |day| of_day[day.wide() as usize])).into())
+        };
+        self.coded((None, [first, last]), entries, codes, (&times.kind, &times.nulls, rows), memos)
     }
 
     fn coded(

@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, MAX_INLINE_VIEW_LEN, make_view,
+    Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, ListArray, MAX_INLINE_VIEW_LEN,
+    make_view,
 };
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{Buffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_types::{Code, NUMERIC, hash, same_bytes, text_hash};
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
 use datafusion::logical_expr::{
@@ -22,11 +23,12 @@ use datafusion::scalar::ScalarValue;
 use hashbrown::hash_table::{Entry, HashTable};
 
 use super::numerics::Formula;
+use super::sets;
 use crate::bounds::meter;
 use crate::error::wrap;
 use crate::functions::number::column::{Numerics, slowly};
 use crate::functions::number::numerics::limit_zeros;
-use crate::numeric::{Number, Rounding, Small};
+use crate::numeric::{Number, Rounding, Small, Wide};
 
 const FORMULAS: [(&str, Formula); 6] = [
     ("sum_of_distinct", Formula::Sum),
@@ -49,6 +51,11 @@ pub fn in_place_of(name: &str) -> Option<Arc<AggregateUDF>> {
 /// Whether it calls one of these.
 pub fn is_of_distinct(call: &Expr) -> bool {
     matches!(call, Expr::AggregateFunction(call) if call.func.inner().is::<OfDistinct>())
+}
+
+/// Whether it is one of these, whose accumulators may also be given whole numbers as decimals.
+pub fn reads_fixed(function: &AggregateUDF) -> bool {
+    function.inner().is::<OfDistinct>()
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -76,6 +83,7 @@ impl AggregateUDFImpl for OfDistinct {
         Ok(vec![
             Field::new(format_state_name(call.name, "values"), DataType::new_list(NUMERIC, true), true)
                 .into(),
+            Field::new(format_state_name(call.name, "integers"), DataType::Binary, true).into(),
         ])
     }
 
@@ -106,7 +114,9 @@ struct Sets {
     formula: Formula,
     /// The greatest of each group.
     scales: Vec<u16>,
-    /// Of each value, in the order in which they came.
+    /// The whole values that fit 128 bits, which most are. A state has them apart, as 16 bytes each.
+    integers: sets::Sets<i128>,
+    /// Of each other value, in the order in which they came.
     groups: Vec<u32>,
     views: Vec<u128>,
     bytes: Vec<u8>,
@@ -129,16 +139,26 @@ fn moved(view: u128, start: usize) -> u128 {
     u128::from(view as u64) | (start as u128) << 96
 }
 
+fn too_many() -> DataFusionError {
+    wrap(Code::OutOfMemory.error("these distinct numerics are too many to hold in memory"))
+}
+
 impl Sets {
     fn new(formula: Formula) -> Sets {
-        let (scales, groups, views, bytes) = Default::default();
-        Sets { formula, scales, groups, views, bytes, distinct: 0, seldom_repeats: false }
+        let (scales, integers, groups, views, bytes) = Default::default();
+        Sets { formula, scales, integers, groups, views, bytes, distinct: 0, seldom_repeats: false }
     }
 
     /// `rows` has the position and the group of each that is to be added.
     fn add(&mut self, column: &ArrayRef, rows: impl Iterator<Item = (usize, usize)> + Clone) -> Result<()> {
         let (numerics, nulls, mut has_places) = (Numerics::of(column), column.nulls(), false);
         let rows = rows.filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row)));
+        if let Numerics::Fixed(integers) = numerics {
+            assert_eq!(integers.scale(), 0, "only whole numbers come as decimals");
+            let (values, groups) =
+                (rows.clone().map(|(row, _)| integers.value(row)), rows.map(|it| it.1 as u32));
+            return self.integers.add(values, groups, self.scales.len());
+        }
         for (row, group) in rows.clone() {
             let scale = numerics.wide(row).map(|value| u16::from(value.scale));
             if scale != Some(0) {
@@ -148,7 +168,15 @@ impl Sets {
         }
         let trimmed = if has_places { limit_zeros(column, 0)? } else { column.clone() };
         let values = trimmed.as_binary_view();
+        let (mut integers, mut their_groups) = (Vec::new(), Vec::new());
         for (row, group) in rows {
+            if let Some(Small { units, scale: 0 }) =
+                Numerics::Variable(values).wide(row).and_then(Wide::small)
+            {
+                integers.push(units);
+                their_groups.push(group as u32);
+                continue;
+            }
             let mut view = values.views()[row];
             if place(view).is_some() {
                 view = moved(view, self.bytes.len());
@@ -157,6 +185,7 @@ impl Sets {
             self.views.push(view);
             self.groups.push(group as u32);
         }
+        self.integers.add(integers.into_iter(), their_groups.into_iter(), self.scales.len())?;
         self.check_size()?;
         let more = if self.seldom_repeats { (14 * self.distinct).min(UNCHECKED_VALUES_MAX) } else { 0 };
         if self.views.len() >= PIECE_ROWS.max(2 * self.distinct + more) {
@@ -229,14 +258,53 @@ impl Sets {
     /// Arrow's offsets have 32 bits.
     fn check_size(&self) -> Result<()> {
         match self.bytes.len().max(self.views.len()) > i32::MAX as usize {
-            true => {
-                Err(wrap(Code::OutOfMemory.error("these distinct numerics are too many to hold in memory")))
-            }
+            true => Err(too_many()),
             false => Ok(()),
         }
     }
 
-    /// Takes the values out, in the order in which they came, with their groups. A group's first has its scale.
+    /// Puts it among the others, when no more repeats are to be dropped.
+    fn push(&mut self, value: impl Into<Wide>, group: usize) {
+        let start = self.bytes.len();
+        value.into().encode(&mut self.bytes);
+        self.views.push(make_view(&self.bytes[start..], 0, start as u32));
+        self.groups.push(group as u32);
+    }
+
+    /// Takes the integers out, and gives `each` those of every group.
+    fn take_integers(&mut self, mut each: impl FnMut(&mut Sets, usize, &[i128])) -> Result<()> {
+        let (integers, sizes) = self.integers.take(self.scales.len())?;
+        let mut rest = &integers[..];
+        for (group, size) in sizes.into_iter().enumerate() {
+            each(self, group, rest.split_off(..size as usize).expect("each group has its values"));
+        }
+        self.check_size()
+    }
+
+    /// The states of the groups that are emitted.
+    fn take_states(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
+        let (integers, sizes) = self.integers.take(self.scales.len())?;
+        if size_of_val(&integers[..]) > i32::MAX as usize {
+            return Err(too_many());
+        }
+        let offsets =
+            OffsetBuffer::<i32>::from_lengths(sizes.iter().map(|size| *size as usize * size_of::<i128>()));
+        for group in 0..sizes.len() {
+            // One of the others must bear the group's scale. This one is a repeat, which a merge drops.
+            if self.scales[group] > 0 && sizes[group] > 0 {
+                self.push(Small::whole(integers[offsets[group] as usize / size_of::<i128>()]), group);
+            }
+        }
+        let integers = BinaryArray::try_new(offsets, Buffer::from_vec(integers), None)?;
+        let states: [ArrayRef; 2] = [Arc::new(self.take_lists()?), Arc::new(integers)];
+        let EmitTo::First(count) = emit else { return Ok(states.into()) };
+        let rest = Vec::from_iter(0..sizes.len() - count);
+        let later = states.each_ref().map(|all| all.slice(count, rest.len()));
+        GroupsAccumulator::merge_batch(self, &later, &rest, rest.len())?;
+        Ok(states.map(|all| all.slice(0, count)).into())
+    }
+
+    /// Takes the other values out, in the order in which they came, with their groups. A group's first has its scale.
     fn take_all(&mut self) -> Result<(Vec<u128>, Vec<u8>, Vec<u32>)> {
         let mut scales = std::mem::take(&mut self.scales);
         for (view, group) in self.views.iter_mut().zip(&self.groups) {
@@ -259,8 +327,8 @@ impl Sets {
         Ok((views, bytes, groups))
     }
 
-    /// A list of values for each group that is emitted.
-    fn take_lists(&mut self, emit: EmitTo) -> Result<ListArray> {
+    /// A list of those for each group.
+    fn take_lists(&mut self) -> Result<ListArray> {
         let mut sizes = vec![0; self.scales.len()];
         let (views, bytes, groups) = self.take_all()?;
         groups.iter().for_each(|group| sizes[*group as usize] += 1);
@@ -271,12 +339,18 @@ impl Sets {
             places[group as usize] += 1;
         }
         let values = Arc::new(BinaryViewArray::try_new(by_group.into(), vec![bytes.into()], None)?);
-        let lists = ListArray::try_new(Field::new_list_field(NUMERIC, true).into(), offsets, values, None)?;
-        let EmitTo::First(count) = emit else { return Ok(lists) };
-        let rest = Vec::from_iter(0..lists.len() - count);
-        GroupsAccumulator::merge_batch(self, &[Arc::new(lists.slice(count, rest.len()))], &rest, rest.len())?;
-        Ok(lists.slice(0, count))
+        Ok(ListArray::try_new(Field::new_list_field(NUMERIC, true).into(), offsets, values, None)?)
     }
+}
+
+/// Their halves are added apart, and so cannot overflow.
+fn total(integers: &[i128]) -> Wide {
+    let add = |(low, high): (i128, i128), value: &i128| {
+        (low.wrapping_add((*value as u64).into()), high.wrapping_add(value >> 64))
+    };
+    let (low, high) = integers.iter().fold((0, 0), add);
+    let [low, high, shift] = [low, high, 1 << 64].map(|units| Wide::from(Small::whole(units)));
+    high.times(shift).and_then(|high| high.plus(low)).expect("it has under 160 bits")
 }
 
 /// The items of `lists` with their rows' `groups`, a few at a time.
@@ -304,6 +378,12 @@ impl GroupsAccumulator for Sets {
         group_count: usize,
     ) -> Result<()> {
         self.scales.resize(group_count, 0);
+        if let (Numerics::Fixed(integers), None, 0) =
+            (Numerics::of(&columns[0]), filter, columns[0].null_count())
+        {
+            let groups = groups.iter().map(|group| *group as u32);
+            return self.integers.add(integers.values().iter().copied(), groups, group_count);
+        }
         let is_wanted =
             |(row, _): &(usize, usize)| filter.is_none_or(|it| it.is_valid(*row) && it.value(*row));
         self.add(&columns[0], groups.iter().copied().enumerate().filter(is_wanted))
@@ -311,6 +391,12 @@ impl GroupsAccumulator for Sets {
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
         self.scales.resize(group_count, 0);
+        for (bytes, group) in states[1].as_binary::<i32>().iter().zip(groups) {
+            let integers =
+                bytes.unwrap_or_default().as_chunks().0.iter().map(|own| i128::from_le_bytes(*own));
+            let groups = std::iter::repeat_n(*group as u32, integers.len());
+            self.integers.add(integers, groups, group_count)?;
+        }
         in_pieces(states[0].as_list(), groups.iter().copied(), |values, groups| {
             self.add(&values, groups.iter().copied().enumerate())
         })
@@ -321,7 +407,7 @@ impl GroupsAccumulator for Sets {
         if !self.seldom_repeats {
             self.drop_repeats()?;
         }
-        Ok(vec![Arc::new(self.take_lists(emit)?)])
+        self.take_states(emit)
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
@@ -332,11 +418,15 @@ impl GroupsAccumulator for Sets {
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
         if let EmitTo::First(count) = emit {
-            let (lists, mut first) = (Arc::new(self.take_lists(emit)?), Sets::new(self.formula));
-            GroupsAccumulator::merge_batch(&mut first, &[lists], &Vec::from_iter(0..count), count)?;
+            let (states, mut first) = (self.take_states(emit)?, Sets::new(self.formula));
+            GroupsAccumulator::merge_batch(&mut first, &states, &Vec::from_iter(0..count), count)?;
             return GroupsAccumulator::evaluate(&mut first, EmitTo::All);
         }
         self.drop_repeats()?;
+        self.take_integers(|own, group, integers| match own.formula {
+            Formula::Sum if !integers.is_empty() => own.push(total(integers), group),
+            _ => integers.iter().for_each(|value| own.push(Small::whole(*value), group)),
+        })?;
         let (count, mut all) = (self.scales.len(), self.formula.groups_accumulator());
         let (views, bytes, groups) = self.take_all()?;
         let values = BinaryViewArray::try_new(views.into(), vec![bytes.into()], None)?;
@@ -369,10 +459,8 @@ impl Accumulator for Sets {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![ScalarValue::try_from_array(
-            &GroupsAccumulator::state(&mut self.clone(), EmitTo::All)?[0],
-            0,
-        )?])
+        let states = GroupsAccumulator::state(&mut self.clone(), EmitTo::All)?;
+        states.iter().map(|state| ScalarValue::try_from_array(state, 0)).collect()
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {

@@ -10,6 +10,7 @@ mod frames;
 pub mod in_order;
 mod interval_totals;
 mod numerics;
+pub mod sets;
 mod statistics;
 mod sum;
 pub mod zoned_frame;

@@ -336,6 +336,16 @@ pub fn variable(column: &ArrayRef) -> Result<ArrayRef> {
     filled_in(views_of(numerics), column.nulls().cloned(), &|row, out| out.push(numerics.get(row).as_ref()))
 }
 
+/// The same for one batch of whole numbers, which is too little to ask the meter for.
+pub fn of_whole(values: &Decimal128Array) -> ArrayRef {
+    let mut column = Builder::new(values.len());
+    for value in values {
+        column.push(value.map(|units| Numeric::Small(Small::whole(units))).as_ref()).expect("they are short");
+    }
+    let buffers = Vec::from_iter((!column.bytes.is_empty()).then(|| column.bytes.into()));
+    Arc::new(BinaryViewArray::new(column.views.into(), buffers, column.nulls.finish()))
+}
+
 fn views_of(numerics: Numerics) -> Vec<u128> {
     with_smalls!(numerics, |values| quick_views(
         values.map(|(value, is_read)| (value.view(), is_read & value.fits_view()))

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, StringViewArray};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, StringArray, StringViewArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use berth_columns::simd;
+use berth_columns::{Numbers, simd};
 use datafusion::error::Result;
 use md5::{Digest, Md5};
 
@@ -23,7 +23,7 @@ pub const MD5: Scalar = Scalar {
         _ => None,
     },
     gives: |_| DataType::Utf8View,
-    compute: |arguments| digests(&arguments[0]),
+    compute: |arguments| Ok(hexadecimal(&of_strings(&arguments[0])?)),
 };
 
 const LANES: usize = 32;
@@ -34,12 +34,13 @@ const START: [u32; 4] = [0x6745_2301, 0xefcd_ab89, 0x98ba_dcfe, 0x1032_5476];
 /// One word of each row.
 type Lanes = [u32; LANES];
 
-fn digests(column: &ArrayRef) -> Result<ArrayRef> {
+/// A digest's first byte is the top one of its 128 bits.
+pub fn of_strings(column: &ArrayRef) -> Result<Decimal128Array> {
     let values = match column.data_type().is_string() {
         true => cast(column, &DataType::Utf8View)?.as_string_view().clone().to_binary_view(),
         false => cast(column, &DataType::BinaryView)?.as_binary_view().clone(),
     };
-    let mut digests = vec![[0u8; 16]; values.len()];
+    let mut digests = vec![0; values.len()];
     for (first, digests) in (0..).step_by(LANES).zip(digests.chunks_mut(LANES)) {
         let (mut blocks, mut long) = ([[0u8; 64]; LANES], Vec::new());
         for (lane, block) in blocks.iter_mut().enumerate().take(digests.len()) {
@@ -52,45 +53,82 @@ fn digests(column: &ArrayRef) -> Result<ArrayRef> {
                 }
             }
         }
-        let state = simd!(compress(&blocks));
-        for (lane, digest) in digests.iter_mut().enumerate() {
-            digest.copy_from_slice([0, 1, 2, 3].map(|word| state[word][lane].to_le_bytes()).as_flattened());
-        }
-        long.into_iter().for_each(|(lane, text)| digests[lane] = Md5::digest(text).into());
+        simd!({
+            let mut words = [[0; LANES]; 16];
+            for (lane, block) in blocks.iter().enumerate() {
+                for (words, bytes) in words.iter_mut().zip(block.as_chunks().0) {
+                    words[lane] = u32::from_le_bytes(*bytes);
+                }
+            }
+            compress(&words, digests)
+        });
+        long.into_iter()
+            .for_each(|(lane, text)| digests[lane] = i128::from_be_bytes(Md5::digest(text).into()));
     }
-    let mut digits = vec![0u8; 32 * values.len()];
-    simd!(for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(digests.as_flattened()) {
+    Ok(Decimal128Array::new(digests.into(), values.nulls().cloned()))
+}
+
+/// The same of their digits, which go straight into the blocks. `None` if any may be negative, or have over 15.
+pub fn of_integers(integers: &Numbers) -> Option<Decimal128Array> {
+    const LIMIT: u64 = 10u64.pow(15);
+    (integers.least >= 0 && (integers.greatest as u64) < LIMIT).then_some(())?;
+    let (values, mut words) = (integers.map(|value| (value as u64).min(LIMIT - 1)), [[0; LANES]; 16]);
+    let mut digests = vec![0; values.len()];
+    simd!(for (values, digests) in values.chunks(LANES).zip(digests.chunks_mut(LANES)) {
+        for (lane, value) in values.iter().enumerate() {
+            let digits = u128::from(eight_digits(value / 100_000_000))
+                | u128::from(eight_digits(value % 100_000_000)) << 64;
+            let unused_bits = (digits | 1 << 120).trailing_zeros() & !7;
+            // The first of the sixteen is always a zero, which makes room for the byte that ends the text.
+            let ended = (digits | u128::from_le_bytes([b'0'; 16])) >> 8 | 0x80 << 120;
+            let text = ended.wrapping_shr(unused_bits.wrapping_sub(8));
+            for (at, words) in words[..4].iter_mut().enumerate() {
+                words[lane] = (text >> (32 * at)) as u32;
+            }
+            words[14][lane] = u128::BITS.wrapping_sub(unused_bits);
+        }
+        compress(&words, digests);
+    });
+    Some(Decimal128Array::new(digests.into(), integers.nulls.clone()))
+}
+
+/// One in each byte, the first in the lowest. Each step halves all the groups of digits at once.
+#[inline(always)]
+fn eight_digits(value: u64) -> u64 {
+    let fours = (value / 10_000) | (value % 10_000) << 32;
+    let hundreds = fours.wrapping_mul(10_486) >> 20 & 0x7f_0000_007f;
+    let twos = hundreds | fours.wrapping_sub(hundreds.wrapping_mul(100)) << 16;
+    let tens = twos.wrapping_mul(103) >> 10 & 0x000f_000f_000f_000f;
+    tens | twos.wrapping_sub(tens.wrapping_mul(10)) << 8
+}
+
+pub fn hexadecimal(digests: &Decimal128Array) -> ArrayRef {
+    let bytes = Vec::from_iter(digests.values().iter().map(|digest| digest.to_be_bytes()));
+    let mut digits = vec![0u8; 32 * digests.len()];
+    simd!(for (pair, byte) in digits.as_chunks_mut().0.iter_mut().zip(bytes.as_flattened()) {
         let digit = |half: u8| half.wrapping_add(if half < 10 { b'0' } else { b'a' - 10 });
         *pair = [digit(byte >> 4), digit(byte & 15)];
     });
-    let offsets = OffsetBuffer::from_repeated_length(32, values.len());
-    Ok(Arc::new(StringViewArray::from(&StringArray::try_new(
-        offsets,
-        digits.into(),
-        values.nulls().cloned(),
-    )?)))
+    let offsets = OffsetBuffer::from_repeated_length(32, digests.len());
+    Arc::new(StringViewArray::from(&StringArray::new(offsets, digits.into(), digests.nulls().cloned())))
 }
 
-/// RFC 1321's four rounds, over a first block in each lane.
+/// RFC 1321's four rounds, over the only block of each lane.
 #[inline(always)]
-fn compress(blocks: &[[u8; 64]; LANES]) -> [Lanes; 4] {
-    let mut words = [[0; LANES]; 16];
-    for (lane, block) in blocks.iter().enumerate() {
-        for (words, bytes) in words.iter_mut().zip(block.as_chunks().0) {
-            words[lane] = u32::from_le_bytes(*bytes);
-        }
-    }
+fn compress(words: &[Lanes; 16], digests: &mut [i128]) {
     let mut state = START.map(|word| [word; LANES]);
-    round::<0>(&mut state, &words, |b, c, d| b & c | !b & d);
-    round::<1>(&mut state, &words, |b, c, d| b & d | c & !d);
-    round::<2>(&mut state, &words, |b, c, d| b ^ c ^ d);
-    round::<3>(&mut state, &words, |b, c, d| c ^ (b | !d));
+    round::<0>(&mut state, words, |b, c, d| b & c | !b & d);
+    round::<1>(&mut state, words, |b, c, d| b & d | c & !d);
+    round::<2>(&mut state, words, |b, c, d| b ^ c ^ d);
+    round::<3>(&mut state, words, |b, c, d| c ^ (b | !d));
     for (lanes, start) in state.iter_mut().zip(START) {
         for word in lanes {
-            *word = word.wrapping_add(start);
+            *word = word.wrapping_add(start).swap_bytes();
         }
     }
-    state
+    for (lane, digest) in digests.iter_mut().enumerate().take(LANES) {
+        *digest = state.iter().fold(0, |digest, words| digest << 32 | i128::from(words[lane]));
+    }
 }
 
 #[inline(always)]
@@ -138,7 +176,7 @@ const SINES: [u32; 64] = [
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::BinaryArray;
+    use arrow::array::{BinaryArray, Int64Array};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -154,6 +192,19 @@ mod tests {
         let values = BinaryArray::from_iter((0..2001).map(&mut value)).slice(3, 1997);
         let hexadecimal = |value| format!("{:032x}", u128::from_be_bytes(Md5::digest(value).into()));
         let expected = StringViewArray::from_iter(values.iter().map(|value| value.map(hexadecimal)));
-        assert_eq!(digests(&(Arc::new(values) as _)).unwrap().as_string_view(), &expected);
+        assert_eq!((MD5.compute)(&[Arc::new(values) as _]).unwrap().as_string_view(), &expected);
+    }
+
+    #[test]
+    fn an_integer_has_the_digest_of_its_text() {
+        let mut random = StdRng::seed_from_u64(5);
+        let around_powers = (0..15).flat_map(|digits| [10i64.pow(digits), 10i64.pow(digits + 1) - 1]);
+        let any = (0..20_000).map(|at| random.random_range(0..10i64.pow(1 + at % 15)));
+        let integers = Int64Array::from_iter_values((0..10_001).chain(around_powers).chain(any));
+        let texts = cast(&integers, &DataType::Utf8View).unwrap();
+        assert_eq!(of_integers(&Numbers::of(&integers).unwrap()), of_strings(&texts).ok());
+        for beyond in [-1, 10i64.pow(15)] {
+            assert_eq!(of_integers(&Numbers::constant(DataType::Int64, beyond, 1)), None);
+        }
     }
 }
