@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod harness;
+mod large;
 mod limits;
 mod meaning;
 mod operators;

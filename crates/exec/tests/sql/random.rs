@@ -60,15 +60,15 @@ const PARTS: &[(&str, &str)] = &[
     ("whole", "count(*); max(v); count(DISTINCT k); sum(k) FILTER (WHERE {test})"),
 ];
 
-struct Dice(u64);
+pub struct Dice(pub u64);
 
 impl Dice {
-    fn below(&mut self, count: usize) -> usize {
+    pub fn below(&mut self, count: usize) -> usize {
         self.0 += 1;
         (mix(self.0) % count as u64) as usize
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())]
     }
 
