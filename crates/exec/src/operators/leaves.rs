@@ -15,7 +15,7 @@ use datafusion_proto::bytes::physical_plan_from_bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::streams::{BATCH_ROWS, generate, slices};
-use super::{BatchStream, ChunkStream, Operator, Run, renamed};
+use super::{BatchStream, ChunkStream, Inputs, Operator, Run, renamed};
 use crate::Request;
 use crate::bounds::expansion::portions;
 use crate::encoding::{FUNCTIONS, nameless};
@@ -40,8 +40,8 @@ impl Operator for Input {
         &self.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
-        inputs[self.index]
+    fn reads_only(&self, inputs: &Inputs) -> bool {
+        inputs.allowed[self.index]
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
@@ -115,7 +115,7 @@ impl Operator for Values {
         self.0.schema_ref()
     }
 
-    fn reads_only(&self, _: &[bool]) -> bool {
+    fn reads_only(&self, _: &Inputs) -> bool {
         false
     }
 
@@ -141,7 +141,7 @@ impl Operator for Series {
         &self.schema
     }
 
-    fn reads_only(&self, _: &[bool]) -> bool {
+    fn reads_only(&self, _: &Inputs) -> bool {
         false
     }
 

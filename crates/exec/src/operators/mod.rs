@@ -20,6 +20,7 @@
 //! Invariant: a runtime filter is a hint. An input may ignore it, so the operator that made it still does its own test.
 
 mod aggregate;
+mod dictionary;
 mod fast_paths;
 mod groups;
 mod join;
@@ -52,6 +53,7 @@ use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use datafusion::scalar::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 
+use self::morsels::Inputs;
 pub(crate) use self::streams::{BatchStream, ChunkStream};
 use crate::bounds::expression::room_for;
 use crate::encoding::{EncodedExpr, Functions, column_of_type};
@@ -64,8 +66,8 @@ type Expr = Arc<dyn PhysicalExpr>;
 pub(crate) trait Operator: Send + Sync {
     fn schema(&self) -> &SchemaRef;
 
-    /// Whether `inputs` is true at the index of every input below this operator.
-    fn reads_only(&self, inputs: &[bool]) -> bool;
+    /// Whether every input below this operator is one of those.
+    fn reads_only(&self, inputs: &Inputs) -> bool;
 
     /// Rows that any of `runtime_filters` rejects may be left out.
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream;

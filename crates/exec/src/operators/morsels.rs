@@ -1,7 +1,7 @@
 //! Runs a join, aggregate or window one *morsel* at a time, so that its hash table stays in a core's cache.
 //!
 //! A morsel is a range of the driver's partitions. The first is as large as the worker says is safe, and each later
-//! one is sized by the rows that the one before it read.
+//! one is sized by the rows that the one before it read, or by the groups that it gave.
 //!
 //! ```text
 //!  partial aggregate            one stream, over the output of all morsels
@@ -10,12 +10,12 @@
 //! scan  scan
 //! ```
 //!
-//! Invariant: in the SQL planner's trees, an operator whose inputs are all partitioned never needs rows of two
+//! Invariant: in the SQL planner's trees, an operator over partitioned inputs never needs rows of two
 //! partitions together, so its outputs over the morsels add up to its whole output. A submitted body promises that
 //! only of itself as a whole, and so runs [`Undivided`].
 //!
-//! An operator over a replicated or broadcast input is not run this way, since it would read that input again for
-//! each morsel. Nor is a partial aggregate, which would emit its groups again for each.
+//! A replicated or broadcast input may lie below the operator only in a join's build side that is [shared](crate::shared),
+//! or it would be read again for each morsel. A partial aggregate is not run this way, since it would emit its groups again.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,13 +30,38 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::streams::generate;
 use super::{BatchStream, ChunkStream, Operator, Run};
-use crate::Request;
 use crate::rows::Rows;
+use crate::{Partitions, Request};
 
-/// The target for a morsel, over all its inputs. Starting the operator then takes little of its time.
+/// The target for a morsel. Starting the operator then takes little of its time.
 const MORSEL_ROWS: usize = 16 << 10;
 /// A morsel has at most this many times the partitions of the last, since an empty one says little.
 const GROWTH_MAX: usize = 64;
+/// An aggregate with few groups may still hold its rows, as a percentile does.
+const READ_FOR_EACH_HELD_MAX: usize = 8;
+
+/// Which inputs an operator may read, by their indexes.
+pub(crate) struct Inputs<'a> {
+    pub allowed: &'a [bool],
+    /// And which a build side may, if it is one that can be shared.
+    pub built_once: Option<&'a [bool]>,
+}
+
+/// Which rows say how much an operator holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SizedBy {
+    Input,
+    /// The operators below may then need smaller morsels of their own.
+    Output,
+}
+
+/// What an operator's morsels have read.
+struct Reads {
+    /// Of the partitioned inputs, in the present morsel.
+    rows: AtomicUsize,
+    /// How often each of the others has been opened.
+    openings: Vec<AtomicUsize>,
+}
 
 /// No operator below it runs in morsels.
 pub(super) struct Undivided(pub Arc<dyn Operator>);
@@ -46,7 +71,7 @@ impl Operator for Undivided {
         self.0.schema()
     }
 
-    fn reads_only(&self, _: &[bool]) -> bool {
+    fn reads_only(&self, _: &Inputs) -> bool {
         false
     }
 
@@ -64,54 +89,75 @@ impl Operator for Undivided {
     }
 }
 
-/// `None` unless every input of `operator` is partitioned, and they are too large for one morsel.
+/// `None` unless `operator` may run in morsels, and its inputs are too large for one morsel.
 pub(super) fn start(
     operator: &Arc<impl Operator + 'static>,
     run: &Run,
     runtime_filters: &[RuntimeFilter],
 ) -> Option<BatchStream> {
     let (own, runtime_filters) = (operator.clone(), runtime_filters.to_vec());
-    start_each(&**operator, run, move |run| own.clone().start(run, runtime_filters.clone()))
+    start_each(&**operator, run, SizedBy::Output, move |run| own.clone().start(run, runtime_filters.clone()))
 }
 
 /// The same, for any way to `start` it.
 pub(super) fn start_each<R: Rows>(
     operator: &dyn Operator,
     run: &Run,
+    sized_by: SizedBy,
     start: impl Fn(&Run) -> BoxStream<'static, Result<R>> + Send + 'static,
 ) -> Option<BoxStream<'static, Result<R>>> {
-    let partitions =
-        run.partitions.as_ref().filter(|partitions| operator.reads_only(&partitions.partitioned))?;
+    let partitions = run.partitions.clone()?;
     let (count, mut morsel) = (partitions.count, 0..partitions.in_first_morsel.max(1));
-    if morsel.end >= count {
+    let built_once = run.shared.as_ref().map(|shared| &shared.same_inputs[..]);
+    if morsel.end >= count || !operator.reads_only(&Inputs { allowed: &partitions.partitioned, built_once }) {
         return None;
     }
-    let run = run.clone();
+    let openings = partitions.partitioned.iter().map(|_| AtomicUsize::new(0)).collect();
+    let (run, reads) = (run.clone(), Arc::new(Reads { rows: AtomicUsize::new(0), openings }));
     Some(generate(async move |output| {
         while !morsel.is_empty() {
-            let rows_read = Arc::new(AtomicUsize::new(0));
-            let mut batches = start(&over(&run, morsel.clone(), &rows_read));
+            let mut own = over(&run, &partitions, morsel.clone(), &reads);
+            own.partitions.take_if(|_| sized_by == SizedBy::Input);
+            let (mut batches, mut given) = (start(&own), 0);
             while let Some(rows) = batches.try_next().await? {
+                given += rows.count();
                 output.give(rows).await;
             }
-            let rows = rows_read.load(Relaxed).max(MORSEL_ROWS / GROWTH_MAX);
-            morsel = morsel.end..count.min(morsel.end + (morsel.len() * MORSEL_ROWS).div_ceil(rows));
+            let read = reads.rows.swap(0, Relaxed);
+            let rows =
+                if sized_by == SizedBy::Input { read } else { given.max(read / READ_FOR_EACH_HELD_MAX) };
+            let length = match reads.openings.iter().any(|count| count.load(Relaxed) > 1) {
+                // A build side could not be shared after all.
+                true => count,
+                false => (morsel.len() * MORSEL_ROWS).div_ceil(rows.max(MORSEL_ROWS / GROWTH_MAX)),
+            };
+            morsel = morsel.end..count.min(morsel.end + length);
         }
         Ok(())
     }))
 }
 
-/// The same run, with inputs that give only `morsel` and count their rows.
-fn over(run: &Run, morsel: Range<usize>, rows_read: &Arc<AtomicUsize>) -> Run {
-    let states = run.states.clone().map(|source| {
-        let morsel = morsel.clone();
-        Arc::new(move |scan, _, steps| source(scan, Some(morsel.clone()), steps)) as _
-    });
-    let (open, rows_read) = (run.open.clone(), rows_read.clone());
-    let open = move |request| {
-        let rows_read = rows_read.clone();
-        let count = move |chunk: &Chunk| _ = rows_read.fetch_add(chunk.rows, Relaxed);
-        open(Request { morsel: Some(morsel.clone()), ..request }).inspect_ok(count).boxed()
+/// The same run, with only the partitions of `morsel`.
+fn over(run: &Run, all: &Partitions, morsel: Range<usize>, reads: &Arc<Reads>) -> Run {
+    let partitions =
+        Arc::new(Partitions { count: morsel.len(), partitioned: all.partitioned.clone(), ..*all });
+    let Range { start, end } = morsel;
+    let within = move |own: Option<Range<usize>>| {
+        Some(own.map_or(start..end, |own| start + own.start..start + own.end))
     };
-    Run { open: Arc::new(open), partitions: None, states, ..run.clone() }
+    let states = run
+        .states
+        .clone()
+        .map(|source| Arc::new(move |scan, own, steps| source(scan, within(own), steps)) as _);
+    let (open, reads, own) = (run.open.clone(), reads.clone(), partitions.clone());
+    let open = move |request: Request| {
+        if !own.partitioned[request.index] {
+            reads.openings[request.index].fetch_add(1, Relaxed);
+            return open(request);
+        }
+        let reads = reads.clone();
+        let count = move |chunk: &Chunk| _ = reads.rows.fetch_add(chunk.rows, Relaxed);
+        open(Request { morsel: within(request.morsel), ..request }).inspect_ok(count).boxed()
+    };
+    Run { open: Arc::new(open), partitions: Some(partitions), states, ..run.clone() }
 }

@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{BatchStream, ChunkStream, Operator, Run};
+use super::{BatchStream, ChunkStream, Inputs, Operator, Run};
 use crate::rows::Rows;
 
 pub(super) struct Profiled {
@@ -25,7 +25,7 @@ impl Operator for Profiled {
         self.operator.schema()
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.operator.reads_only(inputs)
     }
 

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::groups::Groups;
 use super::streams::{Output, generate};
-use super::{BatchStream, Operator, Run, buffered_bytes, compacted, renamed};
+use super::{BatchStream, Inputs, Operator, Run, buffered_bytes, compacted, renamed};
 
 /// What a column of a batch takes beside its values. A round may have very many small batches.
 const ARRAY_BYTES: usize = 256;
@@ -35,7 +35,7 @@ impl Operator for Recursive {
         self.first.schema()
     }
 
-    fn reads_only(&self, _: &[bool]) -> bool {
+    fn reads_only(&self, _: &Inputs) -> bool {
         false
     }
 
@@ -85,7 +85,7 @@ impl Operator for WorkTable {
         &self.schema
     }
 
-    fn reads_only(&self, _: &[bool]) -> bool {
+    fn reads_only(&self, _: &Inputs) -> bool {
         false
     }
 

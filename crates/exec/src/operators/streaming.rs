@@ -16,8 +16,8 @@ use super::narrow::{Memos, Program, ROWS_MIN, is_timestamp, refine, truths_of};
 use super::runtime_filters::{Pushdown, conditions_below};
 use super::streams::generate;
 use super::{
-    BatchStream, ChunkStream, Operator, Run, column_of, decode_all, evaluate, evaluate_all, push_down,
-    renamed,
+    BatchStream, ChunkStream, Inputs, Operator, Run, column_of, decode_all, evaluate, evaluate_all,
+    push_down, renamed,
 };
 use crate::bounds::expansion::portions;
 use crate::bounds::expression::room_for;
@@ -132,7 +132,7 @@ impl Operator for Filter {
         &self.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 
@@ -168,7 +168,7 @@ impl Operator for Projection {
         &self.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 
@@ -273,7 +273,7 @@ impl Operator for Union {
         &self.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.arms.iter().all(|arm| arm.reads_only(inputs))
     }
 
@@ -294,7 +294,7 @@ impl Operator for Limit {
         self.input.schema()
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 

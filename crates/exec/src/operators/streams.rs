@@ -90,6 +90,10 @@ impl<R: Rows> Reader<R> {
         Ok(self.first.is_some())
     }
 
+    pub fn into_stream(self) -> BoxStream<'static, Result<R>> {
+        stream::iter(self.first.map(Ok)).chain(stream::iter(self.rest).flatten()).boxed()
+    }
+
     pub fn put_back(&mut self, rows: R) {
         assert!(self.first.is_none(), "only the last batch can be put back");
         self.first = Some(rows).filter(|rows| rows.count() > 0);

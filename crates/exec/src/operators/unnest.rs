@@ -16,7 +16,7 @@ use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
 
 use super::streams::{Output, generate};
-use super::{BatchStream, Operator, Run, batch};
+use super::{BatchStream, Inputs, Operator, Run, batch};
 use crate::bounds::expansion::{batch_rows, portions};
 use crate::bounds::repetition::take;
 use crate::encoding::nameless;
@@ -57,7 +57,7 @@ impl Operator for Unnest {
         &self.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 

@@ -80,7 +80,9 @@ pub(super) async fn run(
     let sample =
         inputs.last().into_iter().filter_map(LocalInput::rows).flat_map(|rows| rows.clone().read(None));
     let router = Arc::new(Router::new(&program.output, sample)?);
-    let runs_often = assignments.len() > 1 || !program.decomposable.is_empty();
+    let runs_often = assignments.len() > 1
+        || attempt.run.assignment.whole.len() > partitions_in_first_morsel
+        || !program.decomposable.is_empty();
     let is_same = |(at, input): (usize, &Input)| {
         runs_often && !input.is_partitioned() && program.decomposable.iter().all(|it| it.scan != at)
     };

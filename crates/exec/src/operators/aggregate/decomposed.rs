@@ -28,7 +28,7 @@ use super::call::Form;
 use super::{Aggregate, aggregate};
 use crate::encoding::Functions;
 use crate::operators::leaves::Input;
-use crate::operators::{BatchStream, Operator};
+use crate::operators::{BatchStream, Inputs, Operator};
 use crate::run::{Batches, Open, Request, Run, SlicedStates, Steps};
 use crate::steps::{self, Decomposition, Phase};
 
@@ -120,7 +120,7 @@ impl Operator for Decomposed {
         self.plain.schema()
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.plain.reads_only(inputs)
     }
 

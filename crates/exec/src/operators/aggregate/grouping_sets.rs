@@ -24,7 +24,7 @@ use futures::TryStreamExt;
 
 use crate::encoding::column_of_type;
 use crate::operators::streams::generate;
-use crate::operators::{BatchStream, ChunkStream, Operator, Run};
+use crate::operators::{BatchStream, ChunkStream, Inputs, Operator, Run};
 
 pub(super) struct GroupingSets {
     input: Arc<dyn Operator>,
@@ -109,7 +109,7 @@ impl Operator for GroupingSets {
     }
 
     /// A set without some key has rows of many partitions in one group.
-    fn reads_only(&self, _: &[bool]) -> bool {
+    fn reads_only(&self, _: &Inputs) -> bool {
         false
     }
 

@@ -47,7 +47,7 @@ use self::grouping_sets::GroupingSets;
 use self::table::Table;
 use super::partitioner::Partitioner;
 use super::streams::{BATCH_ROWS, Output, Reader, generate, slices};
-use super::{BatchStream, ChunkStream, Operator, Run, morsels, push_down};
+use super::{BatchStream, ChunkStream, Inputs, Operator, Run, morsels, push_down};
 use crate::bounds::aggregates::Keeps;
 use crate::bounds::expansion::{Expansion, portions};
 use crate::encoding::{Functions, nameless};
@@ -124,7 +124,7 @@ impl Operator for Aggregate {
         self.schema_of(self.gives)
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 

@@ -1,9 +1,9 @@
 //! Puts rows of the two sides side by side, for the output or for the join's condition.
 //!
 //! The probe side's columns keep their forms, and are not touched at all if each of its rows is picked once. The build
-//! side's text comes out as codes into its rows, and its numbers narrow, if the reader works on those forms.
+//! side's text comes out as codes, into its few values or else into its rows, if the reader works on such forms.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::NullBuffer;
@@ -31,9 +31,9 @@ pub(super) struct Columns {
 }
 
 pub(super) struct BuildRows {
-    pub rows: RecordBatch,
-    /// For each column, once it has been asked for. Empty if the reader wants Arrow's form.
-    narrow: Vec<OnceLock<Option<Numbers>>>,
+    pub rows: Chunk,
+    /// Otherwise the reader wants Arrow's form.
+    pub keeps_forms: bool,
 }
 
 /// So many rows. A side that has none is all NULL.
@@ -104,41 +104,23 @@ impl Columns {
 }
 
 impl BuildRows {
-    pub fn new(rows: RecordBatch, keeps_forms: bool) -> BuildRows {
-        BuildRows { narrow: vec![OnceLock::new(); if keeps_forms { rows.num_columns() } else { 0 }], rows }
-    }
-
     fn take(&self, at: usize, picked: &UInt32Array) -> Result<Column> {
-        let values = self.rows.column(at);
-        let narrow = self.narrow.get(at).filter(|_| picked.len() >= FORMED_ROWS_MIN);
-        Ok(match narrow.map(|narrow| narrow.get_or_init(|| narrowest(values))) {
-            Some(Some(all)) => {
-                let rows = UInt32Array::new(picked.values().clone(), None);
-                let Column::Numbers(some) = Column::Numbers(all.clone()).take(&rows)? else {
-                    unreachable!("a column keeps its form")
-                };
-                Column::Numbers(Numbers {
-                    nulls: NullBuffer::union(some.nulls.as_ref(), picked.nulls()),
-                    ..some
-                })
-            }
-            Some(None) if matches!(values.data_type(), DataType::Utf8View | DataType::BinaryView) => {
+        let or_null = |nulls: &Option<NullBuffer>| NullBuffer::union(nulls.as_ref(), picked.nulls());
+        Ok(match &self.rows.columns[at] {
+            Column::Plain(values)
+                if self.keeps_forms
+                    && picked.len() >= FORMED_ROWS_MIN
+                    && matches!(values.data_type(), DataType::Utf8View | DataType::BinaryView) =>
+            {
                 let codes = berth_columns::Offsets::U32(picked.values().clone());
                 Column::Coded(Coded { codes, entries: values.clone(), nulls: picked.nulls().cloned() })
             }
-            _ => Column::Plain(take(values, picked)?),
+            Column::Plain(values) => Column::Plain(take(values, picked)?),
+            narrow => match narrow.take(&UInt32Array::new(picked.values().clone(), None))? {
+                Column::Numbers(some) => Column::Numbers(Numbers { nulls: or_null(&some.nulls), ..some }),
+                Column::Coded(some) => Column::Coded(Coded { nulls: or_null(&some.nulls), ..some }),
+                _ => unreachable!("a build side has no other form"),
+            },
         })
     }
-}
-
-/// So that more of them stay in the processor's cache.
-fn narrowest(values: &ArrayRef) -> Option<Numbers> {
-    let all @ Numbers { least, greatest, .. } = Numbers::of(values)?;
-    let offsets = match greatest.abs_diff(least) {
-        ..0x100 => all.map(move |value| value.wrapping_sub(least) as u8).into(),
-        0x100..0x1_0000 => all.map(move |value| value.wrapping_sub(least) as u16).into(),
-        0x1_0000..0x1_0000_0000 => all.map(move |value| value.wrapping_sub(least) as u32).into(),
-        _ => return Some(all),
-    };
-    Some(Numbers { base: least, offsets, ..all })
 }

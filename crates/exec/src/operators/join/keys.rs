@@ -11,25 +11,28 @@
 //!
 //! Invariant: two keys are equal exactly if all their words and texts are.
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LEN, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, Schema, TimeUnit,
+    TimestampMicrosecondType,
 };
 use arrow::row::{RowConverter, SortField};
-use berth_columns::{Column, simd};
-use berth_sql::bounds::sizes::{self, SLOT_BYTES};
+use berth_columns::{Chunk, Column, simd};
+use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_sql::functions::with_one_nan;
 use berth_types::{hash, same_bytes, text_hashes};
 use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
 
+use crate::rows::Rows;
+
 /// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
-const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+pub(super) const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 pub(super) struct Keys {
-    /// The word of each key, and then the further words of all.
+    /// The word of each key, and then the further words of all. None if they are [packed](super::packing).
     pub columns: Vec<ScalarBuffer<i64>>,
     pub texts: Vec<BinaryViewArray>,
     pub hashes: Vec<u64>,
@@ -39,14 +42,14 @@ pub(super) struct Keys {
 
 impl Keys {
     /// At most what the keys of these rows take.
-    pub fn bytes(rows: &RecordBatch, keys: &[usize], nulls_match: bool) -> usize {
-        let of_key = |key: &ArrayRef| match key.data_type() {
+    pub fn bytes(rows: &Chunk, schema: &Schema, keys: &[usize], nulls_match: bool) -> usize {
+        let of_key = |key: &usize| match schema.field(*key).data_type() {
             kind if (is_whole(kind) || *kind == DataType::Utf8View) && !nulls_match => {
-                key.len() * size_of::<i64>()
+                rows.rows * size_of::<i64>()
             }
-            _ => 4 * key.len() * SLOT_BYTES + 2 * sizes::all_bytes(key),
+            _ => 6 * rows.rows * SLOT_BYTES + 2 * rows.long_bytes(*key),
         };
-        rows.num_rows() * size_of::<u64>() + keys.iter().map(|key| of_key(rows.column(*key))).sum::<usize>()
+        rows.rows * size_of::<u64>() + keys.iter().map(of_key).sum::<usize>()
     }
 
     pub fn of(keys: impl IntoIterator<Item = Column>, rows: usize, nulls_match: bool) -> Result<Keys> {
@@ -87,33 +90,9 @@ impl Keys {
         Ok(Keys { columns, texts, hashes, nulls })
     }
 
-    /// The least key and the greatest, if the key is one number.
-    pub fn ends(&self) -> Option<[i64; 2]> {
-        let ([column], []) = (&self.columns[..], &self.texts[..]) else { return None };
-        let first = *column.first()?;
-        Some(simd!({
-            let [mut least, mut greatest] = [first; 2];
-            for key in &column[..] {
-                (least, greatest) = (least.min(*key), greatest.max(*key));
-            }
-            [least, greatest]
-        }))
-    }
-
     /// Whether keys with equal hashes are equal.
     pub fn hashes_are_exact(&self) -> bool {
         self.columns.len() <= 1 && self.texts.is_empty()
-    }
-
-    /// Keys that lie close together, as a dimension's do, then each have a slot to themselves. So a batch
-    /// takes one round, and its rows stay in their order.
-    pub fn hash_by_low_bits(&mut self, slots: usize) {
-        simd!({
-            let bits = slots.trailing_zeros();
-            for (hash, key) in self.hashes.iter_mut().zip(&self.columns[0][..]) {
-                *hash = (*key as u64).rotate_right(bits);
-            }
-        })
     }
 }
 

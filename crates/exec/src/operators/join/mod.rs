@@ -34,6 +34,9 @@
 //! date or timestamp columns of the two sides.
 //! Such a join with an empty build side ends at once.
 //!
+//! An estimate cannot say how many rows those filters will leave. So before it indexes a large build side, a join reads as
+//! much of the probe side. If that ends first, the sides change places.
+//!
 //! Where a key has many build rows, inequalities between the sides narrow them by a [sorted lookup](sorted).
 //!
 //! A build side that is the same for all the runs of an attempt is built by one of them, and [shared](crate::shared).
@@ -41,7 +44,9 @@
 //! The output is in no particular order.
 
 mod columns;
+mod held;
 mod keys;
+mod packing;
 mod probe;
 mod sorted;
 mod spilled;
@@ -49,28 +54,25 @@ mod table;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Grain};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
-use berth_types::{KeySet, RuntimeFilter, Test};
+use berth_types::{RuntimeFilter, Test};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::split_conjunction;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use self::columns::{BUILD, BuildRows, Columns, PROBE};
-use self::keys::{Keys, whole_numbers};
+use self::held::{Held, compacted};
+use self::keys::Keys;
 use self::probe::Prober;
 use self::sorted::Bound;
 use self::table::JoinTable;
+use super::morsels::SizedBy;
 use super::streams::{BATCH_ROWS, Output, Reader, generate};
-use super::{
-    BatchStream, ChunkStream, Expr, Operator, Run, buffered_bytes, column_of, compacted, decode, morsels,
-    push_down,
-};
+use super::{BatchStream, ChunkStream, Expr, Inputs, Operator, Run, column_of, decode, morsels, push_down};
 use crate::bounds::expansion::{batch_rows, portions};
 use crate::encoding::Functions;
 use crate::memory::Share;
@@ -79,6 +81,8 @@ use crate::waiting::picked_bytes;
 
 /// Arrow's offsets and the table's links have 32 bits.
 const BUILD_BYTES_MAX: usize = i32::MAX as usize;
+/// A table of fewer rows is built in microseconds.
+const SWAPPED_ROWS_MIN: usize = 2048;
 
 struct Join {
     sides: [Side; 2],
@@ -146,8 +150,9 @@ impl Operator for Join {
         &self.output.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
-        self.sides.iter().all(|side| side.input.reads_only(inputs))
+    fn reads_only(&self, inputs: &Inputs) -> bool {
+        let [build, probe] = self.sides.each_ref().map(|side| side.input.reads_only(inputs));
+        probe && (build || inputs.built_once.is_some_and(|same| self.is_built_once(same)))
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
@@ -185,7 +190,12 @@ impl Join {
             };
             run.waiting.count(rows.map_ok(with_bytes)).boxed()
         };
-        morsels::start_each(&*self, run, start.clone()).unwrap_or_else(|| start(run))
+        match run.shared.as_ref().is_some_and(|all| self.is_built_once(&all.same_inputs)) {
+            true => start(run),
+            false => {
+                morsels::start_each(&*self, run, SizedBy::Input, start.clone()).unwrap_or_else(|| start(run))
+            }
+        }
     }
 
     async fn join(
@@ -195,12 +205,9 @@ impl Join {
         grains: Option<&[Grain]>,
         output: &Output<Chunk>,
     ) -> Result<()> {
-        let [build, probe] = &self.sides;
         let [for_build, mut for_probe] =
             [BUILD, PROBE].map(|side| self.runtime_filters_for(side, from_above));
-        let is_same = |all: &&Arc<crate::shared::Shared>| build.input.reads_only(&all.same_inputs);
-        let shared = run.shared.as_ref().filter(|_| build.preserves.is_none()).filter(is_same);
-        let mut shared = match shared {
+        let mut shared = match run.shared.as_ref().filter(|all| self.is_built_once(&all.same_inputs)) {
             Some(all) => Some(all.of::<Shared>(self).lock_owned().await),
             None => None,
         };
@@ -208,15 +215,23 @@ impl Join {
         let built = match found.filter(|(read_through, _)| are_same(read_through, &for_build)) {
             Some((_, built)) => built,
             None => {
-                let (mut input, mut share) =
-                    (Reader::new(build.input.clone().start(run, for_build.clone())), run.share());
-                let rows = self.buffer(&mut input, &mut share).await?;
+                let input = self.read(BUILD, run, for_build.clone(), grains.filter(|_| shared.is_none()));
+                let (mut input, mut share) = (Reader::new(input), run.share());
+                let rows = self.buffer(&mut input, &mut share, None).await?;
                 if input.has_more().await? {
                     drop(shared);
                     return Box::pin(self.spill((rows, input), (run, for_probe), share, output)).await;
                 }
+                let mut filters_share = run.share();
+                let runtime_filters = self.runtime_filters(&rows, &mut filters_share);
+                if shared.is_none() && rows.rows >= SWAPPED_ROWS_MIN {
+                    let probe = self.read(PROBE, run, [for_probe, runtime_filters].concat(), grains);
+                    return Box::pin(self.on_smaller_side((rows, probe), run, grains.is_some(), output))
+                        .await;
+                }
+                let _held = vec![share, filters_share];
                 let built = self.index(rows, grains.is_some()).await?;
-                let built = built.map(|built| Arc::new(self.with_runtime_filters(built, share, run)));
+                let built = built.map(|built| Arc::new(Built { runtime_filters, _held, ..built }));
                 shared.into_iter().for_each(|mut shared| *shared = Some((for_build.clone(), built.clone())));
                 built
             }
@@ -224,37 +239,61 @@ impl Join {
         let Some(built) = built else { return Ok(()) };
         for_probe.extend(built.runtime_filters.iter().cloned());
         let mut prober = Prober::new(self, built).await?;
-        prober
-            .probe_all(
-                probe.input.clone().start_chunks(run, for_probe, self.probe_grains(grains)),
-                None,
-                output,
-            )
-            .await
+        prober.probe_all(self.read(PROBE, run, for_probe, grains), None, output).await
     }
 
-    fn probe_grains(&self, of_output: Option<&[Grain]>) -> Vec<Grain> {
-        let Side { input, keys, .. } = &self.sides[PROBE];
+    /// Whether runs that are given the `same` rows of those inputs can use one table.
+    fn is_built_once(&self, same: &[bool]) -> bool {
+        let Side { input, preserves, .. } = &self.sides[BUILD];
+        preserves.is_none() && input.reads_only(&Inputs { allowed: same, built_once: None })
+    }
+
+    /// `build` is all of that side, and has been reserved with room for its table.
+    async fn on_smaller_side(
+        &self,
+        (build, probe): (Held, ChunkStream),
+        run: &Run,
+        keeps_forms: bool,
+        output: &Output<Chunk>,
+    ) -> Result<()> {
+        let (swapped, mut rest, mut share) = (self.swapped(), Reader::new(probe), run.share());
+        let first = swapped.buffer(&mut rest, &mut share, Some(&build)).await?;
+        let (join, indexed, probing, mut passing_share) = match rest.has_more().await? {
+            true => (self, build, first, Some(share)),
+            false => (&swapped, first, build, None),
+        };
+        let Some(built) = join.index(indexed, keeps_forms).await? else { return Ok(()) };
+        let rest = rest.into_stream().inspect(move |_| drop(passing_share.take()));
+        let rows = stream::iter(probing.chunks).map(Ok).chain(rest).boxed();
+        Prober::new(join, built.into()).await?.probe_all(rows, None, output).await
+    }
+
+    /// Starts a side. `of_output` are the grains of the join's own reader.
+    fn read(
+        &self,
+        side: usize,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        of_output: Option<&[Grain]>,
+    ) -> ChunkStream {
+        let Side { input, keys, .. } = &self.sides[side];
         let mut grains = vec![Grain::Presence; input.schema().fields().len()];
-        for (at, (_, column)) in
-            self.output.sources.iter().enumerate().filter(|(_, source)| source.0 == PROBE)
+        for (at, (_, column)) in self.output.sources.iter().enumerate().filter(|(_, source)| source.0 == side)
         {
             grains[*column] = grains[*column].min(of_output.map_or(Grain::Exact, |wanted| wanted[at]));
         }
         let tested = self.condition.iter().flat_map(|(_, columns)| &columns.sources);
-        let tested = tested.filter(|(side, _)| *side == PROBE).map(|(_, column)| column);
+        let tested = tested.filter(|source| source.0 == side).map(|(_, column)| column);
         keys.iter().chain(tested).for_each(|column| grains[*column] = Grain::Exact);
-        grains
+        input.clone().start_chunks(run, filters, grains)
     }
 
-    /// `share` has its rows and its table.
-    fn with_runtime_filters(&self, built: Built, share: Share, run: &Run) -> Built {
-        let (mut runtime_filters, mut filters_share) = (Vec::new(), run.share());
-        if self.needs_match() {
-            runtime_filters.extend(self.key_filters(&built.table.keys, &mut filters_share));
-            runtime_filters.extend(self.range_filters(&built.rows.rows));
+    /// For the probe side.
+    fn runtime_filters(&self, build: &Held, share: &mut Share) -> Vec<RuntimeFilter> {
+        match self.needs_match() {
+            true => [self.key_filters(build, share), self.range_filters(build)].concat(),
+            false => Vec::new(),
         }
-        Built { runtime_filters, _held: vec![share, filters_share], ..built }
     }
 
     /// Whether a probe row without a match leaves no trace.
@@ -275,79 +314,93 @@ impl Join {
         }
     }
 
-    /// As many batches of the build side as fit in `share` with their table, and at least one.
-    async fn buffer(&self, input: &mut Reader, share: &mut Share) -> Result<Vec<RecordBatch>> {
-        let (mut batches, mut count, mut bytes) = (Vec::new(), 0, 0);
-        let Side { input: side, keys, .. } = &self.sides[BUILD];
-        let copies_whole =
-            side.schema().fields().iter().any(|field| sizes::is_copied_whole(field.data_type()));
+    /// As many chunks of the build side as fit in `share` with their table. That is at least one, unless they are of use
+    /// only while they would make a better table than a `rival`.
+    async fn buffer(
+        &self,
+        input: &mut Reader<Chunk>,
+        share: &mut Share,
+        rival: Option<&Held>,
+    ) -> Result<Held> {
+        let (mut held, Side { input: side, keys, .. }) = (Held::default(), &self.sides[BUILD]);
+        let schema = side.schema();
+        let copies_whole = schema.fields().iter().any(|field| sizes::is_copied_whole(field.data_type()));
         while let Some(whole) = input.next().await? {
             // A hot key's rows may be read back from a spill as one batch.
-            let rows = whole.slice(0, whole.num_rows().min(BATCH_ROWS));
-            let own = buffered_bytes(&rows);
-            // Batches are concatenated, which copies all but the text of views.
-            let copy =
-                if copies_whole { own } else { own.min(rows.num_rows() * rows.num_columns() * SLOT_BYTES) };
-            let more =
-                own + copy + Keys::bytes(&rows, keys, self.nulls_match) + Bound::bytes(&self.bounds, &rows);
-            let total = bytes + more + JoinTable::bytes(count + rows.num_rows());
-            if batches.is_empty() {
-                share.require(total)?;
-            } else if total > BUILD_BYTES_MAX || !share.fits(total)? {
+            let count = whole.rows.min(BATCH_ROWS);
+            if rival
+                .is_some_and(|rival| held.rows + count > rival.rows / 10 * 9 || held.bytes > 2 * rival.bytes)
+            {
                 input.put_back(whole);
                 break;
             }
-            (count, bytes) = (count + rows.num_rows(), bytes + more);
-            batches.push(compacted(&rows)?);
-            input.put_back(whole.slice(rows.num_rows(), whole.num_rows() - rows.num_rows()));
+            let (rows, own) = compacted(&whole.slice(0, count));
+            // Chunks are concatenated, which copies all but the text of views.
+            let copy = if copies_whole { own } else { own.min(count * rows.columns.len() * SLOT_BYTES) };
+            let more = own
+                + copy
+                + Keys::bytes(&rows, schema, keys, self.nulls_match)
+                + Bound::bytes(&self.bounds, count, own);
+            let total = held.bytes + more + JoinTable::bytes(held.rows + count);
+            if held.rows == 0 && rival.is_none() {
+                share.require(total)?;
+            } else if total > BUILD_BYTES_MAX
+                || !share.fits(total).or_else(|cause| rival.map(|_| false).ok_or(cause))?
+            {
+                input.put_back(whole);
+                break;
+            }
+            (held.rows, held.bytes) = (held.rows + count, held.bytes + more);
+            held.chunks.push(rows);
+            if count < whole.rows {
+                input.put_back(whole.slice(count, whole.rows - count));
+            }
         }
-        Ok(batches)
+        Ok(held)
     }
 
     /// `None` if the join can give nothing with these build rows.
-    async fn index(&self, mut batches: Vec<RecordBatch>, keeps_forms: bool) -> Result<Option<Built>> {
-        let rows = match batches.len() {
-            0 if self.needs_match() => return Ok(None),
-            1 => batches.swap_remove(0),
-            _ => concat_batches(self.sides[BUILD].input.schema(), &std::mem::take(&mut batches))?,
-        };
-        let keys =
-            self.sides[BUILD].keys.iter().map(|key| berth_columns::Column::Plain(rows.column(*key).clone()));
-        let table = JoinTable::build(Keys::of(keys, rows.num_rows(), self.nulls_match)?).await;
-        let rows = BuildRows::new(rows, keeps_forms);
+    async fn index(&self, rows: Held, keeps_forms: bool) -> Result<Option<Built>> {
+        if rows.rows == 0 && self.needs_match() {
+            return Ok(None);
+        }
+        let Side { input, keys, .. } = &self.sides[BUILD];
+        let rows = rows.joined(input.schema(), keeps_forms).await?;
+        let keys = keys.iter().map(|key| rows.columns[*key].clone()).collect();
+        let table = JoinTable::build(keys, rows.rows, self.nulls_match).await?;
+        let rows = BuildRows { rows, keeps_forms };
         Ok(Some(Built { rows, table, runtime_filters: Vec::new(), _held: Vec::new() }))
     }
 
     /// For each key of a plain type, a filter that passes the `build` side's values, if memory allows.
-    fn key_filters(&self, build: &Keys, share: &mut Share) -> Vec<RuntimeFilter> {
+    fn key_filters(&self, build: &Held, share: &mut Share) -> Vec<RuntimeFilter> {
         let (Side { input, keys, .. }, mut bytes) = (&self.sides[PROBE], 0);
-        let runtime_filter = |(column, values): (&usize, &arrow::buffer::ScalarBuffer<i64>)| {
-            let keys = match input.schema().field(*column).data_type() {
-                DataType::Utf8View => KeySet::of_texts(values.iter().map(|hash| *hash as u64))?,
-                kind if keys::is_whole(kind) => KeySet::of(values)?,
-                _ => return None,
-            };
+        let runtime_filter = |(column, own): (&usize, &usize)| {
+            let keys = build.key_set(*own, input.schema().field(*column).data_type())?;
             share.require(bytes + keys.bytes()).ok()?;
             bytes += keys.bytes();
-            Some(RuntimeFilter { column: *column, test: Test::Among(Arc::new(keys)) })
+            Some(RuntimeFilter { column: *column, test: Test::Among(keys) })
         };
-        keys.iter().zip(&build.columns).filter(|_| !self.nulls_match).filter_map(runtime_filter).collect()
+        keys.iter()
+            .zip(&self.sides[BUILD].keys)
+            .filter(|_| !self.nulls_match)
+            .filter_map(runtime_filter)
+            .collect()
     }
 
     /// Ranges for the probe side, from inequalities: `probe.x > build.y` needs `probe.x >= min(build.y)`.
-    fn range_filters(&self, build: &RecordBatch) -> Vec<RuntimeFilter> {
+    fn range_filters(&self, build: &Held) -> Vec<RuntimeFilter> {
         let Some((condition, Columns { schema, sources })) = &self.condition else { return Vec::new() };
         let bound = |part: &Expr| {
             let comparison = part.downcast_ref::<BinaryExpr>()?;
             let [a, b] =
                 [comparison.left(), comparison.right()].map(|side| Some(sources[column_of(side, schema)?]));
             let (column, operator, values) = match (a?, b?) {
-                ((PROBE, column), (BUILD, values)) => (column, *comparison.op(), build.column(values)),
-                ((BUILD, values), (PROBE, column)) => (column, comparison.op().swap()?, build.column(values)),
+                ((PROBE, column), (BUILD, values)) => (column, *comparison.op(), values),
+                ((BUILD, values), (PROBE, column)) => (column, comparison.op().swap()?, values),
                 _ => return None,
             };
-            // The arbitrary value in a NULL's slot can only widen the range.
-            let values = whole_numbers(values)?;
+            let values = build.whole_numbers(values)?;
             let range = match operator {
                 Comparison::Gt | Comparison::GtEq => *values.iter().min()?..=i64::MAX,
                 Comparison::Lt | Comparison::LtEq => i64::MIN..=*values.iter().max()?,

@@ -66,7 +66,7 @@ impl<'a> Prober<'a> {
             Some((_, columns)) => Sorted::new(&join.bounds, columns, rows, table).await?,
             None => None,
         };
-        let has_match = vec![false; if join.sides[BUILD].preserves.is_some() { rows.num_rows() } else { 0 }];
+        let has_match = vec![false; if join.sides[BUILD].preserves.is_some() { rows.rows } else { 0 }];
         Ok(Prober { join, built, has_match, sorted, dictionary: None })
     }
 
@@ -121,11 +121,32 @@ impl<'a> Prober<'a> {
 
     fn keys_of(&self, rows: &Chunk) -> Result<Keys> {
         let keys = self.join.sides[PROBE].keys.iter().map(|key| rows.columns[*key].clone());
-        Keys::of(keys, rows.rows, self.join.nulls_match)
+        self.built.table.keys_of(keys.collect(), rows.rows)
+    }
+
+    /// Whether a lookup would give each of `rows` once, and do nothing else. BI tools join much that they do not read.
+    fn changes_nothing(&self, rows: &Chunk) -> bool {
+        let Join { sides: [build, probe], output, emits_pairs, condition, .. } = self.join;
+        let all_match = || match probe.keys[..] {
+            [key] if let Column::Numbers(keys) = &rows.columns[key] => self.built.table.has_all(keys),
+            _ => false,
+        };
+        build.preserves.is_none()
+            && output.sources.iter().all(|(side, _)| *side == PROBE)
+            && if self.join.needs_match() { condition.is_none() && all_match() } else { *emits_pairs }
+    }
+
+    fn without_build(&self, rows: &Chunk, picked: Vec<u32>) -> Result<Option<Chunk>> {
+        let picks = Picks { count: picked.len(), build: None, probe: of_probe(rows, picked), marks: &[] };
+        (picks.count > 0).then(|| self.join.output.gather(&picks)).transpose()
     }
 
     /// All the output for these rows.
     fn look_up(&mut self, rows: &Chunk) -> Result<Option<Chunk>> {
+        if self.changes_nothing(rows) {
+            let all = Picks { count: rows.rows, build: None, probe: Some((rows, None)), marks: &[] };
+            return self.join.output.gather(&all).map(Some);
+        }
         let (join, mut partners) = (self.join, self.links(rows)?);
         let mut matched = bits::test(&partners, |link| link != 0);
         simd!(for link in &mut partners {
@@ -153,8 +174,12 @@ impl<'a> Prober<'a> {
             mark(&mut self.has_match, &pairs_of(&matched)[BUILD]);
         }
         if !join.emits_pairs {
-            let marks = join.sides[PROBE].preserves.map(|_| Vec::from_iter(&matched));
-            return self.preserved_of_probe(rows, &marks.unwrap_or_default());
+            return match join.sides[PROBE].preserves {
+                Some(Preserved::Matched) => self.without_build(rows, bits::positions(&matched)),
+                Some(Preserved::Unmatched) => self.without_build(rows, bits::positions(&!&matched)),
+                Some(Preserved::AllMarked) => self.preserved_of_probe(rows, &Vec::from_iter(&matched)),
+                None => Ok(None),
+            };
         }
         let partners =
             UInt32Array::new(partners.into(), (count < rows.rows).then(|| NullBuffer::new(matched)));
@@ -180,8 +205,8 @@ impl<'a> Prober<'a> {
                 *rows_seen += rows.rows;
                 if *rows_seen >= entries.len() {
                     if links.is_empty() {
-                        *links =
-                            table.look_up(Keys::of([Column::Plain(entries.clone())], entries.len(), false)?);
+                        *links = table
+                            .look_up(table.keys_of(vec![Column::Plain(entries.clone())], entries.len())?);
                     }
                     let links = &links[..];
                     return Ok(super::table::without_nulls(

@@ -16,7 +16,7 @@
 //!
 //! Invariant: the lookup only narrows the candidates. Keys and the whole condition are still tested for each.
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, Rows, SortField};
 use berth_columns::Chunk;
@@ -32,7 +32,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use super::columns::{BUILD, Columns, PROBE};
 use super::keys::{is_whole, whole_numbers};
 use super::table::{JoinTable, Pairs, ProbeCursor, ROWS_BETWEEN_PAUSES};
-use crate::operators::{Expr, buffered_bytes, evaluate};
+use crate::operators::{Expr, evaluate};
 use crate::quantum::pause;
 
 /// Testing so few rows of a key one by one costs less than sorting them.
@@ -121,10 +121,10 @@ impl Bound {
         })
     }
 
-    /// At most what the lookup takes for these build rows.
-    pub fn bytes(bounds: &[Bound], rows: &RecordBatch) -> usize {
+    /// At most what the lookup takes for so many build rows, of so many bytes.
+    pub fn bytes(bounds: &[Bound], rows: usize, bytes: usize) -> usize {
         let copies = bounds.iter().filter(|bound| !is_whole(&bound.kind)).count();
-        bounds.len().min(1) * rows.num_rows() * BYTES_FOR_EACH_ROW + copies * 2 * buffered_bytes(rows)
+        bounds.len().min(1) * rows * BYTES_FOR_EACH_ROW + copies * 2 * bytes
     }
 
     /// `None` if the operand fails for some row. That may be one that is in no pair, so it is for the condition to say.
@@ -179,7 +179,7 @@ impl<'a> Sorted<'a> {
     pub async fn new(
         bounds: &'a [Bound],
         columns: &'a Columns,
-        build: &RecordBatch,
+        build: &Chunk,
         table: &JoinTable,
     ) -> Result<Option<Sorted<'a>>> {
         if bounds.is_empty() || table.chains().all(|mut chain| chain.nth(UNSORTED_CHAIN_MAX).is_none()) {
@@ -187,7 +187,7 @@ impl<'a> Sorted<'a> {
         }
         let (mut scales, mut ranks) = (Vec::new(), [Vec::new(), Vec::new()]);
         for (bound, ranks) in bounds.iter().zip(&mut ranks) {
-            let Some(values) = bound.values(BUILD, &build.clone().into(), columns) else { return Ok(None) };
+            let Some(values) = bound.values(BUILD, build, columns) else { return Ok(None) };
             let scale = Scale::new(bound, &values).await?;
             for start in (0..values.len()).step_by(ROWS_BETWEEN_PAUSES) {
                 let some = values.slice(start, ROWS_BETWEEN_PAUSES.min(values.len() - start));
@@ -196,7 +196,7 @@ impl<'a> Sorted<'a> {
             }
             scales.push(scale);
         }
-        let (mut starts, mut rows) = (vec![0], Vec::with_capacity(build.num_rows()));
+        let (mut starts, mut rows) = (vec![0], Vec::with_capacity(build.rows));
         for chain in table.chains() {
             let start = rows.len();
             rows.extend(chain.map(|row| (ranks[0][row as usize], row)));

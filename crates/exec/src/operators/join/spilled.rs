@@ -11,7 +11,6 @@
 //!  probe   █████ 7
 //! ```
 
-use arrow::array::RecordBatch;
 use berth_columns::Chunk;
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
@@ -19,11 +18,12 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::Join;
 use super::columns::{BUILD, PROBE};
+use super::held::Held;
 use super::probe::Prober;
 use crate::memory::Share;
-use crate::operators::Run;
 use crate::operators::partitioner::Partitioner;
 use crate::operators::streams::{Output, Reader};
+use crate::operators::{BatchStream, ChunkStream, Run};
 use crate::spill::Spilled;
 
 /// Partitions of the join's first and second input that have the same keys.
@@ -37,25 +37,31 @@ impl Join {
     /// `first` are the rows of the build side that did fit, in `share`.
     pub(super) async fn spill(
         &self,
-        (first, mut rest): (Vec<RecordBatch>, Reader),
+        (first, mut rest): (Held, Reader<Chunk>),
         (run, runtime_filters): (&Run, Vec<RuntimeFilter>),
         mut share: Share,
         output: &Output<Chunk>,
     ) -> Result<()> {
         let build = self.partition(BUILD, (first, &mut rest), 0, run, &mut share).await?;
-        let mut probe = Reader::new(self.sides[PROBE].input.clone().start(run, runtime_filters));
-        let probe = self.partition(PROBE, (Vec::new(), &mut probe), 0, run, &mut share).await?;
+        let mut probe = Reader::new(chunks(self.sides[PROBE].input.clone().start(run, runtime_filters)));
+        let probe = self.partition(PROBE, (Held::default(), &mut probe), 0, run, &mut share).await?;
         let (mut pending, swapped) = (pairs([build, probe], 1), self.swapped());
         while let Some(Pair { sides, level, is_hot }) = pending.pop() {
             let is_swapped = weight(&sides[PROBE]) < weight(&sides[BUILD]);
             let (join, [build, probe]) =
                 if is_swapped { (&swapped, [&sides[1], &sides[0]]) } else { (self, sides.each_ref()) };
-            let (mut rest, mut marks) = (Reader::new(build.read()), Vec::new());
-            let mut part = join.buffer(&mut rest, &mut share).await?;
+            let (mut rest, mut marks) = (Reader::new(chunks(build.read())), Vec::new());
+            let mut part = join.buffer(&mut rest, &mut share, None).await?;
             if rest.has_more().await? && !is_hot {
                 let build = join.partition(BUILD, (part, &mut rest), level, run, &mut share).await?;
                 let probe = join
-                    .partition(PROBE, (Vec::new(), &mut Reader::new(probe.read())), level, run, &mut share)
+                    .partition(
+                        PROBE,
+                        (Held::default(), &mut Reader::new(chunks(probe.read()))),
+                        level,
+                        run,
+                        &mut share,
+                    )
                     .await?;
                 pending.extend(pairs(if is_swapped { [probe, build] } else { [build, probe] }, level + 1));
                 continue;
@@ -63,14 +69,13 @@ impl Join {
             loop {
                 let is_last = !rest.has_more().await?;
                 if let Some(built) = join.index(part, false).await? {
-                    let (mut prober, rows) =
-                        (Prober::new(join, built.into()).await?, probe.read().map_ok(Chunk::from));
-                    prober.probe_all(rows.boxed(), Some((&mut marks, is_last)), output).await?;
+                    let mut prober = Prober::new(join, built.into()).await?;
+                    prober.probe_all(chunks(probe.read()), Some((&mut marks, is_last)), output).await?;
                 }
                 if is_last {
                     break;
                 }
-                part = join.buffer(&mut rest, &mut share).await?;
+                part = join.buffer(&mut rest, &mut share, None).await?;
             }
         }
         Ok(())
@@ -79,7 +84,7 @@ impl Join {
     async fn partition(
         &self,
         side: usize,
-        (first, rest): (Vec<RecordBatch>, &mut Reader),
+        (first, rest): (Held, &mut Reader<Chunk>),
         level: usize,
         run: &Run,
         share: &mut Share,
@@ -87,15 +92,19 @@ impl Join {
         let side = &self.sides[side];
         let mut partitioner = Partitioner::new(run, side.input.schema(), side.keys.clone(), level)?
             .spreading_nulls(!self.nulls_match);
-        for rows in first {
-            partitioner.push(&rows).await?;
+        for rows in first.chunks {
+            partitioner.push(&rows.to_batch(side.input.schema())?).await?;
         }
         share.free();
         while let Some(rows) = rest.next().await? {
-            partitioner.push(&rows).await?;
+            partitioner.push(&rows.to_batch(side.input.schema())?).await?;
         }
         partitioner.finish()
     }
+}
+
+fn chunks(batches: BatchStream) -> ChunkStream {
+    batches.map_ok(Chunk::from).boxed()
 }
 
 fn pairs(sides: [Vec<Spilled>; 2], level: usize) -> Vec<Pair> {

@@ -14,19 +14,27 @@
 //! more pairs than the batch has rows. Rounds compare only hashes, and the pairs' keys are compared afterwards.
 //!
 //! Where one partner is all that a row can have or needs, it is *looked up* instead: it stops at its first match, and the
-//! links of a whole batch are fetched in vectors. If the keys are *dense*, a key's low bits are its slot, and one that is
-//! within their range needs no comparison.
+//! links of a whole batch are fetched in vectors. If the keys are *dense*, each in their range has a slot to itself, and
+//! needs no comparison.
 //!
 //! Invariant: a row with a NULL key is in no chain and follows none, so it matches nothing.
 
 use arrow::buffer::NullBuffer;
-use berth_columns::{Numbers, bits, simd};
+use berth_columns::{Column, Numbers, bits, simd};
+use datafusion::error::Result;
 
-use super::keys::{Keys, is_whole, same_text};
+use super::keys::{Keys, same_text};
+use super::packing::{Digit, Packing};
 use crate::quantum::pause;
 
 /// Mostly empty, so that a row without a match is seldom compared with anything.
 const SLOTS_FOR_EACH_ROW: usize = 3;
+/// A table is emptier still while it stays in a core's first cache.
+const SLOTS_FOR_EACH_OF_FEW_ROWS: usize = 16;
+const FEW_SLOTS_MAX: usize = 8192;
+/// With more of the rows behind another in their slot, the keys are too uneven to stay in order.
+const COLLIDING_PERCENT_MAX: usize = 40;
+const ROWS_LINKED_TOGETHER: usize = 4096;
 const LONG_CHAIN: usize = 32;
 pub(super) const ROWS_BETWEEN_PAUSES: usize = 64 << 10;
 
@@ -34,8 +42,9 @@ pub(super) struct JoinTable {
     pub keys: Keys,
     first: Vec<u32>,
     next: Vec<u32>,
-    /// The least key and the greatest, if they are dense.
-    dense: Option<[i64; 2]>,
+    nulls_match: bool,
+    packing: Option<Packing>,
+    dense: Option<Digit>,
     /// Whether no two rows have one hash.
     is_unique: bool,
 }
@@ -58,21 +67,42 @@ impl JoinTable {
     }
 
     /// There must be fewer than `u32::MAX` rows. Those with a NULL key are in no chain.
-    pub async fn build(mut keys: Keys) -> JoinTable {
+    pub async fn build(columns: Vec<Column>, rows: usize, nulls_match: bool) -> Result<JoinTable> {
+        let mut packing = if nulls_match { None } else { Packing::of(&columns) };
+        let dense = packing.as_mut().and_then(|packing| packing.make_dense(slots(rows)));
+        let keys = keys_of(packing.as_ref(), columns, rows, nulls_match)?;
+        Ok(JoinTable::of(keys, packing, dense, nulls_match).await)
+    }
+
+    async fn of(keys: Keys, packing: Option<Packing>, dense: Option<Digit>, nulls_match: bool) -> JoinTable {
         let rows = keys.hashes.len();
-        let dense = keys.ends().filter(|[least, greatest]| greatest.abs_diff(*least) < slots(rows) as u64);
-        if dense.is_some() {
-            keys.hash_by_low_bits(slots(rows));
-        }
-        let mut table =
-            JoinTable { keys, first: vec![0; slots(rows)], next: vec![0; rows], dense, is_unique: true };
-        for start in (0..rows).step_by(ROWS_BETWEEN_PAUSES) {
-            let rows = start..rows.min(start + ROWS_BETWEEN_PAUSES);
-            table.link(rows.clone());
-            table.is_unique = table.is_unique && table.are_new(rows);
+        let (first, next) = (vec![0; slots(rows)], vec![0; rows]);
+        let mut table = JoinTable { keys, first, next, nulls_match, packing, dense, is_unique: true };
+        let (mut is_on_trial, mut start, mut colliding) = (table.packing.is_some() && dense.is_none(), 0, 0);
+        while start < rows {
+            let some = start..rows.min(start + ROWS_LINKED_TOGETHER);
+            table.link(some.clone());
+            if table.is_unique {
+                let behind = bits::test(&table.next[some.clone()], |link| link != 0);
+                colliding += behind.count_set_bits();
+                table.is_unique = behind.set_indices().all(|at| table.is_new(start + at));
+            }
+            start = some.end;
+            if let Some(packing) = table.packing.as_mut().filter(|_| is_on_trial)
+                && (!table.is_unique || 100 * colliding > COLLIDING_PERCENT_MAX * rows)
+            {
+                packing.scramble(&mut table.keys);
+                table.first.fill(0);
+                (is_on_trial, start, table.is_unique) = (false, 0, true);
+            }
             pause().await;
         }
         table
+    }
+
+    /// Those of a probe chunk, in the form that its own have.
+    pub fn keys_of(&self, columns: Vec<Column>, rows: usize) -> Result<Keys> {
+        keys_of(self.packing.as_ref(), columns, rows, self.nulls_match)
     }
 
     fn link(&mut self, rows: std::ops::Range<usize>) {
@@ -83,14 +113,10 @@ impl JoinTable {
         }
     }
 
-    /// Whether it is quick to see that none of `rows` has the hash of an earlier row.
-    fn are_new(&self, rows: std::ops::Range<usize>) -> bool {
-        let hashes = &self.keys.hashes;
-        bits::test(&self.next[rows.clone()], |link| link != 0).set_indices().all(|at| {
-            let row = rows.start + at;
-            let mut earlier = self.chain(self.next[row]).enumerate();
-            earlier.all(|(steps, other)| steps < LONG_CHAIN && hashes[other as usize] != hashes[row])
-        })
+    /// Whether it is quick to see that no earlier row has its hash.
+    fn is_new(&self, row: usize) -> bool {
+        let (hashes, mut earlier) = (&self.keys.hashes, self.chain(self.next[row]).enumerate());
+        earlier.all(|(steps, other)| steps < LONG_CHAIN && hashes[other as usize] != hashes[row])
     }
 
     fn chain(&self, link: u32) -> impl Iterator<Item = u32> + Send {
@@ -105,22 +131,19 @@ impl JoinTable {
     pub fn look_up(&self, keys: Keys) -> Vec<u32> {
         let mut links = vec![0; keys.hashes.len()];
         let Some(last_row) = self.next.len().checked_sub(1) else { return links };
-        if let Some(link_of) = self.dense_links() {
-            simd!({
-                let link_of = { link_of };
-                for (link, key) in links.iter_mut().zip(&keys.columns[0][..]) {
-                    *link = link_of(*key);
-                }
-            });
-            return without_nulls(links, &keys.nulls);
-        }
-        let mut differs = vec![false; links.len()];
         simd!({
-            let (first, hashes, shift) = (&self.first[..], &self.keys.hashes[..=last_row], self.shift());
+            let (first, shift) = (&self.first[..], self.shift());
             let last_slot = first.len().checked_sub(1).expect("it has slots");
             for (link, hash) in links.iter_mut().zip(&keys.hashes) {
                 *link = first[(hash.wrapping_shr(shift) as usize).min(last_slot)];
             }
+        });
+        if self.dense.is_some() {
+            return without_nulls(links, &keys.nulls);
+        }
+        let mut differs = vec![false; links.len()];
+        simd!({
+            let hashes = &self.keys.hashes[..=last_row];
             for ((differs, link), hash) in differs.iter_mut().zip(&links).zip(&keys.hashes) {
                 *differs = (*link != 0) & (hashes[(link.wrapping_sub(1) as usize).min(last_row)] != *hash);
             }
@@ -159,17 +182,17 @@ impl JoinTable {
 
     /// The same without widening or hashing them, if the keys are dense.
     pub fn look_up_narrow(&self, keys: &Numbers) -> Option<Vec<u32>> {
-        let link_of = self.dense_links().filter(|_| is_whole(&keys.kind))?;
-        Some(without_nulls(keys.map(link_of), &keys.nulls))
+        let (digit, first) = (self.dense?, &self.first[..]);
+        let links = keys.map(move |key| first.get(digit.of(key) as usize).copied().unwrap_or(0));
+        Some(without_nulls(links, &keys.nulls))
     }
 
-    #[inline(always)]
-    fn dense_links(&self) -> Option<impl Fn(i64) -> u32 + Copy> {
-        let ([least, greatest], first) = (self.dense?, &self.first[..]);
-        let span = greatest.abs_diff(least);
-        Some(move |key: i64| {
-            let link = first.get(key as usize & first.len().wrapping_sub(1)).copied().unwrap_or(0);
-            std::hint::select_unpredictable(key.wrapping_sub(least) as u64 <= span, link, 0)
+    /// Whether their range shows that each of `keys` has exactly one partner.
+    pub fn has_all(&self, keys: &Numbers) -> bool {
+        self.dense.is_some_and(|digit| {
+            let is_full =
+                self.is_unique && self.keys.nulls.is_none() && digit.count == self.next.len() as u64;
+            is_full && keys.nulls.is_none() && digit.of(keys.least).max(digit.of(keys.greatest)) < digit.count
         })
     }
 
@@ -186,10 +209,7 @@ impl JoinTable {
         self.first.iter().map(|link| self.chain(*link))
     }
 
-    pub fn probe(&self, mut keys: Keys) -> ProbeCursor {
-        if self.dense.is_some() {
-            keys.hash_by_low_bits(self.first.len());
-        }
+    pub fn probe(&self, keys: Keys) -> ProbeCursor {
         let (mut walking, mut count, shift) = (vec![(0, 0); keys.hashes.len()], 0, self.shift());
         for (row, hash) in keys.hashes.iter().enumerate() {
             let link = self.first[(hash >> shift) as usize];
@@ -291,8 +311,18 @@ pub(super) fn without_nulls(mut links: Vec<u32>, nulls: &Option<NullBuffer>) -> 
     links
 }
 
+fn keys_of(packing: Option<&Packing>, columns: Vec<Column>, rows: usize, nulls_match: bool) -> Result<Keys> {
+    match packing {
+        Some(packing) => Ok(packing.keys(&columns, rows)),
+        None => Keys::of(columns, rows, nulls_match),
+    }
+}
+
 fn slots(rows: usize) -> usize {
-    (rows * SLOTS_FOR_EACH_ROW).next_power_of_two().max(2)
+    (rows * SLOTS_FOR_EACH_ROW)
+        .max(FEW_SLOTS_MAX.min(rows * SLOTS_FOR_EACH_OF_FEW_ROWS))
+        .next_power_of_two()
+        .max(2)
 }
 
 /// `keep` is given each pair's position, and its rows.
@@ -312,7 +342,6 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::{BinaryViewArray, Int64Array};
-    use berth_columns::Column;
     use berth_types::hash::mix;
 
     use super::*;
@@ -335,16 +364,12 @@ mod tests {
                 let values = numbers.into_iter().map(|number| base.wrapping_add(number as i64 * stride));
                 Int64Array::new(values.collect(), Some(nulls))
             };
-            let keys = |column: &Int64Array| {
-                Keys::of(
-                    vec![Column::Plain(Arc::new(column.clone())); 1 + draw(2, 2) as usize],
-                    column.len(),
-                    false,
-                )
-            };
+            let keys =
+                |column: &Int64Array| vec![Column::Plain(Arc::new(column.clone())); 1 + draw(2, 2) as usize];
             let build = column(Vec::from_iter((0..draw(3, 200)).map(|row| row / (1 + draw(4, 2)) + 9)), 1000);
             let probe = column(Vec::from_iter((0..300).map(|row| draw(2000 + row, 1100))), 3000);
-            let table = JoinTable::build(keys(&build).unwrap()).await;
+            let table = JoinTable::build(keys(&build), build.len(), false).await.unwrap();
+            let keys = |column: &Int64Array| table.keys_of(keys(column), column.len());
             let [partners, rows] = table.advance(&mut table.probe(keys(&probe).unwrap()), 1 << 20);
             let narrow = table.look_up_narrow(&Numbers::of(&probe).unwrap());
             for links in narrow.into_iter().chain([table.look_up(keys(&probe).unwrap())]) {
@@ -365,7 +390,7 @@ mod tests {
         let twin = [1, (alone(0) ^ alone(1)).rotate_left(32) as i64];
         let keys = |row: [i64; 2]| keys(row.map(|key| vec![key]));
         assert_eq!(keys([0, 0]).hashes, keys(twin).hashes);
-        let table = JoinTable::build(keys([0, 0])).await;
+        let table = JoinTable::of(keys([0, 0]), None, None, false).await;
         let matches = |row| table.advance(&mut table.probe(keys(row)), 8)[0].len();
         assert_eq!((matches([0, 0]), matches(twin)), (1, 0));
         assert_eq!([[0, 0], twin].map(|row| table.look_up(keys(row))[0]), [1, 0]);
@@ -376,10 +401,10 @@ mod tests {
         let texts = ["a", "b", "longer than a view: a", "longer than a view: b"];
         let colliding =
             || Keys { texts: vec![BinaryViewArray::from_iter_values(texts)], ..keys([vec![7; 4]]) };
-        let table = JoinTable::build(colliding()).await;
+        let table = JoinTable::of(colliding(), None, None, false).await;
         let [build, probing] = table.advance(&mut table.probe(colliding()), 64);
         assert_eq!((build.len(), &build), (4, &probing));
         let last = Keys { texts: vec![BinaryViewArray::from_iter_values(&texts[3..])], ..keys([vec![7]]) };
-        assert_eq!(JoinTable::build(last).await.look_up(colliding()), [0, 0, 0, 1]);
+        assert_eq!(JoinTable::of(last, None, None, false).await.look_up(colliding()), [0, 0, 0, 1]);
     }
 }

@@ -1,8 +1,8 @@
 //! The sort, and the top N.
 //!
-//! Rows are sorted in *runs* of a few milliseconds' work, which are merged at the end. When memory is full, the runs in
-//! it are merged into one that is spilled. Its blocks are a 128th of its size, so that one last merge can read dozens
-//! of such runs at once. Only if there are more are some of them merged first, and read twice.
+//! Rows are sorted in *runs* of a few milliseconds' work, which are put together [by ranges](ranges). When memory is full,
+//! the runs in it are merged into one that is spilled. Its blocks are a 128th of its size, so that one last merge can
+//! read dozens of such runs at once. Only if there are more are some of them merged first, and read twice.
 //!
 //! A top N sorts whenever it has 2N rows, and keeps the best N. The first sort key of the last of those is the
 //! *cutoff*, and later rows that sort after it are dropped on arrival. If that key is a table's
@@ -19,6 +19,7 @@
 mod merge;
 mod order;
 mod packed;
+mod ranges;
 
 use std::sync::Arc;
 
@@ -36,7 +37,7 @@ use self::merge::Merge;
 use self::order::{Order, key_column};
 use super::narrow::truths_of;
 use super::streams::{BATCH_ROWS, Output, generate};
-use super::{BatchStream, Operator, Run, buffered_bytes, compacted};
+use super::{BatchStream, Inputs, Operator, Run, buffered_bytes, compacted};
 use crate::bounds::expansion::portions;
 use crate::memory::Share;
 use crate::quantum::pause;
@@ -85,7 +86,7 @@ impl Operator for Sort {
         self.input.schema()
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 
@@ -140,6 +141,19 @@ impl Sort {
         }
         runs.push(&last)?;
         drop(last);
+        if spilled.is_empty()
+            && self.fetch == usize::MAX
+            && let Some(ranges) = ranges::of(&self.order, &runs.batches)?
+            && let Some(bytes) =
+                ranges.iter().map(|parts| parts.iter().map(buffered_bytes).sum::<usize>()).max()
+            && bytes <= RUN_BYTES_MAX
+            && share.fits(runs.bytes + COPIES_WHILE_SORTED * bytes)?
+        {
+            for batches in ranges {
+                output.give(self.sorted(&mut Buffer { batches, ..Buffer::default() })?).await;
+            }
+            return Ok(());
+        }
         Box::pin(self.merge_all(runs, spilled, run, share, output)).await
     }
 

@@ -1,4 +1,4 @@
-//! Sorts one batch. Keys that are all numbers are [packed].
+//! Sorts one batch. Its keys are [packed] if they can be.
 //!
 //! Arrow's row format turns a row's keys into bytes that compare as the keys do. Most of those bytes are the same in
 //! all rows: the marks for NULL, the high bytes of numbers, the start of a URL. So the first twelve that differ go

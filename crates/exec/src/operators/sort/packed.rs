@@ -1,12 +1,14 @@
-//! Sorts a batch whose keys are all numbers, with hardly a comparison.
+//! Sorts a batch whose first keys are numbers, or text of few values, with hardly a comparison.
 //!
 //! Each key takes the bits that its range in the batch needs. As many of those as fit go into one word with the row's
-//! position, and the words are sorted by their digits.
+//! position, and the words are sorted by their digits. Only rows that tie there are compared by their further keys.
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{Float64Type, Int64Type};
-use berth_columns::{Numbers, simd};
+use arrow::array::{ArrayRef, AsArray, make_comparator};
+use arrow::compute::rank;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use berth_columns::{Column, Numbers, simd};
 
+use crate::operators::dictionary::few_texts;
 use crate::steps::SortKey;
 
 /// Its counters, and the ends of its buckets, stay in a core's first caches.
@@ -14,21 +16,20 @@ const DIGIT_BITS_MAX: u32 = 11;
 /// Rows that still tie after so many are few, or have little to sort by.
 const DIGITS_MAX: u32 = 3;
 const RADIX_ROWS_MIN: usize = 1024;
+/// With more, for keys that have no ranks, it is quicker to turn all keys into bytes.
+const COMPARISONS_FOR_EACH_ROW_MAX: u32 = 5;
 
 /// For each row a number that ascends with the order, and how many bits those take.
 type Ranks = (Vec<u64>, u32);
 
-/// In order, and equal rows as they came. `None` if a key is of another type.
+/// In order, and equal rows as they came. `None` if keys of other types have much to decide.
 pub(super) fn positions(columns: &[ArrayRef], keys: &[SortKey]) -> Option<Vec<u32>> {
-    let is_number = |column: &ArrayRef| {
-        Numbers::holds(column.data_type()) || column.as_primitive_opt::<Float64Type>().is_some()
-    };
-    let rows = columns.first().filter(|_| columns.iter().all(is_number))?.len();
-    let mut all = Vec::new();
-    for (column, key) in columns.iter().zip(keys) {
-        add_ranks(column, key, &mut all)?;
+    let (rows, mut all) = (columns.first()?.len(), Vec::new());
+    let ranked = columns.iter().zip(keys).map_while(|(column, key)| add_ranks(column, key, &mut all)).count();
+    let (position_bits, key_bits) = (bits_for(rows as u64), all.iter().map(|(_, bits)| bits).sum::<u32>());
+    if ranked < keys.len() && key_bits + COMPARISONS_FOR_EACH_ROW_MAX < position_bits {
+        return None;
     }
-    let position_bits = bits_for(rows as u64);
     let (mut words, mut free_bits, mut rest) =
         (Vec::from_iter(0..rows as u64), u64::BITS - position_bits, Vec::new());
     for (ranks, bits) in &all {
@@ -46,10 +47,26 @@ pub(super) fn positions(columns: &[ArrayRef], keys: &[SortKey]) -> Option<Vec<u3
     }
     sort(&mut words, u64::BITS - position_bits - free_bits);
     let row = |word: &u64| (word & !(u64::MAX << position_bits)) as usize;
-    if !rest.is_empty() {
-        let further = |word: u64| rest.iter().map(move |ranks| ranks[row(&word)]);
-        for ties in words.chunk_by_mut(|a, b| (a ^ b) >> position_bits == 0).filter(|ties| ties.len() > 1) {
-            ties.sort_by(|a, b| further(*a).cmp(further(*b)));
+    if !rest.is_empty() || ranked < keys.len() {
+        let tie = |a: &u64, b: &u64| (a ^ b) >> position_bits == 0;
+        let comparisons =
+            || words.chunk_by(tie).map(|ties| ties.len() * ties.len().ilog2() as usize).sum::<usize>();
+        if rest.is_empty() && comparisons() > rows * COMPARISONS_FOR_EACH_ROW_MAX as usize {
+            return None;
+        }
+        let others = columns.iter().zip(keys).skip(ranked);
+        let others: Vec<_> = others
+            .map(|(column, key)| make_comparator(column, column, key.options()).ok())
+            .collect::<Option<_>>()?;
+        let compare = |a: usize, b: usize| {
+            let by_rank = rest.iter().map(|ranks| ranks[a].cmp(&ranks[b]));
+            by_rank
+                .chain(others.iter().map(|compare| compare(a, b)))
+                .find(|it| it.is_ne())
+                .unwrap_or(a.cmp(&b))
+        };
+        for ties in words.chunk_by_mut(tie).filter(|ties| ties.len() > 1) {
+            ties.sort_by(|a, b| compare(row(a), row(b)));
         }
     }
     Some(words.iter().map(|word| row(word) as u32).collect())
@@ -64,6 +81,13 @@ fn add_ranks(column: &ArrayRef, key: &SortKey, all: &mut Vec<Ranks>) -> Option<(
     let in_total_order = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
     let numbers @ Numbers { least, greatest, .. } = match column.as_primitive_opt::<Float64Type>() {
         Some(floats) => Numbers::of(&floats.unary::<_, Int64Type>(in_total_order))?,
+        None if *column.data_type() == DataType::Utf8View => {
+            let (mut codes, entries) = few_texts(&[Column::Plain(column.clone())])?;
+            let ranks = rank(&entries, None).ok()?;
+            codes.iter_mut().for_each(|code| *code = ranks[usize::from(*code)] as u16);
+            let (offsets, greatest, nulls) = (codes.into(), ranks.len() as i64, column.nulls().cloned());
+            Numbers { kind: DataType::Int64, base: 0, offsets, least: 1, greatest, nulls }
+        }
         None => Numbers::of(column)?,
     };
     let mut ranks = match key.descending {

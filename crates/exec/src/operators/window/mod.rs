@@ -34,7 +34,7 @@ use futures::{StreamExt, stream};
 use self::call::{Call, Method};
 use self::large::Evaluator;
 use super::streams::{BATCH_ROWS, Output, Reader, generate};
-use super::{BatchStream, Operator, Run, batch, buffered_bytes, compacted, morsels};
+use super::{BatchStream, Inputs, Operator, Run, batch, buffered_bytes, compacted, morsels};
 use crate::bounds::expansion::{Expansion, PORTION_BYTES_MAX, portions};
 use crate::encoding::{Functions, column_of_type};
 use crate::memory::Share;
@@ -83,7 +83,7 @@ impl Operator for Window {
         &self.schema
     }
 
-    fn reads_only(&self, inputs: &[bool]) -> bool {
+    fn reads_only(&self, inputs: &Inputs) -> bool {
         self.input.reads_only(inputs)
     }
 

@@ -1,0 +1,153 @@
+//! Rows that a join holds, in the forms in which they came.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, NullBufferBuilder, new_empty_array};
+use arrow::buffer::NullBuffer;
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, Schema};
+use berth_columns::{Chunk, Coded, Column, Numbers, Offsets, Width};
+use berth_sql::bounds::sizes::SLOT_BYTES;
+use berth_types::{KeySet, column_bytes, text_hashes};
+use datafusion::error::Result;
+
+use super::keys::{is_whole, whole_numbers};
+use crate::operators::compact_views;
+use crate::operators::dictionary::few_texts;
+use crate::quantum::pause;
+
+#[derive(Default)]
+pub(super) struct Held {
+    pub chunks: Vec<Chunk>,
+    pub rows: usize,
+    /// What they would take as a build side, beside its table.
+    pub bytes: usize,
+}
+
+/// The same rows, keeping alive little that is not theirs, and about what they would take in Arrow's form.
+pub(super) fn compacted(rows: &Chunk) -> (Chunk, usize) {
+    let (mut bytes, slots_bytes) = (0, rows.rows * SLOT_BYTES);
+    let columns = rows.columns.iter().map(|column| {
+        let (column, own_bytes) = match column {
+            Column::Numbers(numbers) => {
+                (column.clone(), rows.rows * numbers.kind.primitive_width().unwrap_or(1))
+            }
+            Column::Coded(Coded { entries, .. })
+                if *entries.data_type() == DataType::Utf8View && column.bytes() <= slots_bytes =>
+            {
+                (column.clone(), slots_bytes + column_bytes(entries))
+            }
+            other => {
+                let values = compact_views(&other.to_arrow());
+                (Column::Plain(values.clone()), column_bytes(&values))
+            }
+        };
+        bytes += own_bytes;
+        column
+    });
+    (Chunk { columns: columns.collect(), rows: rows.rows }, bytes.max(rows.rows))
+}
+
+impl Held {
+    /// The values of a column of integers, dates or timestamps, without its NULLs.
+    pub fn whole_numbers(&self, at: usize) -> Option<Vec<i64>> {
+        let mut all = Vec::with_capacity(self.rows);
+        for column in self.chunks.iter().map(|chunk| &chunk.columns[at]) {
+            let values = match column {
+                Column::Numbers(numbers) if is_whole(&numbers.kind) => numbers.values().into(),
+                other => whole_numbers(&other.to_arrow())?,
+            };
+            match column.nulls() {
+                Some(nulls) => all.extend(nulls.valid_indices().map(|row| values[row])),
+                None => all.extend_from_slice(&values),
+            }
+        }
+        Some(all)
+    }
+
+    /// `None` unless the column is of a plain type, and has a value.
+    pub fn key_set(&self, at: usize, kind: &DataType) -> Option<Arc<KeySet>> {
+        let keys = match kind {
+            DataType::Utf8View => {
+                let parts = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.columns[at].to_arrow()));
+                KeySet::of_texts(parts.iter().flat_map(|part| text_hashes(part.as_string_view())))
+            }
+            _ if is_whole(kind) => KeySet::of(&self.whole_numbers(at)?),
+            _ => None,
+        };
+        keys.map(Arc::new)
+    }
+
+    /// As one chunk. Columns that came in Arrow's form stay so, unless their reader `wants_forms`.
+    pub async fn joined(self, schema: &Schema, wants_forms: bool) -> Result<Chunk> {
+        let mut chunks = Vec::from_iter(self.chunks.into_iter().map(|chunk| chunk.columns.into_iter()));
+        let mut columns = Vec::new();
+        for field in schema.fields() {
+            let parts = Vec::from_iter(chunks.iter_mut().filter_map(Iterator::next));
+            let narrows = wants_forms || parts.iter().any(|part| !matches!(part, Column::Plain(_)));
+            columns.push(match field.data_type() {
+                kind if parts.is_empty() => Column::Plain(new_empty_array(kind)),
+                kind if narrows
+                    && Numbers::holds(kind)
+                    && let Some(all) = narrowest(&parts) =>
+                {
+                    Column::Numbers(all)
+                }
+                DataType::Utf8View if narrows && let Some((codes, entries)) = few_texts(&parts) => {
+                    Column::Coded(Coded { codes: codes.into(), entries, nulls: nulls_of(&parts) })
+                }
+                _ => {
+                    let parts = Vec::from_iter(parts.iter().map(Column::to_arrow));
+                    Column::Plain(concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?)
+                }
+            });
+            pause().await;
+        }
+        Ok(Chunk { columns, rows: self.rows })
+    }
+}
+
+fn nulls_of(parts: &[Column]) -> Option<NullBuffer> {
+    let mut all = NullBufferBuilder::new(0);
+    for part in parts {
+        match part.nulls() {
+            Some(nulls) => all.append_buffer(&nulls),
+            None => all.append_n_non_nulls(part.rows()),
+        }
+    }
+    all.finish()
+}
+
+/// So that more of them stay in the processor's cache.
+fn narrowest(columns: &[Column]) -> Option<Numbers> {
+    fn offsets<T: Width>(parts: &[Numbers], base: i64) -> Offsets {
+        let mut all = vec![T::default(); parts.iter().map(Numbers::rows).sum()];
+        parts.iter().fold(0, |start, part| {
+            let (end, shift) = (start + part.rows(), part.base.wrapping_sub(base) as u64);
+            part.offsets.update(&mut all[start..end], move |_, offset| T::of(offset.wrapping_add(shift)));
+            end
+        });
+        all.into()
+    }
+    let numbers = |column: &Column| match column {
+        Column::Numbers(numbers) => Some(numbers.clone()),
+        other => Numbers::of(&other.to_arrow()),
+    };
+    let parts: Vec<Numbers> = columns.iter().map(numbers).collect::<Option<_>>()?;
+    let least = parts.iter().map(|part| part.least).min()?;
+    let greatest = parts.iter().map(|part| part.greatest).max()?;
+    let offsets = match greatest.abs_diff(least) {
+        ..0x100 => offsets::<u8>(&parts, least),
+        0x100..0x1_0000 => offsets::<u16>(&parts, least),
+        0x1_0000..0x1_0000_0000 => offsets::<u32>(&parts, least),
+        _ => offsets::<u64>(&parts, least),
+    };
+    Some(Numbers {
+        kind: parts[0].kind.clone(),
+        base: least,
+        offsets,
+        least,
+        greatest,
+        nulls: nulls_of(columns),
+    })
+}
