@@ -1,12 +1,14 @@
 //! A complete set of rows, which never changes again.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_types::{Partition, Result, batch_bytes};
+use berth_types::{Partition, Result};
 
+use crate::Selection;
+use crate::gather::{Stretch, gather};
 use crate::spill::{Extent, SpillFile};
-use crate::{Selection, rows};
 
 /// Memory that is given back on drop.
 pub trait Budget: Send + Sync {
@@ -27,6 +29,8 @@ pub struct Buffer {
 /// Never empty, and sorted by partition if it is routed.
 pub(crate) struct Block {
     pub partitions: Option<(Partition, Partition)>,
+    /// Where each of those partitions begins, and where the last ends. Empty if they have few rows each.
+    pub starts: Box<[u16]>,
     /// As Arrow.
     pub bytes: usize,
     pub location: Location,
@@ -129,18 +133,24 @@ impl Buffer {
             let own_bytes = if let Location::Disk(_) = block.location { block.bytes } else { 0 };
             // As it was written, and as Arrow.
             hold(loaded_bytes + 2 * own_bytes)?;
-            let mut batch = self.load(block)?;
-            if let Some(selection) = selection {
-                batch = selection.apply(&batch)?;
+            let (batch, before) = (self.load(block)?, found.len());
+            match selection.zip(block.partitions) {
+                Some((selection, partitions)) => {
+                    selection.apply(batch, partitions, &block.starts, &mut found)?
+                }
+                None => found.push(Stretch { rows: 0..batch.num_rows(), batch }),
             }
-            if batch.num_rows() > 0 {
-                bytes += if selection.is_some() { batch_bytes(&batch) } else { block.bytes };
+            if found.len() > before {
+                bytes += if selection.is_some() {
+                    found[before..].iter().map(Stretch::bytes).sum()
+                } else {
+                    block.bytes
+                };
                 loaded_bytes += own_bytes;
-                found.push(batch);
             }
         }
         hold(loaded_bytes)?;
-        let rows = if found.is_empty() { None } else { Some(rows::concat(&found)?) };
+        let rows = if found.is_empty() { None } else { Some(gather(&found)?) };
         Ok(Page { rows, next })
     }
 
@@ -169,10 +179,12 @@ impl Buffer {
         })
     }
 
-    fn load(&self, block: &Block) -> Result<RecordBatch> {
+    fn load<'a>(&self, block: &'a Block) -> Result<Cow<'a, RecordBatch>> {
         match &block.location {
-            Location::Memory(batch) => Ok(batch.clone()),
-            Location::Disk(extent) => self.spill.as_ref().expect("a spilled block has a file").read(*extent),
+            Location::Memory(batch) => Ok(Cow::Borrowed(batch)),
+            Location::Disk(extent) => {
+                self.spill.as_ref().expect("a spilled block has a file").read(*extent).map(Cow::Owned)
+            }
         }
     }
 }

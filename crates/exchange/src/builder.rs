@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use berth_columns::simd;
 use berth_types::{Partition, Result, batch_bytes};
 
 use crate::buffer::{Block, Location};
@@ -17,6 +18,8 @@ const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
 /// A larger batch is taken in halves, since a run is copied to be kept, to be spilled and to be sent.
 const BATCH_BYTES_MAX: usize = 2 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
+/// With so many rows for each partition, a list of where those begin is small beside a block.
+const INDEXED_ROWS_MIN: usize = 4;
 /// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
 const SORTED_STRETCHES_MAX: usize = 4;
 /// The more runs are spilled together, the fewer partitions share a block. But a spill holds up its thread.
@@ -216,7 +219,19 @@ impl Builder {
     fn add_block(&mut self, rows: &RecordBatch, location: Location) {
         let partitions = self.is_routed.then(|| rows::partitions(rows));
         let partitions = partitions.map(|partitions| (partitions[0], partitions[partitions.len() - 1]));
-        self.buffer.blocks.push(Block { partitions, bytes: batch_bytes(rows), location });
+        let is_indexed = |(first, last): &(Partition, Partition)| {
+            matches!(location, Location::Memory(_))
+                && (last - first) as usize * INDEXED_ROWS_MIN <= rows.num_rows()
+        };
+        let starts = partitions.filter(is_indexed).map_or_else(Box::default, |(first, last)| {
+            let mut starts = vec![0u16; (last - first) as usize + 2];
+            for (row, partition) in rows::partitions(rows).iter().enumerate() {
+                starts[partition.wrapping_sub(first) as usize + 1] = (row as u16).wrapping_add(1);
+            }
+            (1..starts.len()).for_each(|at| starts[at] = starts[at].max(starts[at - 1]));
+            starts.into()
+        });
+        self.buffer.blocks.push(Block { partitions, starts, bytes: batch_bytes(rows), location });
     }
 
     fn note_heavy(&mut self, sorted: &[Partition]) {
@@ -239,24 +254,22 @@ fn sort_by_partition(run: RecordBatch) -> Result<RecordBatch> {
     if partitions.is_sorted() {
         return Ok(run);
     }
-    let highest = *partitions.iter().max().expect("a run has rows") as usize;
+    let highest = simd!(partitions.iter().fold(0, |highest, partition| highest.max(*partition))) as usize;
     let mut order: Vec<u32> = (0..partitions.len() as u32).collect();
     if partitions.len() < highest / 8 {
         order.sort_unstable_by_key(|row| partitions[*row as usize]);
         return rows::take(&run, order);
     }
     // A counting sort, once there are enough rows to pay for its table.
-    let mut starts = vec![0u32; highest + 2];
+    let mut starts = vec![0u32; highest + 1];
+    let (starts, places) = (&mut starts[..], &mut order[..]);
     for partition in partitions {
-        starts[*partition as usize + 1] += 1;
+        starts[*partition as usize] = starts[*partition as usize].wrapping_add(1);
     }
-    for partition in 1..starts.len() {
-        starts[partition] += starts[partition - 1];
-    }
-    for (row, partition) in (0..).zip(partitions) {
-        let place = &mut starts[*partition as usize];
-        order[*place as usize] = row;
-        *place += 1;
+    starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for (row, partition) in partitions.iter().enumerate() {
+        let place = starts[*partition as usize];
+        (places[place as usize], starts[*partition as usize]) = (row as u32, place.wrapping_add(1));
     }
     rows::take(&run, order)
 }

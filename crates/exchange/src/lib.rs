@@ -18,6 +18,7 @@
 
 mod buffer;
 mod builder;
+mod gather;
 mod router;
 mod rows;
 mod select;

@@ -85,7 +85,7 @@ pub(crate) fn text_kept_alive_bytes(batch: &RecordBatch) -> usize {
     views.flat_map(|strings| strings.data_buffers().iter()).map(|buffer| buffer.len()).sum()
 }
 
-fn assemble(schema: Arc<Schema>, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+pub(crate) fn assemble(schema: Arc<Schema>, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema, columns, &options).map_err(Error::internal)
 }

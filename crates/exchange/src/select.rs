@@ -1,13 +1,19 @@
 //! Which rows belong to an assignment.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
+use berth_columns::{bits, simd};
 use berth_types::{Assignment, Error, Partition, Result, SkewSplit, SplitBy, hash};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::gather::Stretch;
 use crate::rows;
+
+/// Shorter stretches of one block are picked row by row.
+const STRETCH_ROWS_MIN: usize = 64;
 
 /// The rows of one input that one reader wants.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -54,39 +60,51 @@ impl Selection {
         met.map(move |span| span.start.max(first)..span.end.min(last + 1))
     }
 
-    /// `block` is routed, and sorted by partition.
-    pub(crate) fn apply(&self, block: &RecordBatch) -> Result<RecordBatch> {
-        let partitions = rows::partitions(block);
-        let mut spans = self.between(partitions[0], partitions[partitions.len() - 1]).peekable();
-        let mut picked: Vec<u32> = Vec::new();
+    /// Adds its rows of a block to `found`. The other arguments are as in [`Block`](crate::buffer::Block).
+    pub(crate) fn apply<'a>(
+        &self,
+        block: Cow<'a, RecordBatch>,
+        (first, last): (Partition, Partition),
+        starts: &[u16],
+        found: &mut Vec<Stretch<'a>>,
+    ) -> Result<()> {
+        let (mut spans, mut picked) = (self.between(first, last).peekable(), Vec::<u32>::new());
         while let Some(span) = spans.next() {
-            let start = first_row_from(partitions, span.start);
-            let end = start + count_while(&partitions[start..], |other| other < span.end);
+            let [start, end] = if starts.is_empty() {
+                let partitions = rows::partitions(&block);
+                let start = first_row_from(partitions, span.start);
+                [start, start + count_while(&partitions[start..], |other| other < span.end)]
+            } else {
+                [span.start, span.end].map(|partition| starts[(partition - first) as usize].into())
+            };
             let mut skew_splits =
                 self.skew_splits.iter().filter(|skew_split| skew_split.partition == span.start).peekable();
             if start == end || skew_splits.peek().is_none() {
-                if picked.is_empty() && spans.peek().is_none() {
-                    return Ok(block.slice(start, end - start));
+                if picked.is_empty()
+                    && start < end
+                    && (end - start >= STRETCH_ROWS_MIN || spans.peek().is_none())
+                {
+                    found.push(Stretch { batch: block.clone(), rows: start..end });
+                } else {
+                    picked.extend(start as u32..end as u32);
                 }
-                picked.extend(start as u32..end as u32);
                 continue;
             }
             let hashes = if self.is_by_rows { rows::hashes_of_bits } else { rows::hashes };
             let hashes = hashes(&block.slice(start, end - start), &self.by)?;
-            let is_mine = |hash| {
-                skew_splits
-                    .clone()
-                    .any(|skew_split| hash::skew_split(hash, skew_split.of) == skew_split.index)
-            };
-            picked
-                .extend((start as u32..).zip(hashes).filter(|(_, hash)| is_mine(*hash)).map(|(row, _)| row));
-        }
-        match (picked.first(), picked.last()) {
-            (Some(&first), Some(&last)) if (last - first) as usize + 1 > picked.len() => {
-                rows::take(block, picked)
+            let mut are_mine = vec![false; hashes.len()];
+            for &SkewSplit { index, of, .. } in skew_splits {
+                simd!(for (is_mine, hash) in are_mine.iter_mut().zip(&hashes) {
+                    *is_mine |= hash::skew_split(*hash, of) == index;
+                });
             }
-            (first, _) => Ok(block.slice(first.map_or(0, |first| *first as usize), picked.len())),
+            let mine = bits::positions(&bits::test(&are_mine, |is_mine| is_mine));
+            picked.extend(mine.into_iter().map(|row| row.wrapping_add(start as u32)));
         }
+        if !picked.is_empty() {
+            found.push(Stretch { rows: 0..picked.len(), batch: Cow::Owned(rows::take(&block, picked)?) });
+        }
+        Ok(())
     }
 }
 

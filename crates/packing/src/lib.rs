@@ -28,11 +28,7 @@ pub fn write(column: &dyn Array, into: &mut Vec<u8>) {
     downcast_primitive_array!(
         column => write_numbers(column.values().inner(), column.data_type(), into),
         DataType::Boolean => write_bits(column.as_boolean().values(), into),
-        _ => {
-            let strings = || column.as_string_view().iter().map(Option::unwrap_or_default);
-            narrow::write(&strings().map(|string| string.len() as i32).collect::<Vec<_>>(), into);
-            strings().for_each(|string| into.extend_from_slice(string.as_bytes()));
-        }
+        _ => write_text(column.as_string_view(), into),
     )
 }
 
@@ -72,6 +68,24 @@ fn read_numbers(from: &mut &[u8], kind: &DataType, rows: usize) -> Result<Buffer
         Some(8) => narrow::read::<i64>(from, rows)?.into(),
         _ => narrow::read::<i128>(from, rows)?.into(),
     })
+}
+
+fn write_text(strings: &StringViewArray, into: &mut Vec<u8>) {
+    let mut lengths = Vec::from_iter(strings.lengths().map(|length| length as i32));
+    if let Some(nulls) = strings.nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| lengths[row] = 0);
+    }
+    narrow::write(&lengths, into);
+    for (row, (view, length)) in strings.views().iter().zip(lengths).enumerate() {
+        if length as u32 <= MAX_INLINE_VIEW_LEN {
+            // A copy of a fixed size calls nothing.
+            let end = into.len() + length as usize;
+            into.extend_from_slice(&(view >> u32::BITS).to_le_bytes());
+            into.truncate(end);
+        } else {
+            into.extend_from_slice(strings.value(row).as_bytes());
+        }
+    }
 }
 
 fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result<StringViewArray> {
