@@ -55,9 +55,11 @@ def test_a_hot_key_is_split_on_either_side_of_a_shuffle(db, duckdb, join, sides)
     db.execute("SET berth.join = shuffle; SET berth.join_filters = off")
     # These hold for every fact, but the planner expects them to leave fewer facts than there are owners.
     misleading = " AND ".join(f"(f.n + {n}) % 1 = 0" for n in range(3))
+    # With less work for each row, a quick processor is right to join them all in one instance.
+    totals = "count(*), count(w), sum(v + w), max(md5((v + f.n)::text))"
     for facts in ("facts f", f"(SELECT * FROM facts f WHERE {misleading}) f"):
         left, right = (side.replace("facts f", facts) for side in sides)
-        plan = analysed(db, duckdb, f"SELECT count(*), count(w), sum(v + w) FROM {left} {join} {right} ON f.k = o.k")
+        plan = analysed(db, duckdb, f"SELECT {totals} FROM {left} {join} {right} ON f.k = o.k")
         [joining] = [fragment for fragment in plan.split("Fragment ") if " join on " in fragment]
         assert re.search(r"\+ \d+ skew splits", joining), plan
         assert ("anti join" in joining) == (join == "FULL JOIN" or join == "LEFT JOIN" and sides[0] == "owners o"), plan

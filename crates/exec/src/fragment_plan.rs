@@ -108,6 +108,7 @@ impl FragmentPlan {
         let run = Run {
             open: Arc::new(move |request| open(request).map_ok(Rows::into).boxed()),
             partitions: partitions.map(Arc::new),
+            divided_by: None,
             states,
             sliced: None,
             shared: self.shared.clone(),

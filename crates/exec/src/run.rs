@@ -76,6 +76,8 @@ pub(crate) struct Run {
     pub open: Arc<Open>,
     /// `None` if the inputs cannot be read in morsels.
     pub partitions: Option<Arc<Partitions>>,
+    /// The address of the operator whose morsel those partitions are, if they are one.
+    pub divided_by: Option<usize>,
     pub states: Option<Arc<StateSource>>,
     /// The input whose last column is not read, but has the number of each row's slice.
     pub sliced: Option<usize>,

@@ -106,17 +106,22 @@ pub(super) fn start_each<R: Rows>(
     sized_by: SizedBy,
     start: impl Fn(&Run) -> BoxStream<'static, Result<R>> + Send + 'static,
 ) -> Option<BoxStream<'static, Result<R>>> {
-    let partitions = run.partitions.clone()?;
+    let address = Some(std::ptr::from_ref(operator).addr());
+    let partitions = run.partitions.clone().filter(|_| run.divided_by != address)?;
     let (count, mut morsel) = (partitions.count, 0..partitions.in_first_morsel.max(1));
     let built_once = run.shared.as_ref().map(|shared| &shared.same_inputs[..]);
     if morsel.end >= count || !operator.reads_only(&Inputs { allowed: &partitions.partitioned, built_once }) {
         return None;
     }
     let openings = partitions.partitioned.iter().map(|_| AtomicUsize::new(0)).collect();
-    let (run, reads) = (run.clone(), Arc::new(Reads { rows: AtomicUsize::new(0), openings }));
+    let (run, reads) =
+        (Run { divided_by: address, ..run.clone() }, Arc::new(Reads { rows: AtomicUsize::new(0), openings }));
     Some(generate(async move |output| {
+        let mut inner_length = morsel.len();
         while !morsel.is_empty() {
-            let mut own = over(&run, &partitions, morsel.clone(), &reads);
+            let partitioned = partitions.partitioned.clone();
+            let inner = Partitions { count: morsel.len(), in_first_morsel: inner_length, partitioned };
+            let mut own = over(&run, morsel.clone(), inner.into(), &reads);
             own.partitions.take_if(|_| sized_by == SizedBy::Input);
             let (mut batches, mut given) = (start(&own), 0);
             while let Some(rows) = batches.try_next().await? {
@@ -124,12 +129,14 @@ pub(super) fn start_each<R: Rows>(
                 output.give(rows).await;
             }
             let read = reads.rows.swap(0, Relaxed);
-            let rows =
-                if sized_by == SizedBy::Input { read } else { given.max(read / READ_FOR_EACH_HELD_MAX) };
-            let length = match reads.openings.iter().any(|count| count.load(Relaxed) > 1) {
+            let length_for =
+                |rows: usize| (morsel.len() * MORSEL_ROWS).div_ceil(rows.max(MORSEL_ROWS / GROWTH_MAX));
+            inner_length = length_for(read);
+            let length = match sized_by {
                 // A build side could not be shared after all.
-                true => count,
-                false => (morsel.len() * MORSEL_ROWS).div_ceil(rows.max(MORSEL_ROWS / GROWTH_MAX)),
+                _ if reads.openings.iter().any(|count| count.load(Relaxed) > 1) => count,
+                SizedBy::Input => inner_length,
+                SizedBy::Output => length_for(given.max(read / READ_FOR_EACH_HELD_MAX)),
             };
             morsel = morsel.end..count.min(morsel.end + length);
         }
@@ -138,9 +145,7 @@ pub(super) fn start_each<R: Rows>(
 }
 
 /// The same run, with only the partitions of `morsel`.
-fn over(run: &Run, all: &Partitions, morsel: Range<usize>, reads: &Arc<Reads>) -> Run {
-    let partitions =
-        Arc::new(Partitions { count: morsel.len(), partitioned: all.partitioned.clone(), ..*all });
+fn over(run: &Run, morsel: Range<usize>, partitions: Arc<Partitions>, reads: &Arc<Reads>) -> Run {
     let Range { start, end } = morsel;
     let within = move |own: Option<Range<usize>>| {
         Some(own.map_or(start..end, |own| start + own.start..start + own.end))

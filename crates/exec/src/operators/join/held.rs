@@ -11,7 +11,8 @@ use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_types::{KeySet, column_bytes, text_hashes};
 use datafusion::error::Result;
 
-use super::keys::{is_whole, whole_numbers};
+use super::keys::is_whole;
+use super::packing::whole;
 use crate::operators::compact_views;
 use crate::operators::dictionary::few_texts;
 use crate::quantum::pause;
@@ -51,17 +52,19 @@ pub(super) fn compacted(rows: &Chunk) -> (Chunk, usize) {
 impl Held {
     /// The values of a column of integers, dates or timestamps, without its NULLs.
     pub fn whole_numbers(&self, at: usize) -> Option<Vec<i64>> {
-        let mut all = Vec::with_capacity(self.rows);
+        let (mut all, mut count) = (vec![0; self.rows], 0);
         for column in self.chunks.iter().map(|chunk| &chunk.columns[at]) {
-            let values = match column {
-                Column::Numbers(numbers) if is_whole(&numbers.kind) => numbers.values().into(),
-                other => whole_numbers(&other.to_arrow())?,
+            let ((base, offsets), own) = (whole(column)?, &mut all[count..][..column.rows()]);
+            offsets.update(own, move |_, offset| base.wrapping_add_unsigned(offset));
+            count += match column.nulls() {
+                Some(nulls) => nulls.valid_indices().fold(0, |kept, row| {
+                    own[kept] = own[row];
+                    kept + 1
+                }),
+                None => own.len(),
             };
-            match column.nulls() {
-                Some(nulls) => all.extend(nulls.valid_indices().map(|row| values[row])),
-                None => all.extend_from_slice(&values),
-            }
         }
+        all.truncate(count);
         Some(all)
     }
 

@@ -110,7 +110,7 @@ fn scramble(words: &mut [u64]) {
 }
 
 /// As offsets from a base.
-fn whole(key: &Column) -> Option<(i64, Offsets)> {
+pub(super) fn whole(key: &Column) -> Option<(i64, Offsets)> {
     match key {
         Column::Numbers(key) => is_whole(&key.kind).then(|| (key.base, key.offsets.clone())),
         other => Some((0, Offsets::U64(whole_numbers(&other.to_arrow())?.into_inner().into()))),

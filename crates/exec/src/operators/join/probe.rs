@@ -124,31 +124,37 @@ impl<'a> Prober<'a> {
         self.built.table.keys_of(keys.collect(), rows.rows)
     }
 
+    fn needs_no_partners(&self) -> bool {
+        self.join.sides[BUILD].preserves.is_none()
+            && self.join.output.sources.iter().all(|(side, _)| *side == PROBE)
+    }
+
     /// Whether a lookup would give each of `rows` once, and do nothing else. BI tools join much that they do not read.
     fn changes_nothing(&self, rows: &Chunk) -> bool {
-        let Join { sides: [build, probe], output, emits_pairs, condition, .. } = self.join;
+        let Join { sides: [_, probe], emits_pairs, condition, .. } = self.join;
         let all_match = || match probe.keys[..] {
             [key] if let Column::Numbers(keys) = &rows.columns[key] => self.built.table.has_all(keys),
             _ => false,
         };
-        build.preserves.is_none()
-            && output.sources.iter().all(|(side, _)| *side == PROBE)
+        self.needs_no_partners()
             && if self.join.needs_match() { condition.is_none() && all_match() } else { *emits_pairs }
     }
 
-    fn without_build(&self, rows: &Chunk, picked: Vec<u32>) -> Result<Option<Chunk>> {
-        let picks = Picks { count: picked.len(), build: None, probe: of_probe(rows, picked), marks: &[] };
-        (picks.count > 0).then(|| self.join.output.gather(&picks)).transpose()
+    fn without_build(&self, rows: &Chunk, wanted: &BooleanBuffer) -> Result<Option<Chunk>> {
+        let all = Picks { count: rows.rows, build: None, probe: Some((rows, None)), marks: &[] };
+        Ok(self.join.output.gather(&all)?.filter(wanted)?)
     }
 
     /// All the output for these rows.
     fn look_up(&mut self, rows: &Chunk) -> Result<Option<Chunk>> {
         if self.changes_nothing(rows) {
-            let all = Picks { count: rows.rows, build: None, probe: Some((rows, None)), marks: &[] };
-            return self.join.output.gather(&all).map(Some);
+            return self.without_build(rows, &bits::all(true, rows.rows));
         }
         let (join, mut partners) = (self.join, self.links(rows)?);
         let mut matched = bits::test(&partners, |link| link != 0);
+        if join.condition.is_none() && join.needs_match() && self.needs_no_partners() {
+            return self.without_build(rows, &matched);
+        }
         simd!(for link in &mut partners {
             *link = link.saturating_sub(1);
         });
@@ -175,8 +181,8 @@ impl<'a> Prober<'a> {
         }
         if !join.emits_pairs {
             return match join.sides[PROBE].preserves {
-                Some(Preserved::Matched) => self.without_build(rows, bits::positions(&matched)),
-                Some(Preserved::Unmatched) => self.without_build(rows, bits::positions(&!&matched)),
+                Some(Preserved::Matched) => self.without_build(rows, &matched),
+                Some(Preserved::Unmatched) => self.without_build(rows, &!&matched),
                 Some(Preserved::AllMarked) => self.preserved_of_probe(rows, &Vec::from_iter(&matched)),
                 None => Ok(None),
             };

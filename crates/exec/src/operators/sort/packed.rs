@@ -4,7 +4,7 @@
 //! position, and the words are sorted by their digits. Only rows that tie there are compared by their further keys.
 
 use arrow::array::{ArrayRef, AsArray, make_comparator};
-use arrow::compute::rank;
+use arrow::compute::{cast, rank};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use berth_columns::{Column, Numbers, simd};
 
@@ -83,7 +83,7 @@ fn add_ranks(column: &ArrayRef, key: &SortKey, all: &mut Vec<Ranks>) -> Option<(
         Some(floats) => Numbers::of(&floats.unary::<_, Int64Type>(in_total_order))?,
         None if *column.data_type() == DataType::Utf8View => {
             let (mut codes, entries) = few_texts(&[Column::Plain(column.clone())])?;
-            let ranks = rank(&entries, None).ok()?;
+            let ranks = rank(&cast(&entries, &DataType::Utf8).ok()?, None).ok()?;
             codes.iter_mut().for_each(|code| *code = ranks[usize::from(*code)] as u16);
             let (offsets, greatest, nulls) = (codes.into(), ranks.len() as i64, column.nulls().cloned());
             Numbers { kind: DataType::Int64, base: 0, offsets, least: 1, greatest, nulls }
@@ -133,11 +133,30 @@ fn sort(words: &mut Vec<u64>, key_bits: u32) {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::Int64Array;
+    use arrow::array::{Int64Array, StringViewArray};
     use arrow::row::{RowConverter, SortField};
     use berth_types::hash::mix;
 
     use super::*;
+
+    #[test]
+    fn text_of_few_values_is_packed_and_other_text_breaks_ties() {
+        let keys = |row: u32| {
+            let drawn = mix(row.into());
+            (
+                (drawn % 9 > 1).then(|| format!("a kind that is long {}", drawn % 300)),
+                (drawn >> 44).to_string(),
+            )
+        };
+        let columns: [ArrayRef; 2] = [
+            Arc::new(StringViewArray::from_iter((0..3000).map(|row| keys(row).0))),
+            Arc::new(StringViewArray::from_iter_values((0..3000).map(|row| keys(row).1))),
+        ];
+        let mut expected = Vec::from_iter(0..3000);
+        expected.sort_by_key(|row| keys(*row));
+        let order = [0, 1].map(|column| SortKey { column, descending: false, nulls_first: true });
+        assert_eq!(positions(&columns, &order), Some(expected));
+    }
 
     #[test]
     fn rows_come_in_the_order_of_a_stable_sort_by_their_bytes() {
