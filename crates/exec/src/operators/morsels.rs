@@ -122,7 +122,8 @@ pub(super) fn start_each<R: Rows>(
             let partitioned = partitions.partitioned.clone();
             let inner = Partitions { count: morsel.len(), in_first_morsel: inner_length, partitioned };
             let mut own = over(&run, morsel.clone(), inner.into(), &reads);
-            own.partitions.take_if(|_| sized_by == SizedBy::Input);
+            // What a source of states opens for a morsel is not divided again.
+            own.partitions.take_if(|_| sized_by == SizedBy::Input || run.states.is_some());
             let (mut batches, mut given) = (start(&own), 0);
             while let Some(rows) = batches.try_next().await? {
                 given += rows.count();

@@ -16,6 +16,8 @@ const REPLICATED_ROW_NS: f64 = 1.5;
 const OUTPUT_BYTE_NS: f64 = 0.4;
 /// However few the workers are, each runs a fragment plan once for each of several drivers.
 const RUNS_MIN: f64 = 16.0;
+/// A broadcast's table is built once on each worker, but by one driver while the others wait.
+const TABLES_MIN: f64 = 4.0;
 /// Work on one core holds up the query while the others wait.
 const SERIAL_PENALTY: f64 = 16.0;
 /// A hash stage is as wide as its bytes deserve, and this is for choosing between small ones.
@@ -61,6 +63,11 @@ impl Costs {
         self.width(distribution, self.workers)
     }
 
+    /// How many times a table of a broadcast is built.
+    fn tables(&self, reader: &Distribution) -> f64 {
+        self.width(reader, self.workers.max(TABLES_MIN))
+    }
+
     fn width(&self, distribution: &Distribution, most: f64) -> f64 {
         match distribution {
             Distribution::Replicated | Distribution::Single(_) => 1.0,
@@ -73,11 +80,11 @@ impl Costs {
     /// The cost of bringing `volume` by `route`, or leaving it where it is, for an operator that runs as `reader`.
     pub fn bring(&self, volume: Volume, route: Option<&Route>, reader: &Distribution) -> f64 {
         let once = volume.rows * (SEND_ROW_NS + volume.row_bytes * SEND_BYTE_NS);
-        let rebuilt = (self.runs(reader) - 1.0) * volume.rows * BUILD_ROW_NS;
+        let rebuilt = (self.tables(reader) - 1.0) * volume.rows * BUILD_ROW_NS;
         let fragment = self.instances(volume.distribution) * INSTANCE_NS;
         match route {
             None if *volume.distribution == Distribution::Replicated => {
-                rebuilt * REPLICATED_ROW_NS / BUILD_ROW_NS
+                (self.runs(reader) - 1.0) * volume.rows * REPLICATED_ROW_NS
             }
             None => 0.0,
             Some(Route::Gather) => fragment + once * self.runs(volume.distribution).min(SERIAL_PENALTY),
@@ -97,7 +104,7 @@ impl Costs {
     /// From how many rows of `sent` a broadcast to `reader` costs twice as much as a shuffle of the side that would stay.
     pub fn rows_to_shuffle(&self, sent: &Node, staying: &Node, reader: &Distribution) -> f64 {
         let each =
-            self.runs(reader) * BUILD_ROW_NS + self.instances(reader) * sent.row_bytes() * SEND_BYTE_NS;
+            self.tables(reader) * BUILD_ROW_NS + self.instances(reader) * sent.row_bytes() * SEND_BYTE_NS;
         2.0 * staying.rows() * (SEND_ROW_NS + staying.row_bytes() * SEND_BYTE_NS) / each
     }
 
@@ -110,7 +117,7 @@ impl Costs {
 
     /// The cost of a semi join of `volume` with some broadcast keys.
     pub fn filter(&self, keys: f64, volume: Volume) -> f64 {
-        self.runs(volume.distribution) * keys * BUILD_ROW_NS + volume.rows * PROBE_ROW_NS
+        self.tables(volume.distribution) * keys * BUILD_ROW_NS + volume.rows * PROBE_ROW_NS
     }
 
     /// The cost of `op` taking the rows of `input`.
