@@ -144,7 +144,7 @@ impl Operator for Aggregate {
         if self.gives == Form::Values
             && !self.keys.is_empty()
             && let (own, filters) = (self.clone(), runtime_filters.clone())
-            && let Some(morsels) = morsels::start_each(&*self, run, move |run| {
+            && let Some(morsels) = morsels::start_each(&*self, run, morsels::SizedBy::Output, move |run| {
                 own.clone().start_chunks(run, filters.clone(), Vec::new())
             })
         {
