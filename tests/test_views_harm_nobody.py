@@ -198,11 +198,15 @@ def test_queries_carry_on_without_lost_rollups_and_believe_none_that_is_anothers
         )
         db.execute("VACUUM t; CREATE MATERIALIZED VIEW v AS SELECT k, sum(id) FROM t GROUP BY k")
         await_built(db, "v")
-        shutil.rmtree(folder := worker.data_dir / "rollups")
+        folder = worker.data_dir / "rollups"
+        size = sum(path.stat().st_size for path in folder.glob("*.pack"))
+        shutil.rmtree(folder)
         assert all(ask(db, sql) == right for _ in range(20))
-        wait_until(lambda: len([path for path in folder.glob("*") if not path.suffix]) == 16, "all to be built again")
+        wait_until(lambda: sum(path.stat().st_size for path in folder.glob("*.pack")) == size, "all to be built again")
         worker.kill()
-        shutil.copyfile(*sorted(folder.iterdir())[:2])
+        [pack] = folder.glob("*.pack")
+        contents = pack.read_bytes()
+        pack.write_bytes(contents[size // 2 :] + contents[: size // 2])
         worker.start()
         await_built(db, "v")
         assert ask(db, sql) == right

@@ -1,5 +1,6 @@
 """Cached partial aggregates, and identical queries that run once. `views_and_cache.py` has random ones."""
 
+import itertools
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -62,12 +63,18 @@ def assert_exact(db, sql):
     return cached
 
 
-def test_a_query_that_is_seen_once_leaves_nothing(cluster, db, sales):
-    held = lambda: sum(worker.metric("berth_partials_bytes") for worker in cluster.workers)
-    before = held()
-    for units in range(7):
-        assert analyse(db, f"SELECT item, count(*) FROM sales WHERE units <> {units} GROUP BY 1")[:2] == (0, 0)
-    assert held() == before
+def test_a_query_hits_from_its_second_run(db, sales):
+    db.execute(KEEP_WHOLE)
+    units = itertools.count()
+
+    def hits_at_once():
+        sql = f"SELECT item, count(*) FROM sales WHERE units <> {next(units)} GROUP BY 1"
+        hits, misses, _ = analyse(db, sql)
+        assert hits == 0 < misses
+        return analyse(db, sql)[:2] == (misses, 0)
+
+    # A seal may yet be installed between the two.
+    wait_until(hits_at_once, "a new query to hit in its second run")
 
 
 def test_a_window_that_slides_reads_only_its_edge(db, sales):
@@ -99,12 +106,13 @@ def test_a_dimension_is_named_by_the_values_that_are_read(db, sales):
     assert assert_exact(db, sql) != before
 
 
-def test_a_delete_costs_only_its_own_file(db, sales):
+def test_a_delete_costs_only_its_own_row(db, sales):
     db.execute(KEEP_WHOLE)
     sql = TREND.format(since="'2017-01-01'")
     hits, before = warm(db, sql), assert_exact(db, sql)
     db.execute("DELETE FROM sales WHERE id = 1 AND at < '2020-01-01'")
-    assert analyse(db, sql)[:2] == (hits - 1, 1)
+    *counts, scanned = analyse(db, sql)
+    assert counts == [hits, 0] and scanned < 100
     assert assert_exact(db, sql) != before
 
 

@@ -1,137 +1,179 @@
 //! Decides where a sub-plan's states over one driver's buckets are to come from.
 //!
-//! Invariant: each part that the window overlaps is in exactly one [`Source`].
+//! Invariant: each row in the window is in exactly one of a [`Lookup`]'s hits, its fills and its rest.
 
-use berth_storage::{Contents, Part};
-use berth_types::{Bucket, Caching, PartialCounts, Result};
+use std::sync::Arc;
 
-use crate::Slice;
-use crate::cache::{Entry, Pages, Verdict};
+use berth_exec::Reservation;
+use berth_types::{PartialCounts, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::correction::{self, Corrected};
+use crate::deletions::{self, Basis};
 use crate::key::Key;
-use crate::sub_plan::SubPlan;
-use crate::units::{Divider, Division, Unit};
+use crate::others::Others;
+use crate::partial::{Misses, Partial, Wanted};
+use crate::summary::{Summary, decode};
+use crate::teams::{Team, Teams};
+use crate::units::{Division, Rest, Unit};
 
-pub enum Source {
-    Hit(Pages),
-    /// Hits, which are also to be kept as one entry.
-    Merge {
-        key: Key,
-        versions: Vec<Key>,
-        hits: Vec<Pages>,
-    },
-    /// A miss, whose partial is to be kept.
-    Fill {
-        bucket: Bucket,
-        unit: Unit,
-        version: Key,
-        has_neighbours: bool,
-    },
-    /// The tails and the other misses of all buckets, which are read together.
-    Rest(Slice),
-}
+/// So many partials are read from disk at once, before any memory is reserved for them.
+const LOADED_AT_ONCE: usize = 16;
 
-pub struct Lookup<'a> {
-    sub_plan: &'a SubPlan,
-    /// Empty if there would be nothing but the rest.
-    pub sources: Vec<Source>,
+/// So that no driver writes over a team that another has just added.
+static ADDING_TEAM: Mutex<()> = Mutex::new(());
+
+pub struct Lookup {
+    pub summary: Arc<Summary>,
+    pub others: Arc<Others>,
+    /// Their states, encoded.
+    pub hits: Vec<Bytes>,
+    /// The misses whose partials are to be kept.
+    pub fills: Vec<Wanted>,
+    /// The tails, and the other misses.
+    pub rest: Rest,
+    pub memory: Reservation,
     pub counts: PartialCounts,
 }
 
-impl Lookup<'_> {
-    pub async fn of<'a>(sub_plan: &'a SubPlan, buckets: &[Bucket]) -> Result<Lookup<'a>> {
-        let SubPlan { driver, decomposable, key, rules, .. } = sub_plan;
-        let window = decomposable.window_in(driver.program());
-        let divider = Divider { sub_plan: *key, unit_rows_min: rules.unit_rows_min, window };
-        let mut lookup = Lookup { sub_plan, sources: Vec::new(), counts: PartialCounts::default() };
-        let (mut rest, mut repeated) = (Vec::new(), None);
-        for &bucket in buckets {
-            let Some(contents) = driver.contents(decomposable.scan, bucket) else { continue };
-            if contents.rows() < rules.unit_rows_min {
-                lookup.counts.unkept_rows += contents.rows();
-                rest.push((bucket, contents.clone()));
-                continue;
-            }
-            let Division { units, rest: mut parts } =
-                divider.divide(bucket, contents, sub_plan.unit_rows_in(bucket));
-            if !units.is_empty() {
-                if repeated.is_none() {
-                    repeated = Some(sub_plan.name_others(bucket, false).await?);
-                }
-                let others = Key::of(&(repeated, sub_plan.name_others(bucket, true).await?));
-                parts.extend(lookup.add_units(bucket, units, others));
-            }
-            lookup.counts.unkept_rows += parts.iter().map(Part::stored_rows).sum::<u64>();
-            rest.extend((!parts.is_empty()).then(|| (bucket, Contents::of(parts))));
-        }
-        if !lookup.sources.is_empty() && !rest.is_empty() {
-            lookup.sources.push(Source::Rest(sub_plan.slice(rest)));
-        }
-        Ok(lookup)
+impl Lookup {
+    /// `None` if there would be nothing but the rest.
+    pub async fn of(summary: Arc<Summary>) -> Result<Option<Lookup>> {
+        let Some(others) = Others::of(&summary).map(Arc::new) else { return Ok(None) };
+        let Division { units, rest, rest_rows } = divide(&summary, &others).await?;
+        let (memory, counts) =
+            (summary.driver.reserve(), PartialCounts { unkept_rows: rest_rows, ..Default::default() });
+        let mut lookup =
+            Lookup { summary, others, hits: Vec::new(), fills: Vec::new(), rest, memory, counts };
+        let wanted = lookup.worth_trying(units).await?;
+        let stale = lookup.take_hits(wanted).await?;
+        lookup.correct(stale).await?;
+        lookup.keep_bases(&Vec::from_iter(&lookup.fills)).await?;
+        lookup.summary.count(lookup.counts);
+        Ok((lookup.counts.hits > 0 || !lookup.fills.is_empty()).then_some(lookup))
     }
 
-    /// Returns the parts of the units that are declined. `others` names the rows of the other inputs.
-    fn add_units(&mut self, bucket: Bucket, units: Vec<Unit>, others: Key) -> Vec<Part> {
-        let SubPlan { cache, caching, rules, .. } = self.sub_plan;
-        let has_neighbours = units.len() > 1;
-        let wanted: Vec<Key> = units.iter().map(|unit| unit.version(others)).collect();
-        // Windows that begin in different units each have a merged entry.
-        let key = Key::of(&("merged", units.iter().find(|unit| !unit.is_edge).map(|unit| unit.slot)));
-        let entry = cache.get(key);
-        let (merged, mut hits) = match entry.as_deref() {
-            Some(Entry::Merged { versions, pages }) if is_subsequence(versions, &wanted) => {
-                (&versions[..], vec![pages.clone()])
+    async fn worth_trying(&mut self, all: Vec<Unit>) -> Result<Vec<Wanted>> {
+        let (mut units, mut known, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
+        for unit in all {
+            let (basis, misses) = (Basis::of(&unit.parts), Misses::of(&self.summary, &unit));
+            if misses.is_worth_trying(&basis) {
+                units.push(unit);
+                known.push((basis, misses));
+            } else {
+                misses.pass(&self.summary, &unit, &basis);
+                self.decline(unit);
             }
-            _ => (&[][..], Vec::new()),
-        };
-        let (mut merged, mut versions, mut declined) = (merged.iter().peekable(), Vec::new(), Vec::new());
-        for (unit, version) in units.into_iter().zip(wanted) {
-            let is_expected_again = match caching {
-                Caching::Off | Caching::FirstSight => false,
-                Caching::Sliding => !unit.is_edge,
-                Caching::Repeated | Caching::Always => true,
+        }
+        if units.is_empty() {
+            return Ok(wanted);
+        }
+        let mut present = self.others.present(&units).await?.unwrap_or_default().into_iter();
+        for (unit, (basis, misses)) in units.into_iter().zip(known) {
+            match present.next() {
+                Some(others) => wanted.push(Wanted { unit, basis, others, misses }),
+                None => {
+                    misses.add(&self.summary, &unit, None);
+                    self.decline(unit);
+                }
+            }
+        }
+        Ok(wanted)
+    }
+
+    /// Returns the partials that may serve once they are corrected.
+    async fn take_hits(&mut self, mut all: Vec<Wanted>) -> Result<Vec<(Wanted, Partial)>> {
+        let mut stale = Vec::new();
+        while !all.is_empty() {
+            let some = Vec::from_iter(all.drain(..all.len().min(LOADED_AT_ONCE)));
+            let slots = Vec::from_iter(some.iter().map(|wanted| wanted.unit.slot));
+            for (bytes, wanted) in self.summary.store.load(&slots).await?.into_iter().zip(some) {
+                if bytes.as_ref().is_some_and(|bytes| !self.memory.grow_if_spare(bytes.len())) {
+                    self.decline(wanted.unit);
+                    continue;
+                }
+                match decode::<Partial>(bytes) {
+                    Some(old) if old.basis == wanted.basis && old.others == wanted.others.name => {
+                        self.others.touch(&old.others);
+                        self.hit(&wanted, old.pages, old.cost_us)
+                    }
+                    Some(old) if wanted.basis.rows_since(&old.basis).is_some() => stale.push((wanted, old)),
+                    old => self.fill(wanted, old.as_ref()),
+                }
+            }
+        }
+        Ok(stale)
+    }
+
+    async fn correct(&mut self, stale: Vec<(Wanted, Partial)>) -> Result<()> {
+        self.keep_bases(&Vec::from_iter(stale.iter().map(|(wanted, _)| wanted))).await?;
+        // Rows that the query does not read must not fail it. Any other error comes again as the units are computed.
+        let corrected = correction::correct(&self.summary, &self.others, &stale).await;
+        let mut corrected = corrected.unwrap_or_default().into_iter();
+        for (wanted, old) in stale {
+            let Some(Corrected { pages, rows }) = corrected.next().flatten() else {
+                self.fill(wanted, Some(&old));
+                continue;
             };
-            if merged.next_if_eq(&&version).is_some() {
-                self.count_hit(&unit);
-                versions.push(version);
-                continue;
-            }
-            match cache.judge(unit.slot, version, is_expected_again) {
-                // Tomorrow's edges are others, and must not take the merged entry with them.
-                Verdict::Hit(pages) if unit.is_edge => {
-                    self.count_hit(&unit);
-                    self.sources.push(Source::Hit(pages));
-                }
-                Verdict::Hit(pages) => {
-                    self.count_hit(&unit);
-                    versions.push(version);
-                    hits.push(pages);
-                }
-                Verdict::Admit => {
-                    self.counts +=
-                        PartialCounts { misses: 1, admitted_rows: unit.rows, ..Default::default() };
-                    self.sources.push(Source::Fill { bucket, unit, version, has_neighbours });
-                }
-                Verdict::Decline => {
-                    self.counts.misses += 1;
-                    declined.extend(unit.parts);
-                }
-            }
+            wanted.keep_corrected(&self.summary, pages.clone(), &old);
+            self.counts += PartialCounts { corrected: 1, corrected_rows: rows, ..Default::default() };
+            self.hit(&wanted, pages, old.cost_us);
         }
-        assert!(merged.next().is_none(), "a merged entry has only units that are wanted");
-        let bytes: usize = hits.iter().flat_map(|pages| pages.iter()).map(|page| page.len()).sum();
-        match hits.len() >= rules.merged_min && bytes <= cache.entry_bytes_max() {
-            true => self.sources.push(Source::Merge { key, versions, hits }),
-            false => self.sources.extend(hits.into_iter().map(Source::Hit)),
-        }
-        declined
+        Ok(())
     }
 
-    fn count_hit(&mut self, unit: &Unit) {
-        self.counts += PartialCounts { hits: 1, hit_rows: unit.rows, ..Default::default() };
+    /// Keeps what a later run needs to correct the partials of `all`.
+    async fn keep_bases(&self, all: &[&Wanted]) -> Result<()> {
+        let parts = Vec::from_iter(all.iter().flat_map(|wanted| &wanted.unit.parts).map(|(_, part)| part));
+        deletions::mark(&self.summary, self.summary.decomposable.scan, parts).await?;
+        self.others.keep(&Vec::from_iter(all.iter().map(|wanted| &wanted.others))).await
+    }
+
+    fn hit(&mut self, Wanted { unit, misses, .. }: &Wanted, pages: Vec<Bytes>, cost_us: u32) {
+        misses.clear(&self.summary, unit);
+        self.counts +=
+            PartialCounts { hits: 1, hit_rows: unit.rows, saved_us: cost_us.into(), ..Default::default() };
+        self.hits.extend(pages);
+    }
+
+    fn fill(&mut self, wanted: Wanted, old: Option<&Partial>) {
+        let is_for_others =
+            old.is_some_and(|old| old.basis.files == wanted.basis.files && old.others != wanted.others.name);
+        wanted.misses.add(&self.summary, &wanted.unit, (!is_for_others).then_some(&wanted.basis));
+        let counts = &mut self.counts;
+        match old {
+            None => {}
+            Some(_) if is_for_others => counts.spoiled_by_joins += 1,
+            Some(old) if old.basis.files == wanted.basis.files => counts.spoiled_by_deletes += 1,
+            Some(_) => counts.spoiled_by_files += 1,
+        }
+        *counts += PartialCounts { misses: 1, admitted_rows: wanted.unit.rows, ..Default::default() };
+        self.fills.push(wanted);
+    }
+
+    fn decline(&mut self, unit: Unit) {
+        self.counts += PartialCounts { misses: 1, unkept_rows: unit.rows, ..Default::default() };
+        self.rest.add(unit);
     }
 }
 
-fn is_subsequence(keys: &[Key], of: &[Key]) -> bool {
-    let mut rest = of.iter();
-    keys.iter().all(|key| rest.any(|other| other == key))
+async fn divide(summary: &Summary, others: &Others) -> Result<Division> {
+    let known = Teams::load(&summary.store, summary.driver.program()).await?;
+    let ((teams, left), mut division) = (known.cover(&summary.buckets), Division::default());
+    // Under its own key, a summary has the rows that its units were found to need.
+    let rows_min = decode(summary.store.load(&[summary.key]).await?.pop().flatten());
+    let rows_min = rows_min.unwrap_or(summary.rules.unit_rows_min);
+    let is_costly = others.has_large() && rows_min == summary.rules.unit_rows_min;
+    for team in teams {
+        division.add(summary, &team, rows_min, is_costly).await?;
+    }
+    let (new, units_before) = (Team::from(left), division.units.len());
+    division.add(summary, &new, rows_min, is_costly).await?;
+    if division.units.len() > units_before {
+        let _alone = ADDING_TEAM.lock();
+        summary.store.put(known.key, summary.support(&known.with(&summary.store, new)));
+    }
+    division.units.iter_mut().for_each(|unit| unit.slot = Key::of(&(unit.slot, others.layout())));
+    Ok(division)
 }

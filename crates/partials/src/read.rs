@@ -1,92 +1,114 @@
-//! Reads the states of a [`Source`], and keeps those that are to be kept.
+//! Gives the states that a [`Lookup`] stands for, and keeps those of its fills as they pass.
 
 use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use berth_exec::{Batches, Steps};
-use berth_storage::Contents;
-use berth_types::Error;
+use berth_exec::{Batches, Open, Request, Reservation};
+use berth_telemetry::thread_cpu_time;
+use berth_types::PartialCounts;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
-use crate::Slice;
-use crate::cache::{Entry, Pages};
-use crate::lookup::Source;
-use crate::sub_plan::SubPlan;
-use crate::units::Unit;
+use crate::driver::Slice;
+use crate::lookup::Lookup;
+use crate::partial::Wanted;
+use crate::summary::Summary;
 
-/// An entry that is being computed, and how much more it may take.
+/// A partial that is being computed, and how much more it may take.
 struct Draft {
-    pages: Vec<Bytes>,
+    wanted: Wanted,
+    pages: Result<Vec<Bytes>, Abandoned>,
     rows_left: u64,
     bytes_left: usize,
 }
 
-pub fn read(sub_plan: Arc<SubPlan>, steps: &dyn Steps, source: Source) -> Batches {
-    let draft =
-        |rows_left| Draft { pages: Vec::new(), rows_left, bytes_left: sub_plan.cache.entry_bytes_max() };
-    match source {
-        Source::Hit(pages) => decoded(vec![pages]),
-        Source::Merge { key, versions, hits } => {
-            keeping(steps.merge(decoded(hits)), draft(u64::MAX), move |pages| {
-                if let Some(pages) = pages {
-                    sub_plan.cache.insert(key, Entry::Merged { versions, pages });
-                }
-            })
-        }
-        Source::Fill { bucket, unit: Unit { parts, rows, slot, .. }, version, has_neighbours } => {
-            let states = compute(&sub_plan, steps, sub_plan.slice([(bucket, Contents::of(parts))]));
-            keeping(states, draft(rows / sub_plan.rules.shrinkage_min), move |pages| match pages {
-                Some(pages) => {
-                    sub_plan.cache.insert(slot, Entry::Partial { version, pages, was_hit: false.into() })
-                }
-                None => {
-                    sub_plan.cache.insert(slot, Entry::Oversized);
-                    if has_neighbours {
-                        sub_plan.enlarge_units(rows);
-                    }
-                }
-            })
-        }
-        Source::Rest(slice) => compute(&sub_plan, steps, slice),
-    }
+enum Abandoned {
+    Oversized,
+    ShortOfMemory,
 }
 
-/// It can open only the inputs that the key names.
-fn compute(sub_plan: &SubPlan, steps: &dyn Steps, slice: Slice) -> Batches {
-    let (driver, named) = (sub_plan.driver.clone(), sub_plan.decomposable.inputs.clone());
-    let open: Arc<berth_exec::Open> = Arc::new(move |request| match named.contains(&request.index) {
-        true => driver.open(request, &slice),
-        false => stream::iter([Err(Error::internal("a sub-plan reads an input that its key lacks"))]).boxed(),
-    });
-    steps.states_apart(open.clone(), vec![open]).map_ok(|(_, states)| states).boxed()
-}
-
-fn decoded(entries: Vec<Pages>) -> Batches {
-    stream::iter(entries.into_iter().flat_map(|pages| pages.to_vec()).map(berth_exchange::decode)).boxed()
-}
-
-/// Passes `states` on. Only if they end, and without an error, is `keep` called: with them all, or with `None` if
-/// they were too many.
-fn keeping(states: Batches, draft: Draft, keep: impl FnOnce(Option<Pages>) + Send + 'static) -> Batches {
-    let next = async |(mut states, draft, keep): (Batches, Option<Draft>, Box<dyn FnOnce(_) + Send>)| {
-        let Some(batch) = states.try_next().await? else {
-            keep(draft.map(|draft| draft.pages.into()));
-            return Ok(None);
-        };
-        let draft = draft.and_then(|draft| draft.with(&batch));
-        Ok(Some((batch, (states, draft, keep))))
+pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: Lookup) -> Batches {
+    let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest.slices());
+    let slices = Vec::from_iter(slices.map(|slice| opener(summary.clone(), slice)));
+    let mut states = match slices.is_empty() {
+        true => stream::empty().boxed(),
+        false => summary.steps.states(others.opener(&slices, None), slices),
     };
-    stream::try_unfold((states, Some(draft), Box::new(keep) as _), next).boxed()
+    let mut drafts = Vec::from_iter(fills.into_iter().map(|wanted| Draft::new(&summary, wanted)));
+    let (mut spent, rows) = (Duration::ZERO, counts.admitted_rows + counts.unkept_rows);
+    let computed = stream::poll_fn(move |context| {
+        let before = thread_cpu_time();
+        let polled = states.poll_next_unpin(context);
+        spent += thread_cpu_time() - before;
+        let next = ready!(polled);
+        match &next {
+            Some(Ok((slice, batch))) => {
+                drafts.get_mut(*slice).into_iter().for_each(|it| it.add(batch, &mut memory))
+            }
+            Some(Err(_)) => drafts.clear(),
+            None => keep(
+                &summary,
+                std::mem::take(&mut drafts),
+                counts.hit_rows,
+                spent.as_micros() as f64 / rows.max(1) as f64,
+            ),
+        }
+        Poll::Ready(next).map_ok(|(_, batch)| batch)
+    });
+    stream::iter(hits.into_iter().map(berth_exchange::decode)).chain(computed).boxed()
+}
+
+fn opener(summary: Arc<Summary>, slice: Slice) -> Arc<Open> {
+    Arc::new(move |request: Request| match request.morsel.clone() {
+        Some(morsel) => summary.driver.open_slice(request, &slice.within(&summary.buckets[morsel])),
+        None => summary.driver.open_slice(request, &slice),
+    })
+}
+
+fn keep(summary: &Summary, drafts: Vec<Draft>, hit_rows: u64, us_for_each_row: f64) {
+    let (mut counts, mut kept_rows, mut oversized_rows) = (PartialCounts::default(), 0, 0);
+    for Draft { wanted, pages, .. } in drafts {
+        match pages {
+            Ok(pages) => {
+                counts.kept_bytes += pages.iter().map(|page| page.len() as u64).sum::<u64>();
+                kept_rows += wanted.unit.rows;
+                wanted.keep_new(summary, pages, (us_for_each_row * wanted.unit.rows as f64) as u32);
+            }
+            Err(Abandoned::Oversized) => {
+                counts.oversized += 1;
+                oversized_rows += wanted.unit.rows;
+                wanted.misses.set_oversized(summary, &wanted.unit);
+            }
+            Err(Abandoned::ShortOfMemory) => {}
+        }
+    }
+    // Neighbours often have the same groups, so larger units may shrink where these did not.
+    if oversized_rows > kept_rows + hit_rows {
+        let rows_min = (oversized_rows / counts.oversized).next_power_of_two();
+        summary.store.put(summary.key, summary.support(&rows_min));
+    }
+    summary.count(counts);
 }
 
 impl Draft {
-    fn with(mut self, states: &RecordBatch) -> Option<Draft> {
-        self.rows_left = self.rows_left.checked_sub(states.num_rows() as u64)?;
-        // A copy, since the encoder leaves room to spare.
-        let page = Bytes::copy_from_slice(&berth_exchange::encode(states).ok()?);
-        self.bytes_left = self.bytes_left.checked_sub(page.len())?;
-        self.pages.push(page);
-        Some(self)
+    fn new(summary: &Summary, wanted: Wanted) -> Draft {
+        let (rows_left, bytes_left) =
+            (wanted.unit.rows / summary.rules.shrinkage_min, wanted.bytes_max(summary));
+        Draft { wanted, pages: Ok(Vec::new()), rows_left, bytes_left }
+    }
+
+    fn add(&mut self, states: &RecordBatch, memory: &mut Reservation) {
+        self.pages = std::mem::replace(&mut self.pages, Ok(Vec::new())).and_then(|mut pages| {
+            self.rows_left =
+                self.rows_left.checked_sub(states.num_rows() as u64).ok_or(Abandoned::Oversized)?;
+            // A copy, since the encoder leaves room to spare.
+            let page =
+                Bytes::copy_from_slice(&berth_exchange::encode(states).map_err(|_| Abandoned::Oversized)?);
+            self.bytes_left = self.bytes_left.checked_sub(page.len()).ok_or(Abandoned::Oversized)?;
+            memory.grow_if_spare(page.len()).then(|| pages.push(page)).ok_or(Abandoned::ShortOfMemory)?;
+            Ok(pages)
+        });
     }
 }

@@ -1,107 +1,259 @@
-//! Divides a bucket's parts into units, and what is left over.
+//! Divides the parts of a team's buckets into units, and what is left over.
 //!
-//! Units are formed in order of time over all of the bucket, whatever the window. So they stay the same when the
-//! window slides, and a new part changes only the last.
+//! Time is cut into *slabs*, about as long as a file's span, and a part belongs to the slab in which it ends. Slabs do not
+//! depend on the window, so units stay the same when it slides. Parts that the next seals will replace have units of their
+//! own, so that they take no others with them.
+//!
+//! Small files span months, so a window's end cuts several slabs. Where rows are costly, units are therefore
+//! [periods](crate::periods) instead: a part is in each that it overlaps, with just its rows of that time.
 
-use berth_storage::{Contents, Overlap, Part};
-use berth_types::{Bucket, ColumnRange};
+use std::collections::BTreeMap;
 
+use berth_storage::{Overlap, Part, Span};
+use berth_types::{Bucket, ColumnRange, Result};
+
+use crate::driver::Slice;
 use crate::key::Key;
+use crate::periods::{Period, Periods};
+use crate::spans::scattered;
+use crate::summary::Summary;
+use crate::teams::Team;
 
-/// Parts so many times smaller than the least unit are the tail, which the next commits will merge into others.
-const UNIT_OVER_TAIL: u64 = 8;
-/// A section is at least this many times the least unit, since it is there only to spare rows after a delete.
-const SECTION_OVER_UNIT: u64 = 4;
+/// A slab has this many times the rows that a unit needs, so that most edges still have enough.
+const SLAB_OVER_UNIT: u64 = 4;
+const SLABS_MAX: u128 = 64;
+/// What a correction cannot mend is computed again for a whole unit. So a larger slab is several, and a file of a quarter
+/// of this or more is divided into sections.
+const UNIT_ROWS_MAX: u64 = 4 << 20;
+const SECTION_ROWS_MIN: u64 = UNIT_ROWS_MAX / 8;
 
 pub struct Unit {
-    /// Only those that the window overlaps.
-    pub parts: Vec<Part>,
+    pub team: Team,
+    /// Only those that the window overlaps, in an order that is the same on every run.
+    pub parts: Vec<(Bucket, Part)>,
+    /// About how many of their stored rows are in the window.
     pub rows: u64,
-    pub is_edge: bool,
+    /// If it has only their rows in this part of the window.
+    pub period: Option<ColumnRange>,
     pub slot: Key,
 }
 
-/// The parts of one bucket that the window overlaps, each in exactly one place.
+/// The rows in the window, each in exactly one place.
 #[derive(Default)]
 pub struct Division {
     pub units: Vec<Unit>,
-    pub rest: Vec<Part>,
+    pub rest: Rest,
+    pub rest_rows: u64,
 }
 
-pub struct Divider<'a> {
-    pub sub_plan: Key,
-    pub unit_rows_min: u64,
-    pub window: Option<&'a ColumnRange>,
+/// Rows that are read, and of which nothing is kept.
+#[derive(Default)]
+pub struct Rest {
+    parts: Vec<(Bucket, Part)>,
+    periods: Vec<Slice>,
 }
 
-impl Divider<'_> {
-    /// A unit ends once it has `unit_rows`.
-    pub fn divide(&self, bucket: Bucket, contents: &Contents, unit_rows: u64) -> Division {
-        let mut division = Division::default();
-        let (mut large, tail): (Vec<_>, Vec<_>) = contents
-            .for_scans()
-            .parts()
-            .partition(|part| part.stored_rows() >= self.unit_rows_min / UNIT_OVER_TAIL);
-        division.rest.extend(tail.into_iter().filter(|part| self.cuts(part).is_some()).cloned());
-        large.sort_by_cached_key(|part| {
-            (self.window.map(|window| part.least(window.column)), part.stored_name())
-        });
-
-        let section_rows = unit_rows.max(SECTION_OVER_UNIT * self.unit_rows_min);
-        let is_divided = |part: &Part| part.section_count(section_rows) > 1;
-        let (divided, large): (Vec<_>, Vec<_>) = large.into_iter().partition(|part| is_divided(part));
-        let (mut start, mut rows) = (0, 0);
-        for (index, part) in large.iter().enumerate() {
-            rows += part.stored_rows();
-            if rows >= unit_rows || index + 1 == large.len() {
-                match self.unit(bucket, &large[start..=index]) {
-                    Some(unit) if rows >= self.unit_rows_min => division.units.push(unit),
-                    Some(unit) => division.rest.extend(unit.parts),
-                    None => {}
-                }
-                (start, rows) = (index + 1, 0);
-            }
-        }
-        let sections = divided.into_iter().filter(|part| self.cuts(part).is_some());
-        for section in sections.flat_map(|part| part.sections(section_rows)) {
-            division.units.extend(self.unit(bucket, &[&section]));
-        }
-        division
-    }
-
-    fn unit(&self, bucket: Bucket, neighbours: &[&Part]) -> Option<Unit> {
-        let (mut parts, mut low_cuts, mut high_cuts) = (Vec::new(), false, false);
-        for (part, (low, high)) in neighbours.iter().filter_map(|part| Some((*part, self.cuts(part)?))) {
-            parts.push(part.clone());
-            (low_cuts, high_cuts) = (low_cuts || low, high_cuts || high);
-        }
-        (!parts.is_empty()).then(|| {
-            let ends = self
-                .window
-                .map(|window| (low_cuts.then_some(&window.low), high_cuts.then_some(&window.high)));
-            let segments: Vec<_> = parts.iter().map(|part| part.stored_name()).collect();
-            Unit {
-                slot: Key::of(&("slot", self.sub_plan, bucket, segments, ends)),
-                rows: parts.iter().map(Part::stored_rows).sum(),
-                is_edge: low_cuts || high_cuts || parts.len() < neighbours.len(),
-                parts,
-            }
-        })
-    }
-
-    /// Whether the window's low and high ends cut `part`. `None` if it lies outside.
-    fn cuts(&self, part: &Part) -> Option<(bool, bool)> {
-        match self.window.map(|window| part.overlap(window)) {
-            Some(Overlap::None) => None,
-            Some(Overlap::Some { low_cuts, high_cuts }) => Some((low_cuts, high_cuts)),
-            None => Some((false, false)),
-        }
-    }
+struct Member {
+    bucket: Bucket,
+    part: Part,
+    span: Span,
+    is_lasting: bool,
+    is_scattered: bool,
 }
 
 impl Unit {
-    /// `others` names the rows of the sub-plan's other inputs.
-    pub fn version(&self, others: Key) -> Key {
-        Key::of(&(self.slot, self.parts.iter().map(Part::name).collect::<Vec<_>>(), others))
+    pub fn slice(&self) -> Slice {
+        self.slice_of(self.parts.clone())
+    }
+
+    /// Its rows among `parts`, which stand for some of its own.
+    pub fn slice_of(&self, parts: Vec<(Bucket, Part)>) -> Slice {
+        Slice { period: self.period.clone(), ..Slice::of(parts) }
+    }
+}
+
+impl Rest {
+    pub fn add(&mut self, unit: Unit) {
+        match unit.period {
+            Some(_) => self.periods.push(unit.slice()),
+            None => self.parts.extend(unit.parts),
+        }
+    }
+
+    pub fn slices(self) -> impl Iterator<Item = Slice> {
+        self.periods.into_iter().chain((!self.parts.is_empty()).then(|| Slice::of(self.parts)))
+    }
+}
+
+impl Division {
+    /// A unit has `rows_min` or more.
+    pub async fn add(
+        &mut self,
+        summary: &Summary,
+        team: &Team,
+        rows_min: u64,
+        is_costly: bool,
+    ) -> Result<()> {
+        let window = summary.decomposable.window_in(summary.driver.program());
+        let (mut members, tail) = members(summary, team, window).await?;
+        self.leave(tail.into_iter().filter(|(_, part)| cuts(window, part).is_some()).collect(), window);
+
+        if let Some(window) = window.filter(|_| is_costly) {
+            self.add_periods(summary, team, window, &mut members);
+        }
+        let shift = slab_shift(&members, SLAB_OVER_UNIT * rows_min);
+        let mut classes = BTreeMap::<_, Vec<_>>::new();
+        for Member { bucket, part, span, is_lasting, is_scattered } in members {
+            let slab = (!is_scattered).then_some(span.greatest >> shift);
+            classes.entry((slab, is_lasting)).or_default().push((bucket, part));
+        }
+        for (class, mut all) in classes {
+            if all.iter().all(|(_, part)| cuts(window, part).is_none()) {
+                continue;
+            }
+            all.sort_by_cached_key(|(bucket, part)| (*bucket, part.stored_name()));
+            for (number, mut parts) in
+                runs(all, UNIT_ROWS_MAX.max(SLAB_OVER_UNIT * rows_min)).into_iter().enumerate()
+            {
+                let count = parts.len();
+                parts.retain(|(_, part)| cuts(window, part).is_some());
+                let rows = rows_in(&parts, window);
+                if rows < rows_min {
+                    self.leave(parts, window);
+                    continue;
+                }
+                let each = parts.iter().filter_map(|(_, part)| cuts(window, part));
+                let (low, high) = each.fold((false, false), |all, own| (all.0 || own.0, all.1 || own.1));
+                let ends = window.map(|window| (low.then_some(&window.low), high.then_some(&window.high)));
+                let slot =
+                    Key::of(&("slot", summary.key, team, shift, class, number, ends, count - parts.len()));
+                self.units.push(Unit { team: team.clone(), parts, rows, period: None, slot });
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes those of `members` that are worth it.
+    fn add_periods(
+        &mut self,
+        summary: &Summary,
+        team: &Team,
+        window: &ColumnRange,
+        members: &mut Vec<Member>,
+    ) {
+        let is_usual = |member: &Member| member.is_lasting && !member.is_scattered;
+        let kind = summary.decomposable.scan_in(summary.driver.program()).definitions[&window.column].kind;
+        let latest = members.iter().filter(|it| is_usual(it)).map(|member| member.span.greatest).max();
+        let Some(periods) = latest.and_then(|latest| Periods::new(window.column, kind, latest)) else {
+            return;
+        };
+        let (mut classes, wanted) = (BTreeMap::<(Period, bool), Vec<_>>::new(), Span::around(window));
+        members.retain(|Member { bucket, part, span, is_lasting, is_scattered }| {
+            let Some(own) = periods.of(*span).filter(|_| !is_scattered) else { return true };
+            for period in own.into_iter().filter(|period| !periods.range(*period, wanted).is_empty()) {
+                classes.entry((period, *is_lasting)).or_default().push((*bucket, part.clone()));
+            }
+            false
+        });
+        for (class, mut all) in classes {
+            let period = Some(periods.column_range(periods.range(class.0, wanted)));
+            all.retain(|(_, part)| cuts(period.as_ref(), part).is_some());
+            all.sort_by_cached_key(|(bucket, part)| (*bucket, part.stored_name()));
+            for (number, parts) in runs(all, UNIT_ROWS_MAX).into_iter().enumerate() {
+                let slot = Key::of(&("period", summary.key, team, &period, class.1, number));
+                let unit = Unit {
+                    team: team.clone(),
+                    rows: rows_in(&parts, period.as_ref()),
+                    parts,
+                    period: period.clone(),
+                    slot,
+                };
+                if unit.rows >= summary.rules.unit_rows_min {
+                    self.units.push(unit);
+                } else {
+                    self.rest_rows += unit.rows;
+                    self.rest.add(unit);
+                }
+            }
+        }
+    }
+
+    fn leave(&mut self, parts: Vec<(Bucket, Part)>, window: Option<&ColumnRange>) {
+        self.rest_rows += rows_in(&parts, window);
+        self.rest.parts.extend(parts);
+    }
+}
+
+/// With the parts of the tail.
+async fn members(
+    summary: &Summary,
+    team: &Team,
+    window: Option<&ColumnRange>,
+) -> Result<(Vec<Member>, Vec<(Bucket, Part)>)> {
+    let (mut members, mut tail) = (Vec::new(), Vec::new());
+    let span_of = |part: &Part| part.known_span(window.map(|window| window.column));
+    for &bucket in team.iter() {
+        let Some(contents) = summary.driver.contents(summary.decomposable.scan, bucket) else { continue };
+        let is_tail = |part: &&Part| summary.rules.is_tail(part);
+        let (small, parts): (Vec<_>, Vec<_>) = contents.for_scans().parts().partition(is_tail);
+        tail.extend(small.into_iter().map(|part| (bucket, part.clone())));
+        let spans =
+            Vec::from_iter(parts.iter().map(|part| (span_of(part), (summary.rules.is_lasting)(part))));
+        for ((part, is_scattered), (span, is_lasting)) in parts.into_iter().zip(scattered(&spans)).zip(spans)
+        {
+            if is_scattered && !is_lasting {
+                tail.push((bucket, part.clone()));
+                continue;
+            }
+            if part.section_count(SECTION_ROWS_MIN) > 1 && !part.is_listed() && cuts(window, part).is_some() {
+                let part = part.clone();
+                summary.store.blocking(move |_| part.list()).await?;
+            }
+            let member = |part| Member { bucket, part, span, is_lasting, is_scattered };
+            members.extend(part.sections(SECTION_ROWS_MIN).map(member));
+        }
+    }
+    Ok((members, tail))
+}
+
+/// A slab's length is a power of two, so that it stays the same while the table grows.
+fn slab_shift(members: &[Member], slab_rows: u64) -> u32 {
+    let has_lasting = members.iter().any(|member| member.is_lasting);
+    let usual = || members.iter().filter(|member| member.is_lasting == has_lasting && !member.is_scattered);
+    let rows: u64 = usual().map(|member| member.part.stored_rows()).sum();
+    let mut widths = Vec::from_iter(usual().map(|member| member.span.width()));
+    let Some(all) = usual().map(|member| member.span).reduce(Span::join).filter(|_| rows >= slab_rows) else {
+        return i128::BITS - 1;
+    };
+    let middle = widths.len() / 2;
+    let slabs = u128::from(rows / slab_rows).min(SLABS_MAX);
+    let length = (*widths.select_nth_unstable(middle).1 / 2).max(all.width() / slabs);
+    (length.max(1).ilog2() + 1).min(i128::BITS - 1)
+}
+
+/// Cuts `parts` into runs that end once they have `rows`.
+fn runs(parts: Vec<(Bucket, Part)>, rows: u64) -> Vec<Vec<(Bucket, Part)>> {
+    let (mut runs, mut filled) = (Vec::<Vec<_>>::new(), rows);
+    for part in parts {
+        if filled >= rows {
+            runs.push(Vec::new());
+            filled = 0;
+        }
+        filled += part.1.stored_rows();
+        runs.last_mut().expect("one was begun").push(part);
+    }
+    runs
+}
+
+fn rows_in(parts: &[(Bucket, Part)], window: Option<&ColumnRange>) -> u64 {
+    parts.iter().map(|(_, part)| window.map_or(part.stored_rows(), |window| part.rows_within(window))).sum()
+}
+
+/// Whether the window's low and high ends cut `part`. `None` if it lies outside.
+fn cuts(window: Option<&ColumnRange>, part: &Part) -> Option<(bool, bool)> {
+    match window.map(|window| part.overlap(window)) {
+        Some(Overlap::None) => None,
+        Some(Overlap::Some { low_cuts, high_cuts }) => Some((low_cuts, high_cuts)),
+        None => Some((false, false)),
     }
 }

@@ -16,6 +16,7 @@ pub mod readout;
 pub mod rollups;
 pub mod seals;
 pub mod staged;
+pub mod summaries;
 pub mod survivors;
 pub mod writes;
 

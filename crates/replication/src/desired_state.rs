@@ -100,7 +100,7 @@ impl Current {
         keys
     }
 
-    fn table(&self, table: TableId) -> Option<&berth_protocol::members::DesiredTable> {
+    pub fn table(&self, table: TableId) -> Option<&berth_protocol::members::DesiredTable> {
         let tables = &self.desired_state.tables;
         Some(&tables[tables.binary_search_by_key(&table, |desired| desired.table.id).ok()?])
     }

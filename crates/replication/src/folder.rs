@@ -7,6 +7,7 @@
 //! worker.lock
 //! packs/N.v2.pack    links and segments; it names its worker and cluster too, in case those files are lost
 //! rollups/           of materialized views: derived from the rest, and built again if lost
+//! summaries/         of other queries: likewise
 //! kept-log-1.a, .b   on a keeper: the catalog's log, encrypted, in format 1
 //! spill/             emptied at every start
 //! ```
@@ -21,7 +22,6 @@ use berth_storage::{FORMAT_VERSION, Owner};
 use berth_types::ClusterId;
 
 pub(crate) const PACKS: &str = "packs";
-pub(crate) const ROLLUPS: &str = "rollups";
 pub(crate) const KEPT_LOGS: [&str; 2] = ["kept-log-1.a", "kept-log-1.b"];
 pub(crate) const CLUSTER_PREFIX: &str = "cluster-";
 const FORMAT_PREFIX: &str = "worker-format-";

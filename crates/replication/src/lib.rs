@@ -54,7 +54,7 @@ use std::time::Duration;
 
 use berth_protocol::data::Addressee;
 use berth_rpc::{Call, Network, Router};
-use berth_storage::{Contents, Rollups, Scanner, Store};
+use berth_storage::{Contents, Scanner, Store};
 use berth_types::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -99,7 +99,6 @@ pub struct Replicas {
     /// Where calls are made and answered, whichever thread reads.
     runtime: tokio::runtime::Handle,
     store: Arc<Store>,
-    rollups: Rollups,
     wanted_rollups: Mutex<Option<Arc<WantedRollups>>>,
     identity: Identity,
     keeping: Keeping,
@@ -139,7 +138,6 @@ impl Replicas {
             download_writes: Semaphore::new(1),
             serving: Semaphore::new(PAGES_SERVED_MAX),
             checks: Checks::new(config.cores.max(1) as usize),
-            rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS), network.build()),
             wanted_rollups: Mutex::default(),
             keeping: Keeping::open(&config.data_dir),
             config,

@@ -67,6 +67,10 @@ impl Sweeper {
             || self.pending.values().any(|purge| current.confirmed_at < purge.not_before)
     }
 
+    pub fn is_busy(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     fn sweep_dropped(&mut self, store: &Store, current: &Current) {
         if self.dropped_due_at.take_if(|at| *at <= current.confirmed_at).is_some() {
             store.sweep_dropped(current);

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::rollups::{FetchRecipe, ListRollups, WantedRollup};
-use berth_storage::{Contents, Intent, Rollups};
-use berth_types::{Code, Recipe, ReplicaKey, Result, RollupId, TableId};
+use berth_storage::{Contents, Intent};
+use berth_types::{Code, Purges, Recipe, ReplicaKey, Result, RollupId, TableId};
 use rustc_hash::FxHashMap;
 
 use crate::Replicas;
@@ -34,8 +34,17 @@ pub(crate) struct WantedRollups {
 }
 
 impl Replicas {
-    pub fn rollups(&self) -> &Rollups {
-        &self.rollups
+    /// Whether purged rows are being taken off this disk. Blocks.
+    pub fn is_sweeping(&self) -> bool {
+        self.sweeper.lock().is_busy()
+    }
+
+    /// Says whether a table has been dropped or purged again since. None until it has heard of the tables.
+    pub fn purged(&self) -> Option<impl Fn(&Purges) -> bool + use<>> {
+        let current = self.current.borrow().clone()?;
+        Some(move |&Purges { table, count }: &Purges| {
+            current.is_dropped(table) || current.table(table).is_some_and(|desired| desired.purges > count)
+        })
     }
 
     /// None until it has heard which there are.

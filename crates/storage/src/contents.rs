@@ -124,7 +124,7 @@ impl Part {
         if count == 1 { 0..groups } else { start(index)..start(index + 1) }
     }
 
-    pub(crate) fn row_range(&self) -> Range<u32> {
+    pub fn row_range(&self) -> Range<u32> {
         if self.section == Section::WHOLE {
             return 0..self.rows;
         }

@@ -23,6 +23,8 @@ use crate::stored::cache::Loan;
 /// One of Roaring's containers, of 8 KiB at most.
 const BLOCK_ROWS: u32 = 1 << 16;
 const BLOCK_OVERHEAD: usize = 128;
+/// So few are looked up sooner than the deleted ones around them are counted.
+const UNCOUNTED_ROWS_MAX: usize = 32;
 
 /// Positions in the very bytes that it was derived for. Another replica's copy of a merged segment may have its rows in
 /// another order, so only that of a sealed file may be stored or sent.
@@ -33,6 +35,8 @@ pub(crate) struct Deleted {
     blocks: Vec<Option<Arc<RoaringBitmap>>>,
     count: u64,
     digest: u64,
+    /// If there are any, all other rows count as deleted. Such a bitmap is only for a scan.
+    spared: Option<Box<RoaringBitmap>>,
 }
 
 pub(crate) struct Stored {
@@ -106,7 +110,7 @@ impl From<RoaringBitmap> for Deleted {
             Some(own.expect("a bitmap's rows ascend")).filter(|own| !own.is_empty()).map(Arc::new)
         };
         let blocks = (0..=rows.max().unwrap_or(0)).step_by(BLOCK_ROWS as usize).map(block).collect();
-        Deleted { stored: None, blocks, count: rows.len(), digest: digest(rows.iter()) }
+        Deleted { stored: None, blocks, count: rows.len(), digest: digest(rows.iter()), spared: None }
     }
 }
 
@@ -115,6 +119,10 @@ fn digest(rows: impl Iterator<Item = u32>) -> u64 {
 }
 
 impl Deleted {
+    pub fn all_but(rows: RoaringBitmap) -> Deleted {
+        Deleted { spared: Some(rows.into()), ..Deleted::default() }
+    }
+
     /// What [`Deleted::encode`] gave.
     pub fn decode(bytes: &[u8]) -> Result<Deleted> {
         RoaringBitmap::deserialize_from(bytes).map(Deleted::from).map_err(Error::internal)
@@ -149,6 +157,9 @@ impl Deleted {
 
     /// `rows` are those of a section, or all.
     pub fn count_in_section(&self, rows: Range<u32>) -> u64 {
+        if let Some(spared) = &self.spared {
+            return rows.len() as u64 - spared.range_cardinality(rows);
+        }
         let stored: u64 = self.stretches_in(rows.clone()).map(|stretch| stretch.count).sum();
         let last = self.blocks.last().and_then(|block| block.as_ref()?.max());
         if rows.start == 0 && last < Some(rows.end) {
@@ -205,13 +216,20 @@ impl Deleted {
     pub fn filter(&self, bitmaps: &Bitmaps, first_row: u32, selection: &mut Selection, picks: &mut Vec<u32>) {
         let run = selection.run();
         let range = first_row + run.start as u32..first_row + run.end as u32;
+        if let Some(spared) = &self.spared {
+            return keep_only(spared.range(range).map(|row| row - first_row), selection, picks);
+        }
         let around = self.around(&range, bitmaps);
+        let is_live = |row: usize| !around.iter().any(|it| it.contains(first_row + row as u32));
+        if selection.len() <= UNCOUNTED_ROWS_MAX {
+            return selection.keep(picks, is_live);
+        }
         let count = around.iter().map(|rows| rows.range_cardinality(range.clone())).sum::<u64>() as usize;
         if count == 0 {
             return;
         }
         if selection.len() < count / 4 {
-            return selection.keep(picks, |row| !around.iter().any(|it| it.contains(first_row + row as u32)));
+            return selection.keep(picks, is_live);
         }
         let clear = |mask: &mut [u64]| {
             let rows = around.iter().flat_map(|rows| rows.range(range.clone()));
@@ -228,6 +246,16 @@ impl Deleted {
             let offset = row.wrapping_sub(run.start);
             live[offset / 64] >> (offset % 64) & 1 == 1
         });
+    }
+}
+
+/// `rows` ascend, and lie in the selection's run.
+fn keep_only(rows: impl Iterator<Item = u32>, selection: &mut Selection, picks: &mut Vec<u32>) {
+    if selection.len() == selection.run().len() {
+        *selection = Selection::picked(selection.run(), picks, |picks| picks.extend(rows));
+    } else {
+        let rows = Vec::from_iter(rows);
+        selection.keep(picks, |row| rows.binary_search(&(row as u32)).is_ok());
     }
 }
 

@@ -9,13 +9,16 @@
 //! ```
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use berth_types::{ColumnRange, Scan, SegmentId};
+use berth_types::{ColumnRange, ReplicaKey, Scan, SegmentId};
+use roaring::RoaringBitmap;
 use serde::Serialize;
 
-use crate::Part;
 use crate::contents::Section;
+use crate::deleted::Deleted;
 use crate::zone::Zone;
+use crate::{Part, SealLimits};
 
 /// What is derived from a part's sections grows with their number, and so does the time to read it. Manifests count
 /// deleted rows between the [edges](Part::section_edges) of sections, so other edges would be a new format.
@@ -93,9 +96,41 @@ impl Part {
         all.map(|section| Part { section, ..self.clone() }.row_range().end).collect()
     }
 
-    /// A lower bound on its values in a column of numbers or times, as they are stored.
-    pub fn least(&self, column: usize) -> i128 {
-        self.known_zone(column).least
+    pub fn replica(&self) -> ReplicaKey {
+        self.segment.label.key
+    }
+
+    /// Seals keep replacing a smaller one, to take newer rows in.
+    pub fn is_large(&self) -> bool {
+        self.segment.arrow_bytes >= SealLimits::within(0).shared_bytes
+    }
+
+    /// Whether its list of row groups is in memory.
+    pub fn is_listed(&self) -> bool {
+        self.segment.is_listed()
+    }
+
+    /// Reads that list, and says whether it could. Blocks.
+    pub fn list(&self) -> bool {
+        self.segment.groups().is_ok()
+    }
+
+    /// For a scan of it as it was when just `rows` were deleted.
+    pub fn with_deleted(&self, rows: RoaringBitmap) -> Part {
+        Part { deleted: Some(Arc::new(rows.into())), ..self.clone() }
+    }
+
+    /// For a scan of just these of its `rows`, deleted or not, which visits no row group that has none.
+    pub fn only(&self, rows: RoaringBitmap) -> Vec<Part> {
+        let part = Part { deleted: Some(Arc::new(Deleted::all_but(rows))), ..self.clone() };
+        let Some(count) = u16::try_from(self.groups).ok().filter(|count| *count > 1 && self.is_listed())
+        else {
+            return vec![part];
+        };
+        let each = self
+            .group_range()
+            .map(|index| Part { section: Section { index: index as u16, count }, ..part.clone() });
+        each.filter(|group| group.live_rows() > 0).collect()
     }
 
     /// `range` is of a column of numbers or times: the zones of text are not exact.
@@ -120,7 +155,7 @@ impl Part {
         self.sorted_by.is_some_and(|own| usize::from(own) == column)
     }
 
-    fn known_zone(&self, column: usize) -> Zone {
+    pub(crate) fn known_zone(&self, column: usize) -> Zone {
         if self.is_sorted_by(column) { self.sort_zone } else { self.segment.known_zone(column) }
     }
 }

@@ -50,7 +50,7 @@ pub use link::{Depth, Link};
 pub use manifest::{Manifest, Sealed, SealedFile, Seals};
 pub use named_partitions::times_meet;
 pub use operator_stats::OperatorStats;
-pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
+pub use partials::{Caching, PartialCounts, Purges, SummaryStatus, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use recipe::Recipe;
 pub use runtime_filter::{

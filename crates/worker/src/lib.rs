@@ -13,6 +13,7 @@ mod resources;
 mod run_queue;
 mod settling;
 mod slowdown;
+mod summaries;
 mod turns;
 mod views;
 mod worker;

@@ -19,6 +19,9 @@ pub struct Metrics {
     pub partial_hits: Counter,
     pub partial_misses: Counter,
     pub partial_hit_rows: Counter,
+    pub partial_missed_rows: Counter,
+    pub partial_corrected_rows: Counter,
+    pub partial_saved_seconds: Counter<f64, AtomicU64>,
 }
 
 impl Metrics {
@@ -26,6 +29,9 @@ impl Metrics {
         self.partial_hits.inc_by(counts.hits);
         self.partial_misses.inc_by(counts.misses);
         self.partial_hit_rows.inc_by(counts.hit_rows);
+        self.partial_missed_rows.inc_by(counts.admitted_rows + counts.unkept_rows);
+        self.partial_corrected_rows.inc_by(counts.corrected_rows);
+        self.partial_saved_seconds.inc_by(counts.saved_us as f64 / 1e6);
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -60,6 +66,21 @@ impl Metrics {
             "berth_partial_hit_rows",
             "Stored rows that the hits stood for",
             self.partial_hit_rows.clone(),
+        );
+        registry.register(
+            "berth_partial_missed_rows",
+            "Stored rows that were read since no partial stood for them",
+            self.partial_missed_rows.clone(),
+        );
+        registry.register(
+            "berth_partial_corrected_rows",
+            "Rows that were read to correct partials",
+            self.partial_corrected_rows.clone(),
+        );
+        registry.register(
+            "berth_partial_saved_cpu_seconds",
+            "What computing the hits had taken",
+            self.partial_saved_seconds.clone(),
         );
         registry.register("berth_streams", "Materialized outputs read from workers", self.streams.clone());
         registry.register(

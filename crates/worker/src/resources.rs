@@ -16,7 +16,8 @@ pub struct Resources {
     pub replicas: Arc<Replicas>,
     pub cpu: Arc<Cpu>,
     pub plan_cache: PlanCache,
-    pub partials: Arc<berth_partials::Cache>,
+    pub summaries: Arc<berth_partials::Store>,
+    pub rollups: Arc<berth_partials::Rollups>,
     pub spill_disk: Arc<berth_exchange::SpillDisk>,
     pub metrics: Metrics,
     /// Drivers that wait for other queries to give memory back queue on this.

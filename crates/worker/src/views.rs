@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use berth_exec::{FragmentPlan, Memory, Request, RunContext};
+use berth_partials::{RollupKey, Rollups};
 use berth_protocol::members::ViewStatus;
 use berth_protocol::query::Urgency;
 use berth_replication::{HeldView, Replicas};
-use berth_storage::{Contents, DiskAccount, Part, RollupKey, StoredName};
+use berth_storage::{Contents, DiskAccount, Part, StoredName};
 use berth_types::{Code, Error, Recipe, ReplicaKey, Result, RollupId, Share, TableId, batch_bytes};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -36,6 +37,7 @@ use crate::turns::{self, Decision, Turn};
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_millis(500);
 /// A pass starts no more builds after this long, so that it never works for long from an old list.
 const PASS_MAX: Duration = Duration::from_secs(2);
+const ERASE_EVERY: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// After a failure that is the worker's own, such as a full disk. One that the rows cause is not tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(30);
@@ -53,6 +55,9 @@ const KEPT_RECIPE_BYTES_MAX: usize = 32 << 10;
 
 pub struct Views {
     replicas: Arc<Replicas>,
+    rollups: Arc<Rollups>,
+    /// When outdated rollups are next to be erased, since a purge is or was being swept.
+    erase_at: Mutex<Option<Instant>>,
     memory: Arc<Memory>,
     cpu: Arc<Cpu>,
     build_bytes_max: usize,
@@ -92,11 +97,19 @@ struct Running {
 }
 
 impl Views {
-    pub fn new(replicas: Arc<Replicas>, memory: Arc<Memory>, memory_bytes: usize, cpu: Arc<Cpu>) -> Views {
+    pub fn new(
+        replicas: Arc<Replicas>,
+        rollups: Arc<Rollups>,
+        memory: Arc<Memory>,
+        memory_bytes: usize,
+        cpu: Arc<Cpu>,
+    ) -> Views {
         let builds_at_once = (cpu.threads() / 4).clamp(1, BUILDS_AT_ONCE_MAX);
         let build_bytes_max = memory_bytes / MEMORY_SHARE / builds_at_once;
         Views {
             replicas,
+            rollups,
+            erase_at: Mutex::default(),
             memory,
             cpu,
             build_bytes_max,
@@ -177,7 +190,7 @@ impl Views {
                 ViewStatus { view: held.id, fact_table: Some(held.fact_table), ..ViewStatus::default() };
             for (key, part) in wanted(held, held.rollup?) {
                 status.source_rows += part.stored_rows();
-                if let Some(size) = self.replicas.rollups().size(&key) {
+                if let Some(size) = self.rollups.size(&key) {
                     status.built_source_rows += part.stored_rows();
                     (status.rows, status.bytes) = (status.rows + size.rows, status.bytes + size.bytes);
                 } else if let Some(Missing { error: Some(error), .. }) = self.missing.lock().get(&key) {
@@ -191,7 +204,7 @@ impl Views {
 
     /// Takes up what is on disk, deletes what is not wanted, and gives what is to be built now.
     fn due(&self, sweeps: bool) -> Option<Pass> {
-        let (views, rollups, now) = (self.replicas.views()?, self.replicas.rollups(), Instant::now());
+        let (views, rollups, now) = (self.replicas.views()?, &self.rollups, Instant::now());
         let (mut all, mut jobs, mut settling) = (FxHashSet::default(), Vec::new(), self.settling.lock());
         for held in &views {
             let Some(rollup) = held.rollup else { continue };
@@ -217,9 +230,13 @@ impl Views {
         self.missing.lock().retain(|key, _| all.contains(key));
         // The files of a view that has yet to be compiled have not been taken up.
         let sweeps = sweeps && views.iter().all(|held| held.rollup.is_some());
-        if let Err(error) = rollups.keep_only(&all).and_then(|()| {
-            if sweeps { rollups.sweep(views.iter().filter_map(|held| held.rollup)) } else { Ok(()) }
-        }) {
+        let swept =
+            if sweeps { rollups.sweep(views.iter().filter_map(|held| held.rollup), &all) } else { Ok(()) };
+        let erases = self.erase_at.lock().take_if(|at| *at <= now).is_some() || sweeps;
+        if self.replicas.is_sweeping() {
+            self.erase_at.lock().get_or_insert(now + ERASE_EVERY);
+        }
+        if let Err(error) = swept.and(rollups.keep_only(&all, erases, &self.replicas.purged()?)) {
             tracing::warn!(%error, "cannot delete rollups that are no longer wanted");
         }
         self.slowness.lock().retain(|id, _| views.iter().any(|held| held.id == *id));
@@ -232,7 +249,7 @@ impl Views {
     }
 
     fn newly_missing(&self, rollup: RollupId, now: Instant) -> Missing {
-        if self.replicas.rollups().interruptions(rollup) < INTERRUPTIONS_MAX {
+        if self.rollups.interruptions(rollup) < INTERRUPTIONS_MAX {
             return Missing { build_at: Some(now), error: None };
         }
         let error =
@@ -246,7 +263,7 @@ impl Views {
         let (Job { view, rollup, key, part }, began) = (job, Instant::now());
         let (views, token, (done, outcome)) = (self.clone(), cancel.clone(), oneshot::channel());
         let work = move || {
-            let rollups = views.replicas.rollups();
+            let rollups = &views.rollups;
             let build = || {
                 let urgency = Urgency { deadline_in_us: 0, is_background: false, share: Share::SUMMARIES };
                 let (account, builder) = (views.cpu.open_account(urgency, Arc::default()), views.clone());

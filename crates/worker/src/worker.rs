@@ -28,12 +28,11 @@ use crate::metrics::Metrics;
 use crate::plan_cache::PlanCache;
 use crate::queries::{Materialized, Queries, Registration};
 use crate::resources::Resources;
+use crate::summaries;
 use crate::views::Views;
 
 /// Admission keeps the count far below this.
 const LISTED_MAX: usize = 20_000;
-/// The cache of partial aggregates may grow to one part in so many of the memory for queries.
-const MEMORY_OVER_PARTIALS: usize = 8;
 /// Of the room beyond its limits, what a seal may count on for one long row. The rest is the process's own.
 const LONG_ROW_ROOM_BYTES: usize = 128 << 20;
 const EXPIRE_EVERY: Duration = Duration::from_millis(500);
@@ -75,6 +74,7 @@ impl Worker {
         tokio::spawn(worker.resources.replicas.clone().maintain());
         tokio::spawn(worker.clone().expire_leases());
         tokio::spawn(worker.views.clone().keep_building());
+        tokio::spawn(summaries::keep_up(worker.resources.clone()));
         Ok(worker)
     }
 
@@ -112,7 +112,7 @@ impl Worker {
                 zone,
                 address: advertise,
                 cores,
-                data_dir,
+                data_dir: data_dir.clone(),
                 cache_bytes,
                 coordinators,
             },
@@ -126,20 +126,17 @@ impl Worker {
         let memory = Arc::new(memory.full_while(is_overgrown));
         let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());
 
-        let partials_bytes = memory_bytes / MEMORY_OVER_PARTIALS;
-        let partials =
-            Arc::new(berth_partials::Cache::new(partials_bytes, memory.query(memory_bytes).reserve()));
-
         let mut registry = berth_telemetry::registry();
+        let summaries = summaries::open(&data_dir, network.build(), &memory, memory_bytes, &mut registry);
         metrics.register(&mut registry);
         replicas.register_metrics(&mut registry);
         let (listed, used, meter) = (listing.clone(), memory.clone(), cpu.clone());
         gauge(&mut registry, "berth_instances_and_buffers", "What queries hold here", move || {
             listed.len() as f64
         });
-        let cached = partials.clone();
+        let cached = summaries.clone();
         gauge(&mut registry, "berth_query_memory_bytes", "Memory reserved by queries", move || {
-            used.used_bytes().saturating_sub(cached.bytes()) as f64
+            used.used_bytes().saturating_sub(cached.memory_bytes()) as f64
         });
         let used = memory.clone();
         gauge(
@@ -148,21 +145,25 @@ impl Worker {
             "Memory of queries' plans, and of rows on their way",
             move || used.transit_bytes() as f64,
         );
-        let cached = partials.clone();
-        gauge(&mut registry, "berth_partials_bytes", "Memory of cached partial aggregates", move || {
-            cached.bytes() as f64
-        });
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
         let (plan_cache, spill_disk) = (PlanCache::new(), memory.disk().expect("it was given one"));
-        let views = Arc::new(Views::new(replicas.clone(), memory.clone(), memory_bytes, cpu.clone()));
+        let rollups = summaries::open_rollups(&data_dir, network.build(), &replicas);
+        let views = Arc::new(Views::new(
+            replicas.clone(),
+            rollups.clone(),
+            memory.clone(),
+            memory_bytes,
+            cpu.clone(),
+        ));
         let resources = Resources {
             name,
             network,
             replicas,
             cpu,
             plan_cache,
-            partials,
+            summaries,
+            rollups,
             spill_disk,
             metrics,
             memory_queue: Default::default(),
@@ -185,6 +186,7 @@ impl Worker {
     fn router(self: &Arc<Self>) -> Router {
         let mut router = Router::default();
         self.resources.replicas.route(&mut router);
+        summaries::route(self.resources.summaries.clone(), &mut router);
         let worker = self.clone();
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();

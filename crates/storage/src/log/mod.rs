@@ -93,7 +93,7 @@ pub(crate) struct Tail {
     next_number: u64,
 }
 
-pub(crate) fn disk_error(error: io::Error) -> Error {
+pub fn disk_error(error: io::Error) -> Error {
     match error.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
             Code::DiskFull.error("a worker's disk is full: free some space, drop a table or add workers")
@@ -103,7 +103,7 @@ pub(crate) fn disk_error(error: io::Error) -> Error {
 }
 
 impl Pack {
-    fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
+    pub fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
         let [tainted, drained, set_aside, has_rotted, names_owner, is_swept] = Default::default();
         let gaps = OnceLock::new();
@@ -223,7 +223,7 @@ impl Place {
             Place::Pack { pack, offset } => pack.read(offset + start, length),
             Place::File(own) => {
                 let mut bytes = vec![0; length];
-                own.open()?.read_exact_at(&mut bytes, start).map(|()| bytes)
+                own.keep_open()?.read_exact_at(&mut bytes, start).map(|()| bytes)
             }
             Place::Memory(bytes) => {
                 let bytes = bytes.get(start as usize..start as usize + length);

@@ -14,6 +14,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use berth_exchange::{Budget, Buffer, Builder, Selection, Storage};
 use berth_exec::{Profile, QueryMemory, Reservation, Transit};
+use berth_partials::Teams;
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
@@ -175,7 +176,7 @@ impl Attempt {
             });
         }
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
-        let assignments = self.divide(&program.inputs, &inputs);
+        let assignments = self.divide(&program.inputs, &inputs, self.teams(program).await?);
         let inputs: Arc<[LocalInput]> = inputs.into();
         let lost = || {
             inputs.iter().filter(|it| matches!(it, LocalInput::View(view) if view.has_lost_rollup())).count()
@@ -314,7 +315,7 @@ impl Attempt {
         ((self.memory_bytes_max / DRIVER_MEMORY_BYTES_MIN) as usize).clamp(1, self.worker.cpu.threads())
     }
 
-    fn divide(&self, inputs: &[Input], ready: &[LocalInput]) -> Vec<Assignment> {
+    fn divide(&self, inputs: &[Input], ready: &[LocalInput], teams: Option<Teams>) -> Vec<Assignment> {
         if self.run.limits.is_sorted {
             return vec![self.run.assignment.clone()];
         }
@@ -332,7 +333,10 @@ impl Attempt {
         };
         let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
         let rows = |partition| partitioned().filter_map(|(_, ready)| ready.rows_of(partition)).sum();
-        division::divide(&self.run.assignment, &estimates, rows)
+        match teams {
+            Some(teams) => partials::divide(&self.run.assignment, &teams, estimates, rows),
+            None => division::divide(&self.run.assignment, &estimates, rows),
+        }
     }
 }
 

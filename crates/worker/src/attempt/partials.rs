@@ -1,16 +1,52 @@
-//! Lets a driver's decomposable aggregates take their states from the cache of partials.
+//! Lets a driver's decomposable aggregates take their states from the worker's summaries.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use berth_exec::{Chunks, Request, StateSource};
-use berth_partials::Slice;
-use berth_storage::Contents;
-use berth_types::{Assignment, Bucket, Caching, Input, Program};
-use futures::FutureExt;
+use berth_exec::{Chunks, Request, Reservation, StateSource};
+use berth_partials::{Slice, Teams};
+use berth_storage::{Contents, Scanner, Store};
+use berth_types::{Assignment, Bucket, Caching, Input, PartialCounts, Partition, Program, Purges, Result};
+use futures::{FutureExt, StreamExt, stream};
+use rustc_hash::FxHashMap;
 
-use super::LocalInput;
+use super::division::{self, Estimates};
 use super::drivers::Drivers;
+use super::{Attempt, LocalInput};
+
+impl Attempt {
+    /// `None` if it uses no summaries.
+    pub(super) async fn teams(&self, program: &Program) -> Result<Option<Teams>> {
+        if self.run.caching == Caching::Off || program.decomposable.is_empty() {
+            return Ok(None);
+        }
+        Teams::load(&self.worker.summaries, program).await.map(Some)
+    }
+}
+
+/// As [`division::divide`], but it parts no team, whose partials would then be of no use.
+pub(super) fn divide(
+    assignment: &Assignment,
+    teams: &Teams,
+    estimates: Estimates,
+    weight: impl Fn(Partition) -> u64,
+) -> Vec<Assignment> {
+    let (teams, left) = teams.cover(&assignment.whole);
+    let by_first = FxHashMap::from_iter(teams.iter().map(|team| (team[0], team)));
+    let members = |first: Bucket| by_first.get(&first).map_or(vec![first], |team| team.to_vec());
+    let mut firsts =
+        Assignment { whole: by_first.keys().copied().chain(left).collect(), ..assignment.clone() };
+    firsts.whole.sort_unstable();
+    // Each more driver is one more partial for every slab. The aggregate holds its groups, and not the stored rows.
+    let estimates = Estimates { driver_bytes_max: u64::MAX, ..estimates };
+    let mut drivers =
+        division::divide(&firsts, &estimates, |first| members(first).into_iter().map(&weight).sum());
+    for driver in &mut drivers {
+        driver.whole = driver.whole.iter().flat_map(|first| members(*first)).collect();
+        driver.whole.sort_unstable();
+    }
+    drivers
+}
 
 impl Drivers {
     /// `None` for a skew split, whose rows are not those of any file.
@@ -20,18 +56,11 @@ impl Drivers {
         }
         let (drivers, buckets) = (self.clone(), assignment.whole.clone());
         Some(Arc::new(move |scan, morsel: Option<Range<usize>>, steps| {
-            let (drivers, buckets) = (drivers.clone(), buckets[morsel.unwrap_or(0..buckets.len())].to_vec());
-            async move {
-                let mut all = drivers.prepared.program.decomposable.iter();
-                let decomposable = all.find(|each| each.scan == scan).expect("the program lists it").clone();
-                let attempt = drivers.attempt.clone();
-                let (cache, caching) = (attempt.worker.partials.clone(), attempt.run.caching);
-                let (states, counts) =
-                    berth_partials::states(cache, drivers, steps, decomposable, &buckets, caching).await?;
-                *attempt.partials.lock() += counts;
-                Ok(states)
-            }
-            .boxed()
+            let mut all = drivers.prepared.program.decomposable.iter();
+            let decomposable = all.find(|each| each.scan == scan).expect("the program lists it").clone();
+            let (store, caching) = (drivers.attempt.worker.summaries.clone(), drivers.attempt.run.caching);
+            let buckets = buckets[morsel.unwrap_or(0..buckets.len())].to_vec();
+            berth_partials::states(store, drivers.clone(), steps, decomposable, buckets, caching).boxed()
         }))
     }
 }
@@ -41,6 +70,14 @@ impl berth_partials::Driver for Drivers {
         &self.prepared.program
     }
 
+    fn replicas(&self) -> &Arc<Store> {
+        self.attempt.worker.replicas.store()
+    }
+
+    fn purges(&self) -> &[Purges] {
+        &self.attempt.run.purges
+    }
+
     fn contents(&self, input: usize, bucket: Bucket) -> Option<&Contents> {
         let is_replicated = matches!(&self.program().inputs[input], Input::Scan(scan) if scan.replicated);
         let LocalInput::Buckets(buckets, contents) = &self.inputs[input] else { return None };
@@ -48,20 +85,35 @@ impl berth_partials::Driver for Drivers {
     }
 
     fn received_rows(&self, input: usize) -> u64 {
-        match &self.inputs[input] {
-            LocalInput::Rows(rows) => rows.rows(),
-            LocalInput::Buckets(..) => 0,
-            LocalInput::View(_) => unreachable!("a sub-plan reads no view"),
-        }
+        self.inputs[input].rows().map_or(0, |rows| rows.rows())
     }
 
-    fn open(&self, Request { index, morsel, runtime_filters, grains }: Request, slice: &Slice) -> Chunks {
-        assert!(morsel.is_none(), "a slice is read in one piece");
-        let assignment = Assignment::of(slice.buckets.iter().copied());
-        if index != slice.scan {
-            return self.input(index, &self.inputs[index], &assignment, false, runtime_filters, grains);
+    fn open(&self, Request { index, runtime_filters, grains, .. }: Request, buckets: &[Bucket]) -> Chunks {
+        let assignment = Assignment::of(buckets.iter().copied());
+        self.input(index, &self.inputs[index], &assignment, false, runtime_filters, grains)
+    }
+
+    fn open_slice(&self, Request { index, runtime_filters, grains, .. }: Request, slice: &Slice) -> Chunks {
+        if slice.buckets.is_empty() {
+            return stream::empty().boxed();
         }
+        if let (Some(period), Input::Scan(scan)) = (&slice.period, &self.program().inputs[index]) {
+            let mut scan = scan.clone();
+            scan.ranges.push(period.clone());
+            let scanner = self.attempt.worker.replicas.scan(slice.contents.clone(), &scan);
+            let scanner = scanner.through(runtime_filters).for_grains(grains);
+            return self.attempt.scanned(scanner, Scanner::poll_chunk, |chunk| chunk.rows).boxed();
+        }
+        let assignment = Assignment::of(slice.buckets.iter().copied());
         let sliced = LocalInput::Buckets(slice.buckets.clone(), slice.contents.clone());
         self.input(index, &sliced, &assignment, true, runtime_filters, grains)
+    }
+
+    fn reserve(&self) -> Reservation {
+        self.attempt.memory.reserve()
+    }
+
+    fn count(&self, counts: PartialCounts) {
+        *self.attempt.partials.lock() += counts;
     }
 }

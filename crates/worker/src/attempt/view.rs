@@ -31,7 +31,7 @@ impl ViewInput {
         buckets: Vec<Bucket>,
         contents: &[Contents],
     ) -> Result<ViewInput> {
-        let [stored, others] = attempt.worker.replicas.rollups().divide(view.rollup, contents, scan);
+        let [stored, others] = attempt.worker.rollups.divide(view.rollup, contents, scan);
         attempt.worker.metrics.rollups_read.inc_by(stored.iter().flat_map(Contents::parts).count() as u64);
         let computed = attempt.worker.plan_cache.plan(&view.computed)?;
         Ok(ViewInput {

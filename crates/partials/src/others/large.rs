@@ -1,0 +1,330 @@
+//! Large inputs, such as orders under their lines. A unit *meets* only the rows in its own range of the linked keys.
+//!
+//! Those in *firm* files, which seals leave alone, are named by the files. The others are *loose*: a feed's late rows,
+//! which keep moving from one part to the next. They are named by their values, as one piece.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_columns::{Column, Grain};
+use berth_exec::{Open, Request, Reservation};
+use berth_storage::{Part, Span};
+use berth_types::{Bucket, Input, JoinLink, KeySet, Result, RuntimeFilter, Test};
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+
+use super::{Changed, small};
+use crate::deletions::{Basis, Since};
+use crate::driver::Slice;
+use crate::key::Key;
+use crate::rows::{self, Digest};
+use crate::spans::scattered;
+use crate::summary::{Summary, decode, encode};
+use crate::units::Unit;
+
+/// Of all units together.
+const LOOSE_ROWS_MAX: u64 = 1 << 20;
+/// With more, a unit cannot be corrected once any of them has changed, since each change would write them all again.
+const KEPT_ROWS_MAX: usize = 2048;
+const ALL_OVER_NARROW: u128 = 8;
+/// With more, an input is narrowed only to their range.
+const FILTER_KEYS_MAX: usize = 1 << 18;
+
+/// One for each link.
+type Spans = Vec<Span>;
+
+pub struct Large {
+    pub input: usize,
+    pub links: Vec<JoinLink>,
+}
+
+/// What one unit meets of it.
+pub struct Met {
+    pub name: Name,
+    pub firm: Vec<(Bucket, Part)>,
+    /// Unless they are too many to keep.
+    pub loose: Option<Vec<RecordBatch>>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Name {
+    /// Of the unit's keys.
+    hull: Spans,
+    firm: Basis,
+    loose: Digest,
+    /// Where the loose rows are kept.
+    pub piece: Key,
+}
+
+impl Large {
+    /// One for each unit. `None` if the loose rows are too many.
+    pub async fn met_by(&self, summary: &Arc<Summary>, units: &[Unit]) -> Result<Option<Vec<Met>>> {
+        let ((firm, loose), mut hulls) = (self.parts(summary).await?, Vec::new());
+        for unit in units {
+            hulls.push(self.hull_of(summary, unit).await?);
+        }
+        let chunks = summary.scan(self.input, &Slice::of(loose), self.filters(&self.hull(&hulls)));
+        let mut memory = summary.driver.reserve();
+        let Some(loose) = rows::collect(chunks, LOOSE_ROWS_MAX, &mut memory, Ok).await? else {
+            return Ok(None);
+        };
+        let (mut found, seed) =
+            (vec![(Digest::default(), Some(Vec::new())); units.len()], summary.store.seed());
+        let loose = rows::concat(&loose)?;
+        if loose.num_rows() > 0 {
+            let (digests, keys) = (rows::digests(&loose, seed)?, self.keys(&loose));
+            for ((digest, kept), hull) in found.iter_mut().zip(&hulls) {
+                let own = keys.within(hull);
+                *digest = own.iter().map(|row| digests[*row as usize]).sum();
+                *kept = (own.len() <= KEPT_ROWS_MAX)
+                    .then(|| rows::take(&loose, own))
+                    .transpose()?
+                    .map(|it| vec![it]);
+            }
+        }
+        let (described, is_partitioned) =
+            (summary.described(self.input), summary.input(self.input).is_partitioned());
+        let met = |((unit, hull), (digest, loose)): ((&Unit, Spans), (Digest, _))| {
+            let meets = |((bucket, _), spans): &&((Bucket, Part), Spans)| {
+                spans.iter().zip(&hull).all(|(a, b)| a.overlaps(b))
+                    && (!is_partitioned || unit.team.binary_search(bucket).is_ok())
+            };
+            let firm = Vec::from_iter(firm.iter().filter(meets).map(|(part, _)| part.clone()));
+            let piece = Key::of(&("piece", described, digest));
+            Met { name: Name { hull, firm: Basis::of(&firm), loose: digest, piece }, firm, loose }
+        };
+        Ok(Some(units.iter().zip(hulls).zip(found).map(met).collect()))
+    }
+
+    /// How what a unit meets differs from `old`. The outer `None` if that cannot be told, and the inner if it does not.
+    pub async fn changed(
+        &self,
+        summary: &Arc<Summary>,
+        old: &Name,
+        Met { name, firm, loose }: &Met,
+        memory: &mut Reservation,
+    ) -> Result<Option<Option<Changed>>> {
+        if old == name {
+            return Ok(Some(None));
+        }
+        let Some(gone_rows) = name.firm.rows_since(&old.firm).filter(|_| old.hull == name.hull) else {
+            return Ok(None);
+        };
+        let Some(since) = Since::of(summary, self.input, firm, &old.firm).await? else { return Ok(None) };
+        let gone = summary.scan(self.input, &Slice::of(since.gone(firm)), Vec::new());
+        let within = |batch: RecordBatch| rows::take(&batch, self.keys(&batch).within(&name.hull));
+        let Some(gone) = rows::collect(gone, gone_rows, memory, within).await? else { return Ok(None) };
+        // A row that has been updated in other columns has only moved, from a firm file to the loose rows.
+        if old.loose + rows::digest(&gone, summary.store.seed())? == name.loose {
+            return Ok(Some(None));
+        }
+        let (Some(loose), Some(old_pieces)) = (loose, small::load(summary, &[old.piece], memory).await?)
+        else {
+            return Ok(None);
+        };
+        let rows =
+            rows::differing([&rows::concat(&[gone, old_pieces.clone()].concat())?, &rows::concat(loose)?])?;
+        Ok(Changed::new(self.input, &self.links, &rows, old_pieces, Slice::of(since.before(firm))).map(Some))
+    }
+
+    /// The firm ones with their spans, and the loose ones.
+    async fn parts(
+        &self,
+        summary: &Arc<Summary>,
+    ) -> Result<(Vec<((Bucket, Part), Spans)>, Vec<(Bucket, Part)>)> {
+        let Input::Scan(scan) = summary.input(self.input) else { unreachable!("a large input is a scan") };
+        let mut parts = Vec::new();
+        for &bucket in if scan.replicated { &[0] } else { &summary.buckets[..] } {
+            let own =
+                summary.driver.contents(self.input, bucket).into_iter().flat_map(|it| it.for_scans().parts());
+            parts.extend(own.filter(|part| part.may_match(scan)).map(|part| (bucket, part.clone())));
+        }
+        let (sizeable, mut loose): (Vec<_>, Vec<_>) =
+            parts.into_iter().partition(|(_, part)| self.links.is_empty() || !summary.rules.is_tail(part));
+        let spans = spans(
+            summary,
+            self.input,
+            &sizeable,
+            self.links.iter().map(|it| scan.columns[it.column]).collect(),
+        )
+        .await?;
+        let (sizeable, mut firm) = (Vec::from_iter(sizeable.into_iter().zip(spans)), Vec::new());
+        for bucket in sizeable.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let (is_lasting, all) =
+                (summary.rules.is_lasting, self.hull(bucket.iter().map(|(_, spans)| spans)));
+            let by_link = |link: usize| {
+                scattered(&Vec::from_iter(
+                    bucket.iter().map(|((_, part), spans)| (spans[link], is_lasting(part))),
+                ))
+            };
+            let by_link = Vec::from_iter((0..self.links.len()).map(by_link));
+            for (at, own @ (part, spans)) in bucket.iter().enumerate() {
+                // When such a part is replaced, few units notice.
+                let is_narrow =
+                    spans.iter().zip(&all).any(|(own, all)| own.width() < all.width() / ALL_OVER_NARROW);
+                match (is_lasting(&part.1) || is_narrow || spans.is_empty())
+                    && by_link.iter().all(|is_scattered| !is_scattered[at])
+                {
+                    true => firm.push(own.clone()),
+                    false => loose.push(part.clone()),
+                }
+            }
+        }
+        firm.sort_by_cached_key(|((bucket, part), _)| (*bucket, part.stored_name()));
+        Ok((firm, loose))
+    }
+
+    /// Of a unit's keys, those of its deleted rows too. It is kept, since finding it reads them all.
+    async fn hull_of(&self, summary: &Summary, unit: &Unit) -> Result<Spans> {
+        let (index, columns) =
+            (summary.decomposable.scan, Vec::from_iter(self.links.iter().map(|link| link.scan_column)));
+        let key = Key::of(&("hull", unit.slot, &columns, Basis::files(&unit.parts)));
+        if let Some(hull) = decode(summary.store.load(&[key]).await?.pop().flatten()) {
+            return Ok(hull);
+        }
+        let stored = unit.parts.iter().map(|(bucket, part)| (*bucket, part.with_deleted(Default::default())));
+        let request = Request {
+            index,
+            morsel: None,
+            runtime_filters: Vec::new(),
+            grains: Some(only(summary, &columns)),
+        };
+        let (mut chunks, mut hull) =
+            (summary.driver.open_slice(request, &unit.slice_of(stored.collect())), self.hull([]));
+        while let Some(chunk) = chunks.try_next().await? {
+            for (hull, column) in hull.iter_mut().zip(&columns) {
+                *hull = hull.join(span(&integers(&chunk.columns[*column])));
+            }
+        }
+        summary.store.put(key, summary.support(&hull));
+        Ok(hull)
+    }
+
+    /// Adds filters to a request for this input, so that it gives little more than `slices` of the scan have keys for.
+    /// Otherwise a join would build a table of all its rows, however few are to be looked up.
+    pub async fn narrow(&self, summary: &Summary, request: &mut Request, slices: &[Arc<Open>]) -> Result<()> {
+        let scan = summary.decomposable.scan_in(summary.driver.program());
+        // The key that the tables are bucketed by tells the fewest rows apart.
+        let link =
+            self.links.iter().min_by_key(|link| scan.bucket_key.is_some_and(|it| it.0 == link.scan_column));
+        let is_narrowed = request.runtime_filters.iter().any(|filter| {
+            matches!(filter.test, Test::Among(_)) && link.is_some_and(|link| link.column == filter.column)
+        });
+        let Some(link) = link.filter(|_| !is_narrowed) else { return Ok(()) };
+        let (mut keys, mut all) = (Vec::new(), Span::NONE);
+        for open in slices {
+            let (index, morsel, grains) =
+                (summary.decomposable.scan, request.morsel.clone(), Some(only(summary, &[link.scan_column])));
+            let mut chunks = open(Request { index, morsel, runtime_filters: Vec::new(), grains });
+            while let Some(chunk) = chunks.try_next().await? {
+                let own = integers(&chunk.columns[link.scan_column]);
+                all = all.join(span(&own));
+                keys.extend(own.into_iter().take(FILTER_KEYS_MAX - keys.len()));
+            }
+        }
+        let among = KeySet::of(if keys.len() < FILTER_KEYS_MAX { &keys } else { &[] });
+        let test = among.map_or(Test::Between(all.integers()), |keys| Test::Among(keys.into()));
+        request.runtime_filters.insert(0, RuntimeFilter { column: link.column, test });
+        Ok(())
+    }
+
+    fn hull<'a>(&self, all: impl IntoIterator<Item = &'a Spans>) -> Spans {
+        let mut hull = vec![Span::NONE; self.links.len()];
+        for spans in all {
+            hull.iter_mut().zip(spans).for_each(|(hull, own)| *hull = hull.join(*own));
+        }
+        hull
+    }
+
+    pub fn filters(&self, spans: &Spans) -> Vec<RuntimeFilter> {
+        let each = self.links.iter().zip(spans);
+        each.map(|(link, span)| RuntimeFilter { column: link.column, test: Test::Between(span.integers()) })
+            .collect()
+    }
+
+    fn keys(&self, batch: &RecordBatch) -> Keys {
+        let columns = || self.links.iter().map(|link| batch.column(link.column));
+        let has_keys = |row: &u32| columns().all(|column| column.is_valid(*row as usize));
+        Keys {
+            rows: (0..batch.num_rows() as u32).filter(has_keys).collect(),
+            by_link: columns().map(|it| rows::integers(it)).collect(),
+        }
+    }
+}
+
+/// The linked columns of a batch.
+struct Keys {
+    /// Those that have no NULL there.
+    rows: Vec<u32>,
+    by_link: Vec<Vec<i64>>,
+}
+
+impl Keys {
+    fn within(&self, spans: &Spans) -> Vec<u32> {
+        let mut rows = self.rows.clone();
+        // The later columns of a key tell more rows apart.
+        for (keys, wanted) in self.by_link.iter().zip(spans.iter().map(Span::integers)).rev() {
+            rows.retain(|row| wanted.contains(&keys[*row as usize]));
+        }
+        rows
+    }
+}
+
+/// For reading just these `columns` of the scan.
+fn only(summary: &Summary, columns: &[usize]) -> Vec<Grain> {
+    let all = 0..summary.decomposable.scan_in(summary.driver.program()).columns.len();
+    all.map(|column| if columns.contains(&column) { Grain::Exact } else { Grain::Presence }).collect()
+}
+
+/// Those that are not NULL.
+fn integers(column: &Column) -> Vec<i64> {
+    match column {
+        Column::Numbers(numbers) if numbers.nulls.is_none() => numbers.values(),
+        other => {
+            let array = other.to_arrow();
+            (0..)
+                .zip(rows::integers(&array))
+                .filter(|(row, _)| array.is_valid(*row))
+                .map(|(_, key)| key)
+                .collect()
+        }
+    }
+}
+
+fn span(keys: &[i64]) -> Span {
+    let ends = keys.iter().copied().min().zip(keys.iter().copied().max());
+    ends.map_or(Span::NONE, |(least, greatest)| Span { least: least.into(), greatest: greatest.into() })
+}
+
+/// Those of each part in `columns` of its table. They are kept, since finding them reads from the disk.
+async fn spans(
+    summary: &Arc<Summary>,
+    input: usize,
+    parts: &[(Bucket, Part)],
+    columns: Vec<usize>,
+) -> Result<Vec<Spans>> {
+    if columns.is_empty() {
+        return Ok(vec![Vec::new(); parts.len()]);
+    }
+    let keys = Vec::from_iter(
+        parts.iter().map(|(_, it)| Key::of(&("spans", it.replica(), it.stored_name(), &columns))),
+    );
+    let mut found = Vec::from_iter(
+        keys.iter().map(|key| decode::<Spans>(summary.store.in_memory(*key)).unwrap_or_default()),
+    );
+    let unknown = Vec::from_iter(
+        (0..parts.len()).filter(|at| found[*at].is_empty()).map(|at| (at, parts[at].1.clone())),
+    );
+    if unknown.is_empty() {
+        return Ok(found);
+    }
+    let own = summary.clone();
+    let read = summary.store.blocking(move |store| {
+        for (at, part) in unknown {
+            found[at] = columns.iter().map(|column| part.read_span(*column)).collect();
+            store.remember(keys[at], own.shared(input, encode(&found[at])));
+        }
+        found
+    });
+    read.await
+}

@@ -1,0 +1,256 @@
+//! The *other* inputs of a sub-plan: those that its scan is joined with. A partial says which of their rows it met, in
+//! a way that lets a later run find the rows that have changed, and read the inputs as they were.
+
+mod large;
+mod small;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_exec::{Chunks, Open, Request, Reservation};
+use berth_storage::Part;
+use berth_types::{Bucket, Error, Input, JoinLink, KeySet, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use self::large::{Large, Met};
+use self::small::PIECE_ROWS_MAX;
+use crate::deletions;
+use crate::driver::Slice;
+use crate::key::Key;
+use crate::rows;
+use crate::summary::{Summary, decode};
+use crate::units::Unit;
+
+pub struct Others {
+    summary: Arc<Summary>,
+    small: Vec<usize>,
+    large: Vec<Large>,
+}
+
+/// Names the rows that a unit meets.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Name {
+    /// Of the list of each small input's pieces.
+    small: Key,
+    large: Vec<large::Name>,
+}
+
+/// The rows that a unit meets now.
+pub struct Present {
+    pub name: Name,
+    pieces: Arc<Vec<Vec<Key>>>,
+    met: Vec<Met>,
+}
+
+/// The inputs that have changed since a [`Name`].
+pub type Past = Vec<Arc<Changed>>;
+
+/// Spares units that met the same small inputs finding their changes again.
+pub type KnownPasts = Vec<([Key; 2], Option<Past>)>;
+
+pub struct Changed {
+    input: usize,
+    /// Those of the rows that it has gained or lost, by the scan's columns.
+    pub keys: Vec<(usize, Arc<KeySet>)>,
+    /// Together, these two are the input as it was.
+    old_pieces: Vec<RecordBatch>,
+    old_files: Slice,
+}
+
+impl Changed {
+    /// `None` if it cannot be told which of the scan's rows these `rows` bear on.
+    fn new(
+        input: usize,
+        links: &[JoinLink],
+        rows: &[RecordBatch],
+        old_pieces: Vec<RecordBatch>,
+        old_files: Slice,
+    ) -> Option<Changed> {
+        let set = |link: &JoinLink| {
+            let keys = rows.iter().flat_map(|batch| rows::integers(batch.column(link.column)));
+            Some((link.scan_column, Arc::new(KeySet::exactly(keys.collect())?)))
+        };
+        let keys = links.iter().map(set).collect::<Option<_>>().filter(|_| !links.is_empty())?;
+        Some(Changed { input, keys, old_pieces, old_files })
+    }
+}
+
+impl Others {
+    /// `None` if one of them cannot be named.
+    pub fn of(summary: &Arc<Summary>) -> Option<Others> {
+        let Summary { driver, decomposable, buckets, rules, .. } = &**summary;
+        let mut others = Others { summary: summary.clone(), small: Vec::new(), large: Vec::new() };
+        for input in decomposable.inputs.clone().filter(|input| *input != decomposable.scan) {
+            let links = others.links(input);
+            let Input::Scan(scan) = summary.input(input) else {
+                (driver.received_rows(input) <= PIECE_ROWS_MAX).then(|| others.small.push(input))?;
+                continue;
+            };
+            let rows_in = |bucket: &Bucket| {
+                let parts = driver.contents(input, *bucket).into_iter().flat_map(|contents| contents.parts());
+                parts.filter(|part| part.may_match(scan)).map(Part::stored_rows).sum::<u64>()
+            };
+            let rows_max =
+                if links.is_empty() || scan.replicated { PIECE_ROWS_MAX } else { rules.small_input_rows_max };
+            match buckets.iter().all(|bucket| rows_in(bucket) <= rows_max) {
+                true => others.small.push(input),
+                false => others.large.push(Large { input, links }),
+            }
+        }
+        Some(others)
+    }
+
+    /// One for each unit. `None` if they do not fit in memory.
+    pub async fn present(&self, units: &[Unit]) -> Result<Option<Vec<Present>>> {
+        let (summary, mut all) = (&self.summary, Vec::new());
+        for team in Vec::from_iter(units.chunk_by(|a, b| Arc::ptr_eq(&a.team, &b.team))) {
+            let mut pieces = Vec::new();
+            for input in &self.small {
+                let Some(own) = small::pieces(summary, *input, &team[0].team).await? else { return Ok(None) };
+                pieces.push(own);
+            }
+            let (name, pieces) =
+                (Name { small: Key::of(&("pieces", &pieces)), large: Vec::new() }, Arc::new(pieces));
+            all.extend(team.iter().map(|_| Present {
+                name: name.clone(),
+                pieces: pieces.clone(),
+                met: Vec::new(),
+            }));
+        }
+        for large in &self.large {
+            let Some(met) = large.met_by(summary, units).await? else { return Ok(None) };
+            for (present, met) in all.iter_mut().zip(met) {
+                present.name.large.push(met.name.clone());
+                present.met.push(met);
+            }
+        }
+        Ok(Some(all))
+    }
+
+    pub fn has_large(&self) -> bool {
+        !self.large.is_empty()
+    }
+
+    /// Keeps what a later run needs to find the [`Past`] of these.
+    pub async fn keep(&self, all: &[&Present]) -> Result<()> {
+        let summary = &self.summary;
+        for Present { name, pieces, met } in all {
+            if !pieces.is_empty() && !summary.store.touch(name.small) {
+                summary.store.put(name.small, summary.support(pieces));
+            }
+            for (large, Met { name, loose, .. }) in self.large.iter().zip(met) {
+                loose.iter().try_for_each(|loose| small::keep(summary, large.input, name.piece, loose))?;
+            }
+        }
+        for (at, large) in self.large.iter().enumerate() {
+            let firm =
+                Vec::from_iter(all.iter().flat_map(|present| &present.met[at].firm).map(|(_, part)| part));
+            deletions::mark(summary, large.input, firm).await?;
+        }
+        Ok(())
+    }
+
+    /// Counts a use of what was kept for `name`, which must last as long as the partial does.
+    pub fn touch(&self, name: &Name) {
+        for key in name.large.iter().map(|large| large.piece).chain([name.small]) {
+            self.summary.store.touch(key);
+        }
+    }
+
+    /// `None` if that can no longer be told.
+    pub async fn past(
+        &self,
+        old: &Name,
+        new: &Present,
+        known: &mut KnownPasts,
+        memory: &mut Reservation,
+    ) -> Result<Option<Past>> {
+        let names = [old.small, new.name.small];
+        if known.iter().all(|(known, _)| *known != names) {
+            known.push((names, self.past_of_small(old, new, memory).await?));
+        }
+        let Some(mut past) =
+            known.iter().find(|(known, _)| *known == names).and_then(|(_, past)| past.clone())
+        else {
+            return Ok(None);
+        };
+        for ((large, old), met) in self.large.iter().zip(&old.large).zip(&new.met) {
+            let Some(changed) = large.changed(&self.summary, old, met, memory).await? else {
+                return Ok(None);
+            };
+            past.extend(changed.map(Arc::new));
+        }
+        Ok(Some(past))
+    }
+
+    async fn past_of_small(
+        &self,
+        old: &Name,
+        new: &Present,
+        memory: &mut Reservation,
+    ) -> Result<Option<Past>> {
+        let (summary, mut past) = (&self.summary, Vec::new());
+        if old.small == new.name.small {
+            return Ok(Some(past));
+        }
+        let listed: Option<Vec<Vec<Key>>> = decode(summary.store.load(&[old.small]).await?.pop().flatten());
+        let Some(listed) = listed else { return Ok(None) };
+        for ((&input, old), new) in
+            self.small.iter().zip(&listed).zip(new.pieces.iter()).filter(|((_, old), new)| old != new)
+        {
+            let differing = Vec::from_iter((0..new.len()).filter(|at| old[*at] != new[*at]));
+            let names = Vec::from_iter(old.iter().copied().chain(differing.iter().map(|at| new[*at])));
+            let Some(mut old_pieces) = small::load(summary, &names, memory).await? else { return Ok(None) };
+            let mut rows = Vec::new();
+            for (new, at) in old_pieces.split_off(old.len()).iter().zip(differing) {
+                rows.extend(rows::differing([&old_pieces[at], new])?);
+            }
+            let Some(changed) = Changed::new(input, &self.links(input), &rows, old_pieces, Slice::default())
+            else {
+                return Ok(None);
+            };
+            past.push(changed.into());
+        }
+        Ok(Some(past))
+    }
+
+    /// Opens them for a run over `slices` of the scan: as they were if `past` has them, and otherwise as they are.
+    /// Without any `past`, other runs may share the tables that this one makes of inputs that are not partitioned.
+    pub fn opener(self: &Arc<Self>, slices: &[Arc<Open>], past: Option<Past>) -> Arc<Open> {
+        let (others, slices) = (self.clone(), Arc::<[_]>::from(slices));
+        Arc::new(move |mut request| {
+            let (others, slices, past) = (others.clone(), slices.clone(), past.clone());
+            let opened = async move {
+                match others.large.iter().find(|large| large.input == request.index) {
+                    Some(large) if past.is_none() && !others.summary.input(large.input).is_partitioned() => {}
+                    Some(large) => large.narrow(&others.summary, &mut request, &slices).await?,
+                    None if others.small.contains(&request.index) => {}
+                    None => return Err(Error::internal("a sub-plan reads an input that its key lacks")),
+                }
+                Ok(others.open(request, &past.unwrap_or_default()))
+            };
+            stream::once(opened).try_flatten().boxed()
+        })
+    }
+
+    /// Which inputs are named in which way. A [`Name`] means nothing under another.
+    pub fn layout(&self) -> impl Serialize {
+        &self.small
+    }
+
+    fn open(&self, request: Request, past: &Past) -> Chunks {
+        let Summary { driver, buckets, .. } = &*self.summary;
+        let Some(changed) = past.iter().find(|changed| changed.input == request.index) else {
+            let own = &buckets[request.morsel.clone().unwrap_or(0..buckets.len())];
+            return driver.open(request, own);
+        };
+        let files =
+            (!changed.old_files.buckets.is_empty()).then(|| driver.open_slice(request, &changed.old_files));
+        rows::chunks(changed.old_pieces.clone()).chain(stream::iter(files).flatten()).boxed()
+    }
+
+    fn links(&self, input: usize) -> Vec<JoinLink> {
+        self.summary.decomposable.links.iter().filter(|link| link.input == input).cloned().collect()
+    }
+}

@@ -1,0 +1,149 @@
+//! A few rows of an input that are held in memory: naming them, comparing them, and finding them by key.
+
+use std::num::Wrapping;
+use std::sync::Arc;
+
+use arrow::array::{Array, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::{concat_batches, filter_record_batch, take_record_batch};
+use arrow::datatypes::{Field, Schema};
+use arrow::row::{RowConverter, Rows, SortField};
+use berth_columns::{Chunk, Column, Numbers};
+use berth_exec::{Chunks, Reservation};
+use berth_types::{Error, Result, batch_bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+/// They are copied to be joined into one batch, and again to be compared.
+const COPIES: usize = 3;
+
+/// Of some rows with known types: the sum of each one's, and so the same in whatever order they are.
+pub type Digest = Wrapping<u128>;
+
+/// What `keep` leaves of `chunks`. `None` if that is more than `rows_max`, or than there is memory to spare for.
+pub async fn collect(
+    mut chunks: Chunks,
+    rows_max: u64,
+    memory: &mut Reservation,
+    keep: impl Fn(RecordBatch) -> Result<RecordBatch>,
+) -> Result<Option<Vec<RecordBatch>>> {
+    let (mut batches, mut rows) = (Vec::new(), 0);
+    while let Some(chunk) = chunks.try_next().await? {
+        let columns = Vec::from_iter(chunk.columns.iter().map(Column::to_arrow));
+        let fields = Vec::from_iter(columns.iter().map(|it| Field::new("", it.data_type().clone(), true)));
+        let options = RecordBatchOptions::new().with_row_count(Some(chunk.rows));
+        let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options);
+        let batch = keep(batch.map_err(Error::internal)?)?;
+        rows += batch.num_rows() as u64;
+        if rows > rows_max || !memory.grow_if_spare(COPIES * batch_bytes(&batch)) {
+            return Ok(None);
+        }
+        batches.extend((batch.num_rows() > 0).then_some(batch));
+    }
+    Ok(Some(batches))
+}
+
+pub fn count(batches: &[RecordBatch]) -> u64 {
+    batches.iter().map(|batch| batch.num_rows() as u64).sum()
+}
+
+/// Without rows it has no columns either.
+pub fn concat(batches: &[RecordBatch]) -> Result<RecordBatch> {
+    let batches = batches.iter().filter(|batch| batch.num_rows() > 0);
+    match batches.clone().next() {
+        Some(first) => concat_batches(first.schema_ref(), batches).map_err(Error::internal),
+        None => Ok(RecordBatch::new_empty(Arc::new(Schema::empty()))),
+    }
+}
+
+pub fn chunks(batches: Vec<RecordBatch>) -> Chunks {
+    stream::iter(batches.into_iter().filter(|it| it.num_rows() > 0).map(|it| Ok(Chunk::from(it)))).boxed()
+}
+
+/// One for each row.
+pub fn digests(batch: &RecordBatch, seed: u64) -> Result<Vec<Digest>> {
+    let digest = |bytes: &[u8]| Wrapping(xxh3_128_with_seed(bytes, seed));
+    Ok(match comparable(batch)? {
+        Some(rows) => rows.iter().map(|row| digest(row.data())).collect(),
+        None => vec![digest(&[]); batch.num_rows()],
+    })
+}
+
+pub fn digest(batches: &[RecordBatch], seed: u64) -> Result<Digest> {
+    batches.iter().map(|batch| Ok(digests(batch, seed)?.into_iter().sum::<Digest>())).sum()
+}
+
+/// The rows that one of the two has more often than the other.
+pub fn differing(both: [&RecordBatch; 2]) -> Result<Vec<RecordBatch>> {
+    let [Some(old), Some(new)] = &[comparable(both[0])?, comparable(both[1])?] else {
+        return Ok(both.into_iter().filter(|batch| batch.num_rows() > 0).cloned().collect());
+    };
+    let mut excess = FxHashMap::<&[u8], i64>::with_capacity_and_hasher(new.num_rows(), Default::default());
+    for (rows, sign) in [(old, -1), (new, 1)] {
+        rows.iter().for_each(|row| *excess.entry(row.data()).or_default() += sign);
+    }
+    let mut found = Vec::new();
+    for (batch, rows) in both.into_iter().zip([old, new]) {
+        found.push(filter(batch, rows.iter().map(|row| excess[row.data()] != 0).collect())?);
+    }
+    found.retain(|batch| batch.num_rows() > 0);
+    Ok(found)
+}
+
+/// The values of a column of integers, with any number for a NULL.
+pub fn integers(column: &dyn Array) -> Vec<i64> {
+    Numbers::of(column).expect("a link is between integers").values()
+}
+
+/// Clears the flags of the rows whose integer in `column` is NULL, or does not pass.
+pub fn require(flags: &mut [bool], column: &dyn Array, passes: impl Fn(i64) -> bool) {
+    flags.iter_mut().zip(integers(column)).for_each(|(flag, value)| *flag &= passes(value));
+    flags.iter_mut().zip(column.nulls().into_iter().flatten()).for_each(|(flag, is_valid)| *flag &= is_valid);
+}
+
+pub fn filter(batch: &RecordBatch, flags: Vec<bool>) -> Result<RecordBatch> {
+    filter_record_batch(batch, &BooleanArray::from(flags)).map_err(Error::internal)
+}
+
+pub fn take(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
+    if rows.len() == batch.num_rows() {
+        return Ok(batch.clone());
+    }
+    take_record_batch(batch, &UInt32Array::from(rows)).map_err(Error::internal)
+}
+
+/// `None` without columns.
+fn comparable(batch: &RecordBatch) -> Result<Option<Rows>> {
+    let fields =
+        Vec::from_iter(batch.columns().iter().map(|column| SortField::new(column.data_type().clone())));
+    let convert = || RowConverter::new(fields)?.convert_columns(batch.columns());
+    (batch.num_columns() > 0).then(convert).transpose().map_err(Error::internal)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Float64Array};
+
+    use super::*;
+
+    fn batch(values: &[Option<f64>]) -> RecordBatch {
+        RecordBatch::try_from_iter_with_nullable([(
+            "",
+            Arc::new(Float64Array::from(values.to_vec())) as ArrayRef,
+            true,
+        )])
+        .unwrap()
+    }
+
+    #[test]
+    fn rows_are_named_and_compared_whatever_their_order_but_not_whatever_their_number() {
+        let (key, [zero, one]) =
+            (|values: &[_]| digest(&[batch(values)], 0).unwrap(), [Some(0.0), Some(1.0)]);
+        assert_eq!(key(&[zero, one, None]), key(&[None, one, zero]));
+        assert_ne!(key(&[zero, one]), key(&[zero, one, one, one]));
+        assert_ne!(key(&[zero]), key(&[None]));
+        assert_ne!(key(&[zero]), key(&[Some(-0.0)]));
+        let found = differing([&batch(&[zero, one, None]), &batch(&[None, one, one, zero])]).unwrap();
+        assert_eq!(found, [batch(&[one]), batch(&[one, one])]);
+    }
+}
