@@ -146,7 +146,7 @@ async fn states(
     }
     let open = |rows: Vec<RecordBatch>| Arc::new(move |_| rows::chunks(rows.clone())) as Arc<Open>;
     let slices = Vec::from_iter(slices.into_iter().map(open));
-    let mut states = summary.steps.states_apart(others.opener(&slices, Some(past.clone())), slices);
+    let mut states = summary.steps.states_apart(others.opener(Some(&slices), Some(past.clone())), slices);
     while let Some((slice, batch)) = states.try_next().await? {
         memory.try_grow(batch_bytes(&batch))?;
         all[slice].push(batch);

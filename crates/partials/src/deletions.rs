@@ -20,6 +20,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::key::Key;
+use crate::store::Store;
 use crate::summary::Summary;
 
 const MARK_WORDS: usize = 3;
@@ -125,10 +126,8 @@ async fn histories(summary: &Arc<Summary>, input: usize, parts: Vec<&Part>) -> R
     let mut histories = Vec::from_iter(loaded.into_iter().map(|bytes| History(bytes.unwrap_or_default())));
     let behind = (0..parts.len()).filter(|at| !histories[*at].has(parts[*at]));
     let (behind, own) = (Vec::from_iter(behind.map(|at| (at, parts[at].clone()))), summary.clone());
-    if behind.is_empty() {
-        return Ok(histories);
-    }
-    let marked = summary.store.blocking(move |store| {
+    let may_block = behind.iter().any(|(_, part)| part.has_stored_deletes());
+    let mark = move |store: &Store| {
         for (at, part) in behind {
             let (deleted, history) =
                 (own.driver.replicas().deleted_rows(&part, part.row_range())?, &mut histories[at]);
@@ -140,8 +139,8 @@ async fn histories(summary: &Arc<Summary>, input: usize, parts: Vec<&Part>) -> R
             }
         }
         Ok(histories)
-    });
-    marked.await?
+    };
+    if may_block { summary.store.blocking(mark).await? } else { mark(&summary.store) }
 }
 
 impl History {

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use berth_columns::Grain;
 use berth_exec::{Chunks, Request, Reservation};
 use berth_storage::{Contents, Part};
-use berth_types::{Bucket, ColumnRange, PartialCounts, Program, Purges};
+use berth_types::{Bucket, ColumnRange, PartialCounts, Program, Purges, RuntimeFilter, Scan};
 
 pub trait Driver: Send + Sync + 'static {
     fn program(&self) -> &Program;
@@ -26,6 +27,15 @@ pub trait Driver: Send + Sync + 'static {
 
     /// A scan's rows in `slice`.
     fn open_slice(&self, request: Request, slice: &Slice) -> Chunks;
+
+    /// For a scan that is not the program's. It pays no heed to the slice's period.
+    fn scan(
+        &self,
+        scan: &Scan,
+        slice: &Slice,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Option<Vec<Grain>>,
+    ) -> Chunks;
 
     /// Of the query's memory.
     fn reserve(&self) -> Reservation;

@@ -49,7 +49,7 @@ impl Lookup {
         let wanted = lookup.worth_trying(units).await?;
         let stale = lookup.take_hits(wanted).await?;
         lookup.correct(stale).await?;
-        lookup.keep_bases(&Vec::from_iter(&lookup.fills)).await?;
+        lookup.keep_bases().await?;
         lookup.summary.count(lookup.counts);
         Ok((lookup.counts.hits > 0 || !lookup.fills.is_empty()).then_some(lookup))
     }
@@ -107,7 +107,6 @@ impl Lookup {
     }
 
     async fn correct(&mut self, stale: Vec<(Wanted, Partial)>) -> Result<()> {
-        self.keep_bases(&Vec::from_iter(stale.iter().map(|(wanted, _)| wanted))).await?;
         // Rows that the query does not read must not fail it. Any other error comes again as the units are computed.
         let corrected = correction::correct(&self.summary, &self.others, &stale).await;
         let mut corrected = corrected.unwrap_or_default().into_iter();
@@ -116,6 +115,7 @@ impl Lookup {
                 self.fill(wanted, Some(&old));
                 continue;
             };
+            self.others.keep(&wanted.others)?;
             wanted.keep_corrected(&self.summary, pages.clone(), &old);
             self.counts += PartialCounts { corrected: 1, corrected_rows: rows, ..Default::default() };
             self.hit(&wanted, pages, old.cost_us);
@@ -123,11 +123,16 @@ impl Lookup {
         Ok(())
     }
 
-    /// Keeps what a later run needs to correct the partials of `all`.
-    async fn keep_bases(&self, all: &[&Wanted]) -> Result<()> {
+    /// Keeps what a later run needs to correct the fills.
+    async fn keep_bases(&self) -> Result<()> {
+        let all = &self.fills;
         let parts = Vec::from_iter(all.iter().flat_map(|wanted| &wanted.unit.parts).map(|(_, part)| part));
         deletions::mark(&self.summary, self.summary.decomposable.scan, parts).await?;
-        self.others.keep(&Vec::from_iter(all.iter().map(|wanted| &wanted.others))).await
+        for wanted in all {
+            self.others.keep(&wanted.others)?;
+            self.others.mark(&wanted.others).await?;
+        }
+        Ok(())
     }
 
     fn hit(&mut self, Wanted { unit, misses, .. }: &Wanted, pages: Vec<Bytes>, cost_us: u32) {

@@ -32,9 +32,10 @@ enum Abandoned {
 pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: Lookup) -> Batches {
     let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest.slices());
     let slices = Vec::from_iter(slices.map(|slice| opener(summary.clone(), slice)));
+    let is_mostly_hit = counts.hit_rows > counts.admitted_rows + counts.unkept_rows;
     let mut states = match slices.is_empty() {
         true => stream::empty().boxed(),
-        false => summary.steps.states(others.opener(&slices, None), slices),
+        false => summary.steps.states(others.opener(is_mostly_hit.then_some(&slices), None), slices),
     };
     let mut drafts = Vec::from_iter(fills.into_iter().map(|wanted| Draft::new(&summary, wanted)));
     let (mut spent, rows) = (Duration::ZERO, counts.admitted_rows + counts.unkept_rows);

@@ -35,6 +35,8 @@ pub struct Unit {
     pub rows: u64,
     /// If it has only their rows in this part of the window.
     pub period: Option<ColumnRange>,
+    /// That period, with what of it lies outside the window.
+    pub whole_period: Option<ColumnRange>,
     pub slot: Key,
 }
 
@@ -127,7 +129,14 @@ impl Division {
                 let ends = window.map(|window| (low.then_some(&window.low), high.then_some(&window.high)));
                 let slot =
                     Key::of(&("slot", summary.key, team, shift, class, number, ends, count - parts.len()));
-                self.units.push(Unit { team: team.clone(), parts, rows, period: None, slot });
+                self.units.push(Unit {
+                    team: team.clone(),
+                    parts,
+                    rows,
+                    period: None,
+                    whole_period: None,
+                    slot,
+                });
             }
         }
         Ok(())
@@ -166,6 +175,7 @@ impl Division {
                     rows: rows_in(&parts, period.as_ref()),
                     parts,
                     period: period.clone(),
+                    whole_period: Some(periods.column_range(periods.range(class.0, Span::ALL))),
                     slot,
                 };
                 if unit.rows >= summary.rules.unit_rows_min {

@@ -112,8 +112,8 @@ impl Part {
     }
 
     pub fn live_rows(&self) -> u64 {
-        let rows = self.row_range();
-        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.count_in_section(rows))
+        let (rows, is_whole) = (self.row_range(), self.section == Section::WHOLE);
+        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.count_in(rows, is_whole))
     }
 
     /// Those of its segment that it has.

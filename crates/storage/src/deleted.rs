@@ -155,11 +155,19 @@ impl Deleted {
         all
     }
 
+    /// `rows` are those of a section. If that `is_whole`, no block is looked at.
+    pub fn count_in(&self, rows: Range<u32>, is_whole: bool) -> u64 {
+        match &self.spared {
+            Some(spared) => rows.len() as u64 - spared.range_cardinality(rows),
+            None if is_whole => {
+                self.count + self.stretches_in(rows).map(|stretch| stretch.count).sum::<u64>()
+            }
+            None => self.count_in_section(rows),
+        }
+    }
+
     /// `rows` are those of a section, or all.
     pub fn count_in_section(&self, rows: Range<u32>) -> u64 {
-        if let Some(spared) = &self.spared {
-            return rows.len() as u64 - spared.range_cardinality(rows);
-        }
         let stored: u64 = self.stretches_in(rows.clone()).map(|stretch| stretch.count).sum();
         let last = self.blocks.last().and_then(|block| block.as_ref()?.max());
         if rows.start == 0 && last < Some(rows.end) {
@@ -253,6 +261,13 @@ impl Deleted {
 fn keep_only(rows: impl Iterator<Item = u32>, selection: &mut Selection, picks: &mut Vec<u32>) {
     if selection.len() == selection.run().len() {
         *selection = Selection::picked(selection.run(), picks, |picks| picks.extend(rows));
+    } else if selection.is_dense() {
+        selection.keep_masked(picks, |run, mask| {
+            let mut kept = vec![0; mask.len()];
+            rows.map(|row| row as usize - run.start)
+                .for_each(|offset| kept[offset / 64] |= 1 << (offset % 64));
+            mask.iter_mut().zip(kept).for_each(|(word, kept): (_, u64)| *word &= kept);
+        });
     } else {
         let rows = Vec::from_iter(rows);
         selection.keep(picks, |row| rows.binary_search(&(row as u32)).is_ok());

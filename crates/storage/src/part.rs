@@ -115,6 +115,11 @@ impl Part {
         self.segment.groups().is_ok()
     }
 
+    /// Whether finding which rows are deleted may wait for the disk.
+    pub fn has_stored_deletes(&self) -> bool {
+        !self.bitmap_files().is_empty()
+    }
+
     /// For a scan of it as it was when just `rows` were deleted.
     pub fn with_deleted(&self, rows: RoaringBitmap) -> Part {
         Part { deleted: Some(Arc::new(rows.into())), ..self.clone() }

@@ -22,6 +22,7 @@ impl From<Zone> for Span {
 }
 
 impl Span {
+    pub const ALL: Span = Span { least: i128::MIN, greatest: i128::MAX };
     pub const NONE: Span = Span { least: i128::MAX, greatest: i128::MIN };
 
     /// Exactly its values, if they are numbers or times.

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_columns::{Column, Grain};
+use berth_columns::{Chunk, Column, Grain};
 use berth_exec::{Open, Request, Reservation};
 use berth_storage::{Part, Span};
-use berth_types::{Bucket, Input, JoinLink, KeySet, Result, RuntimeFilter, Test};
+use berth_types::{Bucket, Input, JoinLink, KeySet, Result, RuntimeFilter, Scan, Test};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -174,58 +174,35 @@ impl Large {
         Ok((firm, loose))
     }
 
-    /// Of a unit's keys, those of its deleted rows too. It is kept, since finding it reads them all.
-    async fn hull_of(&self, summary: &Summary, unit: &Unit) -> Result<Spans> {
-        let (index, columns) =
-            (summary.decomposable.scan, Vec::from_iter(self.links.iter().map(|link| link.scan_column)));
-        let key = Key::of(&("hull", unit.slot, &columns, Basis::files(&unit.parts)));
+    /// Of a unit's keys. Finding that of a period reads them all, so it is kept, in a form that serves every summary.
+    async fn hull_of(&self, summary: &Arc<Summary>, unit: &Unit) -> Result<Spans> {
+        let (index, scan) =
+            (summary.decomposable.scan, summary.decomposable.scan_in(summary.driver.program()));
+        let columns = Vec::from_iter(self.links.iter().map(|link| scan.columns[link.scan_column]));
+        let Some(period) = unit.whole_period.as_ref().filter(|_| !columns.is_empty()) else {
+            return Ok(self.hull(&spans(summary, index, &unit.parts, columns).await?));
+        };
+        let mut definitions = scan.definitions.clone();
+        definitions.retain(|column, _| *column == period.column || columns.contains(column));
+        let key = Key::of(&("hull", scan.table, &columns, period, &definitions, Basis::files(&unit.parts)));
         if let Some(hull) = decode(summary.store.load(&[key]).await?.pop().flatten()) {
             return Ok(hull);
         }
         let stored = unit.parts.iter().map(|(bucket, part)| (*bucket, part.with_deleted(Default::default())));
-        let request = Request {
-            index,
-            morsel: None,
-            runtime_filters: Vec::new(),
-            grains: Some(only(summary, &columns)),
-        };
-        let (mut chunks, mut hull) =
-            (summary.driver.open_slice(request, &unit.slice_of(stored.collect())), self.hull([]));
-        while let Some(chunk) = chunks.try_next().await? {
-            for (hull, column) in hull.iter_mut().zip(&columns) {
-                *hull = hull.join(span(&integers(&chunk.columns[*column])));
-            }
+        let (stored, mut hull) = (Slice::of(stored), Vec::new());
+        for column in columns {
+            let scan = Scan {
+                columns: vec![column],
+                ranges: vec![period.clone()],
+                bucket_key: None,
+                ..scan.clone()
+            };
+            let chunks = summary.driver.scan(&scan, &stored, Vec::new(), Some(vec![Grain::Exact]));
+            let with = async |all: Span, chunk: Chunk| Ok(all.join(span(&integers(&chunk.columns[0]))));
+            hull.push(chunks.try_fold(Span::NONE, with).await?);
         }
-        summary.store.put(key, summary.support(&hull));
+        summary.store.put(key, summary.shared(index, encode(&hull)));
         Ok(hull)
-    }
-
-    /// Adds filters to a request for this input, so that it gives little more than `slices` of the scan have keys for.
-    /// Otherwise a join would build a table of all its rows, however few are to be looked up.
-    pub async fn narrow(&self, summary: &Summary, request: &mut Request, slices: &[Arc<Open>]) -> Result<()> {
-        let scan = summary.decomposable.scan_in(summary.driver.program());
-        // The key that the tables are bucketed by tells the fewest rows apart.
-        let link =
-            self.links.iter().min_by_key(|link| scan.bucket_key.is_some_and(|it| it.0 == link.scan_column));
-        let is_narrowed = request.runtime_filters.iter().any(|filter| {
-            matches!(filter.test, Test::Among(_)) && link.is_some_and(|link| link.column == filter.column)
-        });
-        let Some(link) = link.filter(|_| !is_narrowed) else { return Ok(()) };
-        let (mut keys, mut all) = (Vec::new(), Span::NONE);
-        for open in slices {
-            let (index, morsel, grains) =
-                (summary.decomposable.scan, request.morsel.clone(), Some(only(summary, &[link.scan_column])));
-            let mut chunks = open(Request { index, morsel, runtime_filters: Vec::new(), grains });
-            while let Some(chunk) = chunks.try_next().await? {
-                let own = integers(&chunk.columns[link.scan_column]);
-                all = all.join(span(&own));
-                keys.extend(own.into_iter().take(FILTER_KEYS_MAX - keys.len()));
-            }
-        }
-        let among = KeySet::of(if keys.len() < FILTER_KEYS_MAX { &keys } else { &[] });
-        let test = among.map_or(Test::Between(all.integers()), |keys| Test::Among(keys.into()));
-        request.runtime_filters.insert(0, RuntimeFilter { column: link.column, test });
-        Ok(())
     }
 
     fn hull<'a>(&self, all: impl IntoIterator<Item = &'a Spans>) -> Spans {
@@ -270,10 +247,42 @@ impl Keys {
     }
 }
 
-/// For reading just these `columns` of the scan.
-fn only(summary: &Summary, columns: &[usize]) -> Vec<Grain> {
+/// Adds filters to a request for an input with these `links`, so that it gives little more than `slices` of the scan have keys for.
+/// Otherwise a join would build a table of all its rows, however few are to be looked up.
+pub async fn narrow(
+    summary: &Summary,
+    links: &[JoinLink],
+    request: &mut Request,
+    slices: &[Arc<Open>],
+) -> Result<()> {
+    let scan = summary.decomposable.scan_in(summary.driver.program());
+    // The key that the tables are bucketed by tells the fewest rows apart.
+    let link = links.iter().min_by_key(|link| scan.bucket_key.is_some_and(|it| it.0 == link.scan_column));
+    let is_narrowed = request.runtime_filters.iter().any(|filter| {
+        matches!(filter.test, Test::Among(_)) && link.is_some_and(|link| link.column == filter.column)
+    });
+    let Some(link) = link.filter(|_| !is_narrowed) else { return Ok(()) };
+    let (mut keys, mut all) = (Vec::new(), Span::NONE);
+    for open in slices {
+        let (index, morsel, grains) =
+            (summary.decomposable.scan, request.morsel.clone(), Some(only(summary, link.scan_column)));
+        let mut chunks = open(Request { index, morsel, runtime_filters: Vec::new(), grains });
+        while let Some(chunk) = chunks.try_next().await? {
+            let own = integers(&chunk.columns[link.scan_column]);
+            all = all.join(span(&own));
+            keys.extend(own.into_iter().take(FILTER_KEYS_MAX - keys.len()));
+        }
+    }
+    let among = KeySet::of(if keys.len() < FILTER_KEYS_MAX { &keys } else { &[] });
+    let test = among.map_or(Test::Between(all.integers()), |keys| Test::Among(keys.into()));
+    request.runtime_filters.insert(0, RuntimeFilter { column: link.column, test });
+    Ok(())
+}
+
+/// For reading just one column of the scan.
+fn only(summary: &Summary, wanted: usize) -> Vec<Grain> {
     let all = 0..summary.decomposable.scan_in(summary.driver.program()).columns.len();
-    all.map(|column| if columns.contains(&column) { Grain::Exact } else { Grain::Presence }).collect()
+    all.map(|column| if column == wanted { Grain::Exact } else { Grain::Presence }).collect()
 }
 
 /// Those that are not NULL.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_exec::{Chunks, Open, Request, Reservation};
-use berth_storage::Part;
+use berth_storage::{Contents, Part};
 use berth_types::{Bucket, Error, Input, JoinLink, KeySet, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ use crate::key::Key;
 use crate::rows;
 use crate::summary::{Summary, decode};
 use crate::units::Unit;
+
+/// A join's table of fewer is built in the time that narrowing its input takes.
+const NARROWED_ROWS_MIN: u64 = 2048;
 
 pub struct Others {
     summary: Arc<Summary>,
@@ -132,21 +135,23 @@ impl Others {
         !self.large.is_empty()
     }
 
-    /// Keeps what a later run needs to find the [`Past`] of these.
-    pub async fn keep(&self, all: &[&Present]) -> Result<()> {
+    /// Keeps the rows that a later run needs to find its [`Past`].
+    pub fn keep(&self, Present { name, pieces, met }: &Present) -> Result<()> {
         let summary = &self.summary;
-        for Present { name, pieces, met } in all {
-            if !pieces.is_empty() && !summary.store.touch(name.small) {
-                summary.store.put(name.small, summary.support(pieces));
-            }
-            for (large, Met { name, loose, .. }) in self.large.iter().zip(met) {
-                loose.iter().try_for_each(|loose| small::keep(summary, large.input, name.piece, loose))?;
-            }
+        if !pieces.is_empty() && !summary.store.touch(name.small) {
+            summary.store.put(name.small, summary.support(pieces));
         }
-        for (at, large) in self.large.iter().enumerate() {
-            let firm =
-                Vec::from_iter(all.iter().flat_map(|present| &present.met[at].firm).map(|(_, part)| part));
-            deletions::mark(summary, large.input, firm).await?;
+        for (large, Met { name, loose, .. }) in self.large.iter().zip(met) {
+            loose.iter().try_for_each(|loose| small::keep(summary, large.input, name.piece, loose))?;
+        }
+        Ok(())
+    }
+
+    /// And the deleted rows of firm files. Finding a [`Past`] has done that.
+    pub async fn mark(&self, present: &Present) -> Result<()> {
+        for (large, met) in self.large.iter().zip(&present.met) {
+            deletions::mark(&self.summary, large.input, met.firm.iter().map(|(_, part)| part).collect())
+                .await?;
         }
         Ok(())
     }
@@ -215,18 +220,24 @@ impl Others {
         Ok(Some(past))
     }
 
-    /// Opens them for a run over `slices` of the scan: as they were if `past` has them, and otherwise as they are.
-    /// Without any `past`, other runs may share the tables that this one makes of inputs that are not partitioned.
-    pub fn opener(self: &Arc<Self>, slices: &[Arc<Open>], past: Option<Past>) -> Arc<Open> {
-        let (others, slices) = (self.clone(), Arc::<[_]>::from(slices));
+    /// Opens them for a run: as they were if `past` has them, and otherwise as they are. Without any `past`, other runs may
+    /// share the tables that this one makes of inputs that are not partitioned.
+    ///
+    /// If the run reads `few` rows of the scan, those are its slices.
+    pub fn opener(self: &Arc<Self>, few: Option<&[Arc<Open>]>, past: Option<Past>) -> Arc<Open> {
+        let (others, few) = (self.clone(), few.map(Arc::<[_]>::from));
         Arc::new(move |mut request| {
-            let (others, slices, past) = (others.clone(), slices.clone(), past.clone());
+            let (others, few, past) = (others.clone(), few.clone(), past.clone());
             let opened = async move {
-                match others.large.iter().find(|large| large.input == request.index) {
-                    Some(large) if past.is_none() && !others.summary.input(large.input).is_partitioned() => {}
-                    Some(large) => large.narrow(&others.summary, &mut request, &slices).await?,
-                    None if others.small.contains(&request.index) => {}
-                    None => return Err(Error::internal("a sub-plan reads an input that its key lacks")),
+                let (summary, index) = (&others.summary, request.index);
+                if !summary.decomposable.inputs.contains(&index) {
+                    return Err(Error::internal("a sub-plan reads an input that its key lacks"));
+                }
+                // A correction's rows are in memory, so their keys cost little to find.
+                let pays =
+                    past.is_some() || summary.input(index).is_partitioned() && !others.small.contains(&index);
+                if let Some(slices) = few.filter(|_| pays && others.rows_of(index) >= NARROWED_ROWS_MIN) {
+                    large::narrow(summary, &others.links(index), &mut request, &slices).await?;
                 }
                 Ok(others.open(request, &past.unwrap_or_default()))
             };
@@ -248,6 +259,12 @@ impl Others {
         let files =
             (!changed.old_files.buckets.is_empty()).then(|| driver.open_slice(request, &changed.old_files));
         rows::chunks(changed.old_pieces.clone()).chain(stream::iter(files).flatten()).boxed()
+    }
+
+    fn rows_of(&self, input: usize) -> u64 {
+        let Summary { driver, buckets, .. } = &*self.summary;
+        let buckets = if self.summary.input(input).is_partitioned() { buckets } else { &buckets[..1] };
+        buckets.iter().filter_map(|bucket| driver.contents(input, *bucket)).map(Contents::rows).sum()
     }
 
     fn links(&self, input: usize) -> Vec<JoinLink> {

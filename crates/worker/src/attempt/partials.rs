@@ -3,10 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use berth_columns::Grain;
 use berth_exec::{Chunks, Request, Reservation, StateSource};
 use berth_partials::{Slice, Teams};
 use berth_storage::{Contents, Scanner, Store};
-use berth_types::{Assignment, Bucket, Caching, Input, PartialCounts, Partition, Program, Purges, Result};
+use berth_types::{
+    Assignment, Bucket, Caching, Input, PartialCounts, Partition, Program, Purges, Result, RuntimeFilter,
+    Scan,
+};
 use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashMap;
 
@@ -100,13 +104,23 @@ impl berth_partials::Driver for Drivers {
         if let (Some(period), Input::Scan(scan)) = (&slice.period, &self.program().inputs[index]) {
             let mut scan = scan.clone();
             scan.ranges.push(period.clone());
-            let scanner = self.attempt.worker.replicas.scan(slice.contents.clone(), &scan);
-            let scanner = scanner.through(runtime_filters).for_grains(grains);
-            return self.attempt.scanned(scanner, Scanner::poll_chunk, |chunk| chunk.rows).boxed();
+            return self.scan(&scan, slice, runtime_filters, grains);
         }
         let assignment = Assignment::of(slice.buckets.iter().copied());
         let sliced = LocalInput::Buckets(slice.buckets.clone(), slice.contents.clone());
         self.input(index, &sliced, &assignment, true, runtime_filters, grains)
+    }
+
+    fn scan(
+        &self,
+        scan: &Scan,
+        slice: &Slice,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Option<Vec<Grain>>,
+    ) -> Chunks {
+        let scanner = self.attempt.worker.replicas.scan(slice.contents.clone(), scan);
+        let scanner = scanner.through(runtime_filters).for_grains(grains);
+        self.attempt.scanned(scanner, Scanner::poll_chunk, |chunk| chunk.rows).boxed()
     }
 
     fn reserve(&self) -> Reservation {
