@@ -182,3 +182,10 @@ def test_partition_options_are_checked(db):
     ]:
         with pytest.raises(error):
             db.execute(f"CREATE TABLE refused (id BIGINT, day DATE) WITH ({options})")
+
+
+def test_the_metrics_count_all_of_the_data_folder_and_what_is_free(start_cluster):
+    [worker] = start_cluster(workers=1).workers
+    (worker.data_dir / "beside").write_bytes(bytes(3 << 20))
+    wait_until(lambda: worker.metric("berth_disk_bytes") >= 3 << 20, "the file to be counted")
+    assert 0 < worker.metric("berth_disk_reserve_bytes") < worker.metric("berth_disk_free_bytes")
