@@ -22,7 +22,7 @@ const BEATS: u32 = 60;
 /// Each seal lists all of its bucket's files, so a fed bucket lets one beat pass for each time that it has this much.
 const BYTES_PER_BEAT: u64 = 32 << 30;
 /// Each takes a change of the catalog, which the next round waits for.
-const OLD_TABLES_PER_ROUND: usize = 64;
+const OLD_TABLES_PER_ROUND: usize = 256;
 /// Its multiples lie evenly between the whole numbers.
 const GOLDEN_RATIO: f64 = 1.618_033_988_75;
 
@@ -57,9 +57,7 @@ struct Tail {
 
 /// Those whose buckets or seals may differ from what was `seen`, which becomes `snapshot`.
 pub(super) fn changed_tables(seen: &mut Snapshot, snapshot: &Snapshot) -> Vec<TableId> {
-    let old = std::mem::replace(seen, snapshot.clone());
-    let tables = old.tables.values().chain(snapshot.tables.values()).map(|state| state.table.id);
-    std::collections::BTreeSet::from_iter(tables).into_iter().collect()
+    snapshot.tables_changed_since(&std::mem::replace(seen, snapshot.clone()))
 }
 
 impl Tails {

@@ -49,9 +49,11 @@ impl Controller {
         let snapshot = self.catalog.cached();
         progress.follow_workers(&snapshot, self.away.lock().clone());
         let is_stalled = |key| progress.is_stalled(&snapshot, key);
-        for (table, buckets) in tails.due(&snapshot, &self.config, is_stalled, Instant::now()) {
-            unless_refused(self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await)?;
-        }
+        let due = tails.due(&snapshot, &self.config, is_stalled, Instant::now());
+        let begin = async |(table, buckets): (_, Vec<_>)| {
+            self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await
+        };
+        join_all(due.into_iter().map(begin)).await.into_iter().try_for_each(unless_refused)?;
         let snapshot = self.catalog.cached();
         let calls = progress.orders(&snapshot, Instant::now()).into_iter().map(async |(worker, orders)| {
             (worker, self.prepare_seals(&snapshot, worker, orders.clone()).await, orders)
@@ -59,10 +61,14 @@ impl Controller {
         for (worker, replies, orders) in join_all(calls).await {
             progress.hear(&snapshot, worker, &orders, replies, Instant::now());
         }
-        for table in progress.tables_to_publish() {
-            unless_refused(self.change_if_due(|snapshot| progress.publication(snapshot, table)).await)?;
-        }
-        Ok(())
+        let publish = |table| {
+            let progress = &*progress;
+            self.change_if_due(move |snapshot| progress.publication(snapshot, table))
+        };
+        join_all(progress.tables_to_publish().into_iter().map(publish))
+            .await
+            .into_iter()
+            .try_for_each(unless_refused)
     }
 
     async fn prepare_seals(
