@@ -19,7 +19,7 @@ from programs import Cluster
 from setups import settle
 
 DAY_ROWS, NOISE_COLUMNS, BUCKETS = 100_000, 16, 41
-QUERY = "SELECT sum(n) FROM (SELECT customer, count(*) n FROM facts WHERE id >= {} AND id < {} GROUP BY 1) s"
+QUERY = "SELECT sum(n) FROM (SELECT count(DISTINCT id) n FROM facts WHERE id >= {} AND id < {} GROUP BY customer) s"
 REPLICAS = "SELECT count(*) FROM system.replicas GROUP BY worker ORDER BY 1"
 QUERY_ROWS = 5 * DAY_ROWS
 
@@ -55,6 +55,8 @@ def main() -> None:
         spent_s = lambda: sum(worker.cpu_s() for worker in cluster.workers)
         _, cpu_s, _ = lab.timed(lambda: clients.send([(None, query()) for _ in range(100)]), 2, spent_s)
         rate = options.busy * workers * 100 / cpu_s
+
+        print(f"{rate:.0f} queries a second")
 
         def beside(name: str, work: Callable[[], object]) -> None:
             began, working, seconds = time.monotonic(), pool.submit(work), list[float]()

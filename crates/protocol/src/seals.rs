@@ -79,5 +79,8 @@ pub struct FetchRange {
     pub id: SegmentId,
     pub offset: u32,
     pub length: u32,
+    /// No query or commit waits for it, so it gives way to them.
+    #[serde(default)]
+    pub is_paced: bool,
 }
 call!(42, Bulk, FetchRange => Result<Option<Bytes>>);

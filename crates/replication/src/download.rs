@@ -40,6 +40,8 @@ pub(crate) struct Sources {
     cluster: ClusterId,
     by_key: FxHashMap<ReplicaKey, Vec<SocketAddr>>,
     standings: Mutex<FxHashMap<SocketAddr, Standing>>,
+    /// See [`crate::pace`].
+    pub is_paced: bool,
 }
 
 /// The least is asked first.
@@ -56,7 +58,7 @@ impl Sources {
         for (peer, keys) in peers {
             keys.iter().for_each(|key| by_key.entry(*key).or_default().push(*peer));
         }
-        Sources { cluster, by_key, standings: Mutex::default() }
+        Sources { cluster, by_key, standings: Mutex::default(), is_paced: false }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -65,6 +67,13 @@ impl Sources {
 
     pub fn of(&self, key: ReplicaKey) -> &[SocketAddr] {
         self.by_key.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// Not once so many of a bucket's `peers` have failed that its commits may be waiting for this copy.
+    fn may_wait(&self, peers: &[SocketAddr]) -> bool {
+        let standings = self.standings.lock();
+        let well = peers.iter().filter(|peer| standings.get(peer).is_none_or(|it| !it.has_failed));
+        self.is_paced && well.count() >= peers.len().min(2)
     }
 
     fn take_best(&self, untried: &mut Vec<SocketAddr>) -> Option<SocketAddr> {
@@ -115,7 +124,14 @@ impl Replicas {
         for from in std::iter::once(peers).chain(peers.chunks(1)) {
             let fetch = |range: Range<u32>| {
                 let (offset, length) = (range.start, range.end - range.start);
-                let fetch = FetchRange { cluster: sources.cluster, key, id, offset, length };
+                let fetch = FetchRange {
+                    cluster: sources.cluster,
+                    key,
+                    id,
+                    offset,
+                    length,
+                    is_paced: sources.may_wait(peers),
+                };
                 self.download_range(sources, from, fetch, download.clone())
             };
             let fetched =
@@ -133,14 +149,17 @@ impl Replicas {
         Ok(false)
     }
 
-    /// Says whether any of `peers` sent it.
+    /// Says whether any of `peers` sent it. What one of them lacks too is not paced.
     async fn download_range(
         &self,
         sources: &Sources,
         peers: &[SocketAddr],
-        fetch: FetchRange,
+        mut fetch: FetchRange,
         download: Arc<Download>,
     ) -> Result<bool> {
+        if fetch.is_paced {
+            self.pace.await_turn(fetch.length).await;
+        }
         let mut untried = peers.to_vec();
         while let Some(peer) = sources.take_best(&mut untried) {
             let reply = self.call(peer, &fetch).await;
@@ -149,6 +168,7 @@ impl Replicas {
                 self.write_range(download, fetch.offset, bytes).await?;
                 return Ok(true);
             }
+            fetch.is_paced = false;
         }
         Ok(false)
     }

@@ -35,6 +35,7 @@ mod maintenance;
 mod manifests;
 mod mend;
 mod metrics;
+mod pace;
 mod peers;
 mod pull;
 mod readout;
@@ -68,6 +69,7 @@ use crate::heartbeat::Contact;
 use crate::identity::Identity;
 use crate::keeping::Keeping;
 use crate::metrics::Counters;
+use crate::pace::Pace;
 use crate::peers::Detours;
 use crate::pull::{KEYS_PER_PULL, Pulls};
 use crate::sealing::Sealer;
@@ -113,6 +115,7 @@ pub struct Replicas {
     /// Pages and ranges that are being read for peers.
     serving: Semaphore,
     download_writes: Semaphore,
+    pace: Pace,
     current: watch::Sender<Option<Current>>,
     contact: Contact,
     /// The one that last answered a heartbeat.
@@ -136,6 +139,7 @@ impl Replicas {
         Ok(Arc::new(Replicas {
             sealer: Sealer::new(&config),
             download_writes: Semaphore::new(1),
+            pace: Pace::new(config.cores),
             serving: Semaphore::new(PAGES_SERVED_MAX),
             checks: Checks::new(config.cores.max(1) as usize),
             wanted_rollups: Mutex::default(),
@@ -208,7 +212,10 @@ impl Replicas {
         heads: &[(Bucket, Head)],
     ) -> Result<Vec<Contents>, Vec<Bucket>> {
         let missing = match self.store.try_read(table, heads) {
-            Ok(contents) => return Ok(contents),
+            Ok(contents) => {
+                self.pace.note_query(tokio::time::Instant::now());
+                return Ok(contents);
+            }
             Err(missing) => missing,
         };
         let key = |bucket| ReplicaKey { table, bucket };

@@ -227,7 +227,8 @@ impl Pull {
             return Ok(false);
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
-        let sources = Sources::new(cluster, &asks);
+        let mut sources = Sources::new(cluster, &asks);
+        sources.is_paced = self.urgency != Urgency::Awaited;
         // A learner may be asked to catch up before it has heard of its move.
         let is_read_replica = |current: &Current| {
             matches!(self.urgency, Urgency::Awaited) && lacking.keys().all(|key| current.vote(*key).is_none())

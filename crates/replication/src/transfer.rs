@@ -59,12 +59,16 @@ impl Replicas {
 
     async fn serve_range(
         self: Arc<Self>,
-        FetchRange { cluster, key, id, offset, length }: FetchRange,
+        FetchRange { cluster, key, id, offset, length, is_paced }: FetchRange,
     ) -> Result<Option<Bytes>> {
         self.check_cluster(cluster)?;
         self.check_disk_answers()?;
+        let length = length.min(RANGE_BYTES);
+        if is_paced {
+            self.pace.await_turn(length).await;
+        }
         let _permit = self.serving.acquire().await;
-        self.on_disk(move |store| store.export_range(key, id, offset, length.min(RANGE_BYTES))).await
+        self.on_disk(move |store| store.export_range(key, id, offset, length)).await
     }
 
     pub(crate) fn transfer<'a>(self: &'a Arc<Self>, sources: &'a Sources, peer: SocketAddr) -> Transfer<'a> {
