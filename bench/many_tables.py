@@ -43,8 +43,10 @@ def measure(cluster: Cluster) -> dict[str, float]:
             assert db.execute("SELECT sum(n) FROM feed").fetchone() == (count,)
             time.sleep(max(0, began + COMMIT_EVERY_S - time.monotonic()))
     seconds, *used = usage(cluster) - before
-    rates = zip(["coordinators' cores", "workers' cores", "MB/s sent"], np.array(used) / seconds, strict=True)
-    return dict(rates) | {f"commit p{p}: ms": 1000 * np.percentile(took_s, p) for p in (50, 95)}
+    rates = zip(
+        ["coordinators' cores", "workers' cores", "MB/s sent"], (np.array(used) / seconds).tolist(), strict=True
+    )
+    return dict(rates) | {f"commit p{p}: ms": 1000 * float(np.percentile(took_s, p)) for p in (50, 95)}
 
 
 def main() -> None:

@@ -234,7 +234,8 @@ impl Snapshot {
     /// since only under its newest id, so that one's grants count.
     pub fn with_grants_for(mut self: Arc<Self>, older: &Snapshot) -> Arc<Snapshot> {
         let newest = self.clone();
-        for Table { id, group, name, .. } in older.tables.values().map(|state| &*state.table) {
+        let changed = newest.tables_changed_since(older).into_iter().filter_map(|id| older.visible_table(id));
+        for Table { id, group, name, .. } in changed.map(|state| &*state.table) {
             if newest.table(*id).is_some() || newest.is_recycled(*id) {
                 continue;
             }
@@ -288,6 +289,7 @@ impl Snapshot {
         }
         altered.table = after.clone();
         self.tables.insert(after.name.clone(), state);
+        self.note_definition(after);
         if after.name != before.name {
             self.follow_rename(&before.name, after);
         }
@@ -329,6 +331,7 @@ impl Snapshot {
             recycled_unix_s: None,
             recycled_nth: 0,
             creator: None,
+            bulk: self.bulk_of(table, None),
         };
         self.retained.insert(table.id, Arc::new(retained));
         self.by_group.insert((table.group, table.id));
@@ -349,7 +352,7 @@ impl Snapshot {
                  buckets than those of \"{name}\"; nothing was committed, so try again"
             )));
         }
-        self.retained.get_mut(&state.table.id).map(Arc::make_mut);
+        self.note_definition(&state.table);
         self.tables.insert(name.clone(), state);
         Ok(())
     }

@@ -7,11 +7,13 @@
 //! still opens, and its tables can be dropped.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use berth_types::{Code, Result, Table};
+use berth_types::{Code, Result, Table, TableId};
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 
+use crate::snapshot::Bulk;
 use crate::{AccessEdit, Change, Edit, Object, SchemaEdit, Snapshot};
 
 const DEFINITION_BYTES_MAX: usize = 4 << 20;
@@ -104,7 +106,10 @@ impl Snapshot {
         match change {
             Change::Draft { table, group, creator, .. } => {
                 let wanted = group.as_ref().map(|group| group.replicas_wanted);
-                self.check_growth(&[(self.unless_admin(creator.as_deref()), self.room_of(table, wanted))])
+                self.check_growth(&[(
+                    self.unless_admin(creator.as_deref()),
+                    self.room_of(self.bulk_of(table, wanted)),
+                )])
             }
             Change::Commit(commit) => self.check_room_for(&commit.edits),
             _ => Ok(()),
@@ -151,9 +156,10 @@ impl Snapshot {
         if growth.is_empty() {
             return Ok(());
         }
-        let tables = self.retained_tables().map(|(state, _)| &state.table);
+        let is_by_role = growth.iter().any(|(role, _)| role.is_some());
+        let charged = |id| is_by_role.then(|| self.charged_for_id(id)).flatten();
         let mut taken =
-            Vec::from_iter(tables.map(|table| (self.charged_for(table), self.room_of(table, None))));
+            Vec::from_iter(self.retained.iter().map(|(&id, it)| (charged(id), self.room_of(it.bulk))));
         taken.extend(self.schemas.iter().map(|(name, schema)| {
             let owner = self.unless_admin(self.access.schema(name).owner.as_deref());
             (owner, schema_bytes(name) + schema.comment.as_ref().map_or(0, String::len))
@@ -179,9 +185,13 @@ impl Snapshot {
 
     /// Its owner, or before it has one its creator. None stands for the admins.
     pub fn charged_for(&self, table: &Table) -> Option<&str> {
-        self.unless_admin(match self.access.tables.get(&table.id) {
+        self.charged_for_id(table.id)
+    }
+
+    fn charged_for_id(&self, id: TableId) -> Option<&str> {
+        self.unless_admin(match self.access.tables.get(&id) {
             Some(acl) => acl.owner.as_deref(),
-            None => self.retained.get(&table.id)?.creator.as_deref(),
+            None => self.retained.get(&id)?.creator.as_deref(),
         })
     }
 
@@ -190,10 +200,23 @@ impl Snapshot {
     }
 
     /// `replicas` are those of its group, if that is new.
-    fn room_of(&self, table: &Table, replicas: Option<usize>) -> usize {
+    pub(crate) fn bulk_of(&self, table: &Table, replicas: Option<usize>) -> Bulk {
         let replicas = replicas.or(self.groups.get(&table.group).map(|group| group.replicas_wanted));
+        Bulk {
+            kept_bytes: kept_bytes(table),
+            buckets: table.buckets() as usize,
+            replicas: replicas.unwrap_or(1),
+        }
+    }
+
+    /// Called whenever a retained table gets another definition.
+    pub(crate) fn note_definition(&mut self, table: &Table) {
+        let bulk = self.bulk_of(table, None);
+        Arc::make_mut(&mut self.retained[&table.id]).bulk = bulk;
+    }
+
+    fn room_of(&self, Bulk { kept_bytes, buckets, replicas }: Bulk) -> usize {
         let workers = self.workers.len().max(1);
-        let each = REPLICA_BYTES * replicas.unwrap_or(1).min(workers) / workers;
-        kept_bytes(table) + table.buckets() as usize * each.max(BUCKET_BYTES_MIN)
+        kept_bytes + buckets * BUCKET_BYTES_MIN.max(REPLICA_BYTES * replicas.min(workers) / workers)
     }
 }

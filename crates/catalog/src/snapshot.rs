@@ -156,6 +156,16 @@ pub(crate) struct Retained {
     /// See [`Snapshot::charged_for`].
     #[serde(default)]
     pub creator: Option<String>,
+    #[serde(skip)]
+    pub bulk: Bulk,
+}
+
+/// What a table's [room](crate::room) is worked out from, so that no append need measure all definitions again.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub(crate) struct Bulk {
+    pub kept_bytes: usize,
+    pub buckets: usize,
+    pub replicas: usize,
 }
 
 impl Retained {
@@ -304,9 +314,12 @@ impl Snapshot {
     }
 
     /// Derives what is not stored.
-    pub(crate) fn indexed(self) -> Snapshot {
-        let by_group = self.retained_tables().map(|(state, _)| (state.table.group, state.table.id)).collect();
-        Snapshot { by_group, ..self }
+    pub(crate) fn indexed(mut self) -> Snapshot {
+        for table in Vec::from_iter(self.retained_tables().map(|(state, _)| state.table.clone())) {
+            self.by_group.insert((table.group, table.id));
+            self.note_definition(&table);
+        }
+        self
     }
 
     /// A retained table's heads at the watermark, or a little before.

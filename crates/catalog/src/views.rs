@@ -32,7 +32,8 @@ impl Snapshot {
         for view in Vec::from_iter(self.dependents(before).cloned()) {
             let state = self.tables.get_mut(&view.name).expect("it was just found");
             Arc::make_mut(&mut Arc::make_mut(state).table).follow_rename(before, renamed);
-            self.retained.get_mut(&view.id).map(Arc::make_mut);
+            let view = state.table.clone();
+            self.note_definition(&view);
         }
     }
 
