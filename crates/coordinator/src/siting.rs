@@ -24,8 +24,8 @@ const PLAN_BYTES_MAX: usize = 1 << 20;
 const SPREADING_BUCKETS_MIN: u32 = 16;
 
 impl Coordinator {
-    /// A query's columns, if workers should write its rows to the table that is to be made of those.
-    pub async fn columns_for_workers(&self, request: &Request) -> Option<SchemaRef> {
+    /// A query's columns and estimated rows, if workers should write its rows to the table that is to be made of those.
+    pub async fn columns_for_workers(&self, request: &Request) -> Option<(SchemaRef, u64)> {
         if matches!(request.site, Site::Coordinator) {
             return None;
         }
@@ -35,7 +35,7 @@ impl Coordinator {
         let is_for_workers = is_for_workers(&request.site, &planned, &snapshot)
             && planned.change.is_none()
             && self.check_grants(request, &planned, &snapshot).await.is_ok();
-        is_for_workers.then(|| planned.schema.clone())
+        is_for_workers.then(|| (planned.schema.clone(), estimated_rows(&planned) as u64))
     }
 
     /// The newest that the request may read, with its transaction's DDL.
@@ -132,9 +132,13 @@ fn is_for_workers(site: &Site, planned: &Planned, snapshot: &Snapshot) -> bool {
     match site {
         Site::Workers => may_move(planned),
         Site::BySize if may_move(planned) => {
-            let rows = last.estimated_rows.min(planned.graph.assembly.rows_max().unwrap_or(u64::MAX) as f64);
-            rows * last.estimated_row_bytes > RELAYED_BYTES_MAX as f64 || cost_us() >= COSTLY_US_MIN
+            estimated_rows(planned) * last.estimated_row_bytes > RELAYED_BYTES_MAX as f64
+                || cost_us() >= COSTLY_US_MIN
         }
         _ => false,
     }
+}
+
+fn estimated_rows(planned: &Planned) -> f64 {
+    planned.graph.result().estimated_rows.min(planned.graph.assembly.rows_max().unwrap_or(u64::MAX) as f64)
 }

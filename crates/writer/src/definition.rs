@@ -7,13 +7,11 @@ use berth_types::{
     Retention, TEMPORARY, Table, TimePartitions, View,
 };
 
+use crate::sizing::{BUCKETS_MAX, buckets_for, most_buckets};
+
 pub(crate) const COLUMNS_MAX: usize = 1600;
-const BUCKETS_MAX: u32 = 65_536;
 const REPLICAS_MAX: u32 = 7;
 pub(crate) const REPLICAS_DEFAULT: u32 = 3;
-/// Enough to distribute a table evenly, also once the cluster has grown severalfold.
-const BUCKETS_PER_WORKER: usize = 12;
-const BUCKETS_DEFAULT_MIN: usize = 64;
 
 #[derive(Debug, Clone, Default)]
 pub struct TableSpec {
@@ -27,6 +25,8 @@ pub struct TableSpec {
     /// If none is named, the primary key or else the first column.
     pub bucket_by: Vec<String>,
     pub buckets: Option<u32>,
+    /// Of those that it is to be made with. Zero if it is to be filled later.
+    pub estimated_rows: u64,
     pub replicas: Option<u32>,
     pub colocate_with: Option<String>,
     pub sort_by: Vec<String>,
@@ -365,15 +365,33 @@ impl TableSpec {
         )))
     }
 
+    /// Not if other tables are to share its buckets, or it is to grow with time.
+    pub fn is_sized_by_rows(&self) -> bool {
+        self.buckets.is_none()
+            && self.colocate_with.is_none()
+            && self.partition_by.is_none()
+            && !self.replicated
+    }
+
+    /// Whether any columns would do as its bucket key.
+    pub fn leaves_key_open(&self) -> bool {
+        self.bucket_by.is_empty()
+            && self.primary_key.is_empty()
+            && self.colocate_with.is_none()
+            && !self.replicated
+    }
+
     fn new_group(&self, name: Option<String>, snapshot: &Snapshot) -> Result<NewGroup> {
         let members: Vec<_> =
             snapshot.active_members().map(|(id, member)| layout::Member { id, zone: member.zone }).collect();
         if members.is_empty() {
             return Err(Code::Unavailable.error("the cluster has no worker to hold a table; start one"));
         }
+        // Whoever chooses a key for an empty table expects it to be large.
+        let is_sized = self.is_sized_by_rows() && (self.estimated_rows > 0 || self.bucket_by.is_empty());
         let by_default =
-            (members.len() * BUCKETS_PER_WORKER).next_power_of_two().max(BUCKETS_DEFAULT_MIN) as u32;
-        let buckets = if self.replicated { 1 } else { self.buckets.unwrap_or(by_default.min(BUCKETS_MAX)) };
+            if is_sized { buckets_for(self.estimated_rows, snapshot) } else { most_buckets(snapshot) };
+        let buckets = if self.replicated { 1 } else { self.buckets.unwrap_or(by_default) };
         let replicas_wanted = self.replicas.unwrap_or(REPLICAS_DEFAULT) as usize;
         let map = layout::deal(buckets, replicas_wanted, &members, u64::from(snapshot.next_group.0));
         Ok(NewGroup { name, replicas_wanted, map })

@@ -1,9 +1,10 @@
 //! What workers say that they have staged. A commit links the segments that its receipts name, and no others.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use berth_catalog::ColumnSummary;
-use berth_types::Bucket;
+use berth_types::{Bucket, Table, TableState};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -33,6 +34,16 @@ impl Receipt {
         self.segments.extend(other.segments);
         merge_summaries(&mut self.columns, &other.columns);
         self.filled.extend(other.filled);
+    }
+
+    /// The counts of rows and the statistics that a table would have with only these.
+    pub fn as_state(&self, table: &Arc<Table>) -> TableState {
+        let mut state = TableState::empty(table.clone());
+        for segment in &self.segments {
+            state.buckets[segment.bucket as usize].rows += segment.rows;
+            state.rows += segment.rows;
+        }
+        TableState { columns: self.columns.iter().map(|column| column.stats(state.rows)).collect(), ..state }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use berth_catalog::{Pinned, Premise};
+use berth_catalog::{Pinned, Premise, Snapshot};
 use berth_types::{Code, Error, Key, Result, Table, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -34,6 +34,12 @@ pub struct Rewrite {
     pub lock: Premise,
     /// It keeps the heads that are read, the private ones too.
     view: View,
+}
+
+impl Rewrite {
+    pub fn is_supported(snapshot: &Snapshot) -> bool {
+        snapshot.check_feature_version(SINCE_FEATURE_VERSION).is_ok()
+    }
 }
 
 impl Transaction {

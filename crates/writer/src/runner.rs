@@ -20,6 +20,7 @@ use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, Event, Propo
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::segments::Encoded;
+use crate::sizing::notice_of_load;
 
 /// What a commit is to add.
 #[derive(Default)]
@@ -46,6 +47,8 @@ pub struct Committed {
     pub version: Version,
     /// That version had its label, so it has changed nothing.
     pub is_repeat: bool,
+    /// For the client.
+    pub notices: Vec<String>,
 }
 
 /// Gives up with the error of `interrupt`, unless the compare-and-swap has won by then. One in flight is awaited.
@@ -72,19 +75,21 @@ pub(crate) async fn commit(
             }
         }
         let tables = staged.deltas(&pinned, context.clock.earliest_s());
+        let kept = tables.iter().filter(|delta| !edits.contains(&Edit::Drop(delta.table)));
+        let notices = Vec::from_iter(kept.filter_map(|delta| notice_of_load(delta, &pinned)));
         let commit = Arc::new(Commit { id: open.id, lowest_open: open.fence_after(), tables, edits, label });
         let proposal = Proposal { commit, writes: staged.writes(unstaged) };
         let machine = CommitMachine::new(proposal, pinned.snapshot().clone()).on(conditions);
-        Ok::<_, Error>((machine, open, (pinned, staged)))
+        Ok::<_, Error>((machine, notices, open, (pinned, staged)))
     };
     let mut interrupt = pin!(interrupt);
-    let (mut machine, _open, _pins) = tokio::select! {
+    let (mut machine, notices, _open, _pins) = tokio::select! {
         biased;
         error = &mut interrupt => return Err(error),
         prepared = prepare => prepared?,
     };
     let version = drive(context, &mut machine, interrupt).await?;
-    Ok(Committed { version, is_repeat: machine.is_repeat })
+    Ok(Committed { version, is_repeat: machine.is_repeat, notices })
 }
 
 /// Returns once these private links of commit `id` have their quorums.

@@ -27,6 +27,8 @@ const TENTATIVE_BYTES_MAX: usize = 8 << 20;
 /// What has been written of a statement.
 pub(super) struct Written {
     pub count: u64,
+    /// For what workers have staged of it.
+    pub receipt: Receipt,
     first_key: Option<u64>,
     /// Held until the statement has ended, since it may yet fail or be run again.
     returned: Vec<RecordBatch>,
@@ -128,7 +130,9 @@ impl Session {
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
-        let Some(Written { count, first_key, returned, charge }) = written.await? else { return Ok(None) };
+        let Some(Written { count, first_key, returned, charge, .. }) = written.await? else {
+            return Ok(None);
+        };
         self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
         // Outside a block the commit follows at once, and finds a duplicate as well.
         if change.may_duplicate_key && count > 0 && self.block() == Block::Explicit {
@@ -177,7 +181,7 @@ impl Session {
         self.writes().accept((&delegation, &handed.receipt), &effects, view.as_ref()).await?;
         written.count = handed.receipt.count;
         self.transaction.listed_writes.running.iter().for_each(|record| record.set_rows(written.count));
-        Ok(Some(written))
+        Ok(Some(Written { receipt: handed.receipt, ..written }))
     }
 
     /// Gives up once the rows come to more than `bytes_max`.
@@ -225,7 +229,13 @@ impl Session {
     }
 
     fn nothing_written(&self) -> Written {
-        Written { count: 0, first_key: None, returned: Vec::new(), charge: self.quota.empty_charge() }
+        Written {
+            count: 0,
+            receipt: Receipt::default(),
+            first_key: None,
+            returned: Vec::new(),
+            charge: self.quota.empty_charge(),
+        }
     }
 
     /// A transaction that repeats a committed label reports no rows, since it changes none.

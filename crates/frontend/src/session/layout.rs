@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use berth_coordinator::{Mode, Request, Site, Writing, lost_the_rest};
 use berth_types::{ChangeKind, Code, Error, Result, Table};
-use berth_writer::{Delegation, Effects, LayoutChange, Rewrite};
+use berth_writer::{
+    Delegation, Effects, LayoutChange, Receipt, Rewrite, TableSpec, better_buckets, better_key,
+};
 use tokio_util::sync::CancellationToken;
 
-use super::change::{Handed, RERUNS_AFTER_LOSS_MAX};
+use super::change::{Handed, RERUNS_AFTER_LOSS_MAX, Written};
 use super::{Session, check_new_name};
 use crate::sql::{Query, Reads, set_table_option};
 
@@ -30,9 +32,52 @@ impl Session {
             value.map(|value| set_table_option(&mut change.spec, &name, value)).transpose()?;
         }
         change.spec.colocate_with.iter().try_for_each(|name| check_new_name(name))?;
+        self.rewrite(table, &change, cancel).await.map(drop)
+    }
+
+    /// Copies a table that has just been made of a query's rows, if what `spec` leaves open was guessed badly.
+    pub(super) async fn fit_layout(
+        &mut self,
+        table: Arc<Table>,
+        spec: &TableSpec,
+        written: Written,
+        cancel: &CancellationToken,
+    ) -> Result<()> {
+        let snapshot = self.frontend.coordinator.catalog().cached();
+        let mut buckets =
+            better_buckets(table.buckets(), written.count, &snapshot).filter(|_| spec.is_sized_by_rows());
+        // Rows that came through the coordinator have no receipt, and only their copy shows how they are spread.
+        let mut filled = Some((table, written.receipt));
+        while let Some((table, receipt)) = filled {
+            let key = better_key(&receipt.as_state(&table), buckets.unwrap_or(table.buckets()))
+                .filter(|_| spec.leaves_key_open());
+            let mut change = LayoutChange::default();
+            change.named.extend(buckets.map(|_| "buckets".into()));
+            change.spec.buckets = buckets.take();
+            if let Some(key) = &key {
+                let (name, columns) = (&spec.name, key.join(", "));
+                self.notices.push(format!("table \"{name}\" is bucketed by ({columns}), since its first column spreads its rows badly"));
+                change.named.insert("bucket_by".into());
+                change.spec.bucket_by.clone_from(key);
+            }
+            if change.named.is_empty() {
+                break;
+            }
+            filled = self.rewrite(table, &change, cancel).await?.filter(|_| key.is_none());
+        }
+        Ok(())
+    }
+
+    /// The new table and the receipt for its rows, if it was copied.
+    async fn rewrite(
+        &mut self,
+        table: Arc<Table>,
+        change: &LayoutChange,
+        cancel: &CancellationToken,
+    ) -> Result<Option<(Arc<Table>, Receipt)>> {
         let version = self.pin().await?;
-        let Some(rewrite) = self.writes().begin_rewrite(table, &change, version).await? else {
-            return Ok(());
+        let Some(rewrite) = self.writes().begin_rewrite(table, change, version).await? else {
+            return Ok(None);
         };
         let effects = Effects { table: rewrite.new.clone(), kind: ChangeKind::Insert, is_checked: false };
         let (mut copied, mut losses) = (None, 0);
@@ -43,14 +88,13 @@ impl Session {
             }
         }
         self.writes().switch(&rewrite).await?;
-        if let Some((delegation, handed)) = copied {
-            for changes in handed.changes {
-                self.writes().change(&effects, changes, None).await?;
-            }
-            self.writes().accept((&delegation, &handed.receipt), &effects, None).await?;
-        }
         self.notices.extend(rewrite.notices);
-        Ok(())
+        let Some((delegation, handed)) = copied else { return Ok(None) };
+        for changes in handed.changes {
+            self.writes().change(&effects, changes, None).await?;
+        }
+        self.writes().accept((&delegation, &handed.receipt), &effects, None).await?;
+        Ok(Some((rewrite.new, handed.receipt)))
     }
 
     async fn copy(

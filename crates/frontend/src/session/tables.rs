@@ -14,7 +14,7 @@ use berth_sql::values::column_for;
 use berth_types::{
     Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual,
 };
-use berth_writer::{Effects, TableSpec};
+use berth_writer::{Effects, Rewrite, TableSpec};
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Parameters, Session, check_new_name, done};
@@ -272,6 +272,8 @@ impl Session {
         (query, parameters, site): (&Query, &Parameters, Site),
         cancel: &CancellationToken,
     ) -> Result<Option<Outcome>> {
+        // Only few rows come through the coordinator. With IF NOT EXISTS, an empty table keeps its first layout.
+        let mut estimated_rows = u64::from(!if_not_exists);
         let (columns, filling) = if query.reads == Reads::SystemTables {
             let rows = self.rows(query, parameters, cancel).await?;
             (rows.schema.clone(), Filling::Rows(rows))
@@ -280,7 +282,10 @@ impl Session {
             // Made now, so that the query's names never mean the new table.
             let request = self.request(query, parameters, site, cancel).await?;
             match self.frontend.coordinator.columns_for_workers(&request).await {
-                Some(columns) => (columns, Filling::OnWorkers(Box::new(request))),
+                Some((columns, rows)) => {
+                    estimated_rows = rows.max(1);
+                    (columns, Filling::OnWorkers(Box::new(request)))
+                }
                 None => {
                     self.answer_to_query(request).await.map(|it| (it.schema.clone(), Filling::Answer(it)))?
                 }
@@ -288,7 +293,10 @@ impl Session {
         };
         let names = column_names(&columns, spec.columns.iter().map(|column| &column.name))?;
         let like = columns.fields().iter().zip(names).map(|(output, name)| column_like(output, &name));
-        let spec = TableSpec { columns: like.collect::<Result<_>>()?, ..spec.clone() };
+        // A wrong guess must be put right afterwards.
+        let may_refit = Rewrite::is_supported(&self.frontend.coordinator.catalog().cached());
+        let estimated_rows = if may_refit { estimated_rows } else { 0 };
+        let spec = TableSpec { columns: like.collect::<Result<_>>()?, estimated_rows, ..spec.clone() };
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(Some(done("CREATE TABLE AS")));
         };
@@ -313,7 +321,13 @@ impl Session {
                 self.write_answer(answer, &table, form, false).await?
             }
         };
-        Ok(written.map(|written| self.changed("SELECT", &table, written.count)))
+        let Some(written) = written else { return Ok(None) };
+        let outcome = self.changed("SELECT", &table, written.count);
+        // An empty one may yet give way to another transaction's of its name.
+        if may_refit && !self.writes().is_repeat() && (written.count > 0 || !if_not_exists) {
+            Box::pin(self.fit_layout(table, &spec, written, cancel)).await?;
+        }
+        Ok(Some(outcome))
     }
 
     pub(super) async fn drop_tables(

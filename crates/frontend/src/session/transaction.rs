@@ -286,7 +286,7 @@ impl Session {
     }
 
     pub(super) async fn commit_writes(
-        &self,
+        &mut self,
         writes: Option<berth_writer::Transaction>,
         mut listed: Writes,
         interrupt: &Interrupt,
@@ -306,11 +306,13 @@ impl Session {
                 audit::changes(&user, &changes, &outcome);
             }
             listed.end_with_commit(outcome.as_ref().map(|committed| committed.is_repeat));
-            outcome.map(drop)
+            outcome.map(|committed| committed.notices)
         });
         let outcome =
             committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?;
-        outcome.inspect_err(|error| self.list_failure(unlisted, error))
+        outcome
+            .map(|notices| self.notices.extend(notices))
+            .inspect_err(|error| self.list_failure(unlisted, error))
     }
 
     fn roll_back(&mut self) {

@@ -568,13 +568,13 @@ impl Transaction {
             snapshot.check_repeat(*label)?;
         }
         if let Some(version) = self.repeats {
-            return Ok(Committed { version, is_repeat: true });
+            return Ok(Committed { version, is_repeat: true, notices: Vec::new() });
         }
         self.settle_drafts();
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
         let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };
         let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
-        let made = |version| Committed { version, is_repeat: false };
+        let made = |version| Committed { version, is_repeat: false, notices: Vec::new() };
         match self.state {
             State::Failed(error) => Err(error),
             State::Loading(tended) if !is_small => {
