@@ -1,6 +1,6 @@
 //! How much of the catalog a definition, a role and the whole cluster may fill.
 //!
-//! Every worker is told of every table that is retained, in one message, and keeps something for each of its replicas.
+//! Every worker is told of every table that is retained, and keeps something for each of its replicas.
 //! So a table takes *room*: its definition, and its buckets. Drafts and dropped tables take theirs until they are gone.
 //!
 //! It is asked before an append and never in a replay, and only of what grows. So a catalog that is over a limit already

@@ -1,13 +1,14 @@
 //! What each worker should hold, and where it can get it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use berth_catalog::{Catalog, Snapshot};
-use berth_protocol::members::{Definitions, DesiredReplica, DesiredState, DesiredTable, Fences, Losses};
-use berth_types::{Bucket, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
-use itertools::Itertools;
+use berth_protocol::members::{
+    Definitions, DesiredReplica, DesiredState, DesiredTable, Fences, Losses, Rest,
+};
+use berth_types::{Bucket, Code, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -15,6 +16,8 @@ use rustc_hash::FxHashMap;
 const CHANGES_SINCE_FEATURE_VERSION: u32 = 6;
 /// A worker that has missed the going of more tables is sent all that remain.
 const GONE_MAX: usize = 4096;
+/// Replicas, columns and tables in one message, which is about a megabyte.
+const PAGE_ITEMS: usize = 1 << 14;
 
 /// A worker is sent only the tables that have changed since its last desired state, if that came from this coordinator.
 pub(crate) struct DesiredStates {
@@ -22,7 +25,7 @@ pub(crate) struct DesiredStates {
     changes: Mutex<Changes>,
 }
 
-/// Numbers the snapshots that desired states are made of, and knows in which each table last changed.
+/// Numbers the changes to tables between the snapshots that desired states are made of, and keeps each table's last.
 #[derive(Default)]
 struct Changes {
     snapshot: Arc<Snapshot>,
@@ -30,7 +33,7 @@ struct Changes {
     /// Tables that had gone by this number are forgotten.
     known_after: u64,
     tables: FxHashMap<TableId, ChangedAt>,
-    in_order: BTreeSet<(u64, TableId)>,
+    in_order: BTreeMap<u64, TableId>,
 }
 
 #[derive(Default)]
@@ -47,18 +50,18 @@ impl Default for DesiredStates {
 
 impl Changes {
     fn follow(&mut self, snapshot: Arc<Snapshot>) {
-        self.number += 1;
         for id in snapshot.tables_changed_since(&self.snapshot) {
+            self.number += 1;
             let definition = |at: &Snapshot| at.retained_table(id).map(|state| Arc::as_ptr(&state.table));
             let changed = self.tables.entry(id).or_default();
             if definition(&snapshot) != definition(&self.snapshot) {
                 changed.definition = self.number;
             }
-            self.in_order.remove(&(std::mem::replace(&mut changed.anything, self.number), id));
-            self.in_order.insert((self.number, id));
+            self.in_order.remove(&std::mem::replace(&mut changed.anything, self.number));
+            self.in_order.insert(self.number, id);
         }
         if self.tables.len() > snapshot.retained_tables().len() + 2 * GONE_MAX {
-            let is_gone = |(_, id): &(u64, TableId)| snapshot.retained_table(*id).is_none();
+            let is_gone = |_: &u64, id: &mut TableId| snapshot.retained_table(*id).is_none();
             for (number, id) in self.in_order.extract_if(.., is_gone).take(GONE_MAX) {
                 self.tables.remove(&id);
                 self.known_after = number;
@@ -98,29 +101,52 @@ impl DesiredStates {
         &self,
         newest: impl FnOnce() -> Arc<Snapshot>,
         worker: WorkerId,
-        held: Option<Definitions>,
+        (held, rest): (Option<Definitions>, Option<Rest>),
         feature_version: u32,
-    ) -> DesiredState {
+    ) -> Result<DesiredState> {
         let mut changes = self.changes.lock();
         changes.follow(newest());
+        let (all, known_after) =
+            (Definitions { coordinator: self.coordinator, up_to: changes.number }, changes.known_after);
+        if rest.is_some_and(|it| (it.began_at.coordinator, it.known_after) != (self.coordinator, known_after))
+        {
+            return Err(Code::Unavailable.error("the rest of the desired state is no longer known"));
+        }
         let held = held.filter(|held| held.coordinator == self.coordinator).map_or(0, |held| held.up_to);
-        let is_partial = held > changes.known_after && feature_version >= CHANGES_SINCE_FEATURE_VERSION;
-        let listed = changes.in_order.range((if is_partial { held + 1 } else { 0 }, TableId(0))..);
-        let listed = Vec::from_iter(listed.map(|&(_, id)| (id, changes.tables[&id].definition <= held)));
-        let (snapshot, up_to) = (changes.snapshot.clone(), changes.number);
+        let takes_parts = feature_version >= CHANGES_SINCE_FEATURE_VERSION;
+        let from = rest.map(|rest| rest.from).or((takes_parts && held > known_after).then_some(held + 1));
+        let listed = changes.in_order.range(from.unwrap_or(0)..);
+        let listed =
+            Vec::from_iter(listed.map(|(&number, &id)| (number, id, changes.tables[&id].definition <= held)));
+        let snapshot = changes.snapshot.clone();
         drop(changes);
-        let desired =
-            |(id, is_left_out)| desired_table(&snapshot, id, worker, is_left_out).map(Arc::new).ok_or(id);
-        let (tables, gone) = listed.into_iter().map(desired).partition_result();
+
+        let began_at = rest.map_or(all, |rest| rest.began_at);
+        let (mut tables, mut gone, mut rest, mut items) = (Vec::new(), Vec::new(), None, 0);
+        for (number, id, is_left_out) in listed {
+            // What has changed since the first page goes in the last, or that might never come.
+            if takes_parts && items >= PAGE_ITEMS && number <= began_at.up_to {
+                rest = Some(Rest { from: number, began_at, known_after });
+                break;
+            }
+            match desired_table(&snapshot, id, worker, is_left_out) {
+                Some(desired) => {
+                    items += 1 + desired.replicas.len() + desired.table.columns.len();
+                    tables.push(Arc::new(desired));
+                }
+                None => gone.push(id),
+            }
+        }
         let open = snapshot.writers.iter().map(|(&writer, it)| (writer, it.lowest_open)).collect();
-        DesiredState {
+        Ok(DesiredState {
             version: snapshot.version,
             // Every commit moves a fence, so nearly every version asks something new of every worker.
             stamp: snapshot.version.0,
             watermark: snapshot.watermark,
             tables,
-            gone: is_partial.then_some(gone),
-            definitions: Some(Definitions { coordinator: self.coordinator, up_to }),
+            gone: from.map(|_| gone),
+            rest,
+            definitions: Some(all),
             next_table: snapshot.next_table,
             losses: Losses {
                 table_ids: snapshot.losses.iter().map(|loss| loss.table_ids.clone()).collect(),
@@ -128,7 +154,7 @@ impl DesiredStates {
                 unsettled: snapshot.losses.iter().flat_map(|loss| loss.unsettled.iter().copied()).collect(),
             },
             fences: Fences { next_writer: snapshot.next_writer, open },
-        }
+        })
     }
 }
 
@@ -159,26 +185,51 @@ mod tests {
 
     impl DesiredStates {
         fn of_release(&self, at: &Snapshot, worker: WorkerId, held: Option<Definitions>) -> DesiredState {
-            self.of_worker(|| Arc::new(at.clone()), worker, held, 5)
+            self.of_worker(|| Arc::new(at.clone()), worker, (held, None), 5).unwrap()
         }
+    }
+
+    fn another_table(at: &Snapshot) -> Change {
+        let Change::CreateTable { table, group } = create_table(at) else { unreachable!() };
+        let table =
+            Table { id: at.next_table, group: at.next_group, name: at.next_table.to_string(), ..table };
+        Change::CreateTable { table, group }
+    }
+
+    #[test]
+    fn pages_add_up_to_the_last_version_though_tables_change_between_them() {
+        let (desired_states, mut snapshot) = (DesiredStates::default(), cluster(3));
+        let ask = |at: &Snapshot, rest| {
+            desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), (None, rest), 6).unwrap()
+        };
+        (0..1000).for_each(|_| snapshot = snapshot.then(&another_table(&snapshot)).unwrap());
+        let (mut state, mut pages) = (ask(&snapshot, None), 1);
+        while let rest @ Some(_) = state.rest {
+            let [sent, unsent] = [pages, 1000 - pages].map(|id| Change::DropTable(TableId(id)));
+            let changes = vec![sent, unsent, another_table(&snapshot), Change::Watermark(snapshot.version)];
+            snapshot = snapshot.then(&Change::Batch(changes)).unwrap();
+            (state, pages) = (state.followed_by(ask(&snapshot, rest)), pages + 1);
+        }
+        let by_id = |state: DesiredState| {
+            BTreeMap::from_iter(state.tables.iter().map(|it| (it.table.id, format!("{it:?}"))))
+        };
+        assert!(pages > 3 && state.gone.is_none() && state.version == snapshot.version);
+        assert!(by_id(state) == by_id(DesiredStates::default().of_release(&snapshot, WorkerId(0), None)));
     }
 
     #[test]
     fn a_worker_is_sent_the_tables_that_have_changed_or_all_if_it_has_missed_too_many() {
         let (desired_states, mut snapshot) = (DesiredStates::default(), cluster(3));
         let ask = |at: &Snapshot, held| {
-            let state = desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), held, 6);
+            let state =
+                desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), (held, None), 6).unwrap();
             ((Vec::from_iter(state.tables.iter().map(|it| it.table.id.0)), state.gone), state.definitions)
         };
         let (listed, first) = ask(&snapshot, None);
         assert_eq!((listed, ask(&snapshot, first).0), ((vec![0], None), (vec![], Some(vec![]))));
         let mut held = first;
         for id in (1..=3 * GONE_MAX as u32).map(TableId) {
-            let Change::CreateTable { table, group } = create_table(&snapshot) else { unreachable!() };
-            let create = Change::CreateTable {
-                table: Table { id, group: snapshot.next_group, name: "brief".into(), ..table },
-                group,
-            };
+            let create = another_table(&snapshot);
             let forget = Change::Batch(vec![Change::DropTable(id), Change::Forget(vec![id])]);
             for (change, expected) in
                 [(create, (vec![id.0], Some(vec![]))), (forget, (vec![], Some(vec![id])))]

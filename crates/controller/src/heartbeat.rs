@@ -59,6 +59,7 @@ impl Membership {
             incarnation,
             applied_stamp,
             definitions,
+            rest,
             lagging,
             has_failed_disk,
             build,
@@ -98,12 +99,17 @@ impl Membership {
             snapshot.member_named(&joiner.name).ok_or_else(|| Error::internal("a join was lost"))?;
         self.reports.lock().insert(worker, (Instant::now(), lagging));
         let desired_state = (applied_stamp != Some(snapshot.version.0)).then(|| {
-            self.desired_states.of_worker(|| self.catalog.cached(), worker, definitions, feature_version)
+            self.desired_states.of_worker(
+                || self.catalog.cached(),
+                worker,
+                (definitions, rest),
+                feature_version,
+            )
         });
         Ok(HeartbeatReply {
             cluster: snapshot.cluster,
             worker,
-            desired_state,
+            desired_state: desired_state.transpose()?,
             unpinned: Some(self.catalog.sessions().unpinned()),
         })
     }
@@ -212,6 +218,7 @@ mod tests {
             seen,
             incarnation,
             definitions: None,
+            rest: None,
             applied_stamp: None,
             lagging: Vec::new(),
             has_failed_disk: false,

@@ -31,6 +31,9 @@ pub struct Heartbeat {
     /// Its [`DesiredState::definitions`], so that what the worker has can be left out.
     #[serde(default)]
     pub definitions: Option<Definitions>,
+    /// Asks for the [rest](DesiredState::rest) of a desired state.
+    #[serde(default)]
+    pub rest: Option<Rest>,
     /// Replicas of its last desired state that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
     /// If so, this heartbeat does not make the worker an active member again.
@@ -66,6 +69,9 @@ pub struct DesiredState {
     /// If set, `tables` has only those that have changed since the worker's last desired state, and these have left it.
     #[serde(default)]
     pub gone: Option<Vec<berth_types::TableId>>,
+    /// If set, this is only a page of it, which must be [followed](DesiredState::followed_by) by the others.
+    #[serde(default)]
+    pub rest: Option<Rest>,
     /// Tables from this id up were made after `version`: this state says nothing of them.
     pub next_table: berth_types::TableId,
     pub fences: Fences,
@@ -73,6 +79,15 @@ pub struct DesiredState {
     pub definitions: Option<Definitions>,
     #[serde(default)]
     pub losses: Losses,
+}
+
+/// Where a desired state goes on, by its coordinator's [numbers](Definitions).
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Rest {
+    pub from: u64,
+    /// As of the first page.
+    pub began_at: Definitions,
+    pub known_after: u64,
 }
 
 /// What a worker must keep because the catalog has lost changes.
@@ -85,7 +100,7 @@ pub struct Losses {
     pub unsettled: BTreeSet<berth_types::TableId>,
 }
 
-/// A coordinator numbers the versions that it makes desired states of. This stands for the tables as of one.
+/// A coordinator numbers the changes to tables as it finds them. This stands for the tables as of one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definitions {
     pub coordinator: Incarnation,
@@ -159,6 +174,18 @@ pub struct ViewStatus {
     /// The table whose rows that error may quote. An earlier build does not say.
     #[serde(default)]
     pub fact_table: Option<berth_types::TableId>,
+}
+
+impl DesiredState {
+    /// With its next page, which may be of a later version.
+    pub fn followed_by(mut self, mut next: DesiredState) -> DesiredState {
+        let gone = next.gone.unwrap_or_default();
+        let changed =
+            BTreeSet::from_iter(next.tables.iter().map(|it| it.table.id).chain(gone.iter().copied()));
+        self.tables.retain(|it| !changed.contains(&it.table.id));
+        self.tables.append(&mut next.tables);
+        DesiredState { tables: self.tables, gone: self.gone.map(|earlier| [earlier, gone].concat()), ..next }
+    }
 }
 
 impl Fences {

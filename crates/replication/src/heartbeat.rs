@@ -111,6 +111,16 @@ impl Replicas {
         }
     }
 
+    async fn whole_reply(&self, coordinator: SocketAddr, mut heartbeat: Heartbeat) -> Result<HeartbeatReply> {
+        let mut reply = self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
+        while let Some(earlier) = reply.desired_state.take_if(|state| state.rest.is_some()) {
+            heartbeat.rest = earlier.rest;
+            reply = self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
+            reply.desired_state = reply.desired_state.map(|next| earlier.followed_by(next));
+        }
+        Ok(reply)
+    }
+
     async fn heartbeat(self: &Arc<Self>, coordinator: SocketAddr) -> Result<()> {
         let held = self.current.borrow().clone();
         let seen = self.identity.seen();
@@ -123,6 +133,7 @@ impl Replicas {
             incarnation: Some(self.identity.incarnation),
             applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
             definitions: held.as_ref().and_then(|held| held.desired_state.definitions),
+            rest: None,
             lagging: self.lagging.lock().iter().copied().collect(),
             has_failed_disk: self.check_disk().is_err(),
             build: self.network.build().to_owned(),
@@ -130,7 +141,7 @@ impl Replicas {
         };
         let sent_at = Instant::now();
         let HeartbeatReply { cluster, worker, desired_state, unpinned } =
-            self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
+            self.whole_reply(coordinator, heartbeat).await?;
         let unpinned = unpinned.ok_or_else(|| Error::too_old(format!("the coordinator at {coordinator}")))?;
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);

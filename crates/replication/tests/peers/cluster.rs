@@ -100,6 +100,7 @@ impl Catalog {
         let desired_state = DesiredState {
             definitions: None,
             gone: None,
+            rest: None,
             version: Version(self.version),
             stamp: self.version,
             watermark: Version(0),
