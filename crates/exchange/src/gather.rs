@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, NullBufferBuilder, PrimitiveArray, RecordBatch, downcast_primitive,
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, PrimitiveArray, RecordBatch, downcast_primitive,
 };
 use arrow::compute::concat;
 use arrow::datatypes::ArrowPrimitiveType;
@@ -65,13 +65,17 @@ pub(crate) fn gather(stretches: &[Stretch]) -> Result<RecordBatch> {
 }
 
 fn numbers<T: ArrowPrimitiveType>(stretches: &[Stretch], at: usize) -> ArrayRef {
-    let (mut parts, mut nulls) = (Vec::with_capacity(stretches.len()), NullBufferBuilder::new(0));
+    let (mut parts, mut nulls) = (Vec::with_capacity(stretches.len()), BooleanBufferBuilder::new(0));
+    let has_nulls = stretches.iter().any(|stretch| stretch.batch.column(at).null_count() > 0);
     for Stretch { batch, rows } in stretches {
         let column = batch.column(at).as_primitive::<T>();
         parts.push(&column.values()[rows.clone()]);
         match column.nulls() {
-            Some(own) => nulls.append_buffer(&own.slice(rows.start, rows.len())),
-            None => nulls.append_n_non_nulls(rows.len()),
+            Some(own) => {
+                nulls.append_packed_range(own.offset() + rows.start..own.offset() + rows.end, own.validity())
+            }
+            None if has_nulls => nulls.append_n(rows.len(), true),
+            None => {}
         }
     }
     // Nothing waits for these reads, so their cache misses overlap.
@@ -81,5 +85,8 @@ fn numbers<T: ArrowPrimitiveType>(stretches: &[Stretch], at: usize) -> ArrayRef 
         }
     }
     let kind = stretches[0].batch.column(at).data_type().clone();
-    Arc::new(PrimitiveArray::<T>::new(parts.concat().into(), nulls.finish()).with_data_type(kind))
+    Arc::new(
+        PrimitiveArray::<T>::new(parts.concat().into(), has_nulls.then(|| nulls.finish().into()))
+            .with_data_type(kind),
+    )
 }

@@ -1,8 +1,12 @@
 //! Joins and sorts of enough rows to take their quicker ways must give what DataFusion's give.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use arrow::array::AsArray;
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringViewArray};
+use arrow::datatypes::Int64Type;
+use berth_exec::{Partitions, Request};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::harness::{Query, limited};
 use crate::random::Dice;
@@ -83,5 +87,35 @@ async fn sorts_by_numbers_and_text_give_the_same_order_in_one_run_and_in_several
             query.rows(&context, false).await.unwrap() == query.expected_rows().await.unwrap(),
             "seed {seed}: {sql}"
         );
+    }
+}
+
+#[tokio::test]
+async fn an_aggregate_above_a_shared_table_runs_in_few_morsels_that_cover_its_input_once() {
+    const ROWS: usize = 4000;
+    let query =
+        Query::plan("SELECT b.k, count(*) FROM t a JOIN t b ON a.v = b.v GROUP BY b.k").await.unwrap();
+    let keys = |count: usize| Arc::new(Int64Array::from_iter_values(0..count as i64)) as ArrayRef;
+    for (is_shared, morsels) in [(true, 3), (false, 1)] {
+        let asked = Arc::new(Mutex::new(Vec::new()));
+        let (log, (context, _dir)) = (asked.clone(), limited(1 << 30));
+        let open = move |Request { index, morsel, .. }| {
+            log.lock().unwrap().push(index);
+            let facts = |k: usize| {
+                vec![("k", Arc::new(Int32Array::from(vec![k as i32; ROWS])) as _), ("v", keys(ROWS))]
+            };
+            let parts = match index {
+                0 => vec![vec![("v", keys(100))]],
+                _ => morsel.unwrap_or(0..64).map(facts).collect(),
+            };
+            stream::iter(parts).map(|columns| Ok(RecordBatch::try_from_iter(columns).unwrap())).boxed()
+        };
+        let partitions = Partitions { count: 64, in_first_morsel: 1, partitioned: vec![false, true] };
+        let run = query.decoded.sharing(vec![is_shared, false]).run(open, Some(partitions), &context);
+        let batches: Vec<RecordBatch> = run.unwrap().try_collect().await.unwrap();
+        let counts =
+            batches.iter().flat_map(|rows| rows.column(1).as_primitive::<Int64Type>().values().to_vec());
+        assert_eq!(Vec::from_iter(counts), [100; 64]);
+        assert_eq!(*asked.lock().unwrap(), [vec![0], vec![1; morsels]].concat());
     }
 }

@@ -54,9 +54,9 @@ impl Costs {
         self.workers.max(RUNS_MIN)
     }
 
-    /// The fraction of its rows that one run has. Light work keeps to a third of the workers.
-    pub fn part_of_one_run(&self, distribution: &Distribution) -> f64 {
-        (3.0 / self.runs(distribution)).min(1.0)
+    /// The fraction of its rows that one run has, or one worker if a table `is_shared`. Light work keeps to a third of the workers.
+    pub fn part_beside_one_table(&self, distribution: &Distribution, is_shared: bool) -> f64 {
+        (3.0 / if is_shared { self.tables(distribution) } else { self.runs(distribution) }).min(1.0)
     }
 
     fn instances(&self, distribution: &Distribution) -> f64 {

@@ -106,7 +106,7 @@ impl Distributor<'_> {
     }
 
     /// Builds on the side that is smaller in one run. A run has all of a replicated table, and maybe few
-    /// rows of a far larger one.
+    /// rows of a far larger one. A broadcast's table serves all the runs of a worker.
     fn build_side_first(&self, join: &Join, sides @ [left, right]: [&Placed; 2]) -> Tree {
         let is_large = |side: &&Placed| {
             side.distribution == Distribution::Replicated && side.tree.rows() > ALWAYS_BUILT_ROWS_MAX
@@ -114,7 +114,11 @@ impl Distributor<'_> {
         if join.keys.is_empty() || !sides.iter().any(is_large) {
             return smaller_first(join, &left.tree, &right.tree);
         }
-        let weights = sides.map(|side| weight(&side.tree) * self.costs.part_of_one_run(&side.distribution));
+        let is_broadcast =
+            sides.iter().any(|side| is_large(side) && matches!(side.tree.op, Op::Exchange { .. }));
+        let weights = sides.map(|side| {
+            weight(&side.tree) * self.costs.part_beside_one_table(&side.distribution, is_broadcast)
+        });
         joined(join, &left.tree, &right.tree, weights[0] <= weights[1])
     }
 

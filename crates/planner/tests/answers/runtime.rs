@@ -43,6 +43,9 @@ pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut Std
         let mut output = Vec::new();
         for driver in drivers(fragment, &inputs, is_sorted, rng) {
             let partitioned: Vec<_> = fragment.program.inputs.iter().map(Input::is_partitioned).collect();
+            let shares = rng.random_bool(0.5);
+            let decoded =
+                decoded.sharing(partitioned.iter().map(|is_partitioned| shares && !is_partitioned).collect());
             let partitions =
                 Partitions { count: driver.len(), in_first_morsel: rng.random_range(1..4), partitioned };
             let (inputs, program, seed) = (inputs.clone(), fragment.program.clone(), rng.random());

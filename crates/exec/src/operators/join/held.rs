@@ -132,11 +132,7 @@ fn narrowest(columns: &[Column]) -> Option<Numbers> {
         });
         all.into()
     }
-    let numbers = |column: &Column| match column {
-        Column::Numbers(numbers) => Some(numbers.clone()),
-        other => Numbers::of(&other.to_arrow()),
-    };
-    let parts: Vec<Numbers> = columns.iter().map(numbers).collect::<Option<_>>()?;
+    let parts: Vec<Numbers> = columns.iter().map(Column::to_numbers).collect::<Option<_>>()?;
     let least = parts.iter().map(|part| part.least).min()?;
     let greatest = parts.iter().map(|part| part.greatest).max()?;
     let offsets = match greatest.abs_diff(least) {

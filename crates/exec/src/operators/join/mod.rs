@@ -83,6 +83,7 @@ use crate::waiting::picked_bytes;
 const BUILD_BYTES_MAX: usize = i32::MAX as usize;
 /// A table of fewer rows is built in microseconds.
 const SWAPPED_ROWS_MIN: usize = 2048;
+const SAMPLED_ROWS_MAX: usize = 512;
 
 struct Join {
     sides: [Side; 2],
@@ -109,7 +110,7 @@ struct Built {
     table: JoinTable,
     /// For the probe side.
     runtime_filters: Vec<RuntimeFilter>,
-    _held: Vec<Share>,
+    shares: Vec<Share>,
 }
 
 /// The first build side that any run has held whole, with the runtime filters that it was read through. The lock is
@@ -229,9 +230,10 @@ impl Join {
                     return Box::pin(self.on_smaller_side((rows, probe), run, grains.is_some(), output))
                         .await;
                 }
-                let _held = vec![share, filters_share];
-                let built = self.index(rows, grains.is_some()).await?;
-                let built = built.map(|built| Arc::new(Built { runtime_filters, _held, ..built }));
+                let built = self.index(rows, grains.is_some(), Some(run)).await?.map(|mut built| {
+                    built.shares.extend([share, filters_share]);
+                    Arc::new(Built { runtime_filters, ..built })
+                });
                 shared.into_iter().for_each(|mut shared| *shared = Some((for_build.clone(), built.clone())));
                 built
             }
@@ -257,15 +259,25 @@ impl Join {
         output: &Output<Chunk>,
     ) -> Result<()> {
         let (swapped, mut rest, mut share) = (self.swapped(), Reader::new(probe), run.share());
-        let first = swapped.buffer(&mut rest, &mut share, Some(&build)).await?;
+        // If one side repeats its keys, the other mostly does not, and is then only looked up.
+        let rows_max =
+            if self.repeats_keys(&build.chunks[0]).await? { build.rows / 2 * 3 } else { build.rows / 4 * 3 };
+        let first = swapped.buffer(&mut rest, &mut share, Some([rows_max, 2 * build.bytes])).await?;
         let (join, indexed, probing, mut passing_share) = match rest.has_more().await? {
             true => (self, build, first, Some(share)),
             false => (&swapped, first, build, None),
         };
-        let Some(built) = join.index(indexed, keeps_forms).await? else { return Ok(()) };
+        let Some(built) = join.index(indexed, keeps_forms, Some(run)).await? else { return Ok(()) };
         let rest = rest.into_stream().inspect(move |_| drop(passing_share.take()));
         let rows = stream::iter(probing.chunks).map(Ok).chain(rest).boxed();
         Prober::new(join, built.into()).await?.probe_all(rows, None, output).await
+    }
+
+    /// By the first of these build rows.
+    async fn repeats_keys(&self, rows: &Chunk) -> Result<bool> {
+        let count = rows.rows.min(SAMPLED_ROWS_MAX);
+        let keys = self.sides[BUILD].keys.iter().map(|key| rows.columns[*key].slice(0, count)).collect();
+        Ok(!JoinTable::build(keys, count, self.nulls_match, |_| false).await?.can_look_up(false))
     }
 
     /// Starts a side. `of_output` are the grains of the join's own reader.
@@ -315,12 +327,12 @@ impl Join {
     }
 
     /// As many chunks of the build side as fit in `share` with their table. That is at least one, unless they are of use
-    /// only while they would make a better table than a `rival`.
+    /// only `within` so many rows and bytes.
     async fn buffer(
         &self,
         input: &mut Reader<Chunk>,
         share: &mut Share,
-        rival: Option<&Held>,
+        within: Option<[usize; 2]>,
     ) -> Result<Held> {
         let (mut held, Side { input: side, keys, .. }) = (Held::default(), &self.sides[BUILD]);
         let schema = side.schema();
@@ -328,9 +340,7 @@ impl Join {
         while let Some(whole) = input.next().await? {
             // A hot key's rows may be read back from a spill as one batch.
             let count = whole.rows.min(BATCH_ROWS);
-            if rival
-                .is_some_and(|rival| held.rows + count > rival.rows / 10 * 9 || held.bytes > 2 * rival.bytes)
-            {
+            if within.is_some_and(|[rows, bytes]| held.rows + count > rows || held.bytes > bytes) {
                 input.put_back(whole);
                 break;
             }
@@ -342,10 +352,10 @@ impl Join {
                 + Keys::bytes(&rows, schema, keys, self.nulls_match)
                 + Bound::bytes(&self.bounds, count, own);
             let total = held.bytes + more + JoinTable::bytes(held.rows + count);
-            if held.rows == 0 && rival.is_none() {
+            if held.rows == 0 && within.is_none() {
                 share.require(total)?;
             } else if total > BUILD_BYTES_MAX
-                || !share.fits(total).or_else(|cause| rival.map(|_| false).ok_or(cause))?
+                || !share.fits(total).or_else(|cause| within.map(|_| false).ok_or(cause))?
             {
                 input.put_back(whole);
                 break;
@@ -359,17 +369,22 @@ impl Join {
         Ok(held)
     }
 
-    /// `None` if the join can give nothing with these build rows.
-    async fn index(&self, rows: Held, keeps_forms: bool) -> Result<Option<Built>> {
+    /// `None` if the join can give nothing with these build rows. It takes more memory only of a `run` that has it to spare.
+    async fn index(&self, rows: Held, keeps_forms: bool, run: Option<&Run>) -> Result<Option<Built>> {
         if rows.rows == 0 && self.needs_match() {
             return Ok(None);
         }
         let Side { input, keys, .. } = &self.sides[BUILD];
         let rows = rows.joined(input.schema(), keeps_forms).await?;
         let keys = keys.iter().map(|key| rows.columns[*key].clone()).collect();
-        let table = JoinTable::build(keys, rows.rows, self.nulls_match).await?;
+        let mut shares = Vec::new();
+        let may_take = |bytes| {
+            shares.extend(run.map(Run::share));
+            shares.first_mut().is_some_and(|share| share.fits(bytes).unwrap_or(false))
+        };
+        let table = JoinTable::build(keys, rows.rows, self.nulls_match, may_take).await?;
         let rows = BuildRows { rows, keeps_forms };
-        Ok(Some(Built { rows, table, runtime_filters: Vec::new(), _held: Vec::new() }))
+        Ok(Some(Built { rows, table, runtime_filters: Vec::new(), shares }))
     }
 
     /// For each key of a plain type, a filter that passes the `build` side's values, if memory allows.

@@ -68,13 +68,16 @@ impl Packing {
         (room > 0 && !keys.is_empty()).then_some(Packing { digits, is_scrambled: false })
     }
 
-    /// If there is one key, and each of its digits can be one of so many `slots`, it is so from now on.
-    pub fn make_dense(&mut self, slots: usize) -> Option<Digit> {
-        let [only] = &mut self.digits[..] else { return None };
-        (only.count < slots as u64).then(|| {
-            only.weight = 1 << (u64::BITS - slots.trailing_zeros());
-            *only
-        })
+    /// How many slots it takes for each digit to have its own, if there is one key.
+    pub fn dense_slots(&self) -> Option<usize> {
+        let [only] = self.digits[..] else { return None };
+        usize::try_from(only.count + 1).ok()?.checked_next_power_of_two()
+    }
+
+    /// From now on its one digit is the slot, among at least [so many](Self::dense_slots).
+    pub fn make_dense(&mut self, slots: usize) -> Digit {
+        self.digits[0].weight = 1 << (u64::BITS - slots.trailing_zeros());
+        self.digits[0]
     }
 
     /// From now on, and for the `keys` that it has packed already.

@@ -68,7 +68,7 @@ impl Join {
             }
             loop {
                 let is_last = !rest.has_more().await?;
-                if let Some(built) = join.index(part, false).await? {
+                if let Some(built) = join.index(part, false, None).await? {
                     let mut prober = Prober::new(join, built.into()).await?;
                     prober.probe_all(chunks(probe.read()), Some((&mut marks, is_last)), output).await?;
                 }

@@ -32,6 +32,9 @@ const SLOTS_FOR_EACH_ROW: usize = 3;
 /// A table is emptier still while it stays in a core's first cache.
 const SLOTS_FOR_EACH_OF_FEW_ROWS: usize = 16;
 const FEW_SLOTS_MAX: usize = 8192;
+/// A bucket of a dimension has few of the keys in their range. Each may still have its slot, in a core's second cache.
+const SPARSE_SLOTS_MAX: usize = 128 << 10;
+const SPARSE_SLOTS_FOR_EACH_ROW_MAX: usize = 512;
 /// With more of the rows behind another in their slot, the keys are too uneven to stay in order.
 const COLLIDING_PERCENT_MAX: usize = 40;
 const ROWS_LINKED_TOGETHER: usize = 4096;
@@ -67,16 +70,34 @@ impl JoinTable {
     }
 
     /// There must be fewer than `u32::MAX` rows. Those with a NULL key are in no chain.
-    pub async fn build(columns: Vec<Column>, rows: usize, nulls_match: bool) -> Result<JoinTable> {
+    /// It asks `may_take` for any bytes beyond [the usual](Self::bytes).
+    pub async fn build(
+        columns: Vec<Column>,
+        rows: usize,
+        nulls_match: bool,
+        may_take: impl FnOnce(usize) -> bool,
+    ) -> Result<JoinTable> {
         let mut packing = if nulls_match { None } else { Packing::of(&columns) };
-        let dense = packing.as_mut().and_then(|packing| packing.make_dense(slots(rows)));
+        let (usual, wanted) = (slots(rows), packing.as_ref().and_then(Packing::dense_slots));
+        let dense_slots = wanted.map(|wanted| wanted.max(usual)).filter(|&wanted| {
+            let pays = wanted <= SPARSE_SLOTS_MAX.min(rows * SPARSE_SLOTS_FOR_EACH_ROW_MAX);
+            wanted == usual || pays && may_take((wanted - usual) * size_of::<u32>())
+        });
+        let dense =
+            packing.as_mut().zip(dense_slots).map(|(packing, slots)| (packing.make_dense(slots), slots));
         let keys = keys_of(packing.as_ref(), columns, rows, nulls_match)?;
         Ok(JoinTable::of(keys, packing, dense, nulls_match).await)
     }
 
-    async fn of(keys: Keys, packing: Option<Packing>, dense: Option<Digit>, nulls_match: bool) -> JoinTable {
+    async fn of(
+        keys: Keys,
+        packing: Option<Packing>,
+        dense: Option<(Digit, usize)>,
+        nulls_match: bool,
+    ) -> JoinTable {
+        let (dense, dense_slots) = dense.unzip();
         let rows = keys.hashes.len();
-        let (first, next) = (vec![0; slots(rows)], vec![0; rows]);
+        let (first, next) = (vec![0; dense_slots.unwrap_or(slots(rows))], vec![0; rows]);
         let mut table = JoinTable { keys, first, next, nulls_match, packing, dense, is_unique: true };
         let (mut is_on_trial, mut start, mut colliding) = (table.packing.is_some() && dense.is_none(), 0, 0);
         while start < rows {
@@ -368,7 +389,7 @@ mod tests {
                 |column: &Int64Array| vec![Column::Plain(Arc::new(column.clone())); 1 + draw(2, 2) as usize];
             let build = column(Vec::from_iter((0..draw(3, 200)).map(|row| row / (1 + draw(4, 2)) + 9)), 1000);
             let probe = column(Vec::from_iter((0..300).map(|row| draw(2000 + row, 1100))), 3000);
-            let table = JoinTable::build(keys(&build), build.len(), false).await.unwrap();
+            let table = JoinTable::build(keys(&build), build.len(), false, |_| seed % 4 < 2).await.unwrap();
             let keys = |column: &Int64Array| table.keys_of(keys(column), column.len());
             let [partners, rows] = table.advance(&mut table.probe(keys(&probe).unwrap()), 1 << 20);
             let narrow = table.look_up_narrow(&Numbers::of(&probe).unwrap());

@@ -145,7 +145,8 @@ impl Estimate {
                 self.value(time)
             }
             Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
-                Values::unknown(case.when_then_expr.len() as f64 + 1.0)
+                let otherwise = case.else_expr.as_ref().map_or(1.0, |value| self.value(value).distinct);
+                Values::unknown(case.when_then_expr.len() as f64 + otherwise)
             }
             _ => match Col::of(expr) {
                 Some(column) => self.column(column),
