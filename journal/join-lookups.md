@@ -22,7 +22,7 @@ Figures are CPU ms of one operator in `EXPLAIN ANALYZE`, or of all workers, at s
 | The co-located join that builds 1.5 million orders | 55.3 | 37.6; 51.4 in a later run |
 
 The first two have both the lookup and half the builds, which I did not measure apart. The last is all cache misses of its build. It cannot run in morsels, since a broadcast input lies below it.
-With shared tables it could, but a table that turned out not to be shared would then be built for every morsel.
+With shared tables it could, but a table that turned out not to be shared would then be built for every morsel. [It now does](joins-of-facts.md).
 
 I thought of open addressing over distinct keys, which saves one miss in three. Large joins run in morsels that fit the cache, so the chains stayed.
 
