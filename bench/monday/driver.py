@@ -34,6 +34,14 @@ class Sample:
     took_s: float
 
 
+@dataclass(frozen=True)
+class Summaries:
+    bytes: int
+    # Of the queries that may have one, since the workers started: the rows that one stood for, and the others.
+    spared_rows: int
+    read_rows: int
+
+
 @dataclass
 class Errors:
     first_message: str
@@ -58,6 +66,10 @@ class Record:
     faults: list[Sample] = field(default_factory=list)
     # Seconds, and the bytes that were not sealed then.
     tails: list[tuple[float, int]] = field(default_factory=list)
+    # At the same times.
+    summaries: list[Summaries] = field(default_factory=list)
+    # All else that the workers stored at the end.
+    other_bytes: int = 0
     cpu_s: dict[str, float] = field(default_factory=dict)
     errors: dict[str, Errors] = field(default_factory=dict)
 
@@ -187,14 +199,23 @@ class Driver:
     async def watch_tails(self, berth: Berth, end_s: float) -> None:
         names = tuple(f"{self.mart.schema}.{table.name}" for table in self.mart.fed_tables())
         sql = f"SELECT sum(tail_bytes) FROM system.storage WHERE table_name IN {names}"
+        of_summaries = ", ".join(f"coalesce(sum({column}), 0)" for column in Summaries.__annotations__)
+        has_summaries = await berth.client(None).ask(
+            "SELECT 1 FROM information_schema.tables WHERE table_schema = 'system' AND table_name = 'summaries'"
+        )
         await self.until(0)
         while (at_s := self.now_s()) < end_s:
             try:
                 [(tail_bytes,)] = await berth.client(None).ask(sql)
                 self.record.tails.append((at_s, int(tail_bytes)))
+                if has_summaries:
+                    [row] = await berth.client(None).ask(f"SELECT {of_summaries} FROM system.summaries")
+                    self.record.summaries.append(Summaries(*map(int, row)))
             except Failure as error:
                 self._note("system", error, sql)
             await self.until(at_s + TAIL_EVERY_S)
+        if self.record.summaries:
+            self.record.other_bytes = await asyncio.to_thread(berth.stored_bytes) - self.record.summaries[-1].bytes
 
     async def meter(self, end_s: float) -> None:
         await self.until(0)

@@ -1,5 +1,6 @@
 """The figures of a timed run, and a verdict on each line of what passes."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable
@@ -7,10 +8,13 @@ from dataclasses import dataclass
 
 from monday.background import JOBS_EVERY_S
 from monday.check import Checked
-from monday.driver import Record, Sample
+from monday.driver import Record, Sample, Summaries
 from monday.setup import Setup
 
 PAGE_P95_S, PAGE_P99_S, UNSEEN_P95_S, AD_HOC_P95_S, COMMIT_P95_S = 3, 10, 10, 60, 2
+SUMMARIES_DISK = 0.2
+# So many readings of the summaries make one stretch, which then has many pages.
+STEP = 5
 FAILED_SHARE, YEARS_RATIO = 0.001, 1.3
 STRETCH_S = 300
 
@@ -82,6 +86,8 @@ def other_verdicts(record: Record, setup: Setup) -> list[Verdict]:
         _p95("commits", between(record.commits, 0, setup.duration_s), COMMIT_P95_S),
         _jobs(between(record.jobs, 0, setup.duration_s)),
         _tails([tail_bytes for _, tail_bytes in record.tails]),
+        _unsummarised(record.summaries),
+        _summaries_disk(record),
         _restart(record, setup),
     ]
 
@@ -102,6 +108,26 @@ def _tails(sizes: list[int]) -> Verdict:
         return Verdict(line, None)
     first, last = max(sizes[:fifth]), min(sizes[-fifth:])
     return Verdict(line, last <= first, f"{first / 1e6:.1f} MB at the start, {last / 1e6:.1f} MB at the end")
+
+
+def _unsummarised(samples: list[Summaries]) -> Verdict:
+    """Queries make the summaries, so what is not yet summarised is what they have to read. It is judged as tails are."""
+    steps = [(b.read_rows - a.read_rows, b.spared_rows - a.spared_rows) for a, b in itertools.pairwise(samples[::STEP])]
+    # A worker that starts again counts from nothing.
+    shares = [read / (read + spared) for read, spared in steps if read > 0 and spared >= 0]
+    line, fifth = "rows not yet summarised", math.ceil(len(shares) / 5)
+    if not shares:
+        return Verdict(line, None)
+    first, last, mean = max(shares[:fifth]), min(shares[-fifth:]), sum(shares) / len(shares)
+    return Verdict(line, last <= first, f"{first:.0%} at the start, {last:.0%} at the end, {mean:.0%} on average")
+
+
+def _summaries_disk(record: Record) -> Verdict:
+    line = "disk for summaries"
+    if not record.summaries:
+        return Verdict(line, None)
+    share = max(sample.bytes for sample in record.summaries) / record.other_bytes
+    return Verdict(line, share <= SUMMARIES_DISK, f"{share:.1%} more at most")
 
 
 def _restart(record: Record, setup: Setup) -> Verdict:

@@ -8,12 +8,15 @@ use rustc_hash::FxHashMap;
 
 use crate::dashboards::costliest;
 use crate::planners::Job;
-use crate::{Coordinator, Viewer};
+use crate::{Coordinator, Summaries, Viewer};
 
 /// The costliest dashboards, and proposals that name them by position.
+#[derive(Default)]
 pub struct Advice {
     pub dashboards: Vec<Dashboard>,
     pub proposals: Vec<Proposal>,
+    /// What Berth has done for them by itself.
+    pub summaries: Vec<Summaries>,
 }
 
 impl Coordinator {
@@ -23,11 +26,17 @@ impl Coordinator {
         let mut merged = FxHashMap::<u64, Dashboard>::default();
         let all = self.dashboards.list(&list).into_iter().chain(self.ask_others(&list).await.flatten());
         for dashboard in all.filter(|dashboard| Viewer::sees(viewer, dashboard.role)) {
-            let (runs, cpu_us) = (dashboard.runs, dashboard.cpu_us);
+            let Dashboard { runs, cpu_us, saved_us, .. } = dashboard;
             let has_varied = dashboard.has_varied
                 || merged.get(&dashboard.id).is_some_and(|other| other.sql != dashboard.sql);
-            let total = merged.entry(dashboard.id).or_insert(Dashboard { runs: 0, cpu_us: 0, ..dashboard });
+            let total = merged.entry(dashboard.id).or_insert(Dashboard {
+                runs: 0,
+                cpu_us: 0,
+                saved_us: 0,
+                ..dashboard
+            });
             (total.runs, total.cpu_us) = (total.runs + runs, total.cpu_us + cpu_us);
+            total.saved_us += saved_us;
             total.has_varied |= has_varied;
         }
         costliest(merged.into_values().collect(), |each| each.cpu_us)
@@ -42,6 +51,6 @@ impl Coordinator {
             .run(viewer.map_or("", |viewer| viewer.name), &job, &snapshot.tables)
             .await?
             .decode()?;
-        Ok(Advice { dashboards, proposals })
+        Ok(Advice { dashboards, proposals, summaries: self.summaries(&snapshot).await })
     }
 }

@@ -5,11 +5,12 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_protocol::coordinators::{Dashboard, ListDashboards};
+use berth_protocol::coordinators::{Dashboard, ListDashboards, Totals};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::planners::encode_parameters;
+use crate::plans::Planned;
 use crate::{Request, Source};
 
 /// With their texts, they take 32 MiB at most. When there are more, the cheaper half is forgotten.
@@ -29,13 +30,13 @@ struct Seen {
 }
 
 impl Dashboards {
-    pub fn count(&self, request: &Request, shape: u64, cpu_us: u64) {
+    pub fn count(&self, request: &Request, planned: &Planned, Totals { cpu_us, saved_us, .. }: Totals) {
         let Source::Sql { text, parameters } = &request.source else { return };
         if text.len() + parameters.iter().map(|value| value.size()).sum::<usize>() > QUERY_BYTES_MAX {
             return;
         }
         let (zone, mut id) = (request.settings.time_zone().name(), DefaultHasher::new());
-        (&request.user, request.role(), zone, request.settings.search_path(), shape).hash(&mut id);
+        (&request.user, request.role(), zone, request.settings.search_path(), planned.shape).hash(&mut id);
         let (id, now, mut all) = (id.finish(), Instant::now(), self.0.lock());
         if all.len() >= REMEMBERED_MAX && !all.contains_key(&id) {
             all.retain(|_, seen| now - seen.last_at < FORGOTTEN_AFTER);
@@ -67,9 +68,12 @@ impl Dashboards {
         {
             (seen.dashboard.sql, seen.dashboard.parameters, seen.sample_cpu_us) =
                 (Arc::clone(text), parameters, cpu_us);
+            seen.dashboard.unsummarised =
+                planned.graph.fragments.iter().find_map(|it| it.unsummarised.clone());
         }
         seen.dashboard.runs += 1;
         seen.dashboard.cpu_us += cpu_us;
+        seen.dashboard.saved_us += saved_us;
         seen.last_at = now;
     }
 

@@ -231,9 +231,7 @@ fn cached_partials(attempts: &[&AttemptRecord]) -> Option<String> {
         .iter()
         .filter(|attempt| attempt.state == AttemptState::Done)
         .for_each(|done| counts += done.usage.partials);
-    let PartialCounts { hits, misses, hit_rows, .. } = counts;
-    (hits + misses > 0)
-        .then(|| format!("  cached partials: {hits} hits for {hit_rows} rows, {misses} misses"))
+    crate::summaries::in_words(counts).map(|words| format!("  {words}"))
 }
 
 pub fn name(worker: WorkerId, snapshot: &Snapshot) -> String {

@@ -161,7 +161,7 @@ impl Coordinator {
                 return Ok((explain::answer(lines, snapshot.version, &self.quota(&request.user))?, None));
             }
             if planned.names_tables() && planned.change.is_none() && planned.write.is_none() {
-                self.dashboards.count(request, planned.shape, live.record().totals.cpu_us);
+                self.dashboards.count(request, planned, live.record().totals);
             }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
                 flight.share(first.clone(), planned, snapshot);

@@ -10,12 +10,14 @@ use arrow::datatypes::SchemaRef;
 use berth_catalog::{Loss, Member, Object, Role, Snapshot};
 use berth_controller::SealBacklog;
 use berth_protocol::coordinators::{AttemptRecord, Dashboard, Detail, QueryRecord, QueryState};
-use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
+use berth_types::{
+    BucketState, Code, PartialCounts, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId,
+};
 
 use crate::fleet::WorkerStatus;
 use crate::shares::{GroupRow, role_setting_sql};
 use crate::views::ViewRow;
-use crate::{Advice, Coordinator, Viewer, explain};
+use crate::{Advice, Coordinator, Summaries, Viewer, explain};
 
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
     let empty = match name {
@@ -25,9 +27,10 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "replicas" => replicas(&[]),
         "storage" => storage(&[]),
         "views" => views(&[]),
+        "summaries" => summaries(&[]),
         "dropped_tables" => dropped_tables(&[]),
         "dashboards" => dashboards(&[]),
-        "advice" => advice(&Advice { dashboards: Vec::new(), proposals: Vec::new() }),
+        "advice" => advice(&Advice::default()),
         "keepers" => keepers(&[]),
         "losses" => losses(&[]),
         "grants" => grants(&Snapshot::default()),
@@ -83,10 +86,11 @@ impl Coordinator {
                 let statuses = self.view_statuses(&*self.catalog.latest().await?).await;
                 Ok(views(&self.view_rows(&self.catalog.cached(), &statuses)))
             }
+            "summaries" => Ok(summaries(&self.summaries(&*self.catalog.latest().await?).await)),
             "dashboards" => Ok(dashboards(&self.costliest_dashboards(viewer).await)),
             "advice" => Ok(advice(&self.advice(viewer).await?)),
             _ => Err(Code::UndefinedTable.error(format!(
-                "there is no system.{name}: try queries, instances, workers, replicas, storage, views, dashboards or advice"
+                "there is no system.{name}: try queries, instances, workers, replicas, storage, views, summaries, dashboards or advice"
             ))),
         }
     }
@@ -349,6 +353,25 @@ fn views(rows: &[ViewRow]) -> RecordBatch {
     ])
 }
 
+fn summaries(rows: &[Summaries]) -> RecordBatch {
+    let read = |it: PartialCounts| it.admitted_rows + it.unkept_rows + it.corrected_rows;
+    table([
+        ("table_name", texts(rows, |row| Some(&row.table))),
+        ("summaries", counts(rows, |row| Some(row.count))),
+        ("bytes", counts(rows, |row| Some(row.bytes))),
+        ("saved_cpu_ms", milliseconds(rows, |row| Some(row.counts.saved_us))),
+        ("spared_rows", counts(rows, |row| Some(row.counts.hit_rows))),
+        ("read_rows", counts(rows, |row| Some(read(row.counts)))),
+        ("hits", counts(rows, |row| Some(row.counts.hits))),
+        ("corrected", counts(rows, |row| Some(row.counts.corrected))),
+        ("misses", counts(rows, |row| Some(row.counts.misses))),
+        ("spoiled_by_seals", counts(rows, |row| Some(row.counts.spoiled_by_files))),
+        ("spoiled_by_deletes", counts(rows, |row| Some(row.counts.spoiled_by_deletes))),
+        ("spoiled_by_joins", counts(rows, |row| Some(row.counts.spoiled_by_joins))),
+        ("too_large", counts(rows, |row| Some(row.counts.oversized))),
+    ])
+}
+
 fn dashboards(rows: &[Dashboard]) -> RecordBatch {
     table([
         ("user_name", texts(rows, |row| Some(&row.user))),
@@ -356,10 +379,12 @@ fn dashboards(rows: &[Dashboard]) -> RecordBatch {
         ("cpu_ms", milliseconds(rows, |row| Some(row.cpu_us))),
         ("mean_cpu_ms", milliseconds(rows, |row| row.cpu_us.checked_div(row.runs))),
         ("sql", texts(rows, |row| Some(&row.sql))),
+        ("saved_cpu_ms", milliseconds(rows, |row| Some(row.saved_us))),
+        ("why_no_summary", texts(rows, |row| row.unsummarised.as_ref())),
     ])
 }
 
-fn advice(Advice { dashboards, proposals: rows }: &Advice) -> RecordBatch {
+fn advice(Advice { dashboards, proposals: rows, .. }: &Advice) -> RecordBatch {
     table([
         ("kind", texts(rows, |row| Some(format!("{:?}", row.kind).to_lowercase()))),
         ("table_name", texts(rows, |row| Some(&row.table))),

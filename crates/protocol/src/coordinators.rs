@@ -177,6 +177,12 @@ pub struct Dashboard {
     pub runs: u64,
     /// On workers, for all runs together.
     pub cpu_us: u64,
+    /// By summaries, likewise.
+    #[serde(default)]
+    pub saved_us: u64,
+    /// Why an aggregate of the costliest run could have none.
+    #[serde(default)]
+    pub unsummarised: Option<String>,
 }
 
 /// Asks how the statements of the last half hour have fared. One may be listed twice.
@@ -273,6 +279,9 @@ pub struct Totals {
     /// Partial aggregates that its attempts found cached.
     #[serde(default)]
     pub partial_hits: u64,
+    /// About what computing those had taken.
+    #[serde(default)]
+    pub saved_us: u64,
     /// It took the rows of an identical query.
     pub is_coalesced: bool,
 }

@@ -381,6 +381,7 @@ impl QueryExecution {
         query.totals.cpu_us += cpu_us;
         self.permit.limits().check_cpu_time(query.totals.cpu_us)?;
         query.totals.partial_hits += outcome.as_ref().map_or(0, |done| done.usage.partials.hits);
+        query.totals.saved_us += outcome.as_ref().map_or(0, |done| done.usage.partials.saved_us);
         let record = &mut query.attempts[attempt.0 as usize];
         if self.reservations.remove(&attempt).is_some() {
             self.permit.progress(record.cost_us, cpu_us);

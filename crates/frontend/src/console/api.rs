@@ -45,12 +45,18 @@ pub async fn overview(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<O
 }
 
 pub async fn advice(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
-    let Advice { dashboards, proposals } = frontend.coordinator.advice(login.viewer()).await?;
+    let Advice { dashboards, proposals, summaries } = frontend.coordinator.advice(login.viewer()).await?;
     let cpu_us: u64 = dashboards.iter().map(|each| each.cpu_us).sum();
     let listed = dashboards.iter().take(QUERIES_LISTED);
-    let listed = listed
-        .map(|each| json!({"sql": &*each.sql, "user": each.user, "runs": each.runs, "cpu_us": each.cpu_us}));
-    Ok(Json(json!({"cpu_us": cpu_us, "dashboards": Value::from_iter(listed), "proposals": proposals})))
+    let listed = listed.map(|each| {
+        json!({
+            "sql": &*each.sql, "user": each.user, "runs": each.runs, "cpu_us": each.cpu_us,
+            "saved_us": each.saved_us, "unsummarised": each.unsummarised,
+        })
+    });
+    Ok(Json(
+        json!({"cpu_us": cpu_us, "dashboards": Value::from_iter(listed), "proposals": proposals, "summaries": summaries}),
+    ))
 }
 
 pub async fn queries(

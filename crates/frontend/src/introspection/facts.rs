@@ -33,6 +33,7 @@ const SYSTEM_TABLES: &[&str] = &[
     "storage",
     "workers",
     "views",
+    "summaries",
     "dropped_tables",
     "dashboards",
     "advice",

@@ -1,22 +1,27 @@
-// The costliest dashboards, and the views and indexes that would save most.
+// The costliest dashboards, what summaries save, and the views and indexes that would save most.
 
 import { account, watch } from "./api.js";
 import { card, fill, html, table } from "./dom.js";
-import { count, plural, time } from "./format.js";
+import { bytes, count, plural, time } from "./format.js";
 
-const HEADINGS = ["Its costliest run", "User", ["Runs"], ["CPU"], ["CPU a run"], ["Share"]];
+const HEADINGS = ["Its costliest run", "User", ["Runs"], ["CPU"], ["CPU a run"], ["Share"], ["Saved"], "Why no summary"];
+const SUMMARY_HEADINGS = ["Table", ["Summaries"], ["On disk"], ["Saved"], ["Hits"], ["Corrected"], ["Misses"]];
 
 export function advicePage(main, signal) {
   const proposals = html("div.advice");
   const list = html("section.card.flush.scroll.queries");
   const title = account().is_admin ? "Costliest dashboards" : "Your costliest dashboards";
-  fill(main, html("div.heading", html("h1", "Advice")), proposals, html("div.heading", html("h1", title)), list);
+  const summaries = html("section.card.flush.scroll");
+  const heading = (text) => html("div.heading", html("h1", text));
+  fill(main, heading("Advice"), proposals, heading("Summaries"), summaries, heading(title), list);
   // Once, because it is worked out anew each time, and text that changes cannot be selected.
   watch("/console/api/advice", 2000, signal, (advice) => {
     const none = html("p.empty", "No view or index would save much of what has run so far.");
     fill(proposals, advice.proposals.length ? advice.proposals.map(proposal(advice)) : html("section.card", none));
     const rows = advice.dashboards.map(row(advice));
     fill(list, rows.length ? table(HEADINGS, rows) : html("p.empty", "No queries lately."));
+    const kept = advice.summaries.map(summaryRow);
+    fill(summaries, kept.length ? table(SUMMARY_HEADINGS, kept) : html("p.empty", "No query has left a summary yet."));
     return false;
   });
 }
@@ -38,4 +43,14 @@ const row = (advice) => (dashboard) => [
   time(dashboard.cpu_us),
   time(dashboard.cpu_us / dashboard.runs),
   share(dashboard.cpu_us, advice.cpu_us),
+  time(dashboard.saved_us),
+  dashboard.unsummarised ?? "",
+];
+
+const summaryRow = (each) => [
+  each.table,
+  count(each.count),
+  bytes(each.bytes),
+  time(each.counts.saved_us),
+  ...[each.counts.hits, each.counts.corrected, each.counts.misses].map(count),
 ];
