@@ -13,10 +13,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
-use arrow::datatypes::{DataType, Int32Type, SchemaRef};
-use berth_columns::{Chunk, Column, Numbers};
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use berth_columns::Chunk;
 use berth_sql::error;
 use berth_sql::error::wrap;
 use berth_types::{RuntimeFilter, Test};
@@ -24,6 +23,7 @@ use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use super::by_slice::numbered;
 use super::call::Form;
 use super::{Aggregate, aggregate};
 use crate::encoding::Functions;
@@ -32,17 +32,11 @@ use crate::operators::{BatchStream, Inputs, Operator};
 use crate::run::{Batches, Open, Request, Run, SlicedStates, Steps};
 use crate::steps::{self, Decomposition, Phase};
 
-/// Their accumulators for one group read the states of those for many. That of `approx_distinct` does not.
-const WITH_ONE_KIND_OF_STATE: [&str; 8] =
-    ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "counts_by_value"];
-
 /// The forms of one aggregate.
 pub(super) struct Decomposed {
     how: Decomposition,
     plain: Arc<Aggregate>,
     partial: Arc<Aggregate>,
-    /// Its last key is the slice. Without it, each slice has a run of its own.
-    by_slice: Option<Arc<Aggregate>>,
     /// These two read states, as their input 0.
     to_states: Arc<Aggregate>,
     to_output: Arc<Aggregate>,
@@ -60,13 +54,13 @@ impl Decomposed {
         input: Arc<dyn Operator>,
         functions: &Functions,
     ) -> Result<Decomposed> {
-        let form = |phase, keys: &[usize], calls: usize| {
-            let (keys, calls) = (keys.to_vec(), step.calls[..calls].to_vec());
+        let form = |phase, calls: usize| {
+            let (keys, calls) = (step.keys.clone(), step.calls[..calls].to_vec());
             let step = steps::Aggregate { phase, keys, calls, sets: None, raw: None, decomposition: None };
             aggregate(&step, input.clone(), functions)
         };
-        let plain = form(step.phase, &step.keys, how.shown_calls)?;
-        let partial = form(Phase::Partial, &step.keys, step.calls.len())?;
+        let plain = form(step.phase, how.shown_calls)?;
+        let partial = form(Phase::Partial, step.calls.len())?;
         let from_states = |form: &Aggregate| Aggregate {
             input: Arc::new(Input { index: 0, schema: partial.of_states.clone() }),
             keys: (0..form.keys.len()).collect(),
@@ -74,12 +68,8 @@ impl Decomposed {
             expansion: form.expansion.of_states(),
             ..form.clone()
         };
-        let may_gain_a_key = !step.keys.is_empty()
-            || step.calls.iter().all(|each| WITH_ONE_KIND_OF_STATE.contains(&each.call.function.as_str()));
-        let by_slice = || form(Phase::Partial, &[&step.keys[..], &[how.slice]].concat(), step.calls.len());
         Ok(Decomposed {
             how: how.clone(),
-            by_slice: may_gain_a_key.then(by_slice).transpose()?.map(Arc::new),
             to_states: Arc::new(from_states(&partial)),
             to_output: Arc::new(from_states(&plain)),
             plain: Arc::new(plain),
@@ -99,17 +89,10 @@ impl Decomposed {
                 return others(request);
             }
             request.grains.iter_mut().for_each(|grains| _ = grains.pop());
-            let numbered = move |(number, open): (i64, Arc<Open>)| {
-                open(request.clone()).map_ok(move |mut chunk| {
-                    chunk.columns.push(Column::Numbers(Numbers::constant(
-                        DataType::Int32,
-                        number,
-                        chunk.rows,
-                    )));
-                    chunk
-                })
+            let each = move |(number, open): (i64, Arc<Open>)| {
+                open(request.clone()).map_ok(move |chunk| numbered(chunk, number))
             };
-            stream::iter((0..).zip(slices.clone())).flat_map(numbered).boxed()
+            stream::iter((0..).zip(slices.clone())).flat_map(each).boxed()
         });
         Run { open, sliced: Some(scan), ..run }
     }
@@ -146,20 +129,8 @@ impl Operator for Decomposed {
 
 impl Started {
     fn states_in(&self, run: Run, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates {
-        let forms = self.forms.clone();
-        let start = move |form: &Arc<Aggregate>, slices| {
-            let run = forms.numbering(Run { open: open.clone(), states: None, ..run.clone() }, slices);
-            form.clone().start(&run, Vec::new())
-        };
-        let Some(form) = &self.forms.by_slice else {
-            let partial = self.forms.partial.clone();
-            let each =
-                move |(number, slice)| start(&partial, vec![slice]).map_ok(move |states| (number, states));
-            return stream::iter(slices).enumerate().flat_map(each).map_err(error).boxed();
-        };
-        let column = self.forms.plain.keys.len();
-        let divided = start(form, slices).map_ok(move |states| stream::iter(by_slice(states, column)));
-        divided.try_flatten().map_err(error).boxed()
+        let run = self.forms.numbering(Run { open, states: None, ..run }, slices);
+        self.forms.partial.clone().by_slice(&run, self.forms.how.slice)
     }
 
     fn merge_by(&self, form: &Arc<Aggregate>, states: Batches) -> BatchStream {
@@ -167,17 +138,6 @@ impl Started {
         let open = Arc::new(move |_| states.lock().take().expect("an aggregate opens its input once"));
         form.clone().start(&Run { open, partitions: None, states: None, ..self.run.clone() }, Vec::new())
     }
-}
-
-/// The rows of each slice, without the `column` that has its number.
-fn by_slice(mut states: RecordBatch, column: usize) -> Vec<Result<(usize, RecordBatch)>> {
-    let numbers = states.remove_column(column);
-    let slice = |row: &u32| numbers.as_primitive::<Int32Type>().value(*row as usize) as usize;
-    let mut rows = Vec::from_iter(0..numbers.len() as u32);
-    rows.sort_by_cached_key(slice);
-    let taken =
-        |rows: &[u32]| Ok((slice(&rows[0]), take_record_batch(&states, &UInt32Array::from(rows.to_vec()))?));
-    rows.chunk_by(|a, b| slice(a) == slice(b)).map(taken).collect()
 }
 
 impl Steps for Started {

@@ -20,6 +20,7 @@
 //! A single group cannot be divided, so its state must fit in the query's memory.
 
 mod accumulation;
+mod by_slice;
 mod call;
 mod correction;
 mod decomposed;
