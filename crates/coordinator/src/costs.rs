@@ -95,8 +95,14 @@ impl Costs {
 
     pub fn learn(&self, fragment: FragmentId, ns_per_row: f64) {
         let guess = self.guessed_ns_per_row[fragment.index()];
-        self.own.learn(fragment.index(), guess, ns_per_row / guess);
+        self.learn_own(fragment, ns_per_row);
         self.of_shape.learn(fragment.index(), guess, ns_per_row / guess);
+    }
+
+    /// From a fragment that had a summary, as one with other constants will not.
+    pub fn learn_own(&self, fragment: FragmentId, ns_per_row: f64) {
+        let guess = self.guessed_ns_per_row[fragment.index()];
+        self.own.learn(fragment.index(), guess, ns_per_row / guess);
     }
 
     /// From a fragment that found nothing cached, and took `cpu_us`.

@@ -25,7 +25,10 @@ const MERGED: &str = "1 instance, on the coordinator: it only merges, and its in
 
 pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>) -> Vec<String> {
     let snapshot = workers.snapshot.clone();
-    let sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
+    let mut sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
+    for (id, fingerprint) in (0..).map(FragmentId).zip(&planned.fingerprints) {
+        sizes.affinities.extend(fingerprint.map(|it| (id, it.first_affinity(sizes.ns_per_row[id.index()]))));
+    }
     let previews = berth_scheduler::supervisor::preview(&planned.graph, &sizes, workers);
     let mut lines = Vec::new();
     for (fragment, preview) in planned.graph.fragments.iter().zip(previews) {
@@ -42,6 +45,8 @@ pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>
                 lines.push(format!("  {}", assignments_on_workers(assignments.collect(), &snapshot)));
             }
         }
+        let has_summary = !fragment.program.decomposable.is_empty();
+        lines.extend(has_summary.then(|| "  it uses a summary, or leaves one".to_owned()));
         lines.extend(unsummarised(fragment).into_iter().chain(operators(fragment)));
     }
     lines.extend(notes(planned, &snapshot, caller));

@@ -56,6 +56,12 @@ impl Fingerprint {
             guessed_ns_per_row: fragment.cost_ns_per_row,
         })
     }
+
+    /// That of a first run, which is estimated at `ns_per_row`.
+    pub fn first_affinity(&self, ns_per_row: f64) -> Affinity {
+        let miss_factor = (self.guessed_ns_per_row / ns_per_row) as f32;
+        Affinity { seed: self.any_window, miss_factor, may_split: true }
+    }
 }
 
 fn hash(value: &impl serde::Serialize) -> u64 {
@@ -71,8 +77,7 @@ impl Repeats {
 
     /// `has_run` if this very plan has, whatever other windows have been asked for since.
     pub fn advise(&self, fingerprint: Fingerprint, has_run: bool, ns_per_row: f64) -> CacheUse {
-        let miss_factor = (fingerprint.guessed_ns_per_row / ns_per_row) as f32;
-        let affinity = |may_split| Affinity { seed: fingerprint.any_window, miss_factor, may_split };
+        let affinity = |may_split| Affinity { may_split, ..fingerprint.first_affinity(ns_per_row) };
         let Some(memory) = self.0.get(&fingerprint.any_window) else {
             self.0.insert(fingerprint.any_window, Memory { window: fingerprint.window, poor_runs: 0 });
             return CacheUse { caching: Caching::FirstSight, affinity: Some(affinity(true)) };

@@ -478,9 +478,11 @@ impl QueryExecution {
             if estimated_us >= 1.0 {
                 let index = fragment.index();
                 let ns_per_row = self.sizes.ns_per_row[index] * observed_us / estimated_us;
-                self.planned.costs.learn(fragment, ns_per_row);
                 if partials[index].hits == 0 {
+                    self.planned.costs.learn(fragment, ns_per_row);
                     self.planned.costs.learn_rate(fragment, ns_per_row, observed_us);
+                } else {
+                    self.planned.costs.learn_own(fragment, ns_per_row);
                 }
                 if let Some(fingerprint) = self.planned.fingerprints[index] {
                     self.workers.coordinator.repeats.learn(fingerprint, self.caching[index], partials[index]);
