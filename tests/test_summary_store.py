@@ -97,11 +97,11 @@ class Mart:
         used = self.check(sql)
         assert used["hits"] and not used["misses"] and used["corrected_rows"] <= rows_max, used
 
-    def files(self):
-        return [path for worker in self.cluster.workers for path in (worker.data_dir / "summaries").glob("*")]
+    def files(self, folder="summaries"):
+        return [path for worker in self.cluster.workers for path in (worker.data_dir / folder).glob("*")]
 
-    def has_on_disk(self, text):
-        for path in self.files():
+    def has_on_disk(self, text, folder="summaries"):
+        for path in self.files(folder):
             with contextlib.suppress(FileNotFoundError):
                 if text.encode() in path.read_bytes():
                     return True
@@ -189,6 +189,24 @@ def test_a_summary_keeps_no_purged_value(mart, erasure):
             wait_until(lambda: not mart.db.execute("SELECT FROM orders LIMIT 1").rowcount, "the rows to expire")
     secret = "a secret" if "accounts" in erasure[0] else "a secret of channel"
     wait_until(lambda: not mart.has_on_disk(secret), "the value to be erased")
+
+
+def test_a_few_rows_that_keep_changing_are_just_read(mart):
+    sql = "SELECT channel, count(*) FROM orders WHERE day BETWEEN '2022-01-01' AND '2022-07-01' GROUP BY 1"
+    mart.warm(sql)
+    mart.db.execute("DELETE FROM orders WHERE day = '2022-02-02'")
+    assert not mart.check(sql)
+
+
+def test_the_rollups_of_a_view_keep_no_purged_value(mart):
+    mart.db.execute("UPDATE orders SET channel = 'a secret' WHERE id BETWEEN 50000 AND 51000")
+    mart.vacuum("orders")
+    mart.db.execute("CREATE MATERIALIZED VIEW seen AS SELECT upper(channel), day, count(*) FROM orders GROUP BY 1, 2")
+    wait_until(lambda: mart.has_on_disk("A SECRET", "rollups"), "the view to be built")
+    mart.db.execute("DELETE FROM orders WHERE channel = 'a secret'")
+    mart.db.execute("VACUUM orders")
+    wait_until(lambda: not mart.has_on_disk("A SECRET", "rollups"), "the value to be erased")
+    assert mart.has_on_disk("CHANNEL 1", "rollups")
 
 
 def change(rng):

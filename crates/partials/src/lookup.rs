@@ -16,7 +16,7 @@ use crate::others::Others;
 use crate::partial::{Misses, Partial, Wanted};
 use crate::summary::{Summary, decode};
 use crate::teams::{Team, Teams};
-use crate::units::{Division, Rest, Unit};
+use crate::units::{self, Division, Rest, Unit};
 
 /// So many partials are read from disk at once, before any memory is reserved for them.
 const LOADED_AT_ONCE: usize = 16;
@@ -40,6 +40,10 @@ pub struct Lookup {
 impl Lookup {
     /// `None` if there would be nothing but the rest.
     pub async fn of(summary: Arc<Summary>) -> Result<Option<Lookup>> {
+        if let Some(unkept_rows) = units::too_few_rows(&summary) {
+            summary.driver.count(PartialCounts { unkept_rows, ..Default::default() });
+            return Ok(None);
+        }
         let Some(others) = Others::of(&summary).map(Arc::new) else { return Ok(None) };
         let Division { units, rest, rest_rows } = divide(&summary, &others).await?;
         let (memory, counts) =

@@ -7,7 +7,7 @@ use berth_types::{ColumnRange, ColumnType, Value};
 use chrono::{Datelike, NaiveDate};
 
 /// A feed changes these, and windows end in them. Earlier periods are quarters.
-const RECENT_MONTHS: i32 = 6;
+const RECENT_MONTHS: i32 = 4;
 /// A part with more is not worth reading once for each.
 const PERIODS_MAX: usize = 12;
 const MICROSECONDS_A_DAY: i128 = 86_400_000_000;

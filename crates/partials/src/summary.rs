@@ -32,6 +32,9 @@ pub struct Summary {
 /// When keeping and correcting pay.
 #[derive(Clone, Copy)]
 pub struct Rules {
+    /// The window must have so many rows for each bucket in which rows are being deleted. Finding those and taking them
+    /// out costs about as much as reading a file or two.
+    pub changing_bucket_rows_min: u64,
     pub unit_rows_min: u64,
     /// A partial must have this many times fewer rows than its unit.
     pub shrinkage_min: u64,
@@ -47,6 +50,7 @@ pub struct Rules {
 
 impl Rules {
     const USUAL: Rules = Rules {
+        changing_bucket_rows_min: 12_288,
         unit_rows_min: UNIT_ROWS_MIN,
         shrinkage_min: 8,
         rows_for_each_byte: 2.0,
@@ -54,7 +58,10 @@ impl Rules {
         small_input_rows_max: 16_384,
         is_lasting: Part::is_large,
     };
+    /// What has run before with this very window is likelier to pay for its first partials.
+    const REPEATED: Rules = Rules { changing_bucket_rows_min: 6144, ..Rules::USUAL };
     const FOR_TESTS: Rules = Rules {
+        changing_bucket_rows_min: 0,
         unit_rows_min: 16,
         shrinkage_min: 1,
         rows_for_each_byte: 0.0,
@@ -81,7 +88,11 @@ impl Summary {
         let (key, mut tables) = (Key::of_summary(driver.program(), &decomposable), driver.purges().to_vec());
         // A listing names it by its first table.
         tables.sort_by_key(|purges| purges.table != decomposable.scan_in(driver.program()).table);
-        let rules = if caching == Caching::Always { Rules::FOR_TESTS } else { Rules::USUAL };
+        let rules = match caching {
+            Caching::Always => Rules::FOR_TESTS,
+            Caching::Repeated => Rules::REPEATED,
+            _ => Rules::USUAL,
+        };
         let origin = Arc::new(Origin { summary: key.short(), tables });
         Summary { store, driver, steps, decomposable, buckets, key, rules, origin }
     }

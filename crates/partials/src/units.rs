@@ -194,6 +194,26 @@ impl Division {
     }
 }
 
+/// The rows in the window, if they are so few that reading them costs less than correcting partials would.
+pub fn too_few_rows(summary: &Summary) -> Option<u64> {
+    let (window, mut rows, mut rows_min) = (summary.decomposable.window_in(summary.driver.program()), 0, 0);
+    for contents in
+        summary.buckets.iter().filter_map(|it| summary.driver.contents(summary.decomposable.scan, *it))
+    {
+        let mut is_changing = false;
+        for part in contents
+            .for_scans()
+            .parts()
+            .filter(|part| !summary.rules.is_tail(part) && cuts(window, part).is_some())
+        {
+            rows += window.map_or(part.stored_rows(), |window| part.rows_within(window));
+            is_changing = is_changing || part.live_rows() < part.stored_rows();
+        }
+        rows_min += if is_changing { summary.rules.changing_bucket_rows_min } else { 0 };
+    }
+    (rows < rows_min.max(summary.rules.unit_rows_min)).then_some(rows)
+}
+
 /// With the parts of the tail.
 async fn members(
     summary: &Summary,
