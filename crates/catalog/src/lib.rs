@@ -101,3 +101,4 @@ pub use snapshot::{
 };
 pub use store::EtcdConfig;
 pub use summary::ColumnSummary;
+pub use zones::ZoneShortage;

@@ -26,7 +26,8 @@ impl SealState {
 impl Snapshot {
     /// By bucket. It never ends.
     pub fn seal_states(&self, table: TableId) -> impl Iterator<Item = SealState> {
-        (0..).map(move |bucket| self.seal_state(table, bucket))
+        let stored = self.retained.get(&table).map_or(&[][..], |retained| &retained.seals);
+        stored.iter().copied().chain(std::iter::repeat(SealState::default()))
     }
 
     pub fn seal_state(&self, table: TableId, bucket: Bucket) -> SealState {

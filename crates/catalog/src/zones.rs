@@ -1,9 +1,36 @@
 //! What the zones of a bucket's voters mean for its quorums, and for what it survives.
 
-use berth_types::{BucketMap, WorkerId, Zone, is_quorum};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use berth_types::{BucketMap, GroupId, WorkerId, Zone, is_quorum};
 use itertools::Itertools;
 
-use crate::Snapshot;
+use crate::{Group, Member, Snapshot};
+
+/// Counts all groups' [buckets that are short of zones](Snapshot::buckets_short_of_zones), again only where they may differ.
+#[derive(Default)]
+pub struct ZoneShortage {
+    workers: Arc<Vec<Member>>,
+    groups: BTreeMap<GroupId, (Arc<Group>, usize)>,
+}
+
+impl ZoneShortage {
+    pub fn count(&mut self, snapshot: &Snapshot) -> usize {
+        if !self.workers.iter().map(|it| it.zone).eq(snapshot.workers.iter().map(|it| it.zone)) {
+            *self = ZoneShortage { workers: snapshot.workers.clone(), groups: BTreeMap::new() };
+        }
+        let counted = |(id, group): (&GroupId, &Arc<Group>)| {
+            let known = self.groups.get(id).filter(|(known, _)| Arc::ptr_eq(known, group));
+            (
+                *id,
+                (group.clone(), known.map_or_else(|| snapshot.buckets_short_of_zones(&group.map), |it| it.1)),
+            )
+        };
+        self.groups = snapshot.groups.iter().map(counted).collect();
+        self.groups.values().map(|(_, short)| short).sum()
+    }
+}
 
 impl Snapshot {
     pub fn zone(&self, worker: WorkerId) -> Zone {

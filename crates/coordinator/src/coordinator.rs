@@ -330,16 +330,13 @@ fn register_gauges(
     gauge(registry, "berth_replicas_lagging", "Replicas that are being repaired", move || {
         controller.lagging().len() as f64
     });
-    let layout = catalog.clone();
+    let (layout, shortage) =
+        (catalog.clone(), parking_lot::Mutex::new(berth_catalog::ZoneShortage::default()));
     gauge(
         registry,
         "berth_buckets_short_of_zones",
         "Buckets with most of their replicas in one zone",
-        move || {
-            let snapshot = layout.cached();
-            snapshot.groups.values().map(|group| snapshot.buckets_short_of_zones(&group.map)).sum::<usize>()
-                as f64
-        },
+        move || shortage.lock().count(&layout.cached()) as f64,
     );
     let features = catalog.clone();
     gauge(registry, "berth_feature_version", "The cluster's, which FINISH UPGRADE raises", move || {
