@@ -38,7 +38,7 @@ use tokio::task::spawn_blocking;
 
 use crate::cipher::Key;
 use crate::format::{self, Stored, decode, encode};
-use crate::marks::Mark;
+use crate::marks::{Mark, mark_in};
 use crate::store::{Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot};
 
@@ -508,6 +508,13 @@ impl Log {
         }
     }
 
+    /// Like [`Log::read`], by a [`Store::glance`].
+    pub async fn glance(&self) -> Result<Option<Found>> {
+        let base = self.published();
+        let tail = Tail::of(self.store.glance(tail_after(base.position.version).into()).await?)?;
+        self.follow(base.clone(), base, tail).await
+    }
+
     async fn read_tail(&self, after: Version) -> Result<Tail> {
         Tail::of(self.store.transact(Transaction::reading(tail_after(after).into())).await?)
     }
@@ -566,11 +573,6 @@ impl Tail {
             records: reply[2].iter().map(|entry| decode(entry)).collect::<Result<_>>()?,
         })
     }
-}
-
-/// From a reply whose first read was that of the mark.
-fn mark_in(reply: &Reply, at: Position) -> Result<Option<Mark>> {
-    Ok(reply[0].first().map(|mark| decode::<Mark>(mark)).transpose()?.filter(|mark| mark.position == at))
 }
 
 fn tail_after(version: Version) -> [Read; 3] {

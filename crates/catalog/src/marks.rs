@@ -4,11 +4,11 @@
 //! with the store. So however far that build has gone on, a store without the mark of the keepers' tip has lost it.
 
 use berth_keepers::Position;
-use berth_types::Version;
+use berth_types::{Result, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Stored, encode};
-use crate::store::{Read, Write};
+use crate::format::{Stored, decode, encode};
+use crate::store::{Read, Reply, Write};
 
 /// Before the newest that is chosen, for keepers that lag.
 const VERSIONS_MARKED: u64 = 2000;
@@ -50,6 +50,11 @@ impl Mark {
     fn put(&self) -> Write {
         Write::Put(key(self.position.version.0), encode(self))
     }
+}
+
+/// From a reply whose first read was that of the mark.
+pub(crate) fn mark_in(reply: &Reply, at: Position) -> Result<Option<Mark>> {
+    Ok(reply[0].first().map(|mark| decode::<Mark>(mark)).transpose()?.filter(|mark| mark.position == at))
 }
 
 fn key(version: u64) -> String {

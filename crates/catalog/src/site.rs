@@ -236,6 +236,10 @@ impl berth_keepers::Site for Site {
         self.own(self.log.read().await?)
     }
 
+    async fn glance(&self) -> Result<Option<Found>> {
+        self.own(self.log.glance().await?)
+    }
+
     fn is_store_unbroken(&self) -> bool {
         *self.borne_out.lock() == Some(self.log.store.continuity())
     }

@@ -33,7 +33,8 @@ pub async fn read<S: Site>(
     to_tip: bool,
 ) -> Result<Reading<S::Catalog>> {
     let asking = async { Some(ask_for_tips(site, known?.0).await) };
-    let (answers, stored) = join(asking, site.read()).await;
+    let (answers, stored) =
+        join(asking, read_store(site, known.filter(|_| !to_tip).map(|(term, _)| term))).await;
     let needs_repair = Ok(Reading::NeedsRepair(Ballot::default()));
     let Some(mut stored) = stored? else { return needs_repair };
     let Some(term) = stored.term.clone() else {
@@ -74,6 +75,20 @@ pub async fn read<S: Site>(
     } else {
         Reading::NeedsRepair(Ballot::default())
     })
+}
+
+/// While nothing has disturbed the store or its `known` term, a glance will do: the keepers show if that is out of date.
+async fn read_store<S: Site>(site: &S, known: Option<&Term>) -> Result<Option<Stored<S::Catalog>>> {
+    if known.is_some()
+        && site.is_store_unbroken()
+        && let Some(stored) = site.glance().await?
+        && stored.term.as_ref() == known
+        && !S::is_shared(&stored.tip)
+        && site.is_store_unbroken()
+    {
+        return Ok(Some(stored));
+    }
+    site.read().await
 }
 
 /// The tips under this term of half of its keepers, which meets every majority, and the most that those have seen. Or else

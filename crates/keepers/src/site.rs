@@ -109,6 +109,9 @@ pub trait Site {
     /// None if the store has nothing of this cluster.
     async fn read(&self) -> Result<Option<Stored<Self::Catalog>>>;
 
+    /// A cheaper read, which may give what the store held earlier.
+    async fn glance(&self) -> Result<Option<Stored<Self::Catalog>>>;
+
     /// Whether the store cannot have gone back since the keepers last bore it out. It then has all that is published.
     fn is_store_unbroken(&self) -> bool;
 

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use super::{Reply, Store, Transaction, Write, seal, unseal};
+use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
 /// The first key after all that begin with `PREFIX`.
@@ -169,13 +169,8 @@ impl Etcd {
             each.collect::<Vec<_>>().join("; ")
         ))
     }
-}
 
-#[async_trait]
-impl Store for Etcd {
-    async fn transact(&self, transaction: Transaction) -> Result<Reply> {
-        let has_put = transaction.writes.iter().any(|write| matches!(write, Write::Put(..)));
-        let request = request(transaction);
+    async fn send(&self, request: Txn, has_put: bool) -> Result<Reply> {
         let mut failures = vec!["no answer".to_owned(); self.members.len()];
         let (mut asked, mut unanswered) = (FuturesUnordered::new(), vec![0; self.members.len()]);
         let mut member = self.preferred.load(Relaxed);
@@ -233,6 +228,18 @@ impl Store for Etcd {
             waited += began.elapsed().min(2 * REPEAT_AFTER_MAX);
         }
         Err(self.out_of_reach(&failures))
+    }
+}
+
+#[async_trait]
+impl Store for Etcd {
+    async fn transact(&self, transaction: Transaction) -> Result<Reply> {
+        let has_put = transaction.writes.iter().any(|write| matches!(write, Write::Put(..)));
+        self.send(request(transaction), has_put).await
+    }
+
+    async fn glance(&self, reads: Vec<Read>) -> Result<Reply> {
+        self.send(Txn::new().and_then(Vec::from_iter(reads.into_iter().map(get))), false).await
     }
 
     async fn wait_for_room(&self) -> Result<()> {
@@ -314,8 +321,15 @@ impl EtcdConfig {
     }
 }
 
+fn key(key: String) -> String {
+    format!("{PREFIX}{key}")
+}
+
+fn get(Read { keys, limit }: Read) -> TxnOp {
+    TxnOp::get(key(keys.start), Some(GetOptions::new().with_range(key(keys.end)).with_limit(limit as i64)))
+}
+
 fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
-    let key = |key: String| format!("{PREFIX}{key}");
     let guard = guard.map(|(guarded, expected)| match expected {
         Some(value) => Compare::value(key(guarded), CompareOp::Equal, seal(&value)),
         None => Compare::version(key(guarded), CompareOp::Equal, 0),
@@ -330,10 +344,7 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
             TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
         }
     };
-    let reads = reads.into_iter().map(|read| {
-        let options = GetOptions::new().with_range(key(read.keys.end)).with_limit(read.limit as i64);
-        TxnOp::get(key(read.keys.start), Some(options))
-    });
+    let reads = reads.into_iter().map(get);
     // A member that was paused can answer a plain read with old data (etcd issue 20418). Deleting a key
     // that never exists sends the whole transaction through the Raft log.
     let always: Vec<TxnOp> = reads.chain([TxnOp::delete(key("absent".into()), None)]).collect();

@@ -18,6 +18,11 @@ pub(crate) trait Store: Send + Sync {
     /// it may still take effect later.
     async fn transact(&self, transaction: Transaction) -> Result<Reply>;
 
+    /// Reads that wait for no write to a disk. They may give what the store held at an earlier moment.
+    async fn glance(&self, reads: Vec<Read>) -> Result<Reply> {
+        self.transact(Transaction::reading(reads)).await
+    }
+
     /// Fails if the store is known to refuse writes for lack of space. A write that is never sent cannot end in doubt.
     async fn wait_for_room(&self) -> Result<()> {
         Ok(())

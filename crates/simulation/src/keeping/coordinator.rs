@@ -191,6 +191,11 @@ impl Coordinator {
     }
 }
 
+fn stored(store: Store) -> Option<Stored<Catalog>> {
+    let chosen = |tip: &Catalog| Rc::new(tip[..tip.len().max(2) - 1].to_vec());
+    store.map(|(term, tip)| Stored { term, chosen: chosen(&tip), tip })
+}
+
 impl Site for Coordinator {
     type Catalog = Catalog;
 
@@ -231,9 +236,11 @@ impl Site for Coordinator {
     }
 
     async fn read(&self) -> Result<Option<Stored<Catalog>>> {
-        let store: Store = self.at_store(|world| world.store.clone()).await?;
-        let chosen = |tip: &Catalog| Rc::new(tip[..tip.len().max(2) - 1].to_vec());
-        Ok(store.map(|(term, tip)| Stored { term, chosen: chosen(&tip), tip }))
+        self.at_store(|world| world.store.clone()).await.map(stored)
+    }
+
+    async fn glance(&self) -> Result<Option<Stored<Catalog>>> {
+        self.at_store(World::glance).await.map(stored)
     }
 
     fn is_store_unbroken(&self) -> bool {

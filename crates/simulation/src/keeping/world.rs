@@ -184,6 +184,12 @@ impl World {
         self.past_stores.push((self.store.clone(), self.claimed));
     }
 
+    /// The store, or now and then what it held a few writes ago.
+    pub fn glance(&mut self) -> Store {
+        let earlier = self.past_stores.iter().rev().take(4).nth(self.dice.random_range(0..16));
+        earlier.map_or(&self.store, |(store, _)| store).clone()
+    }
+
     pub fn serve(&mut self, index: usize, request: &Request) -> Option<Reply> {
         if let Request::Keep { term, .. } = request {
             for list in &term.lists {
