@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use berth_catalog::{Member, MemberState, Snapshot};
 use berth_rpc::{Network, Peer};
-use berth_scheduler::load::{LoadTracker, Membership, Status};
+use berth_scheduler::load::{Burden, LoadTracker, Membership, Status};
 use berth_scheduler::placement::{Health, Policy, ReadReplicas, Solution, Unplaceable, WorkerView};
 use berth_scheduler::supervisor::{Cause, PlacementRequest};
 use berth_scheduler::tuning::FIXED_COST_US;
@@ -32,7 +32,7 @@ struct State {
 pub struct Reservation {
     fleet: Arc<Fleet>,
     worker: WorkerId,
-    cost_us: u64,
+    burden: Burden,
     pub peer: Peer,
     pub backlog_us: u64,
 }
@@ -115,11 +115,18 @@ impl Fleet {
         }
     }
 
-    pub fn reserve(self: &Arc<Self>, worker: WorkerId, cost_us: u64, cause: Cause) -> Reservation {
+    pub fn reserve(
+        self: &Arc<Self>,
+        worker: WorkerId,
+        cost_us: u64,
+        is_background: bool,
+        cause: Cause,
+    ) -> Reservation {
         let mut state = self.state.lock();
+        let burden = Burden::new(cost_us, is_background, state.tracker.views()[worker.index()].cores);
         let (peer, backlog_us) =
-            (state.peers[worker.index()].clone(), state.tracker.reserve(worker, cost_us, cause));
-        Reservation { fleet: self.clone(), worker, cost_us, peer, backlog_us }
+            (state.peers[worker.index()].clone(), state.tracker.reserve(worker, burden, cause));
+        Reservation { fleet: self.clone(), worker, burden, peer, backlog_us }
     }
 
     pub fn tick(&self, elapsed: Duration, snapshot: &Snapshot) {
@@ -200,6 +207,6 @@ impl WorkerStatus {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.fleet.tracker().release(self.worker, self.cost_us);
+        self.fleet.tracker().release(self.worker, self.burden);
     }
 }

@@ -50,7 +50,7 @@ pub struct Live {
     records: Arc<Records>,
     entry: Arc<Entry>,
     /// Its rows are yet to be stored when they have all been read, so only its [`WriteRecord`] can finish it.
-    is_write: bool,
+    pub is_write: bool,
 }
 
 /// Who has sent a statement.

@@ -71,6 +71,8 @@ pub struct AttemptLimits {
     /// For all of the query's attempts on this worker together.
     pub memory_bytes_max: Option<u64>,
     pub urgency: Urgency,
+    /// The query's rows are written to a table, and not shown to anybody.
+    pub is_write: bool,
     /// How long to wait for an input's producer that does not answer.
     pub timeout: Duration,
 }
@@ -161,6 +163,9 @@ pub enum Failure {
 pub struct WorkerLoad {
     /// The estimated cost of what other coordinators have running here.
     pub others_us: u64,
+    /// The part of that which runs in the background.
+    #[serde(default)]
+    pub others_background_us: u64,
     /// Time spent with work to do or waiting for the disk, over the CPU time that it got.
     pub slowdown: f32,
     pub is_draining: bool,

@@ -9,6 +9,9 @@ use std::time::Duration;
 /// journal/cost-of-an-instance.md finds that much of it goes with the number of buckets.
 pub const FIXED_COST_US: f32 = 500.0;
 
+/// A query that has had this much of each of a worker's threads goes on in the background there (journal/priorities.md).
+pub const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
+
 /// journal/shares.md
 pub mod shares {
     use berth_types::Fairness;
@@ -38,7 +41,7 @@ pub(crate) mod admission {
     pub const LIGHT_COST_US_MAX: u64 = 30_000;
     /// A query is heavy, and runs in the background, if it would keep the whole cluster busy for this long, which is
     /// when workers would move it there anyway. At 25 ms, dashboards over some weeks of history were heavy...
-    pub const HEAVY_CLUSTER_US: f64 = 150_000.0;
+    pub const HEAVY_CLUSTER_US: f64 = super::FOREGROUND_US_FOR_EACH_THREAD as f64;
     /// ...and costs at least this. On a small cluster every dashboard would otherwise be heavy.
     pub const HEAVY_COST_US_MIN: f64 = 1e6;
     /// A coordinator reports ten times a second. One that has not for this long is taken to have nothing in flight.
@@ -79,6 +82,8 @@ pub(crate) mod load {
 
     /// A worker counts as slow from this many times the median's slowdown. Smaller differences are taken for noise.
     pub const SLOWDOWN_NOTICED: f32 = 2.0;
+    /// However much work a worker has in the background, that adds this part at most to the time of other work.
+    pub const BACKGROUND_DELAY_MAX: f32 = 0.25;
     /// Recent work is remembered for a few dashboards' time, so that it evens out while backlogs are near zero.
     pub const RECENT_HALF_LIFE: Duration = Duration::from_secs(2);
 

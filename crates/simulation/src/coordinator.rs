@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use berth_protocol::query::{Failure, Renew};
 use berth_scheduler::admission::{AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Verdict};
+use berth_scheduler::load::Burden;
 use berth_scheduler::supervisor::{
     Action, Activity, Cause, Delivery, Event, InputSources, Order, Role, Sizes, Sources, Step, Supervisor,
 };
@@ -50,7 +51,7 @@ struct Query {
 
 struct Call {
     worker: WorkerId,
-    cost_us: u64,
+    burden: Burden,
     sent: Duration,
 }
 
@@ -95,8 +96,8 @@ impl Coordinator {
                 let mut verdicts = Vec::new();
                 if let Some(call) = query.calls.remove(&attempt).filter(|_| !is_kept) {
                     self.fleet.tracker.observe(call.worker, load);
-                    self.fleet.tracker.release(call.worker, call.cost_us);
-                    verdicts = self.admission.progress(network.now, id.sequence, call.cost_us);
+                    self.fleet.tracker.release(call.worker, call.burden);
+                    verdicts = self.admission.progress(network.now, id.sequence, call.burden.cost_us);
                 }
                 let event = match outcome {
                     Ok((output_stats, rows)) => {
@@ -262,7 +263,7 @@ impl Coordinator {
             assert!(outcome.is_none(), "{action:?} after the query's end");
             match action {
                 Action::Run(order) => {
-                    self.fleet.tracker.reserve(order.worker, order.task.cost_us, order.cause);
+                    self.fleet.tracker.reserve(order.worker, burden(&order), order.cause);
                     network.send(self.node, Node::Worker(order.worker), query.call(id, order, now));
                 }
                 Action::Abort { attempt, worker } | Action::Free { attempt, worker } => {
@@ -284,7 +285,7 @@ impl Coordinator {
 
     fn end(&mut self, id: QueryId, outcome: Outcome, network: &mut Network) {
         let Some(query) = self.queries.remove(&id) else { return };
-        query.calls.values().for_each(|call| self.fleet.tracker.release(call.worker, call.cost_us));
+        query.calls.values().for_each(|call| self.fleet.tracker.release(call.worker, call.burden));
         query
             .touched
             .iter()
@@ -300,8 +301,7 @@ impl Query {
         self.attempts += 1;
         self.touched.insert(order.worker);
         self.client.note(&order);
-        self.calls
-            .insert(order.attempt, Call { worker: order.worker, cost_us: order.task.cost_us, sent: now });
+        self.calls.insert(order.attempt, Call { worker: order.worker, burden: burden(&order), sent: now });
         let share =
             |sources: &Option<_>| sources.as_ref().map_or(Rc::default(), |sources| self.share(sources));
         Message::Run { query: id, inline: order.task.input_sources.iter().map(share).collect(), order }
@@ -378,4 +378,9 @@ fn check_orders(actions: &[Action], network: &mut Network) {
             _ => {}
         }
     }
+}
+
+/// A simulated worker has no background.
+fn burden(order: &Order) -> Burden {
+    Burden { cost_us: order.task.cost_us, background_us: 0 }
 }

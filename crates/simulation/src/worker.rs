@@ -120,6 +120,7 @@ impl Worker {
         let others = running.filter(|attempt| attempt.coordinator != asker);
         WorkerLoad {
             others_us: others.map(|attempt| attempt.order.task.cost_us).sum(),
+            others_background_us: 0,
             slowdown: self.slowdown(network),
             is_draining: false,
             has_failed_disk: false,

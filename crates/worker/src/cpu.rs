@@ -17,6 +17,7 @@
 //! ```
 //!
 //! The kernel divides the cores between the two sets of threads. It favours short queries, and never starves long ones.
+//! Within the background, **batch** work gives way likewise: writes, and queries past 1.5 s for each thread.
 //!
 //! Invariant: a job has at most one quantum queued. A job that is dropped goes to the front, to free its memory at once.
 
@@ -28,7 +29,8 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use async_task::{Runnable, Task};
-use berth_protocol::query::Urgency;
+use berth_protocol::query::{Run, Urgency};
+use berth_scheduler::tuning::FOREGROUND_US_FOR_EACH_THREAD;
 use berth_telemetry::thread_cpu_time;
 use berth_types::{Error, Result, Share};
 use futures::FutureExt;
@@ -38,23 +40,27 @@ use tokio::runtime::Handle;
 use crate::run_queue::{self, Priority, RunQueue};
 use crate::slowdown::SlowdownMeter;
 
-const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
 /// Each microsecond that a query uses of every thread postpones its deadline by this many.
 const DEADLINE_LATER_BY: u64 = 30;
-/// Jobs that have begun hold memory. With more of them than this, deadlines are not postponed, so that some finish.
+/// Jobs that have begun hold memory. With more of them than this in one queue, deadlines are postponed by what queries were
+/// expected to use. That order stands still, so some finish.
 const BEGUN_FOR_EACH_THREAD: usize = 8;
 /// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
 const FOREGROUND_NICENESS: i32 = 3;
 /// About a fifth of a core that it has to share with the foreground.
 const BACKGROUND_NICENESS: i32 = 10;
+/// A query that has used more than this cannot be a dashboard that is still in time.
+const BATCH_US_FOR_EACH_THREAD: u64 = 1_500_000;
+/// Batch work counts so many times against its share. So it too gets a fifth of what it has to share with shorter work.
+const BATCH_PRICE: u64 = 4;
 
 pub struct Cpu {
     threads: usize,
     began: Instant,
     runtime: Handle,
     last_job: AtomicU64,
-    /// Each job that has had a quantum holds a reference, until it ends.
-    begun: Arc<()>,
+    /// For the foreground and the background. Each job that has had a quantum holds a reference to one, until it ends.
+    begun: [Arc<()>; 2],
     foreground: OnceLock<Arc<RunQueue>>,
     background: OnceLock<Arc<RunQueue>>,
     meter: Arc<Mutex<SlowdownMeter>>,
@@ -64,7 +70,10 @@ pub struct Cpu {
 pub struct CpuAccount {
     deadline_us: i64,
     is_background: bool,
+    is_write: bool,
     share: Share,
+    /// What the query will have used here by the end of this attempt, if its estimate is right.
+    expected_us: u64,
     own_us: AtomicU64,
     query_us: Arc<AtomicU64>,
 }
@@ -87,7 +96,7 @@ impl Cpu {
             began: Instant::now(),
             runtime: Handle::current(),
             last_job: AtomicU64::new(0),
-            begun: Arc::default(),
+            begun: Default::default(),
             foreground: OnceLock::new(),
             background: OnceLock::new(),
             meter: Arc::new(Mutex::new(SlowdownMeter::new(threads))),
@@ -117,13 +126,24 @@ impl Cpu {
     }
 
     pub fn open_account(&self, urgency: Urgency, query_us: Arc<AtomicU64>) -> Arc<CpuAccount> {
-        Arc::new(CpuAccount {
+        Arc::new(self.account(urgency, 0, query_us))
+    }
+
+    pub fn open_account_for(&self, run: &Run, query_us: Arc<AtomicU64>) -> Arc<CpuAccount> {
+        let account = self.account(run.limits.urgency, run.cost_us, query_us);
+        Arc::new(CpuAccount { is_write: run.limits.is_write, ..account })
+    }
+
+    fn account(&self, urgency: Urgency, cost_us: u64, query_us: Arc<AtomicU64>) -> CpuAccount {
+        CpuAccount {
             deadline_us: self.began.elapsed().as_micros() as i64 + urgency.deadline_in_us,
             is_background: urgency.is_background,
+            is_write: false,
             share: urgency.share,
+            expected_us: query_us.load(Relaxed).saturating_add(cost_us),
             own_us: AtomicU64::new(0),
             query_us,
-        })
+        }
     }
 
     pub fn spawn<T: Send + 'static>(
@@ -139,15 +159,32 @@ impl Cpu {
         Job { cpu: self.clone(), number, task: Some(task) }
     }
 
+    /// By its query, for each thread.
+    fn used_us(&self, account: &CpuAccount) -> u64 {
+        account.query_us.load(Relaxed) / self.threads as u64
+    }
+
+    fn is_background(&self, account: &CpuAccount) -> bool {
+        account.is_background || self.used_us(account) > FOREGROUND_US_FOR_EACH_THREAD
+    }
+
+    fn is_batch(&self, account: &CpuAccount) -> bool {
+        account.is_write && self.is_background(account) || self.used_us(account) > BATCH_US_FOR_EACH_THREAD
+    }
+
     fn enqueue(&self, account: &CpuAccount, job: u64, quantum: Runnable) {
-        let used_us = account.query_us.load(Relaxed) / self.threads as u64;
-        let queue = match account.is_background || used_us > FOREGROUND_US_FOR_EACH_THREAD {
+        let is_background = self.is_background(account);
+        let queue = match is_background {
             true => self.background.get_or_init(|| self.start("background", BACKGROUND_NICENESS)),
             false => self.foreground(),
         };
         self.meter.lock().quantum_waits();
-        let is_crowded = Arc::strong_count(&self.begun) > BEGUN_FOR_EACH_THREAD * self.threads;
-        let later_us = if is_crowded { 0 } else { used_us * DEADLINE_LATER_BY };
+        let begun = Arc::strong_count(&self.begun[usize::from(is_background)]);
+        let size_us = match begun > BEGUN_FOR_EACH_THREAD * self.threads {
+            true => (account.expected_us / self.threads as u64).min(FOREGROUND_US_FOR_EACH_THREAD),
+            false => self.used_us(account),
+        };
+        let later_us = size_us * DEADLINE_LATER_BY;
         queue.push(
             account.share,
             Priority { deadline_us: account.deadline_us + later_us as i64, job },
@@ -156,7 +193,7 @@ impl Cpu {
     }
 
     async fn metered<F: Future>(self: Arc<Self>, account: Arc<CpuAccount>, work: F) -> Result<F::Output> {
-        let _begun = self.begun.clone();
+        let mut begun = None;
         let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
         std::future::poll_fn(|context| {
             let before = thread_cpu_time();
@@ -165,7 +202,10 @@ impl Cpu {
             account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
             account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
             self.meter.lock().got(used);
-            run_queue::charge(used.as_micros() as u64);
+            begun.replace(self.begun[usize::from(self.is_background(&account))].clone());
+            run_queue::charge(
+                used.as_micros() as u64 * if self.is_batch(&account) { BATCH_PRICE } else { 1 },
+            );
             account.share.limits.check_cpu_time(account.query_us.load(Relaxed))?;
             poll.map_err(Error::from_panic)
         })
@@ -290,6 +330,39 @@ mod tests {
         drop(release);
         let at_once = futures::future::try_join_all(jobs).await.unwrap().into_iter().max().unwrap();
         assert!(at_once <= BEGUN_FOR_EACH_THREAD + 1, "{at_once}");
+    }
+
+    /// In which a younger job that is short, and an older one that is as `account` says, run beside jobs that wait.
+    async fn order_beside(are_background: bool, cost_us: u64, used_us: u64) -> Vec<&'static str> {
+        let (cpu, order) = (Cpu::new(1), Arc::new(Mutex::new(Vec::new())));
+        let urgency = |deadline_in_us, is_background| Urgency {
+            deadline_in_us,
+            is_background,
+            share: Share::of_role(""),
+        };
+        let crowd = || cpu.open_account(urgency(0, are_background), Arc::default());
+        let _crowd =
+            [(); 2 * BEGUN_FOR_EACH_THREAD].map(|()| cpu.spawn(crowd(), std::future::pending::<()>()));
+        cpu.spawn(crowd(), async {}).await.unwrap();
+        let (release, _occupier) = occupy(&cpu);
+        let long = cpu.account(urgency(0, false), cost_us, Arc::new(used_us.into()));
+        let short = CpuAccount {
+            deadline_us: long.deadline_us + 1,
+            ..cpu.account(urgency(0, false), 0, Arc::default())
+        };
+        let jobs = [("long", long), ("short", short)].map(|(name, account)| {
+            let order = order.clone();
+            cpu.spawn(account.into(), async move { order.lock().push(name) })
+        });
+        drop(release);
+        futures::future::try_join_all(jobs).await.unwrap();
+        order.lock().clone()
+    }
+
+    #[tokio::test]
+    async fn a_short_job_passes_a_long_one_in_a_crowd_too() {
+        assert_eq!(order_beside(true, 0, 100_000).await, ["short", "long"]);
+        assert_eq!(order_beside(false, 100_000, 0).await, ["short", "long"]);
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use berth_scheduler::load::Burden;
 use berth_types::{AttemptId, FragmentId, Incarnation, QueryId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,7 +18,7 @@ pub struct Listing {
 struct State {
     next_key: u64,
     entries: FxHashMap<u64, Entry>,
-    backlog_us: FxHashMap<Incarnation, u64>,
+    backlogs: FxHashMap<Incarnation, Burden>,
 }
 
 #[derive(Clone, Copy)]
@@ -31,8 +32,15 @@ pub struct Entry {
 #[derive(Clone, Copy, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Kind {
-    Instance { cost_us: u64 },
-    Buffer { rows: u64, bytes: u64 },
+    Instance {
+        cost_us: u64,
+        #[serde(skip)]
+        background_us: u64,
+    },
+    Buffer {
+        rows: u64,
+        bytes: u64,
+    },
 }
 
 /// Takes its entry off the listing when it is dropped.
@@ -47,8 +55,10 @@ impl Listing {
         let key = state.next_key;
         state.next_key += 1;
         state.entries.insert(key, entry);
-        if let Kind::Instance { cost_us } = entry.kind {
-            *state.backlog_us.entry(entry.query.coordinator).or_default() += cost_us;
+        if let Kind::Instance { cost_us, background_us } = entry.kind {
+            let backlog = state.backlogs.entry(entry.query.coordinator).or_default();
+            backlog.cost_us += cost_us;
+            backlog.background_us += background_us;
         }
         Listed { listing: self.clone(), key }
     }
@@ -61,9 +71,13 @@ impl Listing {
         self.state.lock().entries.values().copied().collect()
     }
 
-    pub fn backlog_of_others_us(&self, asker: Incarnation) -> u64 {
+    pub fn backlog_of_others(&self, asker: Incarnation) -> Burden {
         let state = self.state.lock();
-        state.backlog_us.iter().filter(|(coordinator, _)| **coordinator != asker).map(|(_, us)| us).sum()
+        let others = state.backlogs.iter().filter(|(coordinator, _)| **coordinator != asker);
+        Burden {
+            cost_us: others.clone().map(|(_, backlog)| backlog.cost_us).sum(),
+            background_us: others.map(|(_, backlog)| backlog.background_us).sum(),
+        }
     }
 }
 
@@ -71,10 +85,12 @@ impl Drop for Listed {
     fn drop(&mut self) {
         let mut state = self.listing.state.lock();
         let entry = state.entries.remove(&self.key).expect("an entry is removed once");
-        if let Kind::Instance { cost_us } = entry.kind {
-            let backlog_us = state.backlog_us.remove(&entry.query.coordinator).unwrap_or(0) - cost_us;
-            if backlog_us > 0 {
-                state.backlog_us.insert(entry.query.coordinator, backlog_us);
+        if let Kind::Instance { cost_us, background_us } = entry.kind {
+            let mut backlog = state.backlogs.remove(&entry.query.coordinator).unwrap_or_default();
+            backlog.cost_us -= cost_us;
+            backlog.background_us -= background_us;
+            if backlog.cost_us > 0 {
+                state.backlogs.insert(entry.query.coordinator, backlog);
             }
         }
     }

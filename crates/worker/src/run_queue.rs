@@ -20,6 +20,10 @@ pub const STACK_BYTES: usize = 16 << 20;
 /// Each thread that has stepped aside holds a batch that no memory limit counts.
 const ASIDE_FOR_EACH_THREAD_MAX: usize = 12;
 const ASIDE_NICENESS: i32 = 12;
+/// Linux gives 3 ms at most by default.
+const LONG_SLICE: Duration = Duration::from_millis(5);
+/// Threads with short work had better finish it than be interrupted.
+const LONG_SLICE_NICENESS_MIN: i32 = 10;
 /// Well beyond the longest call that cannot be interrupted.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
@@ -167,4 +171,24 @@ pub fn step_aside() -> bool {
 /// On Linux, of the calling thread alone.
 fn lower_priority(niceness: i32) {
     let _ = setpriority_process(None, getpriority_process(Some(getpid())).unwrap_or(0) + niceness);
+    if niceness >= LONG_SLICE_NICENESS_MIN {
+        lengthen_slice();
+    }
+}
+
+/// Niceness sets only a thread's part of a core. Since Linux 6.12, one that wakes takes the core at once if it has the shorter slice.
+#[expect(unsafe_code)]
+fn lengthen_slice() {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: getpriority_process(None).unwrap_or(0),
+        sched_runtime: LONG_SLICE.as_nanos() as u64,
+        sched_policy: 0,
+        sched_priority: 0,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `size` bytes, and changes only how this thread is scheduled.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

@@ -13,6 +13,7 @@ use berth_protocol::query::{
 };
 use berth_replication::Replicas;
 use berth_rpc::{Backlog, Network, Router, Server, Unsent};
+use berth_scheduler::load::Burden;
 use berth_scheduler::tuning::lease::RENEW_EVERY;
 use berth_storage::DiskAccount;
 use berth_telemetry::gauge;
@@ -260,18 +261,21 @@ impl Worker {
     ) -> Result<Done, Failure> {
         let began = Instant::now();
         self.resources.metrics.instances.inc();
+        let threads = self.resources.cpu.threads() as u32;
+        let Burden { cost_us, background_us } =
+            Burden::new(run.cost_us, run.limits.urgency.is_background, threads);
         let entry = Entry {
             query: run.query,
             fragment: run.fragment,
             attempt: run.attempt,
-            kind: Kind::Instance { cost_us: run.cost_us },
+            kind: Kind::Instance { cost_us, background_us },
         };
         let attempt = Arc::new(Attempt {
             worker: self.resources.clone(),
             memory: registration.shared.memory.clone(),
             memory_bytes_max,
             memory_lock: registration.shared.memory_lock.clone(),
-            account: self.resources.cpu.open_account(run.limits.urgency, registration.shared.cpu_us.clone()),
+            account: self.resources.cpu.open_account_for(&run, registration.shared.cpu_us.clone()),
             disk: Arc::new(DiskAccount::of(run.limits.urgency.share, run.limits.urgency.is_background)),
             cancel: registration.cancel.clone(),
             profile: run.is_profiled.then(Profile::default),
@@ -339,9 +343,10 @@ impl Worker {
     }
 
     fn load(&self, asker: Incarnation) -> WorkerLoad {
-        let others_us = self.listing.backlog_of_others_us(asker);
+        let others = self.listing.backlog_of_others(asker);
         WorkerLoad {
-            others_us,
+            others_us: others.cost_us,
+            others_background_us: others.background_us,
             slowdown: self.resources.cpu.slowdown(),
             is_draining: self.is_draining.load(Relaxed),
             has_failed_disk: self.resources.replicas.check_disk().is_err(),

@@ -215,7 +215,10 @@ impl QueryExecution {
     fn start(&mut self, order: Order) -> Result<()> {
         let Order { attempt, worker, task, program, cause, inline_bytes_max } = order;
         let coordinator = self.workers.coordinator.clone();
-        let reservation = coordinator.fleet.reserve(worker, task.cost_us, cause);
+        let mut urgency = self.permit.urgency();
+        // Only a large write is made on the workers.
+        urgency.is_background |= self.write.is_some();
+        let reservation = coordinator.fleet.reserve(worker, task.cost_us, urgency.is_background, cause);
         let (job, input_sources) = self.job(&task, &program)?;
         // Each message has a copy of its own, and there may be hundreds.
         let program_bytes = if let Job::Fragment(encoded) = &job { encoded.len() } else { 0 };
@@ -225,9 +228,6 @@ impl QueryExecution {
             Some((plan, run)) => (plan.orders(run, self.supervisor.graph(), &task)?, plan.rows_max(&task)),
             None => (None, task.rows_max),
         };
-        let mut urgency = self.permit.urgency();
-        // Only a large write is made on the workers.
-        urgency.is_background |= self.write.is_some();
         let run = Run {
             write,
             query: self.live.id,
@@ -248,6 +248,7 @@ impl QueryExecution {
                 is_sorted: graph.assembly.is_sorted && task.fragment.index() + 1 == graph.fragments.len(),
                 memory_bytes_max: self.workers.settings.planner.memory_bytes,
                 urgency,
+                is_write: self.live.is_write,
                 timeout: self.fetch_timeout(),
             },
         };

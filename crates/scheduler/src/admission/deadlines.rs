@@ -53,7 +53,7 @@ impl Deadlines {
     }
 
     /// How far a cost stands out from recent queries', from zero to one.
-    fn unusualness(&self, cost_us: u64) -> f64 {
+    pub fn unusualness(&self, cost_us: u64) -> f64 {
         let mut recent = Vec::from_iter(self.recent_costs_us.iter().copied().chain([0]));
         let costlier = recent.len() / USUAL_ONE_IN;
         let (_, usual_us, _) = recent.select_nth_unstable_by(costlier, |one, other| other.cmp(one));

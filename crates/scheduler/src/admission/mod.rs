@@ -168,6 +168,8 @@ impl AdmissionQueue {
         let Estimate { least_us, likely_us, scans } = estimate;
         self.activate(now, share);
         let class = self.class_of(least_us);
+        // Workers let the usual queries pass a far costlier one, so those need not wait for it here.
+        let ahead_us = (least_us as f64 * (1.0 - self.deadlines.unusualness(least_us))) as u64;
         let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
         let deadline = match class {
             Class::Heavy => now + slack,
@@ -184,7 +186,7 @@ impl AdmissionQueue {
             _ if share.limits.concurrency.is_some() => vec![ticket],
             // No query waits behind work that runs in the background.
             (true, Class::Heavy) => pacer.arrive(now, ticket, deadline, 0),
-            (true, _) => pacer.arrive(now, ticket, deadline, least_us),
+            (true, _) => pacer.arrive(now, ticket, deadline, ahead_us),
         };
         (priority, self.pass_on(released))
     }
@@ -386,6 +388,23 @@ mod tests {
         };
         (0..150).for_each(|ticket| _ = slack_ms(ticket, 10_000));
         assert_eq!([slack_ms(150, 400_000), slack_ms(151, 4_000_000)], [500, 10_000]);
+    }
+
+    #[test]
+    fn usual_queries_wait_for_each_other_and_not_for_far_costlier_ones() {
+        let (mut queue, now) =
+            (AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0)), Duration::ZERO);
+        queue.tick(now, 3.0, 3);
+        let goes = |queue: &mut AdmissionQueue, ticket, cost_us| {
+            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
+            !queue.arrive(now, ticket, Share::of_role(""), estimate).1.is_empty()
+        };
+        for ticket in 0..200 {
+            assert!(goes(&mut queue, ticket, 10_000));
+            queue.leave(now, ticket);
+        }
+        assert!((200..207).all(|ticket| goes(&mut queue, ticket, 300_000)));
+        assert_eq!((207..250).filter(|ticket| goes(&mut queue, *ticket, 10_000)).count(), 10);
     }
 
     #[test]

@@ -10,6 +10,9 @@
 //! Charging at once is what prevents herding: of 150 queries that arrive together, each sees the choices of those
 //! before it. Every `reserve` is followed by one `release` of the same cost, so an idle tracker's intended load is
 //! zero.
+//!
+//! Work in the foreground does not wait for a backlog in the background, and so is shown next to none of it. Otherwise every
+//! dashboard would go to the one worker that has least of a long job left.
 
 mod failure_detector;
 mod hedge_budget;
@@ -26,8 +29,11 @@ use self::speed_factors::SpeedFactors;
 pub use self::speed_factors::SpeedSample;
 use crate::placement::{Choice, Health, Policy, Work, WorkerView};
 use crate::supervisor::{Cause, HedgeReason};
+use crate::tuning::FOREGROUND_US_FOR_EACH_THREAD;
 use crate::tuning::lease::TERM;
-use crate::tuning::load::{RECENT_HALF_LIFE, SLOWDOWN_NOTICED, SPEED_SAMPLE_COST_US_MIN};
+use crate::tuning::load::{
+    BACKGROUND_DELAY_MAX, RECENT_HALF_LIFE, SLOWDOWN_NOTICED, SPEED_SAMPLE_COST_US_MIN,
+};
 
 /// One coordinator's record of every worker, which all its queries share.
 #[derive(Default)]
@@ -49,10 +55,26 @@ pub struct Membership {
     pub is_removed: bool,
 }
 
+/// What attempts add to their worker's backlog.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Burden {
+    pub cost_us: u64,
+    /// The part of that which will run in the background.
+    pub background_us: u64,
+}
+
+impl Burden {
+    pub fn new(cost_us: u64, is_background: bool, cores: u32) -> Burden {
+        let foreground_us = if is_background { 0 } else { FOREGROUND_US_FOR_EACH_THREAD * u64::from(cores) };
+        Burden { cost_us, background_us: cost_us.saturating_sub(foreground_us) }
+    }
+}
+
 struct WorkerState {
     membership: Membership,
     intended_us: u64,
-    /// All that this coordinator has given the worker, fading with age.
+    intended_background_us: u64,
+    /// All that this coordinator has given the worker's foreground, fading with age.
     recent_us: f32,
     observed: WorkerLoad,
     /// Whether `observed` has come in since the last tick.
@@ -93,20 +115,27 @@ impl LoadTracker {
     }
 
     /// Charges an attempt to its worker, and returns the backlog that the attempt finds there.
-    pub fn reserve(&mut self, worker: WorkerId, cost_us: u64, cause: Cause) -> u64 {
+    pub fn reserve(
+        &mut self,
+        worker: WorkerId,
+        Burden { cost_us, background_us }: Burden,
+        cause: Cause,
+    ) -> u64 {
         if cause == Cause::First {
             self.hedge_budget.earn(cost_us);
         }
         let backlog_us = self.views[worker.index()].backlog_us;
         self.update(worker, |state| {
             state.intended_us += cost_us;
-            state.recent_us += cost_us as f32;
+            state.intended_background_us += background_us;
+            state.recent_us += (cost_us - background_us) as f32;
         });
         backlog_us
     }
 
-    pub fn release(&mut self, worker: WorkerId, cost_us: u64) {
+    pub fn release(&mut self, worker: WorkerId, Burden { cost_us, background_us }: Burden) {
         self.update(worker, |state| {
+            state.intended_background_us -= background_us;
             state.intended_us =
                 state.intended_us.checked_sub(cost_us).expect("a reservation is released once")
         });
@@ -166,9 +195,11 @@ impl LoadTracker {
 
     /// The workers as placement should see them for this `work`.
     pub fn views_for(&self, work: &[Work], policy: Policy) -> Vec<WorkerView> {
+        let costs_us = work.iter().map(|work| work.cost_us);
+        let mean_us = costs_us.clone().sum::<f32>() / self.views.len() as f32;
         // A light fragment's time goes in fixed costs and queues, of which speed factors say nothing.
-        let is_heavy = work.iter().map(|work| work.cost_us).sum::<f32>()
-            > SPEED_SAMPLE_COST_US_MIN * self.views.len() as f32;
+        let is_heavy = mean_us > SPEED_SAMPLE_COST_US_MIN;
+        let instance_us = costs_us.fold(mean_us, f32::max);
         let view = |(worker, (view, state)): (WorkerId, (&WorkerView, &WorkerState))| {
             if policy.choice == Choice::LeastLoaded {
                 return WorkerView { backlog_us: state.reported_us, slowdown: 1.0, ..*view };
@@ -177,7 +208,8 @@ impl LoadTracker {
                 if is_heavy && policy.uses_speed_factors { self.speed_factors.of(worker) } else { 1.0 };
             // Squared, because giving a slow worker too little wastes part of one machine, while giving it too
             // much sets every query's latency.
-            WorkerView { slowdown: view.slowdown * view.slowdown * factor, ..*view }
+            let slowdown = view.slowdown * view.slowdown * factor;
+            WorkerView { slowdown, backlog_us: view.backlog_us - state.passed_us(instance_us), ..*view }
         };
         (0..).map(WorkerId).zip(self.views.iter().zip(&self.workers)).map(view).collect()
     }
@@ -241,6 +273,8 @@ impl LoadTracker {
     fn update(&mut self, worker: WorkerId, change: impl FnOnce(&mut WorkerState)) {
         let state = &mut self.workers[worker.index()];
         change(state);
+        state.observed.others_background_us =
+            state.observed.others_background_us.min(state.observed.others_us);
         let slowdown = state.observed.slowdown / self.median_slowdown.max(1.0);
         self.views[worker.index()] = WorkerView {
             zone: state.membership.zone,
@@ -271,9 +305,11 @@ impl WorkerState {
         WorkerState {
             membership,
             intended_us: 0,
+            intended_background_us: 0,
             recent_us: 0.0,
             observed: WorkerLoad {
                 others_us: 0,
+                others_background_us: 0,
                 slowdown: 1.0,
                 is_draining: false,
                 has_failed_disk: false,
@@ -301,6 +337,15 @@ impl WorkerState {
         }
     }
 
+    /// The part of the backlog that an instance of this cost does not wait for.
+    fn passed_us(&self, instance_us: f32) -> u64 {
+        if Burden::new(instance_us as u64, false, self.membership.cores).background_us > 0 {
+            return 0;
+        }
+        let background_us = self.intended_background_us + self.observed.others_background_us;
+        background_us.saturating_sub((BACKGROUND_DELAY_MAX * instance_us) as u64)
+    }
+
     fn age(&mut self, elapsed: Duration) {
         self.recent_us *= 0.5f32.powf(elapsed.div_duration_f32(RECENT_HALF_LIFE));
         // A worker that is avoided for its backlog sends no replies, and would be avoided long after it is idle.
@@ -308,5 +353,27 @@ impl WorkerState {
             let done_us = elapsed.as_micros() as f32 * self.membership.cores as f32 / self.observed.slowdown;
             self.observed.others_us = self.observed.others_us.saturating_sub(done_us as u64);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_long_work_sees_a_backlog_in_the_background() {
+        let mut tracker = LoadTracker::default();
+        for (worker, is_background) in [(WorkerId(0), true), (WorkerId(1), false)] {
+            let membership = Membership { zone: Zone(0), cores: 1, is_removed: false };
+            tracker.set_membership(Duration::ZERO, worker, membership);
+            tracker.reserve(worker, Burden::new(5_000_000, is_background, 1), Cause::First);
+        }
+        let seen_ms = |cost_us| {
+            let work = Work { partition: 0, skew_split: None, cost_us, may_be_copied: true };
+            Vec::from_iter(
+                tracker.views_for(&[work], Policy::default()).iter().map(|it| it.backlog_us / 1000),
+            )
+        };
+        assert_eq!([seen_ms(8_000.0), seen_ms(800_000.0)], [[2, 152], [5000, 5000]]);
     }
 }

@@ -50,7 +50,7 @@ const HELD_BYTES_MAX: usize = 12 << 20;
 const LOOKUP_KEYS_MAX: usize = 1024;
 /// A scan that finds no rows gives its thread back after it has decoded from this many.
 const ROWS_BETWEEN_YIELDS: usize = 1 << 19;
-/// A condition may take any time for a row, so a scan that has one also looks at the clock.
+/// Or after this long, since it may also search any number of cached rows, and a condition may take any time.
 const TIME_BETWEEN_YIELDS: Duration = Duration::from_millis(2);
 
 /// The rows of some buckets, in no order. After an error it yields nothing more.
@@ -263,7 +263,7 @@ impl Reading {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            began = began.or_else(|| self.filter.has_conditions().then(Instant::now));
+            began.get_or_insert_with(Instant::now);
             let waiting_bytes: u64 = self.waiting.iter().map(|(.., bytes)| bytes).sum();
             let may_go_ahead = self.waiting.len() < WAITING_GROUPS_MAX && waiting_bytes < WAITING_BYTES_MAX;
             let may_begin = self.reader.tally.bytes() <= HELD_BYTES_MAX || self.waiting.is_empty();
