@@ -30,3 +30,18 @@ A key that is there still costs its page, which was 64 KiB of text and 60 µs. T
 
 `crates/storage/tests/changes/indexed.rs` replaces every key of each type through the index. It also flips, tears, zeroes, rotates, splices, swaps and deletes runs, among restarts, seals, merges and widened
 columns, and counts the rows after each commit.
+
+## What it measured
+
+`bench/run uuids`: the worker's CPU µs for a key, in commits of 100, of which half replace a row. Each figure is one run on a busy host.
+
+| Rows | Before | Short pages alone | Now |
+|---|---|---|---|
+| 0.3 million | 208 | | 28 |
+| 3 million | 728 | | 37 |
+| 30 million | 1,650 (26 files) | 1,318 (44 files) | 49, 51 and 39 (45 to 57 files) |
+
+About 25 µs of that is a hundredth of the commit's own cost, and 10 is half a page of zstd. The first row gains from [the cache](fed-tables.md), and has no index to speak of. Among 30 million rows, a key of a commit of 10,000
+went from 135 µs to between 15 and 35, and a `SELECT` by the key from 16 ms to 5. Loading them all took 3.5 µs a row, where the last million used to take 100.
+
+A load still pays by the table's size: each of its segments reads a page of every run for each key, or all of a smaller run.

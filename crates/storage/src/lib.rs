@@ -36,6 +36,7 @@ mod liveness;
 mod log;
 mod memtable;
 mod merging;
+mod pace;
 mod part;
 mod pieces;
 mod prefetch;

@@ -13,6 +13,7 @@ use crate::Contents;
 use crate::budget::Budget;
 use crate::contents::Digest;
 use crate::memtable::{Memtable, substitute};
+use crate::pace::Pace;
 use crate::proof::{Below, Entry, Proof};
 use crate::stored::Segment;
 use crate::written::{Record, Written, is_record};
@@ -30,6 +31,7 @@ pub(crate) struct Replica {
     /// Seals that may be published, each with the pack that records it.
     pub candidates: Vec<(Link, u64)>,
     pub memtables: Vec<Memtable>,
+    pub pace: Pace,
     pub written: Written,
     /// The last intent whose head it held: its version, and that head's height.
     pub last_voted: Option<(Version, u64)>,

@@ -221,6 +221,7 @@ impl Store {
                 heads.iter().map(|&(bucket, _)| replicas.get(&ReplicaKey { table, bucket })).collect();
             for replica in held.iter().flatten() {
                 replica.touch();
+                replica.pace.count_scan();
                 replica.entries.last().map(prefetch);
             }
             let proved = held

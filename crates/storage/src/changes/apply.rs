@@ -42,7 +42,7 @@ impl<'a> Derivation<'a> {
     pub fn find_duplicate(&self, insert: &Lookup) -> Result<Option<Violation>> {
         let mut duplicate = insert.probe.duplicates.iter().copied().find(|row| *row != NONE);
         for part in &self.parts {
-            if duplicate.is_none() {
+            if duplicate.is_none() && insert.may_meet(part) {
                 duplicate = self.store.live_matches(part, &insert.matches(&part.segment)?)?.first().copied();
             }
         }
@@ -60,7 +60,7 @@ impl<'a> Derivation<'a> {
         }
         let (mut hits, mut late) =
             (Hits { change: segment.label.id, targets: Vec::new() }, RoaringBitmap::new());
-        let is_upsert = effect.operation == Operation::Upsert;
+        let (is_upsert, mut has_emptied_any) = (effect.operation == Operation::Upsert, false);
         let has_same_key =
             |marker: &&Arc<Segment>| marker.effect.as_ref().is_some_and(|it| it.key == effect.key);
         let markers = Vec::from_iter(self.traces.markers.iter().filter(|_| is_upsert).filter(has_same_key));
@@ -74,7 +74,7 @@ impl<'a> Derivation<'a> {
                     unspent[found.row as usize] = NONE;
                 }
             }
-            for part in &mut self.parts {
+            for part in self.parts.iter_mut().filter(|part| lookup.may_meet(part)) {
                 let (mut rows, mut bitmaps) = (Vec::new(), Bitmaps::default());
                 for found in lookup.matches(&part.segment)?.iter() {
                     let row = &mut unspent[found.row as usize];
@@ -90,16 +90,19 @@ impl<'a> Derivation<'a> {
                     *row = lookup.probe.duplicates[*row as usize];
                 }
                 if !rows.is_empty() {
+                    has_emptied_any |= part.live_rows() == 0;
                     rows.sort_unstable();
                     hits.targets.push((part.segment.label.id, RoaringBitmap::from_iter(rows)));
                 }
             }
         }
         self.traces.markers.extend(segment.is_marker().then(|| segment.clone()));
-        if is_upsert {
+        if is_upsert && late.len() < segment.rows {
             self.parts.push(Part::new(segment.clone(), (!late.is_empty()).then(|| Deleted::from(late))));
         }
-        self.parts.retain(|part| part.live_rows() > 0);
+        if has_emptied_any {
+            self.parts.retain(|part| part.live_rows() > 0);
+        }
         let count = hits.targets.iter().map(|(_, rows)| rows.len()).sum();
         self.traces.hits.extend((count > 0).then(|| Arc::new(hits)));
         Ok(count)

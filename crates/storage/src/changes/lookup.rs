@@ -26,7 +26,6 @@ use berth_types::{
 };
 
 use super::indexed::{Hit, Questions};
-use crate::Store;
 use crate::check::Passes;
 use crate::digests::{digest_columns, digests};
 use crate::gate::Pass;
@@ -39,6 +38,7 @@ use crate::select::{Rows, Selection, overlap};
 use crate::stored::picking::Picking;
 use crate::stored::{Group, Segment};
 use crate::zone::Zone;
+use crate::{Part, Store};
 
 /// Of a whole row's columns, only so many are checked against zones, and only so many narrow a row group's rows.
 const PRUNING_COLUMNS_MAX: usize = 4;
@@ -126,6 +126,14 @@ impl<'a> Lookup<'a> {
         }
         let (digested, hashes) = Default::default();
         Ok(Lookup { store, change, key, probe, digested, ranked, rows, subject, questions, hashes, _pass })
+    }
+
+    /// By what a part knows of its segment, which it takes a few misses of the processor's cache to look at.
+    pub fn may_meet(&self, part: &Part) -> bool {
+        let first = self.ranked.first().filter(|first| part.is_sorted_by(first.position));
+        first.is_none_or(|first| {
+            first.zone.overlaps(&part.sort_zone) && !self.within(part.sort_zone).is_empty()
+        })
     }
 
     /// With the target's deleted rows. The target may be tombstones too.
