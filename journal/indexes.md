@@ -60,7 +60,11 @@ These are the worker's CPU ms, on a busy host.
 | 20 million (7,380) | 4 → 1 | 6.6 → 3.3 | 1.09 → 0.28 | 4.9 → 1.5 |
 | 202 million (74,784) | 35 → 3 | 6.3 → 3.3 | 8.38 → 0.42 | 97 → 4.4 |
 
-The three were not timed apart. By the bytes read, one key's 83 pages were 0.3 ms of its 8.4, and the rest was the visits. We had guessed the opposite.
+That run was the best, since building the index had just read every file's directory. Three more, each after a start, gave 0.42, 0.23 and 0.28 ms for one key among 2 million rows,
+and 0.47, 0.62 and 0.54 among 202 million, where each key's file is new to the cache. Three before those gave 0.71 to 0.82. A profile put 15% of that in the index's upkeep, which looked at every
+file every 2 s. It now passes over a table that has not changed.
+
+The three causes were not timed apart. By the bytes read, one key's 83 pages were 0.3 ms of its 8.4, and the rest was the visits. We had guessed the opposite.
 The old sizes include entries of segments that were gone, and the new index was built afresh. A run is now rewritten when a quarter of it is dead, and not half, so it takes 4.4 bytes a row at worst.
 
 ## How small an entry can be

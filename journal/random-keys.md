@@ -40,8 +40,11 @@ columns, and counts the rows after each commit.
 | 0.3 million | 208 | | 28 |
 | 3 million | 728 | | 37 |
 | 30 million | 1,650 (26 files) | 1,318 (44 files) | 49, 51 and 39 (45 to 57 files) |
+| 12 million, with `--pad 100` | | | 68 (15 files) |
+| 120 million, likewise | | | 51 (75 files) |
 
 About 25 µs of that is a hundredth of the commit's own cost, and 10 is half a page of zstd. The first row gains from [the cache](fed-tables.md), and has no index to speak of. Among 30 million rows, a key of a commit of 10,000
 went from 135 µs to between 15 and 35, and a `SELECT` by the key from 16 ms to 5. Loading them all took 3.5 µs a row, where the last million used to take 100.
 
+300 million rows were not run, for want of disk. Among 120 million, a key of a commit of 10,000 took 65 µs, and we do not know why that is more.
 A load still pays by the table's size: each of its segments reads a page of every run for each key, or all of a smaller run.

@@ -39,7 +39,7 @@ pub(crate) struct Replica {
     pub thinned_height: u64,
     /// To become a voter.
     pub invitation: Option<Invitation>,
-    /// Counts the links that it has been given, and the derivations.
+    /// Counts the links and segments that it has been given, and the derivations.
     pub clock: u64,
     /// Read or written since the collector last looked.
     pub used: AtomicBool,
@@ -181,6 +181,7 @@ impl Replica {
 
     /// Call [`Replica::prove`] afterwards if it replaced one, or if a link was waiting for it.
     pub fn add_segment(&mut self, segment: Arc<Segment>) -> bool {
+        self.clock += 1;
         let replaced = self.segments.insert(segment.label.id, segment).is_some();
         replaced || self.entries.iter().any(|entry| entry.proof == Proof::Incomplete)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use berth_types::hash::mix;
 use berth_types::{
     Bucket, Code, CommitId, Depth, Error, Head, Link, Operation, ReplicaKey, Result, SealedFile, SegmentId,
     TableId, Version,
@@ -181,13 +182,21 @@ impl Store {
     /// Drops the declared indexes that are not `wanted`, and brings each of the others one step nearer to covering its table.
     pub fn update_indexes(&self, wanted: &[IndexKey]) -> Result<IndexProgress> {
         self.log.check_directory().map_err(disk_error)?;
+        let stamp = |tables: &mut FxHashMap<TableId, u64>| {
+            for (key, replica) in self.replicas.read().iter() {
+                let own = [key.bucket.into(), replica.clock, replica.segments.len() as u64];
+                tables
+                    .entry(key.table)
+                    .and_modify(|all| *all ^= own.into_iter().fold(0, |hash, it| mix(hash ^ it)));
+            }
+        };
         let list = |tables: &mut FxHashMap<TableId, Vec<_>>| {
             for (key, replica) in self.replicas.read().iter() {
                 tables.entry(key.table).and_modify(|own| own.extend(replica.row_segments().cloned()));
             }
         };
         let check_room = |bytes| self.check_room(Purpose::Growth, bytes);
-        self.indexes.update(wanted, list, check_room, |segment, error| self.quarantine(segment, error))
+        self.indexes.update(wanted, stamp, list, check_room, |segment, error| self.quarantine(segment, error))
     }
 
     /// The packs that it begins from now on say so. Only the first call counts.

@@ -72,6 +72,8 @@ type Memo<K, V> = Vec<(Weak<K>, Arc<V>)>;
 pub(crate) struct Index {
     pub runs: Vec<Arc<Run>>,
     covered: FxHashMap<SegmentName, (u32, u32)>,
+    /// Its table's stamp and whether it was declared, when upkeep last left nothing to do; and the rows that it covered.
+    settled: Mutex<Option<((u64, bool), u64)>>,
     coverages: Mutex<FxHashMap<Bucket, Memo<Layer, Coverage>>>,
     inquiries: Mutex<Memo<[Contents], Inquiry>>,
 }

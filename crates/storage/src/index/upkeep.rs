@@ -45,10 +45,11 @@ struct Live {
 
 impl Indexes {
     /// Drops the declared indexes that are not `wanted`, and takes each of the others one step further. `list` fills in
-    /// the segments of some tables, and `failed` is told of one that cannot be read.
+    /// the segments of some tables, and `stamp` a number that changes with those. `failed` is told of one that cannot be read.
     pub fn update(
         &self,
         wanted: &[IndexKey],
+        stamp: impl FnOnce(&mut FxHashMap<TableId, u64>),
         list: impl FnOnce(&mut FxHashMap<TableId, Vec<Arc<Segment>>>),
         check_room: impl Fn(u64) -> Result<()>,
         failed: impl Fn(&Segment, &Error),
@@ -65,12 +66,23 @@ impl Indexes {
             FxHashMap::from_iter(self.all.read().keys().chain(demanded.keys()).map(undeclared));
         subjects
             .extend(wanted.iter().map(|&(table, column)| (Subject { table, columns: vec![column] }, true)));
+        let mut stamps = subjects.keys().map(|subject| (subject.table, 0)).collect();
+        if !subjects.is_empty() {
+            stamp(&mut stamps);
+        }
+        let (mut progress, mut outcome) = (IndexProgress::default(), Ok(()));
+        subjects.retain(|subject, &mut is_declared| {
+            let settled_rows = self.settled_rows(subject, (stamps[&subject.table], is_declared));
+            let settled_rows =
+                settled_rows.filter(|_| !swept.contains(&subject.table) && !demanded.contains_key(subject));
+            progress.indexed_rows += settled_rows.filter(|_| is_declared).unwrap_or(0);
+            settled_rows.is_none()
+        });
         let mut tables = subjects.keys().map(|subject| (subject.table, Vec::new())).collect();
         if !subjects.is_empty() {
             list(&mut tables);
         }
 
-        let (mut progress, mut outcome) = (IndexProgress::default(), Ok(()));
         for (subject, &is_declared) in &subjects {
             let segments =
                 tables[&subject.table].iter().filter(|it| is_worth_indexing(it, subject)).collect();
@@ -86,10 +98,14 @@ impl Indexes {
                 built = step.build(&mut runs, &mut waiting, &failed);
             }
             let fan_in_min = if waiting.is_empty() { 2 } else { BACKLOG_FAN_IN };
-            outcome =
-                outcome.and(built).and(step.merge(&mut runs, fan_in_min, swept.contains(&subject.table)));
+            let done = built.and(step.merge(&mut runs, fan_in_min, swept.contains(&subject.table)));
+            let indexed_rows: u64 = runs.iter().map(|live| live.rows).sum();
+            if let Some(index) = self.get(subject) {
+                let state = (stamps[&subject.table], is_declared);
+                *index.settled.lock() = (done.is_ok() && waiting.is_empty()).then_some((state, indexed_rows));
+            }
+            outcome = outcome.and(done);
             if is_declared {
-                let indexed_rows: u64 = runs.iter().map(|live| live.rows).sum();
                 progress.indexed_rows += indexed_rows;
                 progress.pending_rows += step.segments.iter().map(|it| it.rows).sum::<u64>() - indexed_rows;
             }
@@ -100,6 +116,14 @@ impl Indexes {
         }
         files.loan.insert(Loan::of(self.cache.clone())).raise_to(self.memory_bytes());
         outcome.map(|()| progress)
+    }
+
+    /// None if the index may have work to do.
+    fn settled_rows(&self, subject: &Subject, state: (u64, bool)) -> Option<u64> {
+        let index = self.get(subject)?;
+        index.forget_ended_inquiries();
+        let (settled_state, rows) = (*index.settled.lock())?;
+        (settled_state == state && !index.runs.iter().any(|run| run.is_damaged.load(Relaxed))).then_some(rows)
     }
 
     fn memory_bytes(&self) -> u64 {
@@ -135,7 +159,6 @@ impl<'a> Step<'a> {
     /// The runs that are of use, and the segments that those do not cover.
     fn survey(&self) -> (Vec<Live>, Vec<&'a Arc<Segment>>) {
         let index = self.indexes.get(self.subject).unwrap_or_default();
-        index.forget_ended_inquiries();
         let unused = |run: &Arc<Run>| Live { run: run.clone(), segments: Vec::new(), rows: 0 };
         let (mut runs, mut uncovered) = (Vec::from_iter(index.runs.iter().map(unused)), Vec::new());
         let is_of_use =
