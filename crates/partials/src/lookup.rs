@@ -40,11 +40,14 @@ pub struct Lookup {
 impl Lookup {
     /// `None` if there would be nothing but the rest.
     pub async fn of(summary: Arc<Summary>) -> Result<Option<Lookup>> {
-        if let Some(unkept_rows) = units::too_few_rows(&summary) {
-            summary.driver.count(PartialCounts { unkept_rows, ..Default::default() });
+        let (rows, rows_min) = units::rows_and_least_that_pay(&summary);
+        let others = (rows >= rows_min).then(|| Others::of(&summary)).flatten();
+        // A large input has changing rows of its own.
+        let Some(others) = others.filter(|others| !others.has_large() || rows >= 2 * rows_min).map(Arc::new)
+        else {
+            summary.driver.count(PartialCounts { unkept_rows: rows, ..Default::default() });
             return Ok(None);
-        }
-        let Some(others) = Others::of(&summary).map(Arc::new) else { return Ok(None) };
+        };
         let Division { units, rest, rest_rows } = divide(&summary, &others).await?;
         let (memory, counts) =
             (summary.driver.reserve(), PartialCounts { unkept_rows: rest_rows, ..Default::default() });
@@ -119,7 +122,7 @@ impl Lookup {
                 self.fill(wanted, Some(&old));
                 continue;
             };
-            self.others.keep(&wanted.others)?;
+            self.others.keep(&wanted.others);
             wanted.keep_corrected(&self.summary, pages.clone(), &old);
             self.counts += PartialCounts { corrected: 1, corrected_rows: rows, ..Default::default() };
             self.hit(&wanted, pages, old.cost_us);
@@ -133,7 +136,7 @@ impl Lookup {
         let parts = Vec::from_iter(all.iter().flat_map(|wanted| &wanted.unit.parts).map(|(_, part)| part));
         deletions::mark(&self.summary, self.summary.decomposable.scan, parts).await?;
         for wanted in all {
-            self.others.keep(&wanted.others)?;
+            self.others.keep(&wanted.others);
             self.others.mark(&wanted.others).await?;
         }
         Ok(())

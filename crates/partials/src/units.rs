@@ -194,8 +194,8 @@ impl Division {
     }
 }
 
-/// The rows in the window, if they are so few that reading them costs less than correcting partials would.
-pub fn too_few_rows(summary: &Summary) -> Option<u64> {
+/// The rows in the window, and how many it takes for correcting partials to cost less than reading them.
+pub fn rows_and_least_that_pay(summary: &Summary) -> (u64, u64) {
     let (window, mut rows, mut rows_min) = (summary.decomposable.window_in(summary.driver.program()), 0, 0);
     for contents in
         summary.buckets.iter().filter_map(|it| summary.driver.contents(summary.decomposable.scan, *it))
@@ -211,7 +211,7 @@ pub fn too_few_rows(summary: &Summary) -> Option<u64> {
         }
         rows_min += if is_changing { summary.rules.changing_bucket_rows_min } else { 0 };
     }
-    (rows < rows_min.max(summary.rules.unit_rows_min)).then_some(rows)
+    (rows, rows_min.max(summary.rules.unit_rows_min))
 }
 
 /// With the parts of the tail.

@@ -42,8 +42,6 @@ pub struct Large {
 pub struct Met {
     pub name: Name,
     pub firm: Vec<(Bucket, Part)>,
-    /// Unless they are too many to keep.
-    pub loose: Option<Vec<RecordBatch>>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -63,37 +61,53 @@ impl Large {
         for unit in units {
             hulls.push(self.hull_of(summary, unit).await?);
         }
-        let chunks = summary.scan(self.input, &Slice::of(loose), self.filters(&self.hull(&hulls)));
-        let mut memory = summary.driver.reserve();
-        let Some(loose) = rows::collect(chunks, LOOSE_ROWS_MAX, &mut memory, Ok).await? else {
-            return Ok(None);
-        };
-        let (mut found, seed) =
-            (vec![(Digest::default(), Some(Vec::new())); units.len()], summary.store.seed());
-        let loose = rows::concat(&loose)?;
-        if loose.num_rows() > 0 {
-            let (digests, keys) = (rows::digests(&loose, seed)?, self.keys(&loose));
-            for ((digest, kept), hull) in found.iter_mut().zip(&hulls) {
-                let own = keys.within(hull);
-                *digest = own.iter().map(|row| digests[*row as usize]).sum();
-                *kept = (own.len() <= KEPT_ROWS_MAX)
-                    .then(|| rows::take(&loose, own))
-                    .transpose()?
-                    .map(|it| vec![it]);
-            }
-        }
+        let Some(digests) = self.loose_digests(summary, loose, &hulls).await? else { return Ok(None) };
         let (described, is_partitioned) =
             (summary.described(self.input), summary.input(self.input).is_partitioned());
-        let met = |((unit, hull), (digest, loose)): ((&Unit, Spans), (Digest, _))| {
+        let met = |((unit, hull), loose): ((&Unit, Spans), Digest)| {
             let meets = |((bucket, _), spans): &&((Bucket, Part), Spans)| {
                 spans.iter().zip(&hull).all(|(a, b)| a.overlaps(b))
                     && (!is_partitioned || unit.team.binary_search(bucket).is_ok())
             };
             let firm = Vec::from_iter(firm.iter().filter(meets).map(|(part, _)| part.clone()));
-            let piece = Key::of(&("piece", described, digest));
-            Met { name: Name { hull, firm: Basis::of(&firm), loose: digest, piece }, firm, loose }
+            Met {
+                name: Name { hull, firm: Basis::of(&firm), loose, piece: small::name(described, loose) },
+                firm,
+            }
         };
-        Ok(Some(units.iter().zip(hulls).zip(found).map(met).collect()))
+        Ok(Some(units.iter().zip(hulls).zip(digests).map(met).collect()))
+    }
+
+    /// Of the rows of `parts` in each of `hulls`, which it keeps if they are few. The tiles of a page mostly ask for the same.
+    async fn loose_digests(
+        &self,
+        summary: &Summary,
+        parts: Vec<(Bucket, Part)>,
+        hulls: &[Spans],
+    ) -> Result<Option<Vec<Digest>>> {
+        let (described, names) =
+            (summary.described(self.input), parts.iter().map(|(bucket, part)| (bucket, part.name())));
+        let key = Key::of(&("loose", described, self.columns(), Vec::from_iter(names), hulls));
+        if let Some(digests) = decode(summary.store.in_memory(key)) {
+            return Ok(Some(digests));
+        }
+        let chunks = summary.scan(self.input, &Slice::of(parts), self.filters(&self.hull(hulls)));
+        let mut memory = summary.driver.reserve();
+        let Some(loose) = rows::collect(chunks, LOOSE_ROWS_MAX, &mut memory, Ok).await? else {
+            return Ok(None);
+        };
+        let loose = rows::concat(&loose)?;
+        let (each, keys, mut digests) =
+            (rows::digests(&loose, summary.store.seed())?, self.keys(&loose), Vec::new());
+        for own in hulls.iter().map(|hull| keys.within(hull)) {
+            let digest: Digest = own.iter().map(|row| each[*row as usize]).sum();
+            if own.len() <= KEPT_ROWS_MAX {
+                small::keep(summary, self.input, small::name(described, digest), || rows::take(&loose, own))?;
+            }
+            digests.push(digest);
+        }
+        summary.store.remember(key, summary.support(&digests));
+        Ok(Some(digests))
     }
 
     /// How what a unit meets differs from `old`. The outer `None` if that cannot be told, and the inner if it does not.
@@ -101,10 +115,11 @@ impl Large {
         &self,
         summary: &Arc<Summary>,
         old: &Name,
-        Met { name, firm, loose }: &Met,
+        Met { name, firm }: &Met,
         memory: &mut Reservation,
     ) -> Result<Option<Option<Changed>>> {
-        if old == name {
+        let as_same = Key::of(&("same", self.columns(), old, name));
+        if old == name || summary.store.in_memory(as_same).is_some() {
             return Ok(Some(None));
         }
         let Some(gone_rows) = name.firm.rows_since(&old.firm).filter(|_| old.hull == name.hull) else {
@@ -116,14 +131,14 @@ impl Large {
         let Some(gone) = rows::collect(gone, gone_rows, memory, within).await? else { return Ok(None) };
         // A row that has been updated in other columns has only moved, from a firm file to the loose rows.
         if old.loose + rows::digest(&gone, summary.store.seed())? == name.loose {
+            summary.store.remember(as_same, summary.support(&()));
             return Ok(Some(None));
         }
-        let (Some(loose), Some(old_pieces)) = (loose, small::load(summary, &[old.piece], memory).await?)
-        else {
+        let Some(mut old_pieces) = small::load(summary, &[old.piece, name.piece], memory).await? else {
             return Ok(None);
         };
-        let rows =
-            rows::differing([&rows::concat(&[gone, old_pieces.clone()].concat())?, &rows::concat(loose)?])?;
+        let loose = old_pieces.pop().expect("two were asked for");
+        let rows = rows::differing([&rows::concat(&[gone, old_pieces.clone()].concat())?, &loose])?;
         Ok(Changed::new(self.input, &self.links, &rows, old_pieces, Slice::of(since.before(firm))).map(Some))
     }
 
@@ -219,8 +234,12 @@ impl Large {
             .collect()
     }
 
+    fn columns(&self) -> Vec<usize> {
+        self.links.iter().map(|link| link.column).collect()
+    }
+
     fn keys(&self, batch: &RecordBatch) -> Keys {
-        let columns = || self.links.iter().map(|link| batch.column(link.column));
+        let columns = || self.links.iter().filter_map(|link| batch.columns().get(link.column));
         let has_keys = |row: &u32| columns().all(|column| column.is_valid(*row as usize));
         Keys {
             rows: (0..batch.num_rows() as u32).filter(has_keys).collect(),

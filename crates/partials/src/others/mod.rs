@@ -135,16 +135,11 @@ impl Others {
         !self.large.is_empty()
     }
 
-    /// Keeps the rows that a later run needs to find its [`Past`].
-    pub fn keep(&self, Present { name, pieces, met }: &Present) -> Result<()> {
-        let summary = &self.summary;
-        if !pieces.is_empty() && !summary.store.touch(name.small) {
-            summary.store.put(name.small, summary.support(pieces));
+    /// Keeps the list of pieces that a later run needs to find its [`Past`].
+    pub fn keep(&self, Present { name, pieces, .. }: &Present) {
+        if !pieces.is_empty() && !self.summary.store.touch(name.small) {
+            self.summary.store.put(name.small, self.summary.support(pieces));
         }
-        for (large, Met { name, loose, .. }) in self.large.iter().zip(met) {
-            loose.iter().try_for_each(|loose| small::keep(summary, large.input, name.piece, loose))?;
-        }
-        Ok(())
     }
 
     /// And the deleted rows of firm files. Finding a [`Past`] has done that.

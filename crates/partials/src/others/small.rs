@@ -37,19 +37,28 @@ pub async fn pieces(summary: &Summary, index: usize, buckets: &[Bucket]) -> Resu
         let Some(batches) = rows::collect(chunks, PIECE_ROWS_MAX, &mut memory, Ok).await? else {
             return Ok(None);
         };
-        let name = Key::of(&("piece", described, rows::digest(&batches, summary.store.seed())?));
+        let name = name(described, rows::digest(&batches, summary.store.seed())?);
         let is_kept = rows::count(&batches) <= KEPT_ROWS_MAX;
-        is_kept.then(|| keep(summary, index, name, &batches)).transpose()?;
+        is_kept.then(|| keep(summary, index, name, || rows::concat(&batches))).transpose()?;
         by_parts.map(|key| summary.store.remember(key, summary.support(&(name, is_kept))));
         names.push(name);
     }
     Ok(Some(names))
 }
 
-pub fn keep(summary: &Summary, input: usize, name: Key, piece: &[RecordBatch]) -> Result<()> {
+pub fn name(described: Key, digest: rows::Digest) -> Key {
+    Key::of(&("piece", described, digest))
+}
+
+pub fn keep(
+    summary: &Summary,
+    input: usize,
+    name: Key,
+    piece: impl FnOnce() -> Result<RecordBatch>,
+) -> Result<()> {
     if !summary.store.touch(name) {
         // A copy, since the encoder leaves room to spare.
-        let bytes = Bytes::copy_from_slice(&berth_exchange::encode(&rows::concat(piece)?)?);
+        let bytes = Bytes::copy_from_slice(&berth_exchange::encode(&piece()?)?);
         summary.store.put(name, summary.shared(input, bytes));
     }
     Ok(())
