@@ -1,6 +1,7 @@
 """Filters, keys and aggregates give DuckDB's answers, in whatever form their columns are stored."""
 
 import re
+from collections import Counter
 from datetime import timedelta
 
 import pytest
@@ -45,6 +46,31 @@ def test_a_join_on_the_date_of_a_timestamp_reads_only_those_days(db):
     sql = "SELECT count(*), max(n + week) FROM visits JOIN days ON day = at::date WHERE week = 4"
     assert rows_scanned(db, sql) < 20_000
     assert db.execute(sql).fetchall() == [(7 * 1440, 35 * 1440 + 3)]
+
+
+@pytest.mark.parametrize("accounts", [[0, 5], [-1, 7, 7, 8, 3000], [*range(3, 2000, 61)], [*range(0, 2000, 7)]])
+@pytest.mark.parametrize("order", ["account", "n"])
+def test_a_list_of_bucket_keys_finds_their_rows_in_files_and_tails(db, accounts, order):
+    table, account = f"ledger_{order}_{len(accounts)}", "CASE WHEN n % 3 = 0 THEN 0 WHEN n % 50 > 0 THEN n % 1999 END"
+    rows = f"SELECT {account} AS account, n FROM generate_series({{}}) g (n)"
+    layout = f"bucket_by = 'account', buckets = 4, sort_by = '{order}'"
+    db.execute(f"CREATE TABLE {table} WITH ({layout}) AS {rows.format('1, 400000')}")
+    db.execute(f"VACUUM {table}")
+    db.execute(f"INSERT INTO {table} {rows.format('400001, 420000')}")
+    db.execute(f"DELETE FROM {table} WHERE n % 11 = 0")
+    expected = Counter()
+    for n in (n for n in range(1, 420_001) if n % 11):
+        expected[0 if n % 3 == 0 else n % 1999 if n % 50 else None] += n
+    listed = ", ".join(map(str, accounts))
+    for among in [listed, listed, f"SELECT unnest(ARRAY[{listed}])"]:
+        found = db.execute(f"SELECT account, sum(n) FROM {table} WHERE account IN ({among}) GROUP BY 1").fetchall()
+        assert dict(found) == {account: expected[account] for account in accounts if account in expected}
+
+
+@pytest.mark.parametrize("rest", ["LIMIT 5000", "GROUP BY n > 0 ORDER BY n > 0 LIMIT 5000"])
+def test_a_median_of_millions_of_values_under_a_limit(db, rest):
+    sql = f"SELECT 2 * percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 4000000) g (n) {rest}"
+    assert ask(db, sql) == [(4_000_001,)]
 
 
 @known_bug("some aggregates keep a list of a group's values, which is refused at about three million")

@@ -62,44 +62,6 @@ pub fn fill_others<T: Copy>(items: &mut [T], mask: &BooleanBuffer, other: T) {
     });
 }
 
-/// The bit of `table` at each of `places`. One past its end gives its last.
-pub fn look_up(table: &[u64], places: &[u32]) -> BooleanBuffer {
-    let mut words = vec![0u64; places.len().div_ceil(64)];
-    for (word, places) in words.iter_mut().zip(places.chunks(64)) {
-        *word = look_up_word(table, places);
-    }
-    BooleanBuffer::new(Buffer::from_vec(words), 0, places.len())
-}
-
-/// The same for up to 64. Compilers do not use the instruction that gathers, unless they know the very processor.
-#[inline]
-#[allow(unsafe_code)]
-pub fn look_up_word(table: &[u64], places: &[u32]) -> u64 {
-    let last = u32::try_from(64 * table.len() - 1).unwrap_or(u32::MAX);
-    #[cfg(target_arch = "x86_64")]
-    if let (Some(places), true) = (places.as_array::<64>(), is_x86_feature_detected!("avx2")) {
-        use std::arch::x86_64::*;
-        #[target_feature(enable = "avx2")]
-        unsafe fn gathered(table: &[u64], places: &[u32; 64], last: u32) -> u64 {
-            let (mut bytes, last, low_five) = ([0; 8], _mm256_set1_epi32(last as i32), _mm256_set1_epi32(31));
-            for (byte, eight) in bytes.iter_mut().zip(places.as_chunks::<8>().0) {
-                // SAFETY: it reads eight places, and then words of `table` that have no bit past `last`.
-                let places = _mm256_min_epu32(unsafe { _mm256_loadu_si256(eight.as_ptr().cast()) }, last);
-                let words = unsafe {
-                    _mm256_i32gather_epi32::<4>(table.as_ptr().cast(), _mm256_srli_epi32::<5>(places))
-                };
-                let signs = _mm256_sllv_epi32(words, _mm256_andnot_si256(places, low_five));
-                *byte = _mm256_movemask_ps(_mm256_castsi256_ps(signs)) as u8;
-            }
-            u64::from_le_bytes(bytes)
-        }
-        // SAFETY: the processor has AVX2, and `table` has the bit `last`.
-        return unsafe { gathered(table, places, last) };
-    }
-    let bit = |place: u32| table[place as usize / 64] >> (place % 64) & 1;
-    places.iter().rev().fold(0, |word, place| word << 1 | bit(last.min(*place)))
-}
-
 /// For each byte, the positions of its bits.
 pub static POSITIONS_IN_BYTE: [[u8; 8]; 256] = {
     let (mut table, mut at) = ([[0; 8]; 256], 0usize);

@@ -28,4 +28,4 @@ pub use column::{Column, Long, Numerics};
 pub use grain::Grain;
 pub use numbers::Numbers;
 pub use offsets::{Offsets, Width};
-pub use simd::vectorised;
+pub use simd::{prefetch, vectorised};

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use arrow::array::StringViewArray;
 use berth_columns::bits;
 use berth_types::{
-    ColumnRange, ColumnType, Condition, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes,
+    Bucket, ColumnRange, ColumnType, Condition, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes,
 };
 use smallvec::{SmallVec, smallvec};
 
+use crate::bucket_keys::BucketKeys;
 use crate::decoded::{Decoded, presence_of};
 use crate::segment::directory::Chunk;
 use crate::select::{Rows, Selection, and_compared};
@@ -34,6 +35,8 @@ pub(crate) struct Check {
     /// Tells it from the scan's other checks, whose order changes.
     pub number: usize,
     passes: Passes,
+    /// Its keys, if its column is the bucket key.
+    bucket_keys: Option<Arc<BucketKeys>>,
     /// Nothing after the scan tests the same.
     is_required: bool,
     seen: usize,
@@ -57,7 +60,17 @@ pub(crate) enum Passes {
 
 impl Check {
     pub fn required(column: usize, passes: Passes) -> Check {
-        Check { column, number: 0, passes, is_required: true, seen: 0, kept: 0, row_bytes: 1, failures: 0 }
+        Check {
+            column,
+            number: 0,
+            passes,
+            bucket_keys: None,
+            is_required: true,
+            seen: 0,
+            kept: 0,
+            row_bytes: 1,
+            failures: 0,
+        }
     }
 
     pub fn runtime_filter(column: usize, passes: Passes) -> Check {
@@ -81,6 +94,10 @@ impl Check {
 
     pub fn is_condition(&self) -> bool {
         matches!(self.passes, Passes::Condition(..))
+    }
+
+    pub fn with_bucket_keys(self, keys: Arc<BucketKeys>) -> Check {
+        Check { bucket_keys: Some(keys), ..self }
     }
 
     pub fn numbered(self, number: usize) -> Check {
@@ -179,7 +196,7 @@ impl Check {
     pub fn apply(
         &mut self,
         columns: &Columns,
-        chunk: Option<&Chunk>,
+        (bucket, chunk): (impl FnOnce() -> Bucket, Option<&Chunk>),
         rows: &mut Selection,
         picks: &mut Vec<u32>,
     ) -> bool {
@@ -193,7 +210,11 @@ impl Check {
                 }
             }
             Passes::Nulls(_) => self.passes.keep(columns.get(presence_of(self.column)), rows, picks),
-            passes => passes.keep(columns.get(self.column), rows, picks),
+            passes => {
+                let possible =
+                    self.bucket_keys.as_ref().filter(|_| rows.is_dense()).map(|it| it.in_bucket(bucket()));
+                passes.keep_possible(columns.get(self.column), possible, rows, picks)
+            }
         }
         (self.seen, self.kept) = (self.seen + before, self.kept + rows.len());
         true
@@ -203,6 +224,17 @@ impl Check {
 impl Passes {
     /// For any but a condition.
     pub fn keep(&self, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
+        self.keep_possible(column, None, rows, picks)
+    }
+
+    /// Of a set of keys, `column` has only those that are `possible`.
+    fn keep_possible(
+        &self,
+        column: &Decoded,
+        possible: Option<&[i64]>,
+        rows: &mut Selection,
+        picks: &mut Vec<u32>,
+    ) {
         let first = column.rows.start;
         if first > 0 {
             rows.renumber(picks, first, 0);
@@ -213,7 +245,7 @@ impl Passes {
                 keep::nulls(false, column, rows, picks)
             }
             Passes::Among(keys) => {
-                keep::among(keys, column, rows, picks);
+                keep::among((keys, possible), column, rows, picks);
                 keep::nulls(false, column, rows, picks)
             }
             Passes::Text(test) => {

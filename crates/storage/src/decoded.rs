@@ -333,17 +333,16 @@ pub(crate) fn moved(view: u128, string: &[u8], data: &mut Vec<u8>) -> u128 {
 pub(crate) fn view_of(data: &[u8], start: usize, length: usize) -> Option<u128> {
     let string = data.get(start..)?.get(..length)?;
     let length = u32::try_from(length).ok()?;
-    Some(match (string.first_chunk(), data[start..].first_chunk()) {
-        (Some(prefix), _) if length > MAX_INLINE_VIEW_LEN => {
-            u128::from(length)
-                | u128::from(u32::from_le_bytes(*prefix)) << 32
-                | u128::from(u32::try_from(start).ok()?) << 96
-        }
-        (_, Some(word)) => {
-            (u128::from_le_bytes(*word) & !u128::MAX.wrapping_shl(8 * length)) << 32 | u128::from(length)
-        }
-        _ => make_view(string, 0, 0),
-    })
+    let offset = u32::try_from(start).ok()?;
+    let Some(bytes) = data[start..].first_chunk() else { return Some(make_view(string, 0, offset)) };
+    // Short and long strings come in any order, so a branch would be mispredicted.
+    let inline = (u128::from_le_bytes(*bytes) & !(u128::MAX << (8 * length.min(MAX_INLINE_VIEW_LEN)))) << 32;
+    let upper = std::hint::select_unpredictable(
+        length > MAX_INLINE_VIEW_LEN,
+        u64::from(offset) << 32,
+        (inline >> 64) as u64,
+    );
+    Some(u128::from(upper) << 64 | u128::from(inline as u64 | u64::from(length)))
 }
 
 /// With the empty string for a NULL.

@@ -9,7 +9,7 @@ use berth_columns::{Coded, Column, Numbers, Width, bits, simd};
 use berth_types::ColumnType;
 
 use crate::decoded::{Decoded, Nulls, Values, each_width, number};
-use crate::gather::{Gather, text};
+use crate::gather::{Gather, text, widen};
 use crate::lanes;
 use crate::select::{Rows, Selection, list};
 
@@ -61,6 +61,12 @@ impl Decoded {
                     entries: text(Buffer::from_vec(views.to_vec()), Buffer::from_vec(data.to_vec()), None),
                     nulls: nulls(),
                 })
+            }
+            // To find the strings of most of the rows takes longer than to copy them all.
+            Values::Text { codes: None, views, data, .. } if 4 * rows.len() >= 3 * views.len() => {
+                let mut own = Vec::with_capacity(rows.len());
+                widen(&mut own, views, &taken.listed(&mut Vec::new()), |view| view);
+                Column::Plain(text(Buffer::from_vec(own), Buffer::from_vec(data.to_vec()), nulls()))
             }
             _ => {
                 let (mut gather, mut listed) = (Gather::new(kind, rows.len()), Vec::new());

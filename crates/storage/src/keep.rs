@@ -40,19 +40,21 @@ pub(crate) fn within(wanted: &Zone, values: &Values, rows: &mut Selection, picks
     }
 }
 
-pub(crate) fn among(keys: &KeySet, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
+/// If `possible` is given, the column has none of the other keys.
+pub(crate) fn among(
+    (keys, possible): (&KeySet, Option<&[i64]>),
+    column: &Decoded,
+    rows: &mut Selection,
+    picks: &mut Vec<u32>,
+) {
     let may_hold = keys.tester();
     match &column.values {
         &Values::Numbers { base, ref offsets } => each_width!(offsets, offsets => {
             let offsets = &offsets[..];
-            match keys.listed().filter(|keys| keys.len() <= COMPARED_KEYS_MAX) {
+            match possible.or(keys.listed()).filter(|keys| keys.len() <= COMPARED_KEYS_MAX) {
                 _ if !rows.is_dense() => rows.keep(picks, move |row| may_hold(number(base, offsets[row]))),
                 Some(few) => return among_few(few, base, offsets, rows, picks),
-                None => rows.keep_masked(picks, |run, mask| {
-                    let (least, greatest) = Zone::from(keys.least()..=keys.greatest()).offsets_from(base).unwrap_or((1, 0));
-                    and_compared(mask, &offsets[run.clone()], move |it| (least <= *it) & (*it <= greatest));
-                    keys.narrow(base, &offsets[run], mask)
-                }),
+                None => rows.keep_compared(picks, offsets, move |offset| may_hold(number(base, *offset))),
             }
             if let Some(all) = keys.to_confirm() {
                 rows.keep(picks, |row| all.binary_search(&number(base, offsets[row])).is_ok())

@@ -8,6 +8,7 @@
 mod batches;
 mod bitmap_files;
 mod bloom;
+mod bucket_keys;
 mod budget;
 mod changes;
 mod check;

@@ -53,6 +53,10 @@ pub enum Overlap {
 }
 
 impl Part {
+    pub(crate) fn bucket(&self) -> berth_types::Bucket {
+        self.segment.label.key.bucket
+    }
+
     pub fn name(&self) -> PartName {
         let deleted = self.deleted.as_ref().map_or(0, |deleted| match self.section {
             Section::WHOLE => deleted.digest(),

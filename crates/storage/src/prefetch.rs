@@ -1,5 +1,7 @@
 //! Asks for memory ahead of its use.
 
+pub(crate) use berth_columns::prefetch as prefetch_line;
+
 use crate::select::Rows;
 
 const LINE_BYTES: usize = 64;
@@ -34,14 +36,5 @@ pub(crate) fn prefetch_rows<T>(column: &[T], row_bytes: usize, rows: &Rows) {
 fn prefetch_bytes(start: *const u8, bytes: usize) {
     for line in 0..(start.addr() % LINE_BYTES + bytes).div_ceil(LINE_BYTES).min(LINES_MAX) {
         prefetch_line(start.wrapping_add(line * LINE_BYTES));
-    }
-}
-
-#[allow(unsafe_code, unused_variables)]
-pub(crate) fn prefetch_line(address: *const u8) {
-    // SAFETY: a prefetch is a hint, which never faults whatever the address, and every x86-64 has SSE.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use berth_columns::{Chunk, Numbers, Width, bits, simd};
+use berth_columns::{Chunk, Numbers, simd};
 use memchr::memmem::Finder;
 
 use crate::{Bucket, fingerprint, hash};
@@ -104,10 +104,8 @@ impl RuntimeFilter {
     /// `None` if the keys are too many to leave out much of `reading` buckets.
     pub fn buckets(&self, buckets: u32, reading: usize) -> Option<Vec<Bucket>> {
         let Test::Among(keys) = &self.test else { return None };
-        let keys = keys.listed.as_deref().filter(|keys| keys.len() <= reading)?;
-        let hashes = hash::rows(&[Arc::new(Int64Array::from(keys.to_vec()))], keys.len()).ok()?;
-        let mut found: Vec<Bucket> = hashes.into_iter().map(|each| hash::bucket(each, buckets)).collect();
-        found.sort_unstable();
+        keys.listed().filter(|keys| keys.len() <= reading)?;
+        let mut found = Vec::from_iter(keys.by_bucket(buckets)?.into_iter().map(|(bucket, _)| bucket));
         found.dedup();
         Some(found)
     }
@@ -259,11 +257,18 @@ impl KeySet {
             sorted: None,
             words: vec![0; bits.next_power_of_two() as usize / 64].into(),
         };
-        let place = set.placer();
-        for key in keys {
+        let (place, words) = (set.placer(), &mut set.words[..]);
+        let mut insert = |key: &i64| {
             let (word, bit) = place(key.wrapping_sub(least) as u64);
-            set.words[word] |= 1 << bit;
+            words[word] |= 1 << bit;
+        };
+        // Neighbours often share a word, and each would wait for the last one's store.
+        let (quarters, rest) = keys.split_at(keys.len() / 4 * 4);
+        let [a, b, c, d] = [0, 1, 2, 3].map(|at| &quarters[at * (keys.len() / 4)..][..keys.len() / 4]);
+        for ((a, b), (c, d)) in a.iter().zip(b).zip(c.iter().zip(d)) {
+            [a, b, c, d].into_iter().for_each(&mut insert);
         }
+        rest.iter().for_each(insert);
         Some(set)
     }
 
@@ -293,6 +298,17 @@ impl KeySet {
         self.listed.as_deref()
     }
 
+    /// Those, if they are integers that are hashed to `buckets`: each once, after its bucket, ascending.
+    pub fn by_bucket(&self, buckets: u32) -> Option<Vec<(Bucket, i64)>> {
+        let mut keys = self.listed()?.to_vec();
+        keys.dedup();
+        let hashes = hash::rows(&[Arc::new(Int64Array::from(keys.clone()))], keys.len()).ok()?;
+        let mut found = Vec::from_iter(hashes.into_iter().map(|each| hash::bucket(each, buckets)).zip(keys));
+        found.sort_unstable();
+        found.dedup();
+        Some(found)
+    }
+
     pub fn least(&self) -> i64 {
         self.least
     }
@@ -315,30 +331,6 @@ impl KeySet {
             let ((word, bit), last) = (place(offset), words.len().checked_sub(1).expect("it has words"));
             (offset <= span) & (words[word.min(last)] >> bit & 1 == 1)
         }
-    }
-
-    /// The same for many keys, each `base` plus an offset: clears the bits of `mask` for those that it does not hold. It
-    /// may leave those that lie outside its range.
-    pub fn narrow<T: Width>(&self, base: i64, offsets: &[T], mask: &mut [u64]) {
-        let (step, fitting) = (base.wrapping_sub(self.least) as u64, self.words.len().ilog2() + 6);
-        simd!({
-            let (mut places, fits, is_short) =
-                ([0; 64], !(u32::MAX << fitting), self.span <= u32::MAX.into());
-            for (word, offsets) in mask.iter_mut().zip(offsets.chunks(64)).filter(|(word, _)| **word != 0) {
-                let each =
-                    places.iter_mut().zip(offsets.iter().map(|offset| offset.wide().wrapping_add(step)));
-                if is_short {
-                    for (place, offset) in each {
-                        *place = (offset as u32 ^ (offset as u32).wrapping_shr(fitting)) & fits;
-                    }
-                } else {
-                    for (place, offset) in each {
-                        *place = (offset ^ offset.wrapping_shr(fitting)) as u32 & fits;
-                    }
-                }
-                *word &= bits::look_up_word(&self.words, &places);
-            }
-        })
     }
 
     /// The bits that do not fit are folded in, or keys with a round stride would share a few places.
@@ -379,15 +371,6 @@ mod tests {
             assert!(keys.iter().all(|key| set.tester()(*key)));
             let strays = spread(10_000, span).filter(|key| set.tester()(*key) && !keys.contains(key));
             assert!(strays.count() <= strays_max);
-            let within = spread(10_000, span).filter(|key| (set.least()..=set.greatest()).contains(key));
-            let offsets = Vec::from_iter(within.clone().map(|key| key.abs_diff(-777)));
-            let mut mask = vec![u64::MAX; offsets.len().div_ceil(64)];
-            set.narrow(-777, &offsets, &mut mask);
-            assert!(
-                within
-                    .enumerate()
-                    .all(|(row, key)| set.tester()(key) == (mask[row / 64] >> (row % 64) & 1 == 1))
-            );
         }
         let ends = KeySet::of(&[i64::MAX, i64::MIN]).unwrap();
         assert!(ends.tester()(i64::MIN) && ends.tester()(i64::MAX));

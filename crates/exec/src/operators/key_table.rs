@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use berth_columns::{bits, simd};
+use berth_columns::{bits, prefetch, simd};
 use berth_types::hash::seed;
 
 /// 2^64 over the golden ratio.
@@ -96,9 +96,11 @@ impl KeyTable {
         for (keys, numbers) in keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER)) {
             // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
             let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0usize);
-            let (mask, seed) = (slots.len().wrapping_sub(1), self.seed);
-            for (row, (key, number)) in keys.chunks_exact(width).zip(&mut *numbers).enumerate() {
-                let hash = hash(seed, key);
+            let mask = slots.len().wrapping_sub(1);
+            let hashes = self.fetch(width, keys);
+            for (row, ((key, number), hash)) in
+                keys.chunks_exact(width).zip(&mut *numbers).zip(hashes).enumerate()
+            {
                 let untagged = (slots[hash & mask] ^ tag(hash, mask)) as usize;
                 let position = select_unpredictable(untagged <= mask, untagged, 0);
                 *number = position.wrapping_sub(1) as u32;
@@ -107,14 +109,25 @@ impl KeyTable {
                 misses = misses.wrapping_add(usize::from((position == 0) | differ(found, key)));
             }
             for row in missed[..misses].iter().map(|row| usize::from(*row)) {
-                numbers[row] = self.find_or_insert(width, &keys[row * width..][..width]) as u32;
+                numbers[row] = self.find_or_insert(width, &keys[row * width..][..width], hashes[row]) as u32;
             }
         }
     }
 
+    /// Asks for the slots of some keys, and returns their hashes.
     #[inline(always)]
-    fn find_or_insert(&mut self, width: usize, key: &[u64]) -> usize {
-        let (hash, mask) = (hash(self.seed, key), self.slots.len() - 1);
+    fn fetch(&self, width: usize, keys: &[u64]) -> [usize; ROWS_TOGETHER] {
+        let (mut hashes, mask) = ([0; ROWS_TOGETHER], self.slots.len().wrapping_sub(1));
+        for (own, key) in hashes.iter_mut().zip(keys.chunks_exact(width)) {
+            *own = hash(self.seed, key);
+            prefetch(self.slots.as_ptr().wrapping_add(*own & mask));
+        }
+        hashes
+    }
+
+    #[inline(always)]
+    fn find_or_insert(&mut self, width: usize, key: &[u64], hash: usize) -> usize {
+        let mask = self.slots.len() - 1;
         let (mut slot, tag) = (hash & mask, tag(hash, mask));
         while let tagged @ 1.. = self.slots[slot] {
             let position = (tagged ^ tag) as usize;
@@ -136,13 +149,15 @@ impl KeyTable {
     #[cold]
     fn grow(&mut self, slots: usize) {
         self.slots = vec![0; slots];
-        for (key, position) in self.keys.chunks_exact(self.width).zip(0..).skip(1) {
-            let hash = hash(self.seed, key);
-            let mut slot = hash & (slots - 1);
-            while self.slots[slot] != 0 {
-                slot = (slot + 1) & (slots - 1);
+        for first in (1..=self.count).step_by(ROWS_TOGETHER) {
+            let hashes = self.fetch(self.width, &self.keys[first * self.width..]);
+            for (hash, position) in hashes.into_iter().zip(first as u32..self.count as u32 + 1) {
+                let mut slot = hash & (slots - 1);
+                while self.slots[slot] != 0 {
+                    slot = (slot + 1) & (slots - 1);
+                }
+                self.slots[slot] = tag(hash, slots - 1) | position;
             }
-            self.slots[slot] = tag(hash, slots - 1) | position;
         }
     }
 }

@@ -15,6 +15,9 @@ use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 /// Fewer are merged sooner than the input is read again.
 const MERGED_VALUES_MAX: f64 = 1_000_000.0;
+/// The same for counts of integers, if no one set can be much longer than that. A set travels as one row.
+const MERGED_INTEGERS_MAX: f64 = 8_000_000.0;
+const QUICK_SET_VALUES_MAX: f64 = 1_250_000.0;
 
 /// What a value may take in a set, which cannot spill: with its copies in transit, and room for the set to double.
 const SET_VALUE_BYTES: u64 = 256;
@@ -83,7 +86,16 @@ impl Distributor<'_> {
         // Sets of text that do not fit in memory spill a large block for each group.
         let are_sets_slow = groups < self.costs.most_runs() || has_text && groups > SETS_MAX;
         let fitting = self.options.memory_bytes.map_or(f64::MAX, |bytes| (bytes / SET_VALUE_BYTES) as f64);
-        if distinct_values(aggregate, input) <= MERGED_VALUES_MAX.min(fitting)
+        let is_quick = |argument: Expr| {
+            self.columns.kind_of(&argument).is_some_and(|kind| kind.is_integer() || kind.is_temporal())
+                && input.estimate.value(&argument).distinct <= QUICK_SET_VALUES_MAX
+        };
+        let are_quick = aggregate.calls.iter().filter(|(_, call)| is_distinct(call)).all(|(_, call)| {
+            matches!(call, Expr::AggregateFunction(call) if call.func.name() == "count")
+                && distinct_argument(call).is_some_and(is_quick)
+        });
+        let merged_max = if are_quick { MERGED_INTEGERS_MAX } else { MERGED_VALUES_MAX };
+        if distinct_values(aggregate, input) <= merged_max.min(fitting)
             || !are_sets_slow
             || aggregate.sets.is_some()
             || !input.is_repeatable(self.columns)

@@ -50,7 +50,10 @@ impl Distributor<'_> {
         input: &Tree,
         needed: &ColSet,
     ) -> Option<Placed> {
-        let Op::Aggregate(aggregate) = &input.op else { return None };
+        let Op::Aggregate(aggregate) = &input.op else {
+            let below = self.percentiles_below_limits(values, input)?;
+            return Some(self.place(&below, needed, &[]));
+        };
         let are_few = |list: &AggregateFunction| {
             let read = Vec::from_iter(Col::used_by(&list.params.args));
             self.columns.kind_of(&list.params.args[0]).is_some_and(|kind| can_count(&kind))
@@ -61,6 +64,40 @@ impl Distributor<'_> {
             && aggregate.calls.iter().filter_map(|(_, call)| self.listed(call)).all(are_few);
         let by_ranges = if prefers_counts { None } else { self.percentiles_by_ranges(values, input, needed) };
         by_ranges.or_else(|| self.percentiles_by_counts(values, aggregate.clone(), input, needed))
+    }
+
+    /// The same with the percentiles taken at once, if sorts and limits stand between them and their lists.
+    pub(super) fn percentiles_below_limits(
+        &mut self,
+        values: &[(Col, Expr)],
+        mut input: &Tree,
+    ) -> Option<Tree> {
+        let (mut between, mut taken) = (Vec::new(), Vec::new());
+        while let Op::Limit { .. } | Op::Sort { .. } = input.op {
+            between.push(input.op.clone());
+            input = &input.inputs[0];
+        }
+        let Op::Aggregate(_) = input.op else { return None };
+        let mut take = |part: Expr| match &part {
+            Expr::ScalarFunction(call)
+                if ["array_percentile_cont", "array_percentile_disc"].contains(&call.name())
+                    && Col::of(&call.args[0]).is_some()
+                    && call.args[1..].iter().all(|it| it.as_literal().is_some())
+                    && let Ok(column) = self.columns.add_for(&part) =>
+            {
+                taken.push((column, part));
+                Ok(Transformed::yes(column.expr()))
+            }
+            _ => Ok(Transformed::no(part)),
+        };
+        let values = values
+            .iter()
+            .map(|(own, value)| Some((*own, value.clone().transform_up(&mut take).data().ok()?)));
+        let values = values.collect::<Option<Vec<_>>>().filter(|_| !taken.is_empty())?;
+        let rows = between
+            .into_iter()
+            .rfold(Node::compute(input.clone(), taken), |rows, op| Node::new(op, vec![rows]));
+        Some(Node::compute(rows, values))
     }
 
     fn percentiles_by_counts(

@@ -4,6 +4,7 @@
 //! are therefore read a window at a time, in passes: each asks for what the next one will touch.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use berth_types::{ColumnType, Result, RuntimeFilter, Scan, Test};
 use smallvec::SmallVec;
@@ -14,6 +15,7 @@ use super::top::Top;
 use super::{WINDOW_GROUPS, Window};
 use crate::Part;
 use crate::batches::{Batches, Selected};
+use crate::bucket_keys::BucketKeys;
 use crate::check::{Check, Passes};
 use crate::deal::Deal;
 use crate::decoded::in_table;
@@ -40,6 +42,10 @@ pub(super) struct Filter {
     sorted_by: Option<usize>,
     /// That column, if the scan restricts it.
     search: Option<(usize, Zone)>,
+    /// The keys that it searches for, if that column is also the bucket key.
+    bucket_keys: Option<Arc<BucketKeys>>,
+    /// As in [`Scan`], but a position in the table.
+    bucket_key: Option<(usize, u32)>,
     /// The other columns that it restricts. A row group that lies outside any is skipped.
     limits: Vec<(usize, Zone)>,
     /// The columns of the scan's ranges, in which no NULL passes.
@@ -92,6 +98,8 @@ impl Filter {
             definitions: Definitions::of(scan),
             sorted_by,
             search: None,
+            bucket_key: scan.bucket_key.map(|(key, buckets)| (scan.columns[key], buckets)),
+            bucket_keys: None,
             limits: Vec::new(),
             ranged: scan.ranges.iter().map(|range| range.column).collect(),
             spans: Vec::new(),
@@ -150,6 +158,18 @@ impl Filter {
                     ColumnType::Text => {}
                     _ if self.sorted_by == Some(column) => self.limit(column, span),
                     _ => self.spans.push((column, span)),
+                }
+                if let Some((_, buckets)) =
+                    self.bucket_key.filter(|(key, _)| *key == column && span.least < span.greatest)
+                    && let Some(bucket_keys) = BucketKeys::of(&keys, buckets).map(Arc::new)
+                {
+                    if self.sorted_by == Some(column) {
+                        self.bucket_keys = Some(bucket_keys.clone());
+                    }
+                    // After a search it keeps most rows, and would be given up.
+                    return self.add_check(
+                        Check::required(column, Passes::Among(keys)).with_bucket_keys(bucket_keys),
+                    );
                 }
                 Passes::Among(keys)
             }
@@ -210,8 +230,10 @@ impl Filter {
     }
 
     #[inline]
-    fn search_in(&self, part: &Part) -> Option<&(usize, Zone)> {
-        self.search.as_ref().filter(|(column, _)| part.is_sorted_by(*column))
+    fn search_in(&self, part: &Part) -> Option<(usize, Zone)> {
+        let (column, zone) = self.search.filter(|(column, _)| part.is_sorted_by(*column))?;
+        let keys = self.bucket_keys.as_ref().filter(|_| part.rows as usize >= ZONED_ROWS_MIN);
+        Some((column, keys.map_or(zone, |keys| zone.meet(keys.zone_in(part.bucket())))))
     }
 
     /// `sort_zone` is the part's, or one of its row groups'.
@@ -239,7 +261,7 @@ impl Filter {
         match self.search_in(part) {
             None => part.groups as usize,
             Some((_, zone)) if !zone.overlaps(&part.sort_zone) => 0,
-            Some((_, zone)) => guess(part.groups as usize, &part.sort_zone, zone).len().max(1),
+            Some((_, zone)) => guess(part.groups as usize, &part.sort_zone, &zone).len().max(1),
         }
     }
 
@@ -276,14 +298,14 @@ impl Filter {
     pub fn fenced(&self, part: &Part, group: &Group, directory: &Directory) -> Range<usize> {
         match self.search_in(part) {
             Some((column, zone)) => {
-                directory.fences.around(self.definitions.get(*column).kind, zone, group.rows)
+                directory.fences.around(self.definitions.get(column).kind, &zone, group.rows)
             }
             None => 0..group.rows,
         }
     }
 
-    pub fn search_keeps_all(&self, directory: &Directory) -> bool {
-        self.search.is_none_or(|(column, zone)| {
+    pub fn search_keeps_all(&self, part: &Part, directory: &Directory) -> bool {
+        self.search_in(part).or(self.search).is_none_or(|(column, zone)| {
             directory
                 .chunks
                 .get(column)
@@ -346,10 +368,10 @@ impl Filter {
         let Some((column, zone)) = self.search_in(part) else {
             return Visit::new(part, group, columns, Selection::of(0..group.rows));
         };
-        let rows = guess(group.rows, &group.sort_zone, zone);
+        let rows = guess(group.rows, &group.sort_zone, &zone);
         for end in [rows.start, rows.end] {
             let around = end.saturating_sub(GUESS_MARGIN_ROWS)..group.rows.min(end + GUESS_MARGIN_ROWS);
-            columns.get(*column).prefetch(&Rows::Run(around));
+            columns.get(column).prefetch(&Rows::Run(around));
         }
         Visit::new(part, group, columns, Selection::of(rows))
     }
@@ -378,7 +400,7 @@ impl Filter {
                 let directory = visit.group.resident_directory().or(columns.directory());
                 let chunk = directory.map(|directory| &directory.chunks[check.column]);
                 *is_exact &= !check.is_left_out(rows.len(), rows.len() * batches.wanted().len(), false)
-                    && check.apply(columns, chunk, rows, &mut self.picks);
+                    && check.apply(columns, (|| visit.part.bucket(), chunk), rows, &mut self.picks);
                 self.prefetch(visit, turn + 1, batches);
             }
         }
@@ -408,13 +430,19 @@ impl Filter {
     pub fn narrow(&mut self, visit: &mut Visit, within: Option<Range<usize>>) {
         let Visit { part, group, selected: Selected { columns, rows, .. } } = visit;
         let (search, mut run) = (self.search.filter(|_| within.is_some()), rows.run());
-        if let Some((column, zone)) = search.filter(|(column, _)| part.is_sorted_by(*column)) {
+        let sorted = search.and(self.search_in(part));
+        if let Some((column, zone)) = sorted {
             run = within.into_iter().fold(columns.get(column).search(&zone, run), overlap);
         }
         *rows = match &mut self.deal {
             Some(deal) => deal.select((part, group.rows), columns, run, &mut self.picks),
             None => Selection::of(run),
         };
+        if let Some(((column, _), keys)) =
+            sorted.zip(self.bucket_keys.as_ref()).filter(|_| rows.len() == rows.run().len())
+        {
+            keys.narrow(part.bucket(), columns.get(column), rows, &mut self.picks);
+        }
         // A range of text has a check of its own anyway.
         if let Some((column, zone)) = search.filter(|(column, _)| !part.is_sorted_by(*column))
             && self.definitions.get(column).kind != ColumnType::Text

@@ -269,8 +269,9 @@ impl Step<'_> {
         // Unless its column is wanted in the cache, a test that every row passes needs none.
         let skips = !self.is_admitted;
         if !progress.is_narrowed && visit.rows() > 0 {
-            let searched =
-                filter.searched_column().filter(|_| !(skips && filter.search_keeps_all(self.directory)));
+            let searched = filter
+                .searched_column()
+                .filter(|_| !(skips && filter.search_keeps_all(visit.part, self.directory)));
             let first: SmallVec<[usize; 4]> =
                 searched.into_iter().chain(filter.dealt_by(visit.part)).collect();
             ready!(self.load(visit, filter, first.iter().copied()))?;
@@ -304,7 +305,8 @@ impl Step<'_> {
             check.row_bytes = decoded.map(|own| own.bytes().div_ceil(own.rows.len())).sum();
             // A condition is given a copy of its rows.
             self.reader.tally.add(if check.is_condition() { check.row_bytes * rows.len() } else { 0 })?;
-            progress.is_exact &= check.apply(columns, chunk, rows, &mut filter.picks);
+            progress.is_exact &=
+                check.apply(columns, (|| visit.part.bucket(), chunk), rows, &mut filter.picks);
             progress.checks_made.push(check.number);
             if rows.len() == 0 && check.few_keys().is_some() {
                 return Poll::Ready(Ok(Some(column)));

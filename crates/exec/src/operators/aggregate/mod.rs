@@ -14,6 +14,7 @@
 //!
 //! - A partial aggregate *flushes*: it emits its groups and starts with an empty table. It also does so when
 //!   grouping is not reducing the rows, and then *bypasses* the table for a while: each row is a group of its own.
+//!   And it flushes a large table whose older groups get no more rows.
 //! - The others spill their groups' states into [partitions](Partitioner), and start with an empty table. When the
 //!   input has ended, they merge the states of one partition at a time.
 //!
@@ -165,6 +166,11 @@ impl Operator for Aggregate {
     }
 }
 
+/// Its rows come together by group, as an order's lines do. The groups that they have left would only slow it down.
+fn has_moved_on(table: &Table) -> bool {
+    table.count() >= PARTIAL_FLUSH_GROUPS.max(table.rows_read / 4).max(32 * table.rows_of_old_groups)
+}
+
 fn is_futile(table: &Table) -> bool {
     table.count() >= PARTIAL_FLUSH_GROUPS.max(table.rows_read / 10 * 9)
 }
@@ -292,7 +298,7 @@ impl Aggregate {
             table.yield_to(|bytes| share.fits(2 * bytes));
             let bytes = 2 * table.bytes();
             let is_full = if self.gives == Form::States {
-                !share.fits(bytes).unwrap_or(false) || is_futile(&table)
+                !share.fits(bytes).unwrap_or(false) || is_futile(&table) || has_moved_on(&table)
             } else if level == LEVELS_MAX || level > 0 && table.count() == 1 {
                 share.require(bytes).map(|()| false)?
             } else {

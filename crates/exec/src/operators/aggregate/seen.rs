@@ -87,7 +87,10 @@ impl SeenValues {
         });
         let bit = |place: u32| (place as usize / 64, 1u64 << (place % 64));
         // First with no write and no branch, since most have been seen.
-        let unseen = !&bits::look_up(seen, &places);
+        let unseen = {
+            let (seen, last) = (&*seen, seen.len().checked_sub(1)?);
+            bits::test(&places, move |place| seen[bit(place).0.min(last)] & bit(place).1 == 0)
+        };
         let (mut new, mut count) =
             (bits::positions(&crate::operators::narrow::within(unseen, wanted)), 0usize);
         for at in 0..new.len() {

@@ -1,7 +1,7 @@
 //! An aggregate's groups and their states, for as long as they fit in memory.
 
 use arrow::datatypes::{FieldRef, SchemaRef};
-use berth_columns::{Chunk, Column};
+use berth_columns::{Chunk, Column, bits};
 use datafusion::error::Result;
 
 use super::accumulation::{Accumulation, States};
@@ -20,6 +20,8 @@ pub(super) struct Table<'a> {
     calls: Vec<Accumulation<'a>>,
     memos: Memos,
     pub rows_read: usize,
+    /// Since it has had many groups: the rows that belonged to the older half of them.
+    pub rows_of_old_groups: usize,
     bytes: usize,
 }
 
@@ -42,6 +44,7 @@ impl<'a> Table<'a> {
             calls: calls.iter().map(accumulation).collect::<Result<_>>()?,
             memos: Memos::default(),
             rows_read: 0,
+            rows_of_old_groups: 0,
             bytes: 0,
         })
     }
@@ -55,7 +58,11 @@ impl<'a> Table<'a> {
     }
 
     pub fn add(&mut self, chunk: &Chunk, schema: &SchemaRef, keys: &[usize], form: Form) -> Result<()> {
-        let grouping = self.group(chunk, keys)?;
+        let (old, grouping) = (self.count() as u32 / 2, self.group(chunk, keys)?);
+        if old as usize >= MANY_GROUPS {
+            self.rows_of_old_groups +=
+                bits::test(grouping.narrow(), move |group| group < old).count_set_bits();
+        }
         self.rows_read += chunk.rows;
         if form == Form::States || chunk.rows < ROWS_MIN && grouping.count < MANY_GROUPS {
             let rows = chunk.to_batch(schema)?;

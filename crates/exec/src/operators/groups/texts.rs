@@ -1,14 +1,18 @@
 //! A hash table that numbers strings, of text or of bytes, and keeps one copy of each.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::datatypes::DataType;
+use berth_columns::{bits, prefetch};
 use berth_types::hash::seed;
 use berth_types::same_bytes;
 
 const SLOTS_MIN: usize = 64;
+/// A table up to this size is kept nearly empty. A larger one spares memory.
+const SMALL_SLOTS_MAX: usize = 1 << 16;
 /// The slots of so many rows are fetched together, so that their cache misses overlap.
 const ROWS_TOGETHER: usize = 64;
 const BLOCK_BYTES_MIN: usize = 256;
@@ -53,44 +57,63 @@ impl Texts {
             true => (strings.as_string_view().views(), strings.as_string_view().data_buffers()),
             false => (strings.as_binary_view().views(), strings.as_binary_view().data_buffers()),
         };
-        let mut numbers = vec![0; views.len()];
-        let Some(nulls) = strings.nulls().filter(|nulls| nulls.null_count() > 0) else {
-            self.number_rows(0..views.len(), views, buffers, &mut numbers);
-            return numbers;
-        };
-        let first_null = nulls.iter().position(|is_valid| !is_valid).expect("it has one");
-        self.number_rows(0..first_null, views, buffers, &mut numbers);
-        let null = self.null.unwrap_or_else(|| self.push(0, 0));
-        self.null = Some(null);
-        numbers[first_null..].fill(null);
-        self.number_rows(nulls.valid_indices().skip(first_null), views, buffers, &mut numbers);
+        let (mut numbers, mut hashes) = (vec![0; views.len()], [0; ROWS_TOGETHER]);
+        let valid = strings.nulls().map(|nulls| bits::words(nulls.inner()));
+        let long = bits::words(&bits::test(views, is_long));
+        let together = views.chunks(ROWS_TOGETHER).zip(numbers.chunks_mut(ROWS_TOGETHER));
+        for (at, (views, numbers)) in together.enumerate() {
+            let valid = valid.as_ref().map_or(u64::MAX >> (ROWS_TOGETHER - views.len()), |words| words[at]);
+            let (long, short, seed) = (valid & long[at], valid & !long[at], seed());
+            // Short and long strings go apart, since a branch between them would be mispredicted.
+            for row in rows_in(short).chain(rows_in(long)) {
+                hashes[row] = hash(seed, views[row], buffers);
+                prefetch(
+                    self.slots.as_ptr().wrapping_add(hashes[row] as usize & self.slots.len().wrapping_sub(1)),
+                );
+            }
+            let mut missed =
+                if self.null.is_none() { !valid & u64::MAX >> (ROWS_TOGETHER - views.len()) } else { 0 };
+            for row in rows_in(short) {
+                let (number, own) = self.in_first_slot(hashes[row]);
+                (numbers[row], missed) = (number, missed | u64::from(own != Some(views[row])) << row);
+            }
+            for row in rows_in(long) {
+                let (number, own) = self.in_first_slot(hashes[row]);
+                let is_same = own.is_some_and(|own| self.is_same(own, views[row], buffers));
+                (numbers[row], missed) = (number, missed | u64::from(!is_same) << row);
+            }
+            for row in rows_in(missed) {
+                numbers[row] = match valid >> row & 1 {
+                    0 => self.number_null(),
+                    _ => self.find_or_insert(views[row], hashes[row], buffers),
+                };
+            }
+        }
+        if let Some((nulls, null)) = strings.nulls().zip(self.null) {
+            bits::fill_others(&mut numbers, nulls.inner(), null);
+        }
         numbers
     }
 
-    fn number_rows(
-        &mut self,
-        mut rows: impl Iterator<Item = usize>,
-        views: &[u128],
-        buffers: &[Buffer],
-        numbers: &mut [u32],
-    ) {
-        let (seed, mut together) = (seed(), [(0, 0); ROWS_TOGETHER]);
-        loop {
-            let (mut count, mut fetched) = (0, 0);
-            for (own, row) in together.iter_mut().zip(&mut rows) {
-                *own = (row, hash(seed, views[row], buffers));
-                count += 1;
-            }
-            together[..count]
-                .iter()
-                .for_each(|(_, hash)| fetched |= self.slots[*hash as usize & (self.slots.len() - 1)]);
-            std::hint::black_box(fetched);
-            for &(row, hash) in &together[..count] {
-                numbers[row] = self.find_or_insert(views[row], hash, buffers);
-            }
-            if count < ROWS_TOGETHER {
-                return;
-            }
+    fn number_null(&mut self) -> u32 {
+        let null = self.null.unwrap_or_else(|| self.push(0, 0));
+        *self.null.insert(null)
+    }
+
+    /// The number and the view of a string that has this hash, if the first slot to look in has one.
+    #[inline(always)]
+    fn in_first_slot(&self, hash: u32) -> (u32, Option<u128>) {
+        let mask = self.slots.len().wrapping_sub(1) as u32;
+        let tagged = self.slots[(hash & mask) as usize];
+        let number = select_unpredictable((tagged ^ hash) <= mask, tagged & mask, 0).wrapping_sub(1);
+        (number, self.views.get(number as usize).copied())
+    }
+
+    #[inline(always)]
+    fn is_same(&self, own: u128, view: u128, buffers: &[Buffer]) -> bool {
+        match is_long(view) {
+            true => own as u64 == view as u64 && same_bytes(long(own, &self.blocks), long(view, buffers)),
+            false => own == view,
         }
     }
 
@@ -100,24 +123,15 @@ impl Texts {
         let (mut slot, tag) = (hash & mask, hash & !mask);
         while let tagged @ 1.. = self.slots[slot as usize] {
             let number = (tagged ^ tag).wrapping_sub(1);
-            if number < mask {
-                let own = self.views[number as usize];
-                let is_same = match is_long(view) {
-                    true => {
-                        own as u64 == view as u64 && same_bytes(long(own, &self.blocks), long(view, buffers))
-                    }
-                    false => own == view,
-                };
-                if is_same {
-                    return number;
-                }
+            if number < mask && self.is_same(self.views[number as usize], view, buffers) {
+                return number;
             }
             slot = slot.wrapping_add(1) & mask;
         }
         let view = if is_long(view) { self.copy(view, long(view, buffers)) } else { view };
         let number = self.push(view, hash);
         self.slots[slot as usize] = tag | (number + 1);
-        if 3 * self.views.len() > self.slots.len() {
+        if self.views.len() * if self.slots.len() <= SMALL_SLOTS_MAX { 8 } else { 2 } > self.slots.len() {
             self.grow();
         }
         number
@@ -144,7 +158,7 @@ impl Texts {
 
     #[cold]
     fn grow(&mut self) {
-        let count = self.slots.len() * if self.slots.len() < 1 << 16 { 4 } else { 2 };
+        let count = self.slots.len() * if self.slots.len() < SMALL_SLOTS_MAX { 4 } else { 2 };
         let mask = u32::try_from(count - 1).expect("no query has the memory for 2^30 strings");
         self.slots = vec![0; count];
         for (number, hash) in (0..).zip(&self.hashes).filter(|(number, _)| Some(*number) != self.null) {
@@ -172,6 +186,15 @@ impl Texts {
             }
         }
     }
+}
+
+#[inline(always)]
+fn rows_in(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let row = (word != 0).then_some(word.trailing_zeros() as usize);
+        word &= word.wrapping_sub(1);
+        row
+    })
 }
 
 #[inline(always)]

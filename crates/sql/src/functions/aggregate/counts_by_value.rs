@@ -1,9 +1,10 @@
 //! How often each value occurs in a group, and percentiles from that. It takes room by the distinct values, and not by
 //! the rows as a list of them does.
 //!
-//! Its state and its result are the same bytes: pairs of varints, each a value's distance from the one before and a
+//! Its state and its result are the same bytes: *pairs*, each a value's distance from the one before and a
 //! count. A value is held as an integer that is ordered as it is. The pairs may be in any order and may repeat a value,
-//! so merging only appends them, until they have grown enough to be worth sorting.
+//! so merging only appends them, until they have grown enough to be worth sorting. A result is sorted, so that each of
+//! several percentiles takes one pass.
 
 use std::sync::{Arc, LazyLock};
 
@@ -78,6 +79,7 @@ struct Counts {
     /// The value that `bytes` end with.
     last: i64,
     pairs: usize,
+    is_unsorted: bool,
     /// How many there were when they were last sorted.
     sorted_pairs: usize,
 }
@@ -137,15 +139,26 @@ fn deciding(arguments: &[ArrayRef], place: fn(f64, usize) -> f64) -> Result<(Arr
     let (mut before, mut after, mut parts) =
         (vec![None; counts.len()], vec![None; counts.len()], vec![0.0; counts.len()]);
     for (row, bytes) in counts.iter().enumerate() {
-        let mut pairs = all_pairs(bytes.unwrap_or_default())?;
-        let rows = pairs.iter().try_fold(0u64, |rows, (_, count)| rows.checked_add(*count));
+        let pairs = || pairs_in(bytes.unwrap_or_default());
+        meter::check()?;
+        let rows = pairs().try_fold(0u64, |rows, (_, count)| rows.checked_add(count));
         let Some(last) = rows.and_then(|rows| rows.checked_sub(1)) else { continue };
         let (place, is_descending) =
             (place(fraction(arguments, row)?, last as usize + 1), arguments[1].as_boolean().value(row));
-        [before[row], after[row]] = [place.floor(), place.ceil()].map(|at| {
-            let position = (at as u64).min(last);
-            Some(value_at(&mut pairs, if is_descending { last - position } else { position }))
-        });
+        let positions = [place.floor(), place.ceil()].map(|at| (at as u64).min(last));
+        let [first, second] =
+            positions.map(|position| if is_descending { last - position } else { position });
+        let (mut pairs, mut found, mut end) = (pairs(), None, 0);
+        let mut value_at = |position: u64| {
+            while end <= position
+                && let Some((value, count)) = pairs.next()
+            {
+                (found, end) = (Some(value), end + count);
+            }
+            found
+        };
+        let (low, high) = (value_at(first.min(second)), value_at(first.max(second)));
+        (before[row], after[row]) = if is_descending { (high, low) } else { (low, high) };
         parts[row] = place.fract();
     }
     Ok((array_of(before, kind), array_of(after, kind), parts))
@@ -174,31 +187,32 @@ pub fn without(counts: &ArrayRef, removed: &ArrayRef) -> Result<Option<ArrayRef>
     Ok(Some(Arc::new(all.finish())))
 }
 
-/// Without sorting them all.
-fn value_at(mut pairs: &mut [(i64, u64)], mut position: u64) -> i64 {
-    loop {
-        let (less, &mut (value, count), greater) =
-            pairs.select_nth_unstable_by_key(pairs.len() / 2, |pair| pair.0);
-        match position.checked_sub(less.iter().map(|(_, count)| count).sum()) {
-            None => pairs = less,
-            Some(past) if past < count => return value,
-            Some(past) => (pairs, position) = (greater, past - count),
-        }
-    }
+/// A pair begins with a byte. Its low half says how many bytes the distance has. Its high half is a count of under 8, or else
+/// 7 more than the bytes that the count has. Varints, whose every byte is a branch, take three times as long.
+#[inline(always)]
+fn lengths_of(first: u8) -> (usize, usize) {
+    (usize::from(first & 15), usize::from(first >> 4).saturating_sub(7))
 }
 
 fn pairs_in(mut bytes: &[u8]) -> impl Iterator<Item = (i64, u64)> {
     let mut value = 0i64;
+    let take = |bytes: &mut &[u8], length: usize| {
+        let short = || bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+        let word = bytes.first_chunk().map_or_else(short, |eight| u64::from_le_bytes(*eight));
+        bytes.split_off(..length).map(|_| word & !u64::MAX.unbounded_shl(8 * length as u32))
+    };
     std::iter::from_fn(move || {
-        let ((distance, count), rest) = postcard::take_from_bytes::<(u64, u64)>(bytes).ok()?;
-        (value, bytes) = (value.wrapping_add_unsigned(distance), rest);
-        Some((value, count))
+        let first = *bytes.split_off_first()?;
+        let (distance_bytes, count_bytes) = lengths_of(first);
+        value = value.wrapping_add_unsigned(take(&mut bytes, distance_bytes)?);
+        Some((value, if count_bytes == 0 { (first >> 4).into() } else { take(&mut bytes, count_bytes)? }))
     })
 }
 
 fn all_pairs(bytes: &[u8]) -> Result<Vec<(i64, u64)>> {
-    // Only a varint's last byte lacks the top bit. A sort takes half as much room again.
-    let count = bytes.iter().filter(|byte| **byte < 0x80).count() / 2;
+    let next = |at: &usize| bytes.get(*at).map(|first| lengths_of(*first)).map(|(a, b)| at + 1 + a + b);
+    let count = std::iter::successors(Some(0), next).count() - 1;
+    // A sort takes half as much room again.
     meter::admit(count * size_of::<(i64, u64)>() * 3 / 2, count as f64)?;
     let mut pairs = Vec::with_capacity(count);
     pairs.extend(pairs_in(bytes));
@@ -235,31 +249,63 @@ impl Counts {
 
     fn append(&mut self, pairs: impl Iterator<Item = (i64, u64)>) {
         for (value, count) in pairs {
-            let (distance, mut room) =
-                (value.wrapping_sub(std::mem::replace(&mut self.last, value)) as u64, [0; 20]);
-            self.bytes.extend_from_slice(
-                postcard::to_slice(&(distance, count), &mut room).expect("two varints fit"),
-            );
+            self.is_unsorted |= (self.pairs > 0) & (value < self.last);
+            let distance = value.wrapping_sub(std::mem::replace(&mut self.last, value)) as u64;
+            let bytes_of = |number: u64| (u64::BITS - number.leading_zeros()).div_ceil(8) as u8;
+            let first = bytes_of(distance) | if count < 8 { count as u8 } else { 7 + bytes_of(count) } << 4;
+            let ((distance_bytes, count_bytes), start) = (lengths_of(first), self.bytes.len());
+            self.bytes.extend_from_slice(&[first; 17]);
+            self.bytes[start + 1..][..8].copy_from_slice(&distance.to_le_bytes());
+            self.bytes[start + 1 + distance_bytes..][..8].copy_from_slice(&count.to_le_bytes());
+            self.bytes.truncate(start + 1 + distance_bytes + count_bytes);
             self.pairs += 1;
         }
     }
 
     fn settle(&mut self) -> Result<()> {
         let mut values = std::mem::take(&mut self.uncounted);
-        sort(&mut values);
-        self.append(values.chunk_by(i64::eq).map(|same| (same[0], same.len() as u64)));
+        if let Some(pairs) = tallied(values.iter().map(|value| (*value, 1))) {
+            self.append(pairs);
+        } else {
+            sort(&mut values);
+            self.append(values.chunk_by(i64::eq).map(|same| (same[0], same.len() as u64)));
+        }
         if self.sorted_pairs == 0 {
             self.sorted_pairs = self.pairs;
         } else if self.pairs > UNSORTED_PAIRS_MIN + 4 * self.sorted_pairs {
-            let mut pairs = all_pairs(&std::mem::take(self).bytes)?;
+            self.sort_pairs()?;
+        }
+        Ok(())
+    }
+
+    fn sort_pairs(&mut self) -> Result<()> {
+        if !self.is_unsorted {
+            return Ok(());
+        }
+        let mut pairs = all_pairs(&std::mem::take(self).bytes)?;
+        if let Some(pairs) = tallied(pairs.iter().copied()) {
+            self.append(pairs);
+        } else {
             // This sort finds the runs that are sorted already.
             pairs.sort_by_key(|(value, _)| *value);
             let total = |same: &[(i64, u64)]| (same[0].0, same.iter().map(|(_, count)| count).sum());
             self.append(pairs.chunk_by(|a, b| a.0 == b.0).map(total));
-            self.sorted_pairs = self.pairs;
         }
+        self.sorted_pairs = self.pairs;
         Ok(())
     }
+}
+
+/// Each value once, in order, by way of a table of their range. `None` if that would be mostly empty.
+fn tallied<P: ExactSizeIterator<Item = (i64, u64)> + Clone>(
+    pairs: P,
+) -> Option<std::vec::IntoIter<(i64, u64)>> {
+    let ends = |(low, high): (i64, i64), (value, _)| (low.min(value), high.max(value));
+    let (least, greatest) = pairs.clone().fold((i64::MAX, i64::MIN), ends);
+    let span = Some(greatest.abs_diff(least)).filter(|span| *span < 2 * pairs.len() as u64)?;
+    let mut counts = vec![0u64; span as usize + 1];
+    pairs.for_each(|(value, count)| counts[value.wrapping_sub(least) as usize] += count);
+    Some(Vec::from_iter((least..=greatest).zip(counts).filter(|(_, count)| *count > 0)).into_iter())
 }
 
 impl Groups {
@@ -272,8 +318,17 @@ impl Groups {
         changed
     }
 
-    fn first(&mut self, count: usize) -> Result<ArrayRef> {
-        (0..count).try_for_each(|group| self.change(group, Counts::settle))?;
+    fn take(&mut self, emit: EmitTo, finish: fn(&mut Counts) -> Result<()>) -> Result<ArrayRef> {
+        let counts =
+            self.first(if let EmitTo::First(count) = emit { count } else { self.all.len() }, finish)?;
+        self.heap_bytes -= emit.take_needed(&mut self.all).iter().map(Counts::heap_bytes).sum::<usize>();
+        Ok(counts)
+    }
+
+    fn first(&mut self, count: usize, finish: fn(&mut Counts) -> Result<()>) -> Result<ArrayRef> {
+        (0..count).try_for_each(|group| {
+            self.change(group, |counts| counts.settle().and_then(|()| finish(counts)))
+        })?;
         let each = self.all[..count].iter().map(|counts| &counts.bytes);
         if each.clone().map(Vec::len).sum::<usize>() > i32::MAX as usize {
             return Err(wrap(Code::OutOfMemory.error("these percentiles are of too many different values")));
@@ -322,13 +377,11 @@ impl GroupsAccumulator for Groups {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        let counts = self.first(if let EmitTo::First(count) = emit { count } else { self.all.len() })?;
-        self.heap_bytes -= emit.take_needed(&mut self.all).iter().map(Counts::heap_bytes).sum::<usize>();
-        Ok(counts)
+        self.take(emit, Counts::sort_pairs)
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(vec![GroupsAccumulator::evaluate(self, emit)?])
+        Ok(vec![self.take(emit, |_| Ok(()))?])
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
@@ -352,11 +405,11 @@ impl Accumulator for Groups {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        ScalarValue::try_from_array(&self.first(1)?, 0)
+        ScalarValue::try_from_array(&self.first(1, Counts::sort_pairs)?, 0)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![Accumulator::evaluate(self)?])
+        Ok(vec![ScalarValue::try_from_array(&self.first(1, |_| Ok(()))?, 0)?])
     }
 
     fn size(&self) -> usize {
@@ -395,5 +448,21 @@ impl AggregateUDFImpl for CountsByValue {
 
     fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         Ok(Box::<Groups>::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pairs_of_every_length_are_read_as_they_were_written() {
+        let sizes = || (0..64).flat_map(|bits| [(1u64 << bits) - 1, 1 << bits]);
+        let pairs = Vec::from_iter(sizes().flat_map(|count| sizes().map(move |value| (value as i64, count))));
+        for length in [1, 2, 127, 2000, pairs.len()] {
+            let mut counts = Counts::default();
+            counts.append(pairs[..length].iter().copied());
+            assert_eq!(all_pairs(&counts.bytes).unwrap(), pairs[..length]);
+        }
     }
 }

@@ -283,7 +283,7 @@ impl Sets {
 
     /// The states of the groups that are emitted.
     fn take_states(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        let (integers, sizes) = self.integers.take(self.scales.len())?;
+        let (integers, sizes) = self.integers.take_for_merge(self.scales.len())?;
         if size_of_val(&integers[..]) > i32::MAX as usize {
             return Err(too_many());
         }

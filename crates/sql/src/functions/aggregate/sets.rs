@@ -3,7 +3,7 @@
 //! Values are only appended as they come. Now and then they are sorted by group, and each group's repeats are dropped
 //! with a table of its own. That misses the processor's cache far less than one table of all groups would.
 
-use berth_columns::simd;
+use berth_columns::{prefetch, simd};
 use berth_types::{Code, hash};
 use datafusion::error::Result;
 
@@ -70,18 +70,22 @@ impl<T: Member> Sets<T> {
         Ok((settled, sizes))
     }
 
+    /// The same for a state. If they have seldom repeated, that is left to whoever merges it.
+    pub fn take_for_merge(&mut self, count: usize) -> Result<(Vec<T>, Vec<u32>)> {
+        if !self.seldom_repeats || self.unsettled.is_empty() {
+            return self.take(count);
+        }
+        self.sizes.resize(count, 0);
+        let (all, ends) = std::mem::take(self).by_group()?;
+        Ok((all, ends.into_iter().scan(0, |start, end| Some(end - std::mem::replace(start, end))).collect()))
+    }
+
     fn settle(&mut self) -> Result<()> {
         let (before, added) = (self.settled.len(), self.unsettled.len());
         if added == 0 {
             return Ok(());
         }
-        // Arrow's offsets have 32 bits.
-        if before + added > i32::MAX as usize {
-            return Err(wrap(
-                Code::OutOfMemory.error("these distinct values are too many to hold in memory"),
-            ));
-        }
-        let (mut all, ends) = self.by_group();
+        let (mut all, ends) = self.by_group()?;
         let (mut start, mut kept, mut table) = (0, 0, Vec::new());
         for (size, end) in self.sizes.iter_mut().zip(ends.into_iter().map(|end| end as usize)) {
             if end - start > *size as usize {
@@ -98,7 +102,13 @@ impl<T: Member> Sets<T> {
     }
 
     /// Takes all values out, with where each group's end.
-    fn by_group(&mut self) -> (Vec<T>, Vec<u32>) {
+    fn by_group(&mut self) -> Result<(Vec<T>, Vec<u32>)> {
+        // Arrow's offsets have 32 bits.
+        if self.settled.len() + self.unsettled.len() > i32::MAX as usize {
+            return Err(wrap(
+                Code::OutOfMemory.error("these distinct values are too many to hold in memory"),
+            ));
+        }
         let mut all = vec![T::default(); self.settled.len() + self.unsettled.len()];
         let mut next = vec![0u32; self.sizes.len()];
         let changes = simd!(self.groups.iter().zip(&self.groups[1..]).filter(|(a, b)| a != b).count());
@@ -128,7 +138,7 @@ impl<T: Member> Sets<T> {
         }
         self.unsettled.clear();
         self.groups.clear();
-        (all, next)
+        Ok((all, next))
     }
 }
 
@@ -179,12 +189,11 @@ fn drop_by_hash<T: Member>(values: &mut [T], table: &mut Vec<u32>) -> Result<usi
         if start % (1 << 16) == VALUES_TOGETHER {
             meter::check()?;
         }
-        let (mut hashes, mut fetched) = ([0; VALUES_TOGETHER], 0);
+        let mut hashes = [0; VALUES_TOGETHER];
         for (hash, value) in hashes.iter_mut().zip(values[start..].iter().map(|value| (*value).into())) {
             *hash = fold(fold(value as u64 ^ seed) ^ (value >> 64) as u64) as u32;
-            fetched |= table[(*hash & mask) as usize];
+            prefetch(table.as_ptr().wrapping_add((*hash & mask) as usize));
         }
-        std::hint::black_box(fetched);
         for (at, hash) in (start..values.len()).zip(hashes) {
             let (value, tag, mut slot) = (values[at], hash & !mask, hash & mask);
             let is_other = |tagged: u32| tagged ^ tag > mask || values[(tagged ^ tag) as usize - 1] != value;
