@@ -36,13 +36,21 @@ impl Binder<'_> {
         Ok(boolean(Kind::Is(value.into(), test)))
     }
 
+    /// Unlike IS NOT NULL, it holds for a row with NULL fields. Such a row has a text.
+    fn is_present(&mut self, mut value: Bound) -> Result<Expr> {
+        if value.of() == Some(Type::RECORD) {
+            value = self.coerce(value, Type::TEXT, Context::Explicit)?.into();
+        }
+        self.is(value, Test::NotNull)
+    }
+
     pub(super) fn distinct_test(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
         let (left, right) = (self.side(left)?, self.side(right)?);
         let tests =
             self.pairs(left, right)?.into_iter().map(|(left, right)| match (left.value, right.value) {
                 // It needs no operator, so it serves for json too.
                 (value, Bound::Unknown(Unknown::Null)) | (Bound::Unknown(Unknown::Null), value) => {
-                    self.is(value, Test::NotNull)
+                    self.is_present(value)
                 }
                 (left, right) => {
                     self.equality(vec![left, right]).map(|(by, pair)| boolean(Kind::Distinct(by, pair)))
