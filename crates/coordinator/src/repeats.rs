@@ -15,6 +15,8 @@ use quick_cache::sync::Cache;
 const FRAGMENTS_MAX: usize = 65_536;
 /// A fragment that the cache did little for is tried whole again once in so many runs.
 const TRIAL_EVERY: u32 = 16;
+/// A week that was not worth a summary says nothing of a window this many times as long.
+const LONGER_WINDOW: f64 = 1.5;
 
 /// Of one fragment of one plan.
 #[derive(Debug, Clone, Copy)]
@@ -27,12 +29,14 @@ pub struct Fingerprint {
 
 pub struct Repeats(Cache<u64, Memory>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Memory {
     /// That of its last run.
     window: u64,
     /// Since the cache last had or admitted most of its rows.
     poor_runs: u32,
+    /// The planner's guess for the last of those.
+    poor_ns_per_row: f64,
 }
 
 /// How one run of a fragment uses the cache.
@@ -79,14 +83,15 @@ impl Repeats {
     pub fn advise(&self, fingerprint: Fingerprint, has_run: bool, ns_per_row: f64) -> CacheUse {
         let affinity = |may_split| Affinity { may_split, ..fingerprint.first_affinity(ns_per_row) };
         let Some(memory) = self.0.get(&fingerprint.any_window) else {
-            self.0.insert(fingerprint.any_window, Memory { window: fingerprint.window, poor_runs: 0 });
+            self.0.insert(fingerprint.any_window, Memory { window: fingerprint.window, ..Memory::default() });
             return CacheUse { caching: Caching::FirstSight, affinity: Some(affinity(true)) };
         };
         let is_same = has_run || memory.window == fingerprint.window;
+        let is_longer = fingerprint.guessed_ns_per_row > LONGER_WINDOW * memory.poor_ns_per_row;
         CacheUse {
             caching: if is_same { Caching::Repeated } else { Caching::Sliding },
             // One poor run may only have met a change.
-            affinity: (memory.poor_runs % TRIAL_EVERY <= 1).then(|| affinity(false)),
+            affinity: (memory.poor_runs % TRIAL_EVERY <= 1 || is_longer).then(|| affinity(false)),
         }
     }
 
@@ -96,6 +101,7 @@ impl Repeats {
         if matches!(caching, Caching::Sliding | Caching::Repeated) {
             let is_poor = counts.hit_rows + counts.admitted_rows <= counts.unkept_rows;
             memory.poor_runs = if is_poor { memory.poor_runs.wrapping_add(1) } else { 0 };
+            memory.poor_ns_per_row = fingerprint.guessed_ns_per_row;
         }
         self.0.insert(fingerprint.any_window, memory);
     }
@@ -123,5 +129,7 @@ mod tests {
         assert_eq!(run(2, 100), (Caching::Sliding, true));
         let kept_whole: Vec<u32> = (0..20).filter(|_| run(2, 0).1).collect();
         assert_eq!(kept_whole, [0, 1, 16, 17]);
+        let longer = Fingerprint { any_window: 7, window: 3, guessed_ns_per_row: 50.0 };
+        assert!(repeats.advise(longer, false, 1.0).affinity.is_some());
     }
 }

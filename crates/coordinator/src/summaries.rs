@@ -45,6 +45,10 @@ impl Coordinator {
 /// What one fragment's attempts did with summaries, for EXPLAIN ANALYZE.
 pub(crate) fn in_words(counts: PartialCounts) -> Option<String> {
     let PartialCounts { hits, misses, hit_rows, corrected, corrected_rows, .. } = counts;
+    if hits + misses == 0 {
+        return (counts.unkept_rows > 0)
+            .then(|| "no summary, since its rows are few or are changing".to_owned());
+    }
     let each = [
         (hits, format!("saved about {:.1} ms", counts.saved_us as f64 / 1000.0)),
         (corrected, format!("{corrected} corrected by {corrected_rows} rows")),
@@ -56,6 +60,5 @@ pub(crate) fn in_words(counts: PartialCounts) -> Option<String> {
     ];
     let more =
         String::from_iter(each.iter().filter(|(count, _)| *count > 0).flat_map(|(_, words)| ["; ", words]));
-    (hits + misses > 0)
-        .then(|| format!("cached partials: {hits} hits for {hit_rows} rows, {misses} misses{more}"))
+    Some(format!("cached partials: {hits} hits for {hit_rows} rows, {misses} misses{more}"))
 }
