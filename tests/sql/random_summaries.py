@@ -52,6 +52,7 @@ JOINS = {
     "s": "{shops} s ON s.shop = f.shop",
     "i": "{items} i ON i.item = f.item",
     "b": "{buyers} b ON b.buyer = f.buyer",
+    "p": "{lines} p ON p.shop = f.shop AND p.sale = f.sale AND p.line <> f.line",
     "t": "(SELECT shop, max(total) AS most, count(*) % 2 AS parity FROM {sales} GROUP BY 1) t ON t.shop = f.shop",
     "k": "(SELECT DISTINCT replace(brand, 'brand', 'kind') AS kind FROM {items}) k ON k.kind = f.kind",
 }
@@ -59,6 +60,7 @@ LABELS = [
     *["f.kind", "f.item", "f.shop", "f.gift", "f.units / 3", "sign(f.weight)", "f.tip"],
     *["date_trunc('month', f.day)", "date_trunc('quarter', f.day)", "extract(dow FROM f.day)"],
     *["o.channel", "o.channel", "s.region", "s.tier", "i.brand", "b.country", "b.score", "t.parity", "k.kind"],
+    "p.kind",
 ]
 NUMBERS = ["f.units", "f.price", "f.weight", "f.tip", "f.price * i.rate", "o.total", "f.price - f.units", "s.tier"]
 MEASURES = [
@@ -71,6 +73,8 @@ MEASURES = [
 CONDITIONS = [
     *["f.kind IN ('kind 0', 'kind 2')", "f.units > 0", "f.shop IN (1, 2, 3, 5, 8, 13)", "f.price < 20", "f.shop = 4"],
     *["o.channel = 'by 1'", "o.sale IS NULL", "s.tier < 2", "i.brand <> 'brand 0'", "b.score = 1", "t.most > 490"],
+    "p.units > 3",
+    "f.item NOT IN (SELECT nullif(item, 7) FROM {items} WHERE rate > 1)",
     "f.item IN (SELECT item FROM {items} WHERE rate > 0.5)",
     "NOT EXISTS (SELECT 1 FROM {shops} x WHERE x.shop = f.shop AND x.tier = 0)",
     "f.units <> 0 AND 12 / nullif(f.units, 0) > 2",
@@ -166,15 +170,23 @@ class Hunt:
         )
 
     def round(self):
-        with self.cluster.connect() as db:
+        """Some changes are private until they are rolled back, and some are not seen by a session that is `behind`."""
+        with self.cluster.connect() as db, self.cluster.connect() as behind:
             for _ in range(STEPS_A_ROUND):
                 statement = self.change().format(**self.names)
-                is_private = self.rng.random() < 0.15 and not statement.startswith(("VACUUM", "ALTER", "TRUNCATE"))
+                is_of_rows = not statement.startswith(("VACUUM", "ALTER", "TRUNCATE"))
+                is_private, has_behind = (is_of_rows and self.rng.random() < 0.15 for _ in range(2))
+                if has_behind:
+                    behind.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM {self.names['items']}")
                 ending = self.rng.choice(["COMMIT", "ROLLBACK"])
                 self.changes.append(" ".join(statement.split()) + f"; {ending}" * is_private)
                 db.execute("BEGIN; " * is_private + statement)
                 for sql, settings in self.rng.sample(self.dashboards, 3):
-                    self.compare(db, sql.format(window=self.window(), **self.names), settings)
+                    text = sql.format(window=self.window(), **self.names)
+                    for session in [db, behind, db] if has_behind else [db]:
+                        self.compare(session, text, settings)
+                if has_behind:
+                    behind.execute("COMMIT")
                 if is_private:
                     db.execute(ending)
 
