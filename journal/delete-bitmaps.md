@@ -12,6 +12,7 @@ apart from the rows and could outlive them.
 A link carries keys, and each replica works out its own bitmaps. They are kept in memory beside the very segments that they index, and a head is
 unreadable until it has them. After a restart they are derived again, from a tail that is short. Only a seal stores one, in the manifest, because only
 sealed files are the same on every replica. The cost is that three replicas do each lookup, and that a worker's bitmaps are all in memory.
+Large ones have since become [files of their own](bitmap-files.md).
 
 Merging the tail was the hard part, since order matters there. Only a run of the newest segments is merged, into tombstones for what it
 deleted before it and its own live rows. The results are named by their bytes. With names made of their sources' names, two replicas could have had one

@@ -13,7 +13,7 @@ thousand rows. The user's worker holds 4.5 TB, and one bad block in a file of 10
 - A finished file is checked against its name, which is its hash, and is kept. A restart therefore loses only the four files in flight.
 - A file that fails its hash has its blocks' checksums read, and only the bad ranges are fetched again, from one peer after another. So a file
   is recovered even if all three copies are damaged, in different places. `tests/test_sealing.py` does that to a cluster.
-- There is no cap. The peer reads in the background of its disk's queue, and the receiver leaves its disk half of the time while queries wait for it.
+- An idle worker has no cap. The peer reads in the background of its disk's queue, and the receiver leaves its disk half of the time while queries wait for it.
 
 ## What was set aside
 

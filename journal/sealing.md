@@ -52,6 +52,7 @@ had 60 and 92 MB resident. No real worker of 40 GB was tried.
 
 So manifests are **not paged**, though we had meant to: they are too small to be worth it. Directories of pages are. What lies between, a
 file's list of row groups, is read on first use and then never evicted. It is most of the last figure, and pushes columns out of a small cache.
+It is [evicted now](bitmap-files.md#a-start-and-the-lists-of-row-groups), and [a long tail has several threads](when-to-seal.md#a-giant-bucket).
 
 ## What went wrong
 
