@@ -69,11 +69,11 @@ impl Sources {
         self.by_key.get(&key).map_or(&[], Vec::as_slice)
     }
 
-    /// Not once so many of a bucket's `peers` have failed that its commits may be waiting for this copy.
+    /// Only while enough of a bucket's `peers` are well for its commits and queries to do without this copy.
     fn may_wait(&self, peers: &[SocketAddr]) -> bool {
         let standings = self.standings.lock();
         let well = peers.iter().filter(|peer| standings.get(peer).is_none_or(|it| !it.has_failed));
-        self.is_paced && well.count() >= peers.len().min(2)
+        self.is_paced && well.count() > (peers.len() / 2).max(1)
     }
 
     fn take_best(&self, untried: &mut Vec<SocketAddr>) -> Option<SocketAddr> {
@@ -158,6 +158,7 @@ impl Replicas {
         download: Arc<Download>,
     ) -> Result<bool> {
         if fetch.is_paced {
+            self.pace.note_download(tokio::time::Instant::now());
             self.pace.await_turn(fetch.length).await;
         }
         let mut untried = peers.to_vec();

@@ -222,7 +222,7 @@ impl Replicas {
         let is_lagging = self.current.borrow().is_none()
             || missing.iter().any(|&bucket| self.lagging.lock().contains(&key(bucket)));
         // The bulk of a repair is left to the background, where its rate is bounded.
-        if !is_lagging || missing.len() <= KEYS_PER_PULL {
+        if !is_lagging || missing.len() <= KEYS_PER_PULL && !self.pace.is_downloading() {
             let wait = if is_lagging { READ_WAIT_LAGGING } else { READ_WAIT };
             let wants = heads.iter().map(|&(bucket, head)| (key(bucket), head)).collect();
             let _ = tokio::time::timeout(wait, self.obtain(Some(coordinator), wants)).await;

@@ -1,4 +1,4 @@
-//! Keeps the copies that nobody waits for to about a tenth of a worker's CPU time, while it runs queries.
+//! Keeps the copies that others can stand in for to about a tenth of a worker's CPU time, while it runs queries.
 
 use std::time::Duration;
 
@@ -15,17 +15,28 @@ const WAIT_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Pace {
     bytes_per_second: f64,
     busy_until: Mutex<Instant>,
+    downloading_until: Mutex<Instant>,
     next_turn: Mutex<Instant>,
 }
 
 impl Pace {
     pub fn new(cores: u32) -> Pace {
         let (bytes_per_second, now) = (BYTES_PER_CORE_SECOND * f64::from(cores.max(1)), Instant::now());
-        Pace { bytes_per_second, busy_until: Mutex::new(now), next_turn: Mutex::new(now) }
+        let [busy_until, downloading_until, next_turn] = [now; 3].map(Mutex::new);
+        Pace { bytes_per_second, busy_until, downloading_until, next_turn }
     }
 
     pub fn note_query(&self, now: Instant) {
         *self.busy_until.lock() = now + IDLE_AFTER;
+    }
+
+    pub fn note_download(&self, now: Instant) {
+        *self.downloading_until.lock() = now + IDLE_AFTER;
+    }
+
+    /// Then a replica that lags lacks whole files, and a query would wait for it in vain.
+    pub fn is_downloading(&self) -> bool {
+        Instant::now() < *self.downloading_until.lock()
     }
 
     pub async fn await_turn(&self, bytes: u32) {

@@ -228,7 +228,6 @@ impl Pull {
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
         let mut sources = Sources::new(cluster, &asks);
-        sources.is_paced = self.urgency != Urgency::Awaited;
         // A learner may be asked to catch up before it has heard of its move.
         let is_read_replica = |current: &Current| {
             matches!(self.urgency, Urgency::Awaited) && lacking.keys().all(|key| current.vote(*key).is_none())
@@ -238,6 +237,7 @@ impl Pull {
         } else {
             Depth::Watermark
         };
+        sources.is_paced = depth == Depth::Watermark;
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
             let describe = Describe {
