@@ -68,6 +68,15 @@ def files(worker):
     return {path.name: path for path in (worker.data_dir / "packs").glob("*.parquet")}
 
 
+def bytes_of_tables(worker):
+    """Not `berth_disk_bytes`, which has a keeper's log too."""
+    sizes = []
+    for path in (worker.data_dir / "packs").rglob("*.*"):
+        with contextlib.suppress(FileNotFoundError):
+            sizes.append(path.stat().st_size)
+    return sum(sizes)
+
+
 def await_same_files(workers):
     def are_same():
         at_rest = all(worker.metric("berth_links") == worker.metric("berth_replicas") for worker in workers)
@@ -166,7 +175,7 @@ def test_old_partitions_expire_in_one_commit_and_leave_the_disks(start_cluster, 
 
     await_same_files(cluster.workers)
     for worker in cluster.workers:
-        wait_until(lambda: worker.metric("berth_disk_bytes") < 30 * kept, "the expired rows to leave the disk")
+        wait_until(lambda: bytes_of_tables(worker) < 30 * kept, "the expired rows to leave the disk")
         worker.restart()
     assert cluster.sql("SELECT count(*), count(at) FROM t") == [(kept, 40_000)]
 
