@@ -44,6 +44,8 @@ pub(crate) mod admission {
     pub const HEAVY_CLUSTER_US: f64 = super::FOREGROUND_US_FOR_EACH_THREAD as f64;
     /// ...and costs at least this. On a small cluster every dashboard would otherwise be heavy.
     pub const HEAVY_COST_US_MIN: f64 = 1e6;
+    /// With half of that on the mean worker, a query over uneven data reaches the background on its busiest.
+    pub const COSTLY_CLUSTER_US: f64 = HEAVY_CLUSTER_US / 2.0;
     /// A coordinator reports ten times a second. One that has not for this long is taken to have nothing in flight.
     pub const REPORT_LIFE: Duration = Duration::from_secs(3);
     /// A query whose workers have had nothing to do for so long is no work in flight. A client that reads without a

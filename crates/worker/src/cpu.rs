@@ -42,9 +42,11 @@ use crate::slowdown::SlowdownMeter;
 
 /// Each microsecond that a query uses of every thread postpones its deadline by this many.
 const DEADLINE_LATER_BY: u64 = 30;
-/// Jobs that have begun hold memory. With more of them than this in one queue, deadlines are postponed by what queries were
-/// expected to use. That order stands still, so some finish.
+/// Jobs that have begun hold memory. With more of them than this in one queue, or while memory is short, deadlines are postponed
+/// by what queries were expected to use. That order stands still, so some finish...
 const BEGUN_FOR_EACH_THREAD: usize = 8;
+/// ...but for one step each time that a query has used this much, or a very long one would hold up all the rest.
+const TURN_US_FOR_EACH_THREAD: u64 = 3_000_000;
 /// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
 const FOREGROUND_NICENESS: i32 = 3;
 /// About a fifth of a core that it has to share with the foreground.
@@ -56,6 +58,7 @@ const BATCH_PRICE: u64 = 4;
 
 pub struct Cpu {
     threads: usize,
+    is_short_of_memory: Box<dyn Fn() -> bool + Send + Sync>,
     began: Instant,
     runtime: Handle,
     last_job: AtomicU64,
@@ -90,9 +93,10 @@ pub struct DiskWait(Arc<Mutex<SlowdownMeter>>);
 
 impl Cpu {
     /// On the runtime that does the worker's I/O.
-    pub fn new(threads: usize) -> Arc<Cpu> {
+    pub fn new(threads: usize, is_short_of_memory: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Cpu> {
         Arc::new(Cpu {
             threads,
+            is_short_of_memory: Box::new(is_short_of_memory),
             began: Instant::now(),
             runtime: Handle::current(),
             last_job: AtomicU64::new(0),
@@ -180,9 +184,11 @@ impl Cpu {
         };
         self.meter.lock().quantum_waits();
         let begun = Arc::strong_count(&self.begun[usize::from(is_background)]);
-        let size_us = match begun > BEGUN_FOR_EACH_THREAD * self.threads {
-            true => (account.expected_us / self.threads as u64).min(FOREGROUND_US_FOR_EACH_THREAD),
-            false => self.used_us(account),
+        let used_us = self.used_us(account);
+        let expected_us = (account.expected_us / self.threads as u64).min(FOREGROUND_US_FOR_EACH_THREAD);
+        let size_us = match begun > BEGUN_FOR_EACH_THREAD * self.threads || (self.is_short_of_memory)() {
+            true => expected_us + used_us - used_us % TURN_US_FOR_EACH_THREAD,
+            false => used_us,
         };
         let later_us = size_us * DEADLINE_LATER_BY;
         queue.push(
@@ -281,7 +287,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_earliest_deadline_runs_first_and_cpu_time_postpones_a_deadline() {
-        let (cpu, order) = (Cpu::new(1), Arc::new(Mutex::new(Vec::new())));
+        let (cpu, order) = (Cpu::new(1, || false), Arc::new(Mutex::new(Vec::new())));
         let (release, _occupier) = occupy(&cpu);
         let claims = [("young", 600, 0), ("old but greedy", -601, 140_000), ("old", -600, 0)];
         let jobs = claims.map(|(name, deadline_in_s, used_us)| {
@@ -295,7 +301,7 @@ mod tests {
 
     #[tokio::test]
     async fn one_roles_older_jobs_do_not_keep_another_from_the_core() {
-        let (cpu, flooded) = (Cpu::new(1), Arc::new(AtomicU64::new(0)));
+        let (cpu, flooded) = (Cpu::new(1, || false), Arc::new(AtomicU64::new(0)));
         let (release, _occupier) = occupy(&cpu);
         let job = |_| {
             let flooded = flooded.clone();
@@ -315,7 +321,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_of_jobs_does_not_all_begin_before_any_ends() {
-        let (cpu, begun) = (Cpu::new(1), Arc::new(()));
+        let (cpu, begun) = (Cpu::new(1, || false), Arc::new(()));
         let (release, _occupier) = occupy(&cpu);
         let job = |_| {
             let (account, begun) = (account(&cpu, 0, 0), Arc::downgrade(&begun));
@@ -334,7 +340,7 @@ mod tests {
 
     /// In which a younger job that is short, and an older one that is as `account` says, run beside jobs that wait.
     async fn order_beside(are_background: bool, cost_us: u64, used_us: u64) -> Vec<&'static str> {
-        let (cpu, order) = (Cpu::new(1), Arc::new(Mutex::new(Vec::new())));
+        let (cpu, order) = (Cpu::new(1, || false), Arc::new(Mutex::new(Vec::new())));
         let urgency = |deadline_in_us, is_background| Urgency {
             deadline_in_us,
             is_background,
@@ -366,8 +372,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn while_memory_is_short_only_a_very_long_job_lets_a_new_one_begin() {
+        let (cpu, order) = (Cpu::new(1, || true), Arc::new(Mutex::new(Vec::new())));
+        let account = |deadline_in_us, used_us: u64| {
+            let urgency = Urgency { deadline_in_us, is_background: true, share: Share::of_role("") };
+            cpu.open_account(urgency, Arc::new(used_us.into()))
+        };
+        let (release, released) = mpsc::channel::<()>();
+        let _occupier = cpu.spawn(account(-1_000_000_000, 0), async move { _ = released.recv() });
+        let claims = [("very long", 0, 60_000_000), ("long", 0, 2_900_000), ("new", 10_000_000, 0)];
+        let jobs = claims.map(|(name, deadline_in_us, used_us)| {
+            let order = order.clone();
+            cpu.spawn(account(deadline_in_us, used_us), async move { order.lock().push(name) })
+        });
+        drop(release);
+        futures::future::try_join_all(jobs).await.unwrap();
+        assert_eq!(*order.lock(), ["long", "new", "very long"]);
+    }
+
+    #[tokio::test]
     async fn a_stopped_job_is_freed_before_others_run() {
-        let (cpu, materialized) = (Cpu::new(1), Arc::new(()));
+        let (cpu, materialized) = (Cpu::new(1, || false), Arc::new(()));
         let (release, _occupier) = occupy(&cpu);
         let watcher = Arc::downgrade(&materialized);
         let urgent = cpu.spawn(account(&cpu, -100, 0), async move { watcher.strong_count() });
@@ -378,7 +403,7 @@ mod tests {
 
     #[tokio::test]
     async fn it_is_stuck_once_every_thread_has_been_in_one_quantum_for_long() {
-        let (cpu, later) = (Cpu::new(2), || Instant::now() + std::time::Duration::from_secs(11));
+        let (cpu, later) = (Cpu::new(2, || false), || Instant::now() + std::time::Duration::from_secs(11));
         let until = async |holds: &dyn Fn() -> bool| {
             while !holds() {
                 tokio::task::yield_now().await;
@@ -396,7 +421,7 @@ mod tests {
 
     #[tokio::test]
     async fn long_quanta_step_aside_for_others_but_not_without_limit() {
-        let cpu = Cpu::new(1);
+        let cpu = Cpu::new(1, || false);
         let (mut materialized, mut answers) = (Vec::new(), Vec::new());
         while answers.last() != Some(&false) && answers.len() < 100 {
             let ((release, released), (answer, answered)) =
@@ -415,7 +440,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_is_an_error_and_the_thread_lives() {
-        let cpu = Cpu::new(1);
+        let cpu = Cpu::new(1, || false);
         let error = cpu.spawn(account(&cpu, 0, 0), async { panic!("on purpose") }).await.unwrap_err();
         assert!(error.message.contains("on purpose"), "{error}");
         assert_eq!(cpu.spawn(account(&cpu, 0, 0), async { 7 }).await.unwrap(), 7);

@@ -125,7 +125,10 @@ impl Worker {
         store.limit_rows(memory_bytes + cache_bytes + LONG_ROW_ROOM_BYTES);
         let memory = Memory::keeping_free(memory_bytes, spill_directory, move || store.reserve_bytes())?;
         let memory = Arc::new(memory.full_while(is_overgrown));
-        let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());
+        let used = memory.clone();
+        // Beside other shares, operators spill from half.
+        let cpu = Cpu::new(threads, move || used.used_bytes() > memory_bytes / 8 * 3);
+        let (listing, metrics) = (Arc::<Listing>::default(), Metrics::default());
 
         let mut registry = berth_telemetry::registry();
         let summaries = summaries::open(&data_dir, network.build(), &memory, memory_bytes, &mut registry);

@@ -25,8 +25,12 @@ use crate::tuning::shares::{ACTIVE_FOR, HEARD_OF_AFTER};
 pub enum Class {
     Light,
     Normal,
+    /// It is likely to end in the workers' background, and so to keep its room for long.
+    Costly,
     Heavy,
 }
+
+const CLASSES: usize = Class::Heavy as usize + 1;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Claim {
@@ -57,7 +61,7 @@ pub struct CapacityQueue {
     /// Those of the resting that wait for room, oldest first.
     resuming: Vec<Ticket>,
     /// By class.
-    in_flight_us: [u64; 3],
+    in_flight_us: [u64; CLASSES],
     last_turn: u64,
 }
 
@@ -67,8 +71,8 @@ struct Account {
     last_active: Duration,
     running: usize,
     resting: usize,
-    in_flight_us: [u64; 3],
-    waiting: [VecDeque<Waiter>; 3],
+    in_flight_us: [u64; CLASSES],
+    waiting: [VecDeque<Waiter>; CLASSES],
 }
 
 struct Waiter {
@@ -95,7 +99,7 @@ impl CapacityQueue {
             running: BTreeMap::new(),
             resting: BTreeMap::new(),
             resuming: Vec::new(),
-            in_flight_us: [0; 3],
+            in_flight_us: [0; CLASSES],
             last_turn: 0,
         }
     }
@@ -304,7 +308,7 @@ impl CapacityQueue {
         let (account, all, has_rival) = (&self.shares[&share], self.rules.running_max, self.has_rival(share));
         let for_class = match class {
             Class::Light => all,
-            Class::Normal => all - all / 8,
+            Class::Normal | Class::Costly => all - all / 8,
             Class::Heavy => all.div_ceil(2),
         };
         let for_lending = all - if has_rival { all / 4 } else { all / 16 };
@@ -360,7 +364,7 @@ impl CapacityQueue {
 fn ceiling_us(class: Class, limit_us: u64) -> u64 {
     match class {
         Class::Light => limit_us / 2,
-        Class::Normal => limit_us,
+        Class::Normal | Class::Costly => limit_us,
         Class::Heavy => limit_us / 4,
     }
 }

@@ -32,7 +32,7 @@ use self::elsewhere::Elsewhere;
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
 use crate::tuning::admission::{
-    GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN, LIGHT_COST_US_MAX,
+    COSTLY_CLUSTER_US, GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN, LIGHT_COST_US_MAX,
     OWN_PART_MIN, REPORT_LIFE,
 };
 use crate::tuning::shares::OVERDUE_WINDOWS;
@@ -167,7 +167,8 @@ impl AdmissionQueue {
     ) -> (Priority, Vec<Verdict>) {
         let Estimate { least_us, likely_us, scans } = estimate;
         self.activate(now, share);
-        let class = self.class_of(least_us);
+        // A guess alone sends no query to the background, but it must not fill the room of those that are surely cheaper.
+        let class = self.class_of(least_us).max(self.class_of(likely_us).min(Class::Costly));
         // Workers let the usual queries pass a far costlier one, so those need not wait for it here.
         let ahead_us = (least_us as f64 * (1.0 - self.deadlines.unusualness(least_us))) as u64;
         let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
@@ -330,6 +331,8 @@ impl AdmissionQueue {
             Class::Light
         } else if cost_us as f64 > HEAVY_COST_US_MIN.max(HEAVY_CLUSTER_US * self.cores) {
             Class::Heavy
+        } else if cost_us as f64 > COSTLY_CLUSTER_US * self.cores {
+            Class::Costly
         } else {
             Class::Normal
         }
@@ -405,6 +408,19 @@ mod tests {
         }
         assert!((200..207).all(|ticket| goes(&mut queue, ticket, 300_000)));
         assert_eq!((207..250).filter(|ticket| goes(&mut queue, *ticket, 10_000)).count(), 10);
+    }
+
+    #[test]
+    fn queries_that_may_be_costly_leave_room_for_cheaper_ones() {
+        let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
+        let mut goes = |ticket, least_us, likely_us| {
+            let now = Duration::from_millis(100 * ticket);
+            queue.tick(now, 3.0, 3);
+            !queue.arrive(now, ticket, Share::of_role(""), Estimate { least_us, likely_us, scans: false }).1.is_empty()
+        };
+        let costly = (0..100).filter(|ticket| goes(*ticket, [20_000, 200_000][*ticket as usize % 2], 800_000));
+        assert!(costly.count() < 50);
+        assert!(goes(100, 5_000, 5_000) && goes(101, 50_000, 50_000));
     }
 
     #[test]
