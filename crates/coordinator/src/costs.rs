@@ -15,6 +15,9 @@ use berth_types::{FragmentId, Graph};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
+use crate::repeats::Fingerprint;
+
+const SUMMARISED_MAX: usize = 32_768;
 const SHAPES_MAX: usize = 16_384;
 /// How much one run moves a correction toward what was observed.
 const LEARNING_RATE: f64 = 0.3;
@@ -35,6 +38,8 @@ struct Corrections(Mutex<BTreeMap<(usize, i32), f64>>);
 /// Corrections by the hash of a query's shape: its words without its constants, and the tables that it scans.
 pub struct QueryShapes {
     corrections: Cache<u64, Arc<Corrections>>,
+    /// Of runs that had a summary, by the fingerprint that a fragment has for any window.
+    summarised: Cache<u64, Arc<Corrections>>,
     rate: Arc<Mutex<f64>>,
 }
 
@@ -43,15 +48,21 @@ pub struct Costs {
     guessed_ns_per_row: Vec<f64>,
     own: Corrections,
     of_shape: Arc<Corrections>,
+    /// For each fragment that may have a summary. Each has the corrections of one fragment, as the first.
+    with_summary: BTreeMap<usize, Arc<Corrections>>,
     rate: Arc<Mutex<f64>>,
 }
 
 impl QueryShapes {
     pub fn new() -> QueryShapes {
-        QueryShapes { corrections: Cache::new(SHAPES_MAX), rate: Arc::new(Mutex::new(1.0)) }
+        QueryShapes {
+            corrections: Cache::new(SHAPES_MAX),
+            summarised: Cache::new(SUMMARISED_MAX),
+            rate: Arc::new(Mutex::new(1.0)),
+        }
     }
 
-    pub fn costs(&self, text: &str, graph: &Graph) -> Costs {
+    pub fn costs(&self, text: &str, graph: &Graph, fingerprints: &[Option<Fingerprint>]) -> Costs {
         let mut shape = DefaultHasher::new();
         words(text).for_each(|word| word.hash(&mut shape));
         for fragment in &graph.fragments {
@@ -63,13 +74,23 @@ impl QueryShapes {
                 .hash(&mut shape);
         }
         let guesses = graph.fragments.iter().map(|fragment| fragment.cost_ns_per_row);
-        self.costs_of(shape.finish(), guesses.collect())
+        let with_summary = fingerprints
+            .iter()
+            .enumerate()
+            .filter_map(|(at, it)| Some((at, self.summarised((*it)?.any_window))));
+        Costs { with_summary: with_summary.collect(), ..self.costs_of(shape.finish(), guesses.collect()) }
+    }
+
+    fn summarised(&self, fingerprint: u64) -> Arc<Corrections> {
+        let corrections = self.summarised.get_or_insert_with(&fingerprint, || Ok::<_, ()>(Arc::default()));
+        corrections.expect("making one cannot fail")
     }
 
     fn costs_of(&self, shape: u64, guesses: Vec<f64>) -> Costs {
         let of_shape = self.corrections.get_or_insert_with(&shape, || Ok::<_, ()>(Arc::default()));
         Costs {
             own: Corrections::default(),
+            with_summary: BTreeMap::new(),
             rate: self.rate.clone(),
             of_shape: of_shape.expect("making one cannot fail"),
             guessed_ns_per_row: guesses.iter().map(|guess| guess.max(NS_PER_ROW_MIN)).collect(),
@@ -95,14 +116,17 @@ impl Costs {
 
     pub fn learn(&self, fragment: FragmentId, ns_per_row: f64) {
         let guess = self.guessed_ns_per_row[fragment.index()];
-        self.learn_own(fragment, ns_per_row);
+        self.with_summary.get(&fragment.index()).inspect(|corrections| corrections.forget(0, guess));
+        self.own.learn(fragment.index(), guess, ns_per_row / guess);
         self.of_shape.learn(fragment.index(), guess, ns_per_row / guess);
     }
 
-    /// From a fragment that had a summary, as one with other constants will not.
-    pub fn learn_own(&self, fragment: FragmentId, ns_per_row: f64) {
+    /// From a fragment that had a summary, as one with another window will, and one with other constants will not.
+    pub fn learn_from_hits(&self, fragment: FragmentId, ns_per_row: f64) {
         let guess = self.guessed_ns_per_row[fragment.index()];
-        self.own.learn(fragment.index(), guess, ns_per_row / guess);
+        self.with_summary
+            .get(&fragment.index())
+            .inspect(|corrections| corrections.learn(0, guess, ns_per_row / guess));
     }
 
     /// From a fragment that found nothing cached, and took `cpu_us`.
@@ -117,8 +141,10 @@ impl Costs {
 
     fn corrected(&self, choose: impl Fn(Option<f64>, Option<f64>) -> f64) -> Vec<f64> {
         let corrected = |(fragment, &guess): (usize, &f64)| {
-            (guess * choose(self.own.get(fragment, guess), self.of_shape.get(fragment, guess)))
-                .max(NS_PER_ROW_MIN)
+            let with_summary =
+                self.with_summary.get(&fragment).and_then(|corrections| corrections.get(0, guess));
+            let own = with_summary.or_else(|| self.own.get(fragment, guess));
+            (guess * choose(own, self.of_shape.get(fragment, guess))).max(NS_PER_ROW_MIN)
         };
         self.guessed_ns_per_row.iter().enumerate().map(corrected).collect()
     }
@@ -134,6 +160,10 @@ impl Corrections {
         let learned =
             self.get(fragment, guess).map_or(observed, |known| known + LEARNING_RATE * (observed - known));
         self.0.lock().insert((fragment, magnitude(guess)), learned);
+    }
+
+    fn forget(&self, fragment: usize, guess: f64) {
+        self.0.lock().remove(&(fragment, magnitude(guess)));
     }
 }
 
@@ -196,5 +226,19 @@ mod tests {
         assert_eq!([first.ns_per_row(), second.ns_per_row()], [[5.0], [400.0]]);
         assert!(second.least_ns_per_row()[0] < 200.0);
         assert_eq!(shapes.costs_of(2, vec![10.0]).ns_per_row(), [10.0]);
+    }
+
+    #[test]
+    fn another_window_costs_what_the_last_did_with_their_summary() {
+        let shapes = QueryShapes::new();
+        let plan = |fingerprint, guess| Costs {
+            with_summary: [(0, shapes.summarised(fingerprint))].into(),
+            ..shapes.costs_of(0, vec![guess])
+        };
+        plan(1, 16.0).learn(FragmentId(0), 32.0);
+        plan(1, 16.0).learn_from_hits(FragmentId(0), 1.0);
+        assert_eq!([plan(1, 32.0).ns_per_row(), plan(2, 32.0).ns_per_row()], [[2.0], [64.0]]);
+        plan(1, 16.0).learn(FragmentId(0), 32.0);
+        assert_eq!(plan(1, 32.0).ns_per_row(), [64.0]);
     }
 }

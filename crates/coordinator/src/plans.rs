@@ -253,6 +253,7 @@ impl Planned {
         let encode =
             |fragment: &berth_types::Fragment| postcard::to_stdvec(&fragment.program).map(Bytes::from);
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
+        let fingerprints = Vec::from_iter(graph.fragments.iter().map(Fingerprint::of));
         let result = graph.result();
         let shown = &result.schema.fields()[..result.schema.fields().len() - graph.hidden];
         let fields = shown.iter().enumerate().map(|(at, field)| match plan.outputs.get(at) {
@@ -279,8 +280,8 @@ impl Planned {
             shape: shape(text),
             is_reusable: plan.reusable || plan.period.is_some(),
             period: plan.period,
-            costs: shapes.costs(text, &graph),
-            fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
+            costs: shapes.costs(text, &graph, &fingerprints),
+            fingerprints,
             has_run: AtomicBool::new(false),
             change: plan.change,
             write: None,

@@ -21,7 +21,7 @@ const LONGER_WINDOW: f64 = 1.5;
 /// Of one fragment of one plan.
 #[derive(Debug, Clone, Copy)]
 pub struct Fingerprint {
-    any_window: u64,
+    pub any_window: u64,
     window: u64,
     /// The planner's, which no hit lowers.
     guessed_ns_per_row: f64,

@@ -483,7 +483,7 @@ impl QueryExecution {
                     self.planned.costs.learn(fragment, ns_per_row);
                     self.planned.costs.learn_rate(fragment, ns_per_row, observed_us);
                 } else {
-                    self.planned.costs.learn_own(fragment, ns_per_row);
+                    self.planned.costs.learn_from_hits(fragment, ns_per_row);
                 }
                 if let Some(fingerprint) = self.planned.fingerprints[index] {
                     self.workers.coordinator.repeats.learn(fingerprint, self.caching[index], partials[index]);

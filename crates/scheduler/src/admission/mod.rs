@@ -32,8 +32,8 @@ use self::elsewhere::Elsewhere;
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
 use crate::tuning::admission::{
-    COSTLY_CLUSTER_US, GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN, LIGHT_COST_US_MAX,
-    OWN_PART_MIN, REPORT_LIFE,
+    COSTLY_CLUSTER_US, GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN,
+    LIGHT_COST_US_MAX, OWN_PART_MIN, REPORT_LIFE,
 };
 use crate::tuning::shares::OVERDUE_WINDOWS;
 
@@ -416,9 +416,13 @@ mod tests {
         let mut goes = |ticket, least_us, likely_us| {
             let now = Duration::from_millis(100 * ticket);
             queue.tick(now, 3.0, 3);
-            !queue.arrive(now, ticket, Share::of_role(""), Estimate { least_us, likely_us, scans: false }).1.is_empty()
+            !queue
+                .arrive(now, ticket, Share::of_role(""), Estimate { least_us, likely_us, scans: false })
+                .1
+                .is_empty()
         };
-        let costly = (0..100).filter(|ticket| goes(*ticket, [20_000, 200_000][*ticket as usize % 2], 800_000));
+        let costly =
+            (0..100).filter(|ticket| goes(*ticket, [20_000, 200_000][*ticket as usize % 2], 800_000));
         assert!(costly.count() < 50);
         assert!(goes(100, 5_000, 5_000) && goes(101, 50_000, 50_000));
     }
