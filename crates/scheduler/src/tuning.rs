@@ -319,6 +319,8 @@ pub(crate) mod hedging {
     pub const STRAGGLER_GRACE: Duration = Duration::from_millis(200);
     /// An attempt without siblings is judged by its estimate alone, and so more generously.
     pub const STRAGGLER_GRACE_ALONE: Duration = Duration::from_secs(1);
+    /// For each core. Behind such a queue a hedge is as late as its straggler, and it may find no summary there.
+    pub const CONGESTED_US: u64 = STRAGGLER_GRACE.as_micros() as u64;
     /// Stragglers may be hedged with this part of the work that has been started, so that hedging never
     /// becomes the overload...
     pub const BUDGET_PART: f64 = 0.05;

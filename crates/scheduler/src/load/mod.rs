@@ -30,6 +30,7 @@ pub use self::speed_factors::SpeedSample;
 use crate::placement::{Choice, Health, Policy, Work, WorkerView};
 use crate::supervisor::{Cause, HedgeReason};
 use crate::tuning::FOREGROUND_US_FOR_EACH_THREAD;
+use crate::tuning::hedging::CONGESTED_US;
 use crate::tuning::lease::TERM;
 use crate::tuning::load::{
     BACKGROUND_DELAY_MAX, RECENT_HALF_LIFE, SLOWDOWN_NOTICED, SPEED_SAMPLE_COST_US_MIN,
@@ -256,7 +257,18 @@ impl LoadTracker {
 
     /// Takes the hedge's cost from the budget, if that allows it.
     pub fn try_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
-        self.hedge_budget.try_spend(why, cost_us, &self.views)
+        let only_queues_again = why == HedgeReason::Straggler && self.is_congested_for(cost_us);
+        !only_queues_again && self.hedge_budget.try_spend(why, cost_us, &self.views)
+    }
+
+    /// Whether an attempt of this cost would find a long queue on most workers, though none is slow.
+    fn is_congested_for(&self, cost_us: u64) -> bool {
+        let up = self.views.iter().zip(&self.workers).filter(|(view, _)| view.health == Health::Up);
+        let has_queue = |(view, state): &(&WorkerView, &WorkerState)| {
+            view.backlog_us - state.passed_us(cost_us as f32) > CONGESTED_US * u64::from(view.cores)
+        };
+        2 * up.clone().filter(has_queue).count() > up.clone().count()
+            && up.clone().all(|(view, _)| view.slowdown < SLOWDOWN_NOTICED)
     }
 
     /// The cores that workers really get, which is fewer than they have where they share hosts.
@@ -359,6 +371,20 @@ impl WorkerState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_straggler_is_hedged_unless_most_workers_have_long_queues() {
+        let mut tracker = LoadTracker::default();
+        for worker in (0..3).map(WorkerId) {
+            let membership = Membership { zone: Zone(0), cores: 1, is_removed: false };
+            tracker.set_membership(Duration::ZERO, worker, membership);
+        }
+        let hedges = [0, 1].map(|worker| {
+            tracker.reserve(WorkerId(worker), Burden { cost_us: 2_000_000, background_us: 0 }, Cause::First);
+            [HedgeReason::Straggler, HedgeReason::Suspected].map(|why| tracker.try_hedge(why, 1000))
+        });
+        assert_eq!(hedges, [[true, true], [false, true]]);
+    }
 
     #[test]
     fn only_long_work_sees_a_backlog_in_the_background() {
