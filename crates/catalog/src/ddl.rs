@@ -217,6 +217,9 @@ impl Snapshot {
 
     /// What the table has become, if it lives on under another id.
     pub fn successor_of(&self, id: TableId) -> Option<&Arc<Table>> {
+        if self.retained.get(&id).is_some_and(|table| table.dropped.is_none()) {
+            return None;
+        }
         let (&successor, _) =
             self.retained.range(id..).find(|(_, it)| it.dropped.is_none() && it.replaces.contains(&id))?;
         Some(&self.table(successor)?.table)
