@@ -1,6 +1,6 @@
 //! What a coordinator and a planner send each other. Each message follows its length, in eight bytes.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_planner::views::Candidate;
@@ -110,13 +110,11 @@ impl Job {
                 && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
         };
         // Substrait and JSON spell names in ways of their own.
-        let is_hidden = |name: &str| {
-            matches!(self, Job::Submitted { .. } | Job::Advise { .. } | Job::CompileView { .. })
-                || !is_plain(name)
-        };
+        let hides_all = matches!(self, Job::Submitted { .. } | Job::Advise { .. } | Job::CompileView { .. });
+        let is_hidden = |name: &str| hides_all || !is_plain(name);
         let text = self.text().to_ascii_lowercase();
         let is_break = |c: char| !is_letter(c) && !c.is_ascii_digit();
-        let words: HashSet<&str> = text.split(is_break).collect();
+        let words: BTreeSet<&str> = text.split(is_break).collect();
         let is_named = |name: &str| words.contains(name) || is_hidden(name);
         let is_written = |schema: &str| {
             let mut own = schema.split(is_break).filter(|word| !word.is_empty());
@@ -140,7 +138,14 @@ impl Job {
             Job::Reprint { key, .. } => table.name == *key,
             _ => is_named(table.local_name()) && is_in_reach(table),
         };
-        let mut wanted: Vec<_> = tables.iter().filter(|(_, state)| is_wanted(&state.table)).collect();
+        // Thousands are ruled out by their keys, without a look at their definitions.
+        let spells_keys = !hides_all && !matches!(self, Job::Reprint { .. }) && !text.contains("u&");
+        let is_ruled_out = |key: &str| {
+            let last = &key[key.bytes().rposition(|byte| byte == b'.').map_or(0, |dot| dot + 1)..];
+            spells_keys && key.len() < NAME_BYTES_MAX && !words.contains(last) && is_plain(last)
+        };
+        let mut wanted: Vec<_> =
+            tables.iter().filter(|(key, state)| !is_ruled_out(key) && is_wanted(&state.table)).collect();
         let mut named = Tables::new();
         while let Some((name, state)) = wanted.pop() {
             if named.insert(name.clone(), state.clone()).is_none() {
