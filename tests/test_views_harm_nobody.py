@@ -1,6 +1,7 @@
 """Whatever a materialized view is, it changes no answer, ends no node, holds up nobody and tells nobody a secret."""
 
 import contextlib
+import itertools
 import shutil
 import time
 from pathlib import Path
@@ -189,6 +190,18 @@ def test_a_worker_that_keeps_ending_while_it_builds_a_view_leaves_that_view_alon
         wait_until(lambda: cores(worker) < 0.1, "the worker to be idle")
 
 
+def records_in(pack):
+    """Where they lie, if each frame has one."""
+    end = 0
+    while end < len(pack):
+        start = end + 8 + int.from_bytes(pack[end : end + 4], "little")
+        # Its length is a varint, after the frame's header, the number of labels and a key.
+        low, high = pack[end + 25 : end + 27]
+        end = start + (low if low < 128 else low - 128 + 128 * high)
+        yield slice(start, end)
+    assert end == len(pack)
+
+
 def test_queries_carry_on_without_lost_rollups_and_believe_none_that_is_anothers(start_cluster):
     cluster = start_cluster(workers=1)
     [worker], sql, right = cluster.workers, "SELECT count(*), sum(id) FROM t", [(100_000, 5_000_050_000)]
@@ -205,8 +218,14 @@ def test_queries_carry_on_without_lost_rollups_and_believe_none_that_is_anothers
         wait_until(lambda: sum(path.stat().st_size for path in folder.glob("*.pack")) == size, "all to be built again")
         worker.kill()
         [pack] = folder.glob("*.pack")
-        contents = pack.read_bytes()
-        pack.write_bytes(contents[size // 2 :] + contents[: size // 2])
+        contents = bytearray(pack.read_bytes())
+        one, other = next(
+            (one, other)
+            for one, other in itertools.combinations(records_in(contents), 2)
+            if len(contents[one]) == len(contents[other]) and contents[one] != contents[other]
+        )
+        contents[other] = contents[one]
+        pack.write_bytes(contents)
         worker.start()
         await_built(db, "v")
         assert ask(db, sql) == right

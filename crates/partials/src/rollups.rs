@@ -10,9 +10,9 @@
 //!
 //! Invariant: a rollup is read only in place of the very part that it was made from. Its key names that part's deleted rows.
 
-use std::collections::hash_map::Entry;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -75,6 +75,11 @@ impl RollupKey {
             replica: part.replica(),
             part: part.name(),
         })
+    }
+
+    /// It follows the segment in its record. That is never read whole, so no checksum shows whose rollup it is.
+    fn stamp(&self) -> [u8; 8] {
+        Key::of(self).short().to_le_bytes()
     }
 }
 
@@ -145,13 +150,13 @@ impl Rollups {
 
     /// `rows` have the columns of `table`.
     pub fn write(&self, key: &RollupKey, table: &Table, rows: &RecordBatch) -> Result<()> {
-        let bytes = segment::encode(table, rows)?;
+        let bytes = [&segment::encode(table, rows)?[..], &key.stamp()].concat();
         self.store.check_room_for_derived(bytes.len() as u64)?;
         // A purge outdates the rollups that it bears on, and leaves the others.
         let origin =
             Origin { summary: 0, tables: vec![Purges { table: key.replica.table, count: u32::MAX }] };
         self.disk
-            .pin(Key::of(key), Record { bytes, cost_us: 0, origin: origin.into() })
+            .pin(Key::of(key), Record { bytes: bytes.into(), cost_us: 0, origin: origin.into() })
             .map_err(disk_error)?;
         self.open(key, &mut self.files.lock())
             .ok_or_else(|| Code::Unavailable.error("a rollup was lost as it was written"))
@@ -212,12 +217,11 @@ impl Rollups {
     fn open(&self, key: &RollupKey, files: &mut FxHashMap<u64, DerivedFile>) -> Option<()> {
         let (pack, (label, offset)) =
             self.disk.index.lock().get(Key::of(key)).map(|it| (it.pack, it.placed.clone()))?;
-        let file = match files.entry(pack) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(File::open(self.disk.path(pack)).ok()?.into()),
-        };
-        let part =
-            self.store.open_derived(file, offset, label.length, (key.replica.bucket, key.part.stored))?;
+        let (file, mut stamp) = (File::open(self.disk.path(pack)).ok()?, [0; 8]);
+        let length = label.length.checked_sub(stamp.len() as u32)?;
+        file.read_exact_at(&mut stamp, offset + u64::from(length)).ok().filter(|()| stamp == key.stamp())?;
+        let file = files.entry(pack).or_insert_with(|| file.into());
+        let part = self.store.open_derived(file, offset, length, (key.replica.bucket, key.part.stored))?;
         self.opened.write().insert(*key, (part, pack));
         Some(())
     }
