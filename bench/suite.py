@@ -1,4 +1,4 @@
-"""The runs behind docs/performance.md, each summed up in a line or two.
+"""The runs behind journal/one-host.md, each summed up in a line or two.
 
   host, small     150 waiting clients; `host` also holds 2,200 idle connections
   stress          `host`, then a sweep of rates, faults at 70% of the highest that held, and heavy clients

@@ -112,6 +112,9 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [The baseline](baseline.md): the commit that later figures are compared with.
 - [The engine beside 0.1.0](engine-figures.md): alternating runs against ClickHouse and DuckDB, with a held-out schema.
+- [Runs on one host](one-host.md): 4 and 600 workers beside DuckDB and Trino, with faults, small caches and feeds, up to 0.1.0.
+- [The fleet](fleet.md): 600 workers with a core each, on 75 machines.
+- [Deep](deep.md): data far larger than memory, on 60 machines.
 - [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
 - [The Monday workload](monday-workload.md): how its answers are checked, how heavy its pages are, and the first results.
@@ -125,3 +128,4 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Faults](faults.md): checking the guarantees from outside, on real processes, and what that found.
 - [Starved workers](starved-workers.md): why 600 workers on too few cores failed queries, and what mended that.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.
+- [Promises](promises.md): the 78 promises of that check, each with its verdict.

@@ -24,4 +24,4 @@ We developed on a host that other work kept at a load of 100 to 650. There the b
 `small`, and later builds gave 15 to 47 on 600 workers, with errors. On a quiet host the baseline already met the target.
 The busy host was still useful: it showed that retries feed on starved workers ([priorities](priorities.md)).
 
-[docs/performance.md](../docs/performance.md) compares a later commit with these figures.
+[One host](one-host.md) compares a later commit with these figures.

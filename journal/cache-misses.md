@@ -71,7 +71,7 @@ backwards. `the_latest_rows_are_read_first_and_the_rest_are_skipped` checks that
 
 ## Where it stands
 
-History [keeps 73%](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) of its queries a second with a cache of 5%, and kept 72% and 80% in two earlier builds.
+History [keeps 73%](one-host.md#a-cache-of-a-twentieth-of-the-data) of its queries a second with a cache of 5%, and kept 72% and 80% in two earlier builds.
 Freight keeps 63%, and is five times as fast with that cache as at 5970c6f. Its profile is flat: the kernel's reads
 are about an eighth, and decoding about as much.
 

@@ -8,7 +8,7 @@ its speed with another's.
 
 ## One query for each statement
 
-Each statement is [rewritten](../crates/sql/src/resolve/change/mod.rs), while its names are resolved, as a query that gives one row for each row that it
+Each statement is rewritten, while its names are resolved, as a query that gives one row for each row that it
 affects: an action, the old key, the new row and what `RETURNING` wants. The rows stream through the coordinator to the transaction's writer, as a
 `COPY`'s do. So a change is pruned, joined, spilled, retried and hedged by the code that does so for a dashboard, and the scheduler knows nothing of it.
 

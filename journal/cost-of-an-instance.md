@@ -37,7 +37,7 @@ These, and the trials below but for the compiler's, were made while each worker 
   in every worker's RSS, so add up PSS. **For the heap** they cost about 8 MB a worker, and gave 3 to 5% of the gain.
 - **[Packed rows](exchanges.md#packed-rows)** spare a small output Arrow IPC's metadata.
 
-**It did not show end to end.** On another host with all 32 cores, this build was 1.8 times [the baseline](../docs/performance.md), and so was the one before these changes.
+**It did not show end to end.** On another host with all 32 cores, this build was 1.8 times [the baseline](one-host.md), and so was the one before these changes.
 Those runs vary by more than the gain, and we did not run the two builds side by side there. With 50 workers to a core, as above, caches are also colder than with 19.
 The 600 workers took 2 GB more, most likely the heap's huge pages.
 

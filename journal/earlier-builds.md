@@ -1,6 +1,6 @@
 # Measurements of earlier builds
 
-[Performance](../docs/performance.md) and [the fleet](../docs/fleet.md) keep the latest figures of each kind. These are the ones that they replaced, with the same
+[One host](one-host.md) and [the fleet](fleet.md) keep the latest figures of each kind. These are the ones that they replaced, with the same
 workload and, unless it says otherwise, the same set-up. One host has 32 cores, and a figure with a range is the median of three runs.
 
 ## `3a07204` against `0a97576`, on one host

@@ -58,7 +58,7 @@ runs; CPU is the mean over them, of all workers' processes.
 | 320 | 167 | 271 | 2,245 | 2,697 | direct |
 | 1,280 | 518 | 963 | 8,282 | 11,858 | direct |
 
-![](../docs/results/fanout-60.png)
+![](results/fanout-60.png)
 
 Direct wins once a stream carries about 45 KB. A fit to these runs gives 85 µs for a stream and 2.2 ns for a relayed byte;
 the model's guesses were 100 and 3, and we left them. It chooses by CPU, which is what a busy cluster queues for, so on an idle
@@ -128,6 +128,6 @@ Idle connections now stay for ten minutes. The first minutes of a cluster still 
 
 ## Still open
 
-- Ad hoc queries take about half of the CPU of [600 workers on 75 machines](../docs/fleet.md), with a p95 of 1.1 s under waiting clients. On 600 separate machines it was 18 s, in a run older than most of the changes here.
+- Ad hoc queries take about half of the CPU of [600 workers on 75 machines](fleet.md), with a p95 of 1.1 s under waiting clients. On 600 separate machines it was 18 s, in a run older than most of the changes here.
 - The model's 1 ms for a new connection is an estimate; we saw 1.5 to 2.9 ms with TLS, on the P-384 keys of the time.
 - On an overloaded host, an exchange that is forced onto a relay takes tens of seconds. [Starved workers](starved-workers.md) says why.

@@ -56,7 +56,7 @@ It would help ad hoc searches of text, in which zstd is the largest cost.
 
 ## Beside DuckDB
 
-[Performance](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) has the sizes and the bytes of cold reads, which meet their goals. Loading does not: TPC-H took a CPU second
+[One host](one-host.md#a-cache-of-a-twentieth-of-the-data) has the sizes and the bytes of cold reads, which meet their goals. Loading does not: TPC-H took a CPU second
 for 0.27 million rows, on a busy host and with some crates not fully optimised. That includes sealing, which decodes and encodes every row a second time.
 
 Its profile is flat. Of the time in our own binary, zstd is a sixth, and moving rows into the order of their buckets and sort keys a tenth. Hashing values for the statistics was a tenth, and finding the least and

@@ -68,7 +68,7 @@ grew workers limited to 768 MiB to 15 GB and more, and ran on for 20 s after its
 | Each operator's [expansion](../crates/exec/src/bounds/expansion.rs), known from the plan, sizes the portions that it reads | |
 
 An ordinary aggregate's batch is one portion, and finding that out is a multiplication. Accumulators are wrapped only if they keep values, or
-have grouping sets. What this costs by itself has not been measured. With every change from 5970c6f to here, freight was as fast on 4 workers, and [16% slower on 600](../docs/performance.md#a-cache-of-a-twentieth-of-the-data).
+have grouping sets. What this costs by itself has not been measured. With every change from 5970c6f to here, freight was as fast on 4 workers, and [16% slower on 600](one-host.md#a-cache-of-a-twentieth-of-the-data).
 
 Portions mended the cubes at once. We then tried about 45 statements of the kind on three workers limited to 768 + 64 MiB, on a busy host, and
 found four more causes:

@@ -26,7 +26,7 @@ the mean in the median round, or for lookups its instances over the best that th
 | ledger | 1.39 | 1.75 (2.61) | 2.02 | 1.09 |
 | **ledger and guests**, three runs | 1.10 | 1.36, 1.27, 1.23 (2.00) | 1.44, 1.45, 1.28 | 1.07, 1.08, 1.05 |
 
-![](../docs/results/herding-burst.png)
+![](results/herding-burst.png)
 
 Lookups meet the aim. **Scans meet it in two runs of three, and in only one of them in every round.** The plot is of the first,
 in which two workers of 600 were over 1.3 and all but seven were at 1.23 or under. By CPU time the ratio is 2.0, and these machines differ in speed by up to
@@ -134,7 +134,7 @@ last query. (That was measured while a copy had to keep 4% of a core busy; it is
 A bucket has no more guests than its demand so far would have paid for, at a guessed 5 ns a byte, so one of 100 GB gets its first
 only after 500 s of work. A unit test holds that; it has no measurement of its own.
 
-![](../docs/results/herding-guests.png)
+![](results/herding-guests.png)
 
 ## Silence under load
 

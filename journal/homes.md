@@ -19,7 +19,7 @@ Two more causes hid behind it.
 ## What was tried
 
 Sixty one-core machines with 495 million keyed orders, about 4.5 GB on each, under the feed; 150 waiting clients of `recent`, `drill` and `lookup`. The designs took turns within one run,
-for 11 to 15 s each, and each figure is one turn. **These answers were not checked,** unlike those of [the reported runs](../docs/deep.md). All these builds also spent a quarter of each core on
+for 11 to 15 s each, and each figure is one turn. **These answers were not checked,** unlike those of [the reported runs](deep.md). All these builds also spent a quarter of each core on
 [a bug in merging](merge-policy.md), which this profile showed and which was mended afterwards.
 
 | | Queries a second | p95 `recent`, s | `drill` | `lookup` | Busiest worker's CPU over the mean |
@@ -48,7 +48,7 @@ Nothing asks a worker what it has cached. The home is a convention that makes th
 - We expected homes to pay through the cache, and took the first gain for that. But a query's CPU time hardly fell (158 to 167 ms, against 158 to 171): the gain was balance.
 - We then blamed the zones for all of it. Once lookups were costed rightly, one zone was only a little worse than the rest. Much of the imbalance had been their false backlogs.
 - The turns are short, and differ by 7% among themselves. That 0.4 beats 0.1 rests on two of them. Those turns took the lead from the queue plus the
-  fragment's own time, and made one pass. The code takes it from the queue alone and makes two, to balance an idle cluster, and was measured only in [the reported runs](../docs/deep.md).
+  fragment's own time, and made one pass. The code takes it from the queue alone and makes two, to balance an idle cluster, and was measured only in [the reported runs](deep.md).
 
 A bucket of over 2 GiB gets no read replicas, since its copy would take minutes. Copies of its hot partitions alone were planned, and are not built: the large bucket's three voters were
 not the bottleneck in these runs.

@@ -39,7 +39,7 @@ now go straight to the disk, two for each core at most.
 Our first benchmark gave all new rows one date. On 24 workers that share 8 cores it held 199,000 rows a second for eight minutes and 193,000 in the last two, while the
 commits' p95 rose from 0.50 to 1.17 s and the dashboards' from 0.29 to 5.8 s. Its dashboards read that date, and so 80 million rows each by the end: the workers'
 CPU went from 15 to 39 µs for each row of the feed, which is all the cores. Segments and memory stayed level. A real feed's dates advance, and now the benchmark's do:
-[Performance](../docs/performance.md#rows-that-change).
+[One host](one-host.md#rows-that-change).
 
 That run had loaded 60 million rows, 7.5 million for each worker, beside a key cache of 16 MiB. It ended with 20,000 keys a second from all five years, at a commit p95 of 0.56 s. The
 kernel had the files, so **lookups from a disk have not been measured.** A commit's lookups in one bucket go one after another, and would each wait for it.
@@ -66,4 +66,4 @@ with the most values, which narrow a lookup as before. The full-disk test's tomb
 of numbers, and a replica that shortened tombstones only once it was full would have spent its room on the first whole ones.
 
 On 20 million rows of eight columns, a DELETE of 1% took 1.6 CPU seconds with a key and 6.8 without, since each of three replicas then reads every column around each row. A scan of
-the table took 2.0, and a copy 36 ([the run](../docs/performance.md#rows-that-change)).
+the table took 2.0, and a copy 36 ([the run](one-host.md#rows-that-change)).

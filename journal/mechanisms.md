@@ -7,7 +7,7 @@ The scheduler has some 25 mechanisms, and the journal shows a clear gain for fiv
 ## How it was measured
 
 `b0454e4` and `c8ccd3c`, which are kept in the history only for this, put each mechanism behind a switch that all nodes flip by the clock. So one long run
-can try them all, on the same machines and caches, with turns of the unchanged scheduler in between. The machines were those of [`deep`](../docs/deep.md), with 150 waiting clients.
+can try them all, on the same machines and caches, with turns of the unchanged scheduler in between. The machines were those of [`deep`](deep.md), with 150 waiting clients.
 
 Each cell is **one turn**: queries a second, and the p95 of the slower class of dashboards.
 
@@ -49,5 +49,5 @@ In each turn with faults one worker was paused for 3 s, and another shared its c
 no dashboard could be seen to lose. So slack is now [bounded](homes.md#the-choice). Postponing and the background threads look no better, and are the next suspects.
 
 Nothing else was removed, because **the freight columns are mostly noise**. Three machines were lost at about the time that they began, and their 25 GB were being copied. A query cost the workers
-40 to 80 ms, where [the same traffic](../docs/fleet.md#against-60-workers) once cost 15 with a larger cache, and we did not find out how much of that is the build's. Turns are also too short for
+40 to 80 ms, where [the same traffic](fleet.md#against-60-workers) once cost 15 with a larger cache, and we did not find out how much of that is the build's. Turns are also too short for
 mechanisms with a memory of seconds, such as read replicas, and 60 workers say nothing of relays. The table needs repeating on a settled cluster, with several turns of each, and at 600 workers.

@@ -4,7 +4,7 @@ Berth's own fault tests were written beside the code, and can share its blind sp
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
 Another recorder [did, after two bad disks of etcd](#the-seventh-repeat).
-[The latest check](#the-ninth-repeat) was of the keepers. [The eighth](#the-eighth-repeat), [the seventh](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-ninth-repeat) was of the keepers. [The eighth](#the-eighth-repeat), [the seventh](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -47,7 +47,7 @@ The reading and the runs found three ways to stop a cluster or a coordinator for
 
 ### What is promised under faults
 
-The older promises are rows of the [list](../docs/promises.md). Those marked new came with the keepers and with changes of layout.
+The older promises are rows of the [list](promises.md). Those marked new came with the keepers and with changes of layout.
 
 | Promise | Checked by | Verdict |
 |---|---|---|
@@ -327,7 +327,7 @@ Two breaches are new:** resource groups ignore their weights, and full disks can
   It came once. Seed 826 had no fix for it and did not meet it, nor did eight writers on three small disks, so it has no test.
 - **The check was wrong twice,** and is left as it was. It objects when a trial's second login finds the port of a stopping coordinator closed. And a session that slept through its
   coordinator's whole restart read its `57P01` afterwards, which was blamed on the next fault.
-- **Rows that had not been checked** (P10, P11, P14, P45, P46 and P67) held on `81d162fa`; the [list](../docs/promises.md) has the figures. Two of those scripts took three and two tries, for flaws of their own.
+- **Rows that had not been checked** (P10, P11, P14, P45, P46 and P67) held on `81d162fa`; the [list](promises.md) has the figures. Two of those scripts took three and two tries, for flaws of their own.
   A quota of 2 MiB never filled, one of 400 KiB was filled by live data and stayed full, and one of 8 MiB that was filled by history was freed before a commit failed.
   The probe of etcd's port for peers first had the wrong port, and then took a reply that was cut short, to the right key, for a refusal.
 
@@ -489,7 +489,7 @@ a mark of expected failure or check more. Three do otherwise:
 
 ## The repeat after the fixes
 
-At `fcc8f3c`, 134 aimed cases showed a bug each, and broke 63 of the [78 promises](../docs/promises.md). After the fixes, someone who wrote none of them
+At `fcc8f3c`, 134 aimed cases showed a bug each, and broke 63 of the [78 promises](promises.md). After the fixes, someone who wrote none of them
 repeated that check with new seeds. **It found two breaches besides the open bugs,** both with causes that `fcc8f3c` has too.
 Three builds were checked as the fixes came in. They were lightly optimised, and shared a host of 32 cores whose load was 20 to 140, so no count says anything of speed.
 Only `scripts/faults` and `tests/audit` are in this repository. The other recorders share no code with them, and are not kept here.

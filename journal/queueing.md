@@ -86,7 +86,7 @@ Running whole workers at niceness 5 or 10 cut the wait for etcd's version from 2
 ## With a core for each worker
 
 The window was tuned where workers share cores. On a real network part of it is in transit, so we feared that 30 ms would starve
-the workers. We restarted only the coordinators of [two fleets](../docs/fleet.md), with `--workers-queue 1s` and then back, for 60 s a run:
+the workers. We restarted only the coordinators of [two fleets](fleet.md), with `--workers-queue 1s` and then back, for 60 s a run:
 
 | Workers | Window | Waiting clients: queries a second | p95 `account` | p95 `network` | At 100 a second: p95 `account` | p95 `network` |
 |---|---|---|---|---|---|---|

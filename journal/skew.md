@@ -37,7 +37,7 @@ many keys, then with one. The aim is 1.5.
 | plan split by a column | 0.87, 0.64 | 1.33, 1.24 | 4.01, 5.45 | 0.81, 0.60 | 1.07, 0.72 | 3.35, 3.14 |
 | plan split by a table | 0.71, 0.60 | 1.06, 0.98 | 2.88, 1.86 | 0.67, 0.52 | 0.72, 0.56 | 1.96, 1.07 |
 
-![](../docs/results/skew.png)
+![](results/skew.png)
 
 **21 of the 32 cases meet the aim.** Four more are within 0.05 of it. Three runs are few: measured again with five, the inner
 and the left join with many keys gave 1.04 and 1.25.
@@ -67,7 +67,7 @@ Seconds on the machines above, medians of four, with paces unless it says otherw
 Two guesses were wrong. We thought that the new plan would do no harm with many keys, but each of 16 pieces then reports most of
 340,000 owners. So it is used only where the bucket is large on the searched side alone (df771af). And the 0.74 came with paces, and was 0.30
 without: pieces went to fast machines that had not had one before, and so to cold copies. A copy now counts as colder the later it is in the bucket's order.
-That would also keep a popular bucket's small pieces on its first copies, which on [the fleet](../docs/fleet.md#where-the-time-goes) were already too busy. So it holds
+That would also keep a popular bucket's small pieces on its first copies, which on [the fleet](fleet.md#where-the-time-goes) were already too busy. So it holds
 only while those have no queue (1b83fc1). A unit test holds both cases; neither was measured again after that.
 
 ## Every piece reads the whole bucket

@@ -22,7 +22,7 @@ and one idle session would have kept every aborted load on the disks.
 `UUID`, `TIME`, `INTERVAL`, `BYTEA`, JSON and arrays could each have had an encoding, statistics and a key format in storage. Instead such a column is text there, and the resolver wraps each use of it in a call that reads it.
 Nothing below the dialect changed. The price is a parse for each row, 36 bytes for a UUID before compression, and no skipping. A UUID is often the key, so its comparisons are turned back into ones of text.
 
-DataFusion drops a field's extension type in most expressions. So `uuid`, `json` and `jsonb` each borrow an Arrow type of bytes that no query used, and [one rule](../crates/sql/src/typing/tagged.rs) keeps the functions of bytes
+DataFusion drops a field's extension type in most expressions. So `uuid`, `json` and `jsonb` each borrow an Arrow type of bytes that no query used, and one rule keeps the functions of bytes
 from them. JSON is read by `serde_json` one level at a time, which keeps a number's digits and a `json`'s spelling.
 
 Twice Arrow's own cast to text got between a value and its stored form: an array of two dimensions was stored as `{[a]}`, and a materialized view could not give a UUID. The first is now refused.
@@ -38,7 +38,7 @@ crates barely optimised. At 5970c6f pandas took 9.7 s for as many.
 ## The catalog
 
 We ran pg_dump, SQLAlchemy, asyncpg and ADBC against PostgreSQL through a proxy that kept their statements, and replayed those. That shows every failure at once, where a tool stops at its first. Queries on the catalog
-run without our planner, which alone can decorrelate any subquery, and so [their idioms](../crates/sql/src/pg_catalog/idioms.rs) are rewritten one by one. That is the weak part: a tool that we have not tried may meet a `0A000`. Giving these
+run without our planner, which alone can decorrelate any subquery, and so their idioms are rewritten one by one. That is the weak part: a tool that we have not tried may meet a `0A000`. Giving these
 tables to the real planner would end it.
 
 What we got wrong: an empty table is not a safe answer. With an empty `pg_depend`, dbt believed that its views had outlived a `CASCADE`. And asyncpg looked up a type without end, because the parameter of

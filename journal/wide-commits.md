@@ -63,7 +63,7 @@ which failed with `58000` where the build before had answered. A holder now fetc
 **What it costs.** While the floor stays, each round's merged segment is kept with the version that it belongs to: up to a few kB for each replica every two seconds.
 Upkeep still walks all those links, which is why the last column rises. A guest has no floor, and would have kept its shortcuts for ever; it now keeps about 32 links.
 
-**Old and new in turns,** three times on another host, [gave](../docs/performance.md#commits-to-every-bucket) 1.3 times the queries under commits, and 1.9 to 2.6 times with a slow reader.
+**Old and new in turns,** three times on another host, [gave](one-host.md#commits-to-every-bucket) 1.3 times the queries under commits, and 1.9 to 2.6 times with a slow reader.
 Without commits there was no gain, and the freight workload's 4% in the quiet round is within the noise.
 
 ## Other things that the freight workload does not do

@@ -5,7 +5,7 @@ every answer compared with DuckDB's. [bench/README.md](../bench/README.md#on-man
 [bench/results/fleet](../bench/results/fleet) the reports. Each row is **one run**.
 
 - **Workers:** 600 processes on **75 machines** of 8 cores and 32 GiB. Each is pinned to one core, with 1.8 GiB for queries
-  and 1.2 GiB of cache. Only [an earlier build](../journal/earlier-builds.md#on-600-separate-machines) has run on 600 separate machines.
+  and 1.2 GiB of cache. Only [an earlier build](earlier-builds.md#on-600-separate-machines) has run on 600 separate machines.
 - **Other machines:** 5 coordinators with 8 cores, 3 etcd members with 2, and a client with 4. All are virtual AMD EPYCs on shared
   hosts, whose speeds differ by up to 2x.
 - **Network:** tunnels that use the machines' own cores, with a round trip of about 2 ms. It has no cap; the busiest machine sent 210 MB/s.

@@ -8,7 +8,7 @@ dashboards read, and a third of it changes or deletes rows. There are 150 waitin
   their memory was locked away. Each had 600 MiB for queries and 500 MiB of cache.
 - **Data:** 960 million orders, which is 8.2 GB on a worker, or 4.4 times its memory. The large bucket's three had 19 GB.
 - Three machines were lost before these runs and their buckets copied to others, so **57 workers** ran them, behind 5 coordinators of 8 cores.
-- **Build:** `b8482ef`, with the later threshold of [heavy queries](../journal/homes.md#the-threshold-of-heavy-queries).
+- **Build:** `b8482ef`, with the later threshold of [heavy queries](homes.md#the-threshold-of-heavy-queries).
 
 ## Recent days, drills and lookups
 
@@ -35,9 +35,9 @@ A trend of all merchants reads years of every bucket, and 150 waiting clients en
 |---|---|---|---|---|---|---|
 | No cache | 51 | 8.1 s | 10 s | 14 s | 76 s | 19 |
 | No cache, and the earlier threshold | 117 | 1.5 s | 1.1 s | 1.1 s | refused | 113 |
-| [The query cache](query-cache.md), after 150 s | 87 | 1.0 s | 0.7 s | 0.7 s | refused | 30 |
+| [The query cache](../docs/query-cache.md), after 150 s | 87 | 1.0 s | 0.7 s | 0.7 s | refused | 30 |
 
-Only the second row's answers were checked. The cache did not make trends cheap in that time: a worker has 75 MiB for partials, and a trend fills them only on its second run. [Views](views.md) were not tried here.
+Only the second row's answers were checked. The cache did not make trends cheap in that time: a worker has 75 MiB for partials, and a trend fills them only on its second run. [Views](../docs/views.md) were not tried here.
 
 ## Loading
 
