@@ -55,3 +55,16 @@ def test_a_key_that_was_chosen_stays_and_a_skewed_load_gets_a_notice(db, notices
     db.execute(f"INSERT INTO declared {SKEWED}")
     assert re.findall(r'table "(\w+)" is skewed', "".join(notices)) == ["chosen", "declared"]
     assert sum(rows > 0 for rows in rows_by_bucket(db, "chosen")) <= 3
+
+
+def test_a_table_that_was_copied_into_its_layout_is_its_makers_alone(cluster):
+    cluster.sql("CREATE ROLE maker LOGIN PASSWORD 'secret'; CREATE ROLE other LOGIN PASSWORD 'secret'")
+    cluster.sql("CREATE SCHEMA models; GRANT ALL ON SCHEMA models TO maker, other")
+    with cluster.connect(user="maker", password="secret") as db:
+        notices = []
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute("CREATE TABLE models.made AS SELECT n % 2 AS kind, n FROM generate_series(1, 1500000) n")
+        assert any("bucketed by (n)" in notice for notice in notices)
+        assert db.execute("SELECT count(*) FROM models.made").fetchone() == (1_500_000,)
+    rights = "SELECT tableowner, has_table_privilege('other', 'models.made', 'SELECT') FROM pg_tables"
+    assert cluster.sql(f"{rights} WHERE tablename = 'made'") == [("maker", False)]

@@ -199,6 +199,8 @@ impl Rights<'_> {
             Edit::Undrop(new) => {
                 table(&new.id).map_or(Ok(()), |old| self.check_owner(old).and_then(|()| check_place(new)))
             }
+            // CREATE TABLE AS may copy its new table into a better layout.
+            Edit::Replace { old, .. } if statement.contains(&Edit::Publish(old.id)) => Ok(()),
             Edit::Replace { old, .. } => self.check_table(old, Privileges::TRUNCATE),
             // Only an admin's RESTORE makes one.
             Edit::Labels(_) => Ok(()),
