@@ -67,10 +67,15 @@ def test_a_list_of_bucket_keys_finds_their_rows_in_files_and_tails(db, accounts,
         assert dict(found) == {account: expected[account] for account in accounts if account in expected}
 
 
-@pytest.mark.parametrize("rest", ["LIMIT 5000", "GROUP BY n > 0 ORDER BY n > 0 LIMIT 5000"])
-def test_a_median_of_millions_of_values_under_a_limit(db, rest):
+@pytest.mark.parametrize("rest", ["LIMIT 5000", "HAVING count(1) > 0", "GROUP BY n > 0 ORDER BY n > 0 LIMIT 5000"])
+def test_a_median_of_millions_of_values_under_a_limit_or_a_condition(db, rest):
     sql = f"SELECT 2 * percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 4000000) g (n) {rest}"
     assert ask(db, sql) == [(4_000_001,)]
+
+
+def test_a_median_of_millions_of_values_in_a_condition(db):
+    median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY n)"
+    assert ask(db, f"SELECT count(*) FROM generate_series(1, 4000000) g (n) HAVING {median} > 0") == [(4_000_000,)]
 
 
 @known_bug("some aggregates keep a list of a group's values, which is refused at about three million")
@@ -78,12 +83,11 @@ def test_a_median_of_millions_of_values_under_a_limit(db, rest):
     ("sql", "expected"),
     [
         ("SELECT mode() WITHIN GROUP (ORDER BY n) FROM {}", 1),
-        ("SELECT count(*) FROM {} HAVING percentile_disc(0.5) WITHIN GROUP (ORDER BY n) > 0", 4_000_000),
         ("SELECT percentile_disc(1) WITHIN GROUP (ORDER BY n::text) FROM {}", "999999"),
         ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY n * INTERVAL '1 s') FROM {}", timedelta(seconds=1)),
         ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n::numeric(50, 1)) FROM {}", 2_000_000),
     ],
-    ids=["mode", "having", "text", "interval", "long numeric"],
+    ids=["mode", "text", "interval", "long numeric"],
 )
 def test_an_ordered_aggregate_of_millions_of_values(db, sql, expected):
     rows = ask(db, sql.format("generate_series(1, 4000000) g (n)"))

@@ -198,6 +198,9 @@ impl Distributor<'_> {
         let with = |more: ColSet| needed | &more;
         let placed = match &tree.op {
             Op::Scan(scan) => self.scan(scan, needed),
+            _ if let Some(rewritten) = self.percentiles_first(tree) => {
+                self.place_loosely(&rewritten, needed, wanted)
+            }
             Op::Filter(conditions) if let Op::Scan(scan) = &tree.inputs[0].op => {
                 self.filtered_scan(scan, conditions, needed)
             }

@@ -50,10 +50,7 @@ impl Distributor<'_> {
         input: &Tree,
         needed: &ColSet,
     ) -> Option<Placed> {
-        let Op::Aggregate(aggregate) = &input.op else {
-            let below = self.percentiles_below_limits(values, input)?;
-            return Some(self.place(&below, needed, &[]));
-        };
+        let Op::Aggregate(aggregate) = &input.op else { return None };
         let are_few = |list: &AggregateFunction| {
             let read = Vec::from_iter(Col::used_by(&list.params.args));
             self.columns.kind_of(&list.params.args[0]).is_some_and(|kind| can_count(&kind))
@@ -66,38 +63,49 @@ impl Distributor<'_> {
         by_ranges.or_else(|| self.percentiles_by_counts(values, aggregate.clone(), input, needed))
     }
 
-    /// The same with the percentiles taken at once, if sorts and limits stand between them and their lists.
-    pub(super) fn percentiles_below_limits(
-        &mut self,
-        values: &[(Col, Expr)],
-        mut input: &Tree,
-    ) -> Option<Tree> {
-        let (mut between, mut taken) = (Vec::new(), Vec::new());
-        while let Op::Limit { .. } | Op::Sort { .. } = input.op {
-            between.push(input.op.clone());
-            input = &input.inputs[0];
-        }
-        let Op::Aggregate(_) = input.op else { return None };
-        let mut take = |part: Expr| match &part {
-            Expr::ScalarFunction(call)
-                if ["array_percentile_cont", "array_percentile_disc"].contains(&call.name())
-                    && Col::of(&call.args[0]).is_some()
-                    && call.args[1..].iter().all(|it| it.as_literal().is_some())
-                    && let Ok(column) = self.columns.add_for(&part) =>
-            {
-                taken.push((column, part));
-                Ok(Transformed::yes(column.expr()))
-            }
-            _ => Ok(Transformed::no(part)),
+    /// `tree` with its percentiles taken right above their aggregate, if a HAVING, a LIMIT or the like stands between.
+    pub(super) fn percentiles_first(&mut self, tree: &Tree) -> Option<Tree> {
+        let passes_lists = |node: &&Tree| {
+            matches!(
+                node.op,
+                Op::Compute(_) | Op::Filter(_) | Op::Window(_) | Op::Sort { .. } | Op::Limit { .. }
+            )
         };
-        let values = values
-            .iter()
-            .map(|(own, value)| Some((*own, value.clone().transform_up(&mut take).data().ok()?)));
-        let values = values.collect::<Option<Vec<_>>>().filter(|_| !taken.is_empty())?;
-        let rows = between
-            .into_iter()
-            .rfold(Node::compute(input.clone(), taken), |rows, op| Node::new(op, vec![rows]));
-        Some(Node::compute(rows, values))
+        let chain = || std::iter::successors(Some(tree), |node| passes_lists(node).then(|| &node.inputs[0]));
+        let input = chain().last().filter(|_| !self.options.for_export)?;
+        let Op::Aggregate(aggregate) = &input.op else { return None };
+        let is_list = |(_, call): &&(Col, Expr)| self.listed(call).is_some();
+        let lists: ColSet = aggregate.calls.iter().filter(is_list).map(|(column, _)| *column).collect();
+        let above = (!lists.is_empty()).then(|| chain().take_while(passes_lists))?;
+        let mut above = Vec::from_iter(above.map(|node| node.op.clone()));
+        let (mut taken, mut has_moved) = (Vec::<(Col, Expr)>::new(), false);
+        for (height, op) in above.iter_mut().rev().enumerate() {
+            let (exprs, is_in_place) = match op {
+                Op::Compute(values) => {
+                    (Vec::from_iter(values.iter_mut().map(|(_, value)| value)), height == 0)
+                }
+                Op::Filter(conditions) => (conditions.iter_mut().collect(), false),
+                _ => continue,
+            };
+            let mut take = |part: Expr| match &part {
+                Expr::ScalarFunction(call)
+                    if ["array_percentile_cont", "array_percentile_disc"].contains(&call.name())
+                        && Col::of(&call.args[0]).is_some_and(|list| lists.contains(&list))
+                        && call.args[1..].iter().all(|it| it.as_literal().is_some())
+                        && let Ok(column) = self.columns.add_for(&part) =>
+                {
+                    has_moved |= !is_in_place;
+                    taken.push((column, part));
+                    Ok(Transformed::yes(column.expr()))
+                }
+                _ => Ok(Transformed::no(part)),
+            };
+            for expr in exprs {
+                *expr = expr.clone().transform_up(&mut take).data().ok()?;
+            }
+        }
+        let first = has_moved.then(|| Node::compute(input.clone(), taken))?;
+        Some(above.into_iter().rfold(first, |rows, op| Node::new(op, vec![rows])))
     }
 
     fn percentiles_by_counts(

@@ -13,11 +13,9 @@ impl Distributor<'_> {
                 let placed = self.place_loosely(tree, needed, &[]);
                 (self.gather(placed), Assembly::default())
             }
+            _ if let Some(rewritten) = self.percentiles_first(tree) => self.result(&rewritten, needed),
             Op::Compute(values) if is_sorted_or_limited(tree) => {
                 let (values, used) = needed_values(values, needed);
-                if let Some(rewritten) = self.percentiles_below_limits(&values, &tree.inputs[0]) {
-                    return self.result(&rewritten, needed);
-                }
                 let (input, assembly) = self.result(&tree.inputs[0], &used);
                 (self.compute(input, &values), assembly)
             }

@@ -11,6 +11,8 @@ use datafusion::error::Result;
 const RUN_ROWS_MIN: usize = 32;
 /// With fewer for each slot, a chunk's own slots save nothing.
 const SLOT_ROWS_MIN: usize = 8;
+/// The rows of so few slots are counted in a pass for each, with vectors.
+const COUNTED_SLOTS_MAX: usize = 12;
 pub(super) const FEW_SLOTS: usize = 256;
 
 type Runs = Vec<(usize, Range<usize>)>;
@@ -115,9 +117,21 @@ impl Grouping {
 impl Few {
     /// Each of so many slots is its own group.
     fn new(slots: Vec<u8>, count: usize) -> Few {
-        let lanes = in_lanes(&slots, &slots, 0u32, |rows, _| rows.wrapping_add(1));
-        let each =
-            (0..count).map(|slot| (slot, slot, lanes.iter().map(|lane| i64::from(lane[slot])).sum::<i64>()));
+        let lanes = (count > COUNTED_SLOTS_MAX)
+            .then(|| in_lanes(&slots, &slots, 0u32, |rows, _| rows.wrapping_add(1)));
+        let rows_of = |slot: usize| match &lanes {
+            Some(lanes) => lanes.iter().map(|lane| lane[slot]).sum(),
+            None => simd!({
+                let (slot, mut rows) = (slot as u8, 0u32);
+                for block in slots.chunks(1 << 15) {
+                    rows += u32::from(
+                        block.iter().fold(0u16, |rows, own| rows.wrapping_add((*own == slot).into())),
+                    );
+                }
+                rows
+            }),
+        };
+        let each = (0..count).map(|slot| (slot, slot, i64::from(rows_of(slot))));
         let used = Vec::from_iter(each.filter(|(.., rows)| *rows > 0));
         assert_eq!(
             used.iter().map(|(.., rows)| rows).sum::<i64>(),

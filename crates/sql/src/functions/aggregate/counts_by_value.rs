@@ -188,7 +188,7 @@ pub fn without(counts: &ArrayRef, removed: &ArrayRef) -> Result<Option<ArrayRef>
 }
 
 /// A pair begins with a byte. Its low half says how many bytes the distance has. Its high half is a count of under 8, or else
-/// 7 more than the bytes that the count has. Varints, whose every byte is a branch, take three times as long.
+/// 7 more than the bytes that the count has. Varints would take a branch for every byte.
 #[inline(always)]
 fn lengths_of(first: u8) -> (usize, usize) {
     (usize::from(first & 15), usize::from(first >> 4).saturating_sub(7))
@@ -248,18 +248,29 @@ impl Counts {
     }
 
     fn append(&mut self, pairs: impl Iterator<Item = (i64, u64)>) {
+        const PAIR_BYTES_MAX: usize = 17;
+        let bytes_of = |number: u64| 8u8.wrapping_sub(number.leading_zeros() as u8 / 8);
+        let (mut room, mut used, mut added) = ([0; 256 + PAIR_BYTES_MAX], 0, 0usize);
+        let (mut last, mut floor, mut descends) =
+            (self.last, if self.pairs > 0 { self.last } else { i64::MIN }, false);
         for (value, count) in pairs {
-            self.is_unsorted |= (self.pairs > 0) & (value < self.last);
-            let distance = value.wrapping_sub(std::mem::replace(&mut self.last, value)) as u64;
-            let bytes_of = |number: u64| (u64::BITS - number.leading_zeros()).div_ceil(8) as u8;
-            let first = bytes_of(distance) | if count < 8 { count as u8 } else { 7 + bytes_of(count) } << 4;
-            let ((distance_bytes, count_bytes), start) = (lengths_of(first), self.bytes.len());
-            self.bytes.extend_from_slice(&[first; 17]);
-            self.bytes[start + 1..][..8].copy_from_slice(&distance.to_le_bytes());
-            self.bytes[start + 1 + distance_bytes..][..8].copy_from_slice(&count.to_le_bytes());
-            self.bytes.truncate(start + 1 + distance_bytes + count_bytes);
-            self.pairs += 1;
+            if used >= 256 {
+                self.bytes.extend_from_slice(&room[..std::mem::take(&mut used)]);
+            }
+            let distance = value.wrapping_sub(last) as u64;
+            let first = bytes_of(distance)
+                | if count < 8 { count as u8 } else { bytes_of(count).wrapping_add(7) } << 4;
+            let ((distance_bytes, count_bytes), own) =
+                (lengths_of(first), &mut room[used..][..PAIR_BYTES_MAX]);
+            // Whole words are written, and the next one overwrites what is too much.
+            own[0] = first;
+            own[1..9].copy_from_slice(&distance.to_le_bytes());
+            own[1 + distance_bytes..][..8].copy_from_slice(&count.to_le_bytes());
+            (used, added) = (used + 1 + distance_bytes + count_bytes, added.wrapping_add(1));
+            (last, floor, descends) = (value, value, descends | (value < floor));
         }
+        self.bytes.extend_from_slice(&room[..used]);
+        (self.last, self.pairs, self.is_unsorted) = (last, self.pairs + added, self.is_unsorted | descends);
     }
 
     fn settle(&mut self) -> Result<()> {
