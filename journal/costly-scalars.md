@@ -36,10 +36,24 @@ The optimiser already shared the common subexpressions, which I had guessed it d
 Reading the idiom as "sum each key's value once" would be several times quicker again. It is right only if no two digests collide, and it helps only one tool's
 spelling, so it is not done.
 
-## What is left
+## 128 bits from the digest to the sum
 
-About 1.3 microseconds for each distinct key on this host, where the md5 and four additions need perhaps 40 ns. The profile is flat. Twenty kernels each write a column,
-of which Arrow checks the views, and both sets go through an exchange whole.
+That left about 900 ns for each distinct key, in a flat profile: twenty kernels each wrote a column of strings. Now a chunk's column may hold 128 bits a row, for a digest or a whole numeric
+(`exec/src/operators/narrow/long.rs`). An integer's digits go straight into md5's block, a cast of its digits to bits is a shift, and arithmetic that overflows goes the general way.
+Every digest is still computed and every value compared, so collisions count as they do in PostgreSQL.
+
+CPU ms of each operator in one tile, with 854,000 keys in 1.7 million joined rows. They are from `EXPLAIN ANALYZE`, once each and not side by side; its scans and joins were a fifth quicker in the later run.
+
+| | Before | After | Floor |
+|---|---|---|---|
+| Grouping by the key, with [packed ranges](group-numbers.md) | 63 | 45 | 15 |
+| `md5(key::varchar)` | 57 | 17 | 7 |
+| Digits to bits, and the product | 125 | 9 | 3 |
+| The sums, and two [sets](distinct-sets.md) | 336 | 51 | 15 |
+| Merging the sets | 175 | 49 | 12 |
+
+Monday's 37 such tiles went from 249 ms to 102 by these changes, before any to joins. Both sets still go through an exchange whole, at 16 bytes a value: a bucket key
+proves nothing about digests.
 
 ## Quotients, roots and variances
 

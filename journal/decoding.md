@@ -22,7 +22,18 @@ Theirs is the port that shuffles: seven instructions for 16 values, or six for 8
 | Keep half of the values, by a mask | 0.40 | 0.17 |
 
 Compiling such a loop for AVX2 gains nothing in Parquet's order of bits, so these are written by hand. Interleaved lanes would let a compiler do it,
-but the files would no longer be Parquet. There is no version for AVX2 or NEON yet.
+but the files would no longer be Parquet. There is no version for NEON.
+
+Those for AVX2 were timed later, on a busier host. Values of over 25 bits, deltas into eight bytes and dictionaries of over 16 entries still take the portable loops.
+
+| | Portable | AVX2 | AVX-512 |
+|---|---|---|---|
+| Unpack 3 bits to a byte | 0.46 | 0.23 | 0.02 |
+| Unpack 19 bits to four bytes | 0.49 | 0.13 | 0.08 |
+| Add up deltas of 19 bits | 0.80 | 0.31 | 0.22 |
+| Look codes up among 16 bytes | 0.30 | 0.02 | 0.02 |
+| Spread values over half of the rows | 0.45 | 0.16 | 0.10 |
+| Keep half of the values | 0.44 | 0.12 | 0.14 |
 
 ## What each change gains
 
@@ -59,6 +70,29 @@ A lookup's scans no longer copy their columns' names or make a schema before the
 With the executor's work on the stored form, history's mix takes 0.39 of ClickHouse's CPU at this scale, where it took 0.66 in the same run. A trend by month takes 28 ns for each row
 that passes, where it took 73. The loops above are 5% of that. The rest is mostly done once for each row group or page, and row groups are small here: the kernel's reads are 13%,
 the scan's own bookkeeping 13%, allocation 10%, and zstd, for floats, 9%.
+
+## Tried since
+
+**A gather by hand, for sets of keys, lost.** I thought that the compiler made none, since that test was 8% of Monday's tiles. Timed alone, in ns a row, for bitmaps of 1,024 and 2 million bits:
+the compiler's loop takes 0.45 and 0.56 with AVX-512, and 1.04 and 1.09 with AVX2; mine took 0.60 and 0.91. TPC-H 17's scans went from 15 ms to 21, and it was taken out.
+From memory every one is 0.2 to 0.6 slower, so that loop is near its floor.
+
+**A list of bucket keys is divided among the buckets,** so that rows are compared with a few keys, or searched for if the table is sorted by them. I wrote the search first, and only then saw that
+Monday's files are sorted by time. The gain is not shown: 200 merchants over cached history take 10.3 ms before and after, and history's two portfolios take 0.84 to 1.04 of what they did, as its other shapes do.
+
+**A column that only a filter reads** is no longer copied for a chunk that the scan has signed for. A sum under `street NOT LIKE ...` went from 242 ms to 188.
+
+**LZ4 in place of zstd** was measured and not built. Bytes, and ns to decompress, for each of history's rows, in pages of 2,000 rows through pyarrow:
+
+| | zstd 1 | zstd -1 | LZ4 |
+|---|---|---|---|
+| `review` | 14.4, 38 | 21.8, 29 | 21.9, 19 |
+| `city` | 4.5, 30 | 6.9, 10 | 6.8, 6 |
+| `risk_score`, a float | 2.8, 23 | 2.9, 16 | 3.8, 4 |
+| All 17 columns of floats or many texts | 102, 344 | 170, 204 | 166, 129 |
+
+It would take a quarter off a search of text, and add about a third to the table. For long text a core would need 400 MB/s more from the disk to gain. For floats
+and small pages it would pay, by perhaps 4% of the mix, for a new codec in the format.
 
 ## What to try next
 

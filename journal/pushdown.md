@@ -44,4 +44,4 @@ page at once, and not in each string, took the search from 45 to 52 to that 40 t
 ## What is left
 
 - A wide top N is still dear. Each driver has a cutoff of its own, and one row that beats or ties it costs a page of every column. The cure is to read the other columns after the sort.
-- A column that only a condition reads is still copied for the rows that pass, since the filter may need it.
+- Beside a condition, a column that only the filter reads is still copied for a row group of which few rows pass.

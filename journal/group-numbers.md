@@ -1,0 +1,50 @@
+# Group numbers: keys packed by their ranges
+
+## The problem
+
+Aggregates of aggregates and distinct counts were a quarter of the CPU time of [Monday's](monday-workload.md) tiles, with stored results off. A grouping had three ways.
+Few combinations of codes were slots, up to half a million indexed a table, and anything else was widened to Arrow and packed by its types: 64 bits for a
+month, up to 48 bytes for a text. A decimal key, such as `extract(year ...) * 100 + extract(quarter ...)`, fell to DataFusion's table. Every new group also copied its keys to Arrow.
+
+## The options
+
+| Option | |
+|---|---|
+| Add decimals to the packing by types | Mends one cliff. Keys stay several words wide, and a new group is still looked up in two tables. Not built. |
+| Hash the slots when they are too many for a table | Each new group is hashed twice. Not built. |
+| **Pack by ranges, and intern what is no narrow number** | Nearly every key is one word, which indexes a table or is hashed. The words are the only copy of the keys. It replaces both tables. |
+
+The price of the last is that groups are packed again when a range grows, and that a text of many values beside another key takes two lookups. I expected a loss there, and the fourth row below shows none.
+
+With it, an aggregate gives stored forms to the one above it. Its subtotals serve however small its groups are, and are the results themselves if no row reached the accumulator.
+
+## What it gains
+
+`bench/run versus OLD NEW --cached --sql ...`: history at scale 0.3, 4.5 million rows, CPU ms, the median of three passes in turn, on a host with four times as much work as cores.
+Each query was chosen for one change. But the new build also has that day's changes to exchanges, which rows 2 to 4 go through.
+
+| Keys | Before | After |
+|---|---|---|
+| A quarter as a decimal, and a product | 368 | 206 |
+| A month and a customer: 3.9 million groups | 765 | 684 |
+| An email address | 1,406 | 1,221 |
+| An email address and a product | 2,267 | 1,833 |
+| A city and a channel | 352 | 223 |
+| The month of a time that is not the partitions'. A function of months now runs once for each, and not for each day | 46.6 | 38.4 |
+| Two texts of six values each | 30.3 | 32.5 |
+| A day and a text, over 25 rows | 1.29 | 1.30 |
+
+Two small texts may have lost, since each chunk's slots are now interned key by key. One binary differs from itself by 6% here.
+
+Three smaller changes were not timed alone. A run of equal keys is looked up once. Slots are prefetched, also while the table grows. And a partial aggregate
+flushes a large table whose older half gets no more rows, unless it has four rows for each group: otherwise keys that come round again in every file would all be sent again.
+
+## Wrong guesses
+
+- I took a lookup's branchless append to stop the processor from overlapping its misses. A loop with a mask instead was no quicker: 3.9 ns against 3.7, in a table of 4 MiB.
+- I expected more for millions of groups. There, the table is a fifth of the query, and the exchange between the two phases about half.
+
+## What is left
+
+A new group takes 40 to 80 ns, where a miss and its share of growing need about 15. A partial aggregate's
+states still go into an exchange as Arrow, so an interned text is hashed and packed again for each group.
