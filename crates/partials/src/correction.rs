@@ -41,25 +41,37 @@ struct Affected {
     touched: Vec<RecordBatch>,
 }
 
-/// One for each of `stale`, or `None` where it must be computed again.
+/// One for each of `stale`, or `None` where it must be computed again. With them come the states of `rest`, since a run
+/// takes long to find scattered keys in a large input, and hardly longer for more of them.
 pub async fn correct(
     summary: &Arc<Summary>,
     others: &Arc<Others>,
     stale: &[(Wanted, Partial)],
-) -> Result<Vec<Option<Corrected>>> {
+    rest: Option<Arc<Open>>,
+) -> Result<(Vec<Option<Corrected>>, Vec<RecordBatch>)> {
     let (mut memory, mut corrected) = (summary.driver.reserve(), Vec::from_iter(stale.iter().map(|_| None)));
-    for Batch { past, units } in batches(summary, others, stale, &mut memory).await? {
-        let before = units.iter().map(|unit| [&unit.gone[..], &unit.touched].concat()).collect();
-        let removed = states(summary, others, before, &past, &mut memory).await?;
-        let after = units.iter().map(|unit| unit.touched.clone()).collect();
-        let added = states(summary, others, after, &Past::new(), &mut memory).await?;
-        for ((unit, removed), added) in units.into_iter().zip(removed).zip(added) {
+    let batches = batches(summary, others, stale, &mut memory).await?;
+    // Where no other input has changed, the gone rows meet them as they are.
+    let with_present = batches.iter().flat_map(|Batch { past, units }| {
+        units
+            .iter()
+            .map(|unit| opener(if past.is_empty() { unit.gone.clone() } else { unit.touched.clone() }))
+    });
+    let with_present = Vec::from_iter(with_present.chain([rest]));
+    let mut of_present = states(summary, others, with_present, &Past::new(), &mut memory).await?.into_iter();
+    for Batch { past, units } in batches {
+        let before =
+            |unit: &Affected| opener([&unit.gone[..], &unit.touched].concat()).filter(|_| !past.is_empty());
+        let of_past = states(summary, others, units.iter().map(before).collect(), &past, &mut memory).await?;
+        for ((unit, of_past), of_present) in units.into_iter().zip(of_past).zip(&mut of_present) {
+            let (removed, added) =
+                if past.is_empty() { (of_present, Vec::new()) } else { (of_past, of_present) };
             let pages = apply(summary, &stale[unit.position].1, removed, added).await?;
             let rows = rows::count(&unit.gone) + rows::count(&unit.touched);
             corrected[unit.position] = pages.map(|pages| Corrected { pages, rows });
         }
     }
-    Ok(corrected)
+    Ok((corrected, of_present.next().expect("the rest is the last slice")))
 }
 
 async fn batches(
@@ -132,24 +144,28 @@ fn have(batch: &RecordBatch, keys: &[(usize, Arc<KeySet>)]) -> Vec<bool> {
     flags
 }
 
+fn opener(rows: Vec<RecordBatch>) -> Option<Arc<Open>> {
+    (!rows.is_empty()).then(|| Arc::new(move |_| rows::chunks(rows.clone())) as _)
+}
+
 /// The states of each of `slices`.
 async fn states(
     summary: &Summary,
     others: &Arc<Others>,
-    slices: Vec<Vec<RecordBatch>>,
+    slices: Vec<Option<Arc<Open>>>,
     past: &Past,
     memory: &mut Reservation,
 ) -> Result<Vec<Vec<RecordBatch>>> {
     let mut all = vec![Vec::new(); slices.len()];
-    if slices.iter().all(Vec::is_empty) {
+    let (positions, slices): (Vec<usize>, Vec<_>) =
+        (0..).zip(slices).filter_map(|(at, slice)| Some((at, slice?))).unzip();
+    if slices.is_empty() {
         return Ok(all);
     }
-    let open = |rows: Vec<RecordBatch>| Arc::new(move |_| rows::chunks(rows.clone())) as Arc<Open>;
-    let slices = Vec::from_iter(slices.into_iter().map(open));
     let mut states = summary.steps.states_apart(others.opener(Some(&slices), Some(past.clone())), slices);
     while let Some((slice, batch)) = states.try_next().await? {
         memory.try_grow(batch_bytes(&batch))?;
-        all[slice].push(batch);
+        all[positions[slice]].push(batch);
     }
     Ok(all)
 }

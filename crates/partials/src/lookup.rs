@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use berth_exec::Reservation;
-use berth_types::{PartialCounts, Result};
+use berth_types::{PartialCounts, Result, batch_bytes};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -20,6 +20,8 @@ use crate::units::{self, Division, Rest, Unit};
 
 /// So many partials are read from disk at once, before any memory is reserved for them.
 const LOADED_AT_ONCE: usize = 16;
+/// A larger rest is read in morsels, and its states are not held.
+const EAGER_ROWS_MAX: u64 = 1 << 18;
 
 /// So that no driver writes over a team that another has just added.
 static ADDING_TEAM: Mutex<()> = Mutex::new(());
@@ -114,9 +116,17 @@ impl Lookup {
     }
 
     async fn correct(&mut self, stale: Vec<(Wanted, Partial)>) -> Result<()> {
+        let is_rest_small = !stale.is_empty() && self.counts.unkept_rows <= EAGER_ROWS_MAX;
+        let rest =
+            is_rest_small.then(|| self.rest.whole_parts()).flatten().map(|slice| self.summary.opener(slice));
+        let (has_rest, mut corrected) = (rest.is_some(), Vec::new().into_iter());
         // Rows that the query does not read must not fail it. Any other error comes again as the units are computed.
-        let corrected = correction::correct(&self.summary, &self.others, &stale).await;
-        let mut corrected = corrected.unwrap_or_default().into_iter();
+        if let Ok((all, of_rest)) = correction::correct(&self.summary, &self.others, &stale, rest).await {
+            corrected = all.into_iter();
+            if has_rest && self.memory.grow_if_spare(of_rest.iter().map(batch_bytes).sum()) {
+                self.rest.replace_whole_parts(of_rest);
+            }
+        }
         for (wanted, old) in stale {
             let Some(Corrected { pages, rows }) = corrected.next().flatten() else {
                 self.fill(wanted, Some(&old));

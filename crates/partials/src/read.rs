@@ -1,17 +1,15 @@
 //! Gives the states that a [`Lookup`] stands for, and keeps those of its fills as they pass.
 
-use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use berth_exec::{Batches, Open, Request, Reservation};
+use berth_exec::{Batches, Reservation};
 use berth_telemetry::thread_cpu_time;
 use berth_types::PartialCounts;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::driver::Slice;
 use crate::lookup::Lookup;
 use crate::partial::Wanted;
 use crate::summary::Summary;
@@ -30,8 +28,9 @@ enum Abandoned {
 }
 
 pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: Lookup) -> Batches {
-    let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest.slices());
-    let slices = Vec::from_iter(slices.map(|slice| opener(summary.clone(), slice)));
+    let (of_rest, rest) = rest.finish();
+    let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest);
+    let slices = Vec::from_iter(slices.map(|slice| summary.opener(slice)));
     let is_mostly_hit = counts.hit_rows > counts.admitted_rows + counts.unkept_rows;
     let mut states = match slices.is_empty() {
         true => stream::empty().boxed(),
@@ -58,14 +57,9 @@ pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: L
         }
         Poll::Ready(next).map_ok(|(_, batch)| batch)
     });
-    stream::iter(hits.into_iter().map(berth_exchange::decode)).chain(computed).boxed()
-}
-
-fn opener(summary: Arc<Summary>, slice: Slice) -> Arc<Open> {
-    Arc::new(move |request: Request| match request.morsel.clone() {
-        Some(morsel) => summary.driver.open_slice(request, &slice.within(&summary.buckets[morsel])),
-        None => summary.driver.open_slice(request, &slice),
-    })
+    stream::iter(hits.into_iter().map(berth_exchange::decode).chain(of_rest.into_iter().map(Ok)))
+        .chain(computed)
+        .boxed()
 }
 
 fn keep(summary: &Summary, drafts: Vec<Draft>, hit_rows: u64, us_for_each_row: f64) {

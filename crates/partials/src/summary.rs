@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_exec::{Chunks, Request, Steps};
+use berth_exec::{Chunks, Open, Request, Steps};
 use berth_storage::Part;
 use berth_types::{Bucket, Caching, Decomposable, Input, PartialCounts, RuntimeFilter, UNIT_ROWS_MIN};
 use bytes::Bytes;
@@ -125,6 +125,15 @@ impl Summary {
             Input::Scan(scan) => Key::of(scan),
             Input::Exchange { .. } => Key::of(&(self.key, index)),
         }
+    }
+
+    /// For a slice of the scan.
+    pub fn opener(self: &Arc<Self>, slice: Slice) -> Arc<Open> {
+        let summary = self.clone();
+        Arc::new(move |request: Request| match request.morsel.clone() {
+            Some(morsel) => summary.driver.open_slice(request, &slice.within(&summary.buckets[morsel])),
+            None => summary.driver.open_slice(request, &slice),
+        })
     }
 
     /// In Arrow's form.

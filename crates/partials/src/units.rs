@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use arrow::array::RecordBatch;
 use berth_storage::{Overlap, Part, Span};
 use berth_types::{Bucket, ColumnRange, Result};
 
@@ -53,6 +54,8 @@ pub struct Division {
 pub struct Rest {
     parts: Vec<(Bucket, Part)>,
     periods: Vec<Slice>,
+    /// Of those that have been read already.
+    states: Vec<RecordBatch>,
 }
 
 struct Member {
@@ -82,8 +85,19 @@ impl Rest {
         }
     }
 
-    pub fn slices(self) -> impl Iterator<Item = Slice> {
-        self.periods.into_iter().chain((!self.parts.is_empty()).then(|| Slice::of(self.parts)))
+    pub fn whole_parts(&self) -> Option<Slice> {
+        (!self.parts.is_empty()).then(|| Slice::of(self.parts.clone()))
+    }
+
+    pub fn replace_whole_parts(&mut self, states: Vec<RecordBatch>) {
+        self.parts.clear();
+        self.states.extend(states);
+    }
+
+    /// The states that are known, and what is yet to be read.
+    pub fn finish(self) -> (Vec<RecordBatch>, impl Iterator<Item = Slice>) {
+        let whole_parts = self.whole_parts();
+        (self.states, self.periods.into_iter().chain(whole_parts))
     }
 }
 
