@@ -1,5 +1,7 @@
 # Cached partials
 
+[The store of summaries](summary-store.md) has replaced the partials that are described here. Kept results are as they were.
+
 ## The problem
 
 Dashboards ask the same things all day, and nobody declares a [view](materialized-views.md) for each of 2,000. A cache of results by version is
