@@ -191,6 +191,16 @@ def test_a_summary_keeps_no_purged_value(mart, erasure):
     wait_until(lambda: not mart.has_on_disk(secret), "the value to be erased")
 
 
+def test_no_partial_is_corrected_across_a_purge_of_a_table_that_it_read(mart):
+    for sql in (TREND, BY_TEAM):
+        mart.warm(sql)
+    mart.db.execute("DELETE FROM reps WHERE rep = 3")
+    mart.assert_corrected(BY_TEAM, ORDERS / 40)
+    mart.db.execute("VACUUM reps")
+    assert not mart.check(BY_TEAM)["hits"]
+    mart.assert_corrected(TREND, 0)
+
+
 def test_a_few_rows_that_keep_changing_are_just_read(mart):
     sql = "SELECT channel, count(*) FROM orders WHERE day BETWEEN '2022-01-01' AND '2022-07-01' GROUP BY 1"
     mart.warm(sql)

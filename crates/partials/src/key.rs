@@ -7,7 +7,7 @@
 //! | Key | Names |
 //! |---|---|
 //! | summary | the sub-plan's bytes, and the description of each of its inputs, less the window's ends |
-//! | slot | the summary, the unit's buckets and slab, and those of the window's ends that cut it |
+//! | slot | the summary, the unit's buckets and slab, those of the window's ends that cut it, and its tables' counts of purges |
 //!
 //! A slot holds one partial, which itself says what it was made of: files, deleted rows, and the other inputs' rows.
 

@@ -196,6 +196,10 @@ async fn divide(summary: &Summary, others: &Others) -> Result<Division> {
         let _alone = ADDING_TEAM.lock();
         summary.store.put(known.key, summary.support(&known.with(&summary.store, new)));
     }
-    division.units.iter_mut().for_each(|unit| unit.slot = Key::of(&(unit.slot, others.layout())));
+    // A corrected partial may keep a trace of a deleted value, such as a bound on a sum. So none is corrected across a purge.
+    division
+        .units
+        .iter_mut()
+        .for_each(|unit| unit.slot = Key::of(&(unit.slot, others.layout(), summary.purges())));
     Ok(division)
 }

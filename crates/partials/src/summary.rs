@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use berth_exec::{Chunks, Open, Request, Steps};
 use berth_storage::Part;
-use berth_types::{Bucket, Caching, Decomposable, Input, PartialCounts, RuntimeFilter, UNIT_ROWS_MIN};
+use berth_types::{
+    Bucket, Caching, Decomposable, Input, PartialCounts, Purges, RuntimeFilter, UNIT_ROWS_MIN,
+};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -86,6 +88,10 @@ impl Summary {
         caching: Caching,
     ) -> Summary {
         let (key, mut tables) = (Key::of_summary(driver.program(), &decomposable), driver.purges().to_vec());
+        let may_read = |input: &Input, table| !matches!(input, Input::Scan(scan) if scan.table != table);
+        let inputs = &driver.program().inputs[decomposable.inputs.clone()];
+        tables.retain(|purges| inputs.iter().any(|input| may_read(input, purges.table)));
+        tables.sort_by_key(|purges| purges.table);
         // A listing names it by its first table.
         tables.sort_by_key(|purges| purges.table != decomposable.scan_in(driver.program()).table);
         let rules = match caching {
@@ -95,6 +101,11 @@ impl Summary {
         };
         let origin = Arc::new(Origin { summary: key.short(), tables });
         Summary { store, driver, steps, decomposable, buckets, key, rules, origin }
+    }
+
+    /// Of the tables that it may be made from.
+    pub fn purges(&self) -> &[Purges] {
+        &self.origin.tables
     }
 
     pub fn record(&self, value: &impl Serialize, cost_us: u32) -> Record {
