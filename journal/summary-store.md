@@ -52,6 +52,7 @@ The last three changes were not measured apart. Of the first of those two runs:
 And in a run of 1,625 pages, trends that can have no summary took a third of all CPU time: most have a group or a distinct value for each booking.
 
 - **A restart.** After all three workers were killed, the first run of 240 tiles had 7,062 hits and 38 misses. It took 7.3 ms a tile, and 18.5 with two tables of facts, against 4.8 and 12.6 before, and 14.7 and 53.7 in the first round.
+- **Little memory.** With 145 MB of `memory` and 96 of `cache`, about as `monday` has, over 900 pages, the tiles that used summaries took 31% less. A repeated trend over two tables of facts went from 219 to 33 ms, and its first run from 330 to 417.
 - **Size.** Those 1,625 pages left 63 MB on a worker that stores 617.
 - Not measured: twice the history, eviction on real traffic, and more than five minutes of the feed.
 
@@ -66,6 +67,8 @@ And in a run of 1,625 pages, trends that can have no summary took a third of all
 - **Narrowing a large table to the scan's keys** is what makes a correction cheap, since the join would otherwise build a table of all its rows. On a first run it read the keys twice, which was much of a rise from 58 ms to 108. It is now done only if most rows have hit.
 - **Sorting a large table's loose rows to name them** would by our estimate have cost as much as joining the recent months, which therefore had no partials. Digests that add up need no sort, and no copy of the rows unless one has changed.
 - **Giving that narrowing a range for each edge,** so that the row groups between them are skipped, gained nothing: 12.1 ms before and after. It was taken out. The second of the last two runs above had it.
+- **We dropped the stamp that ties a rollup to its key,** since a record has a checksum. But a scan reads a rollup in place, and never compares that. One rollup's bytes in another's place then gave wrong sums. The test that
+  would have shown it had been rewritten for packs, and no longer did that. Both are as strict as before again.
 
 ## What is left
 
