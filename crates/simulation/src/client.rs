@@ -1,6 +1,6 @@
 //! The reading of one query's result: delivery by delivery, and at a client's pace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::Wrapping;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use berth_scheduler::supervisor::{Event, Order, Outputs, Sequel};
 use berth_types::{AttemptId, Partition, QueryId, WorkerId};
 use rand::prelude::*;
 
+use crate::Bug;
 use crate::checks::Outcome;
 use crate::network::{Message, Network, Read};
 use crate::rows::{self, Number, Row};
@@ -23,7 +24,15 @@ pub struct Client {
     /// The last of a sorted result that has been read.
     last_partition: Option<Partition>,
     sum: Number,
+    /// Those that `sum` has rows of.
+    finished: BTreeSet<Partition>,
+    /// Those of a delivery that has begun and not ended, of which the client may have some rows.
+    begun: BTreeSet<Partition>,
+    /// From a rewind until the next delivery that is no replay, what the replays have given.
+    replayed: Option<Number>,
     reading: Option<Reading>,
+    /// A delivery that has been fetched, and that the client is still taking.
+    going_out: Option<Number>,
     pub deliveries: u64,
     /// How often the result was begun anew.
     pub making: u32,
@@ -52,23 +61,37 @@ impl Client {
             partitions,
             last_partition: None,
             sum: Wrapping(0),
+            finished: BTreeSet::new(),
+            begun: BTreeSet::new(),
+            replayed: None,
             reading: None,
+            going_out: None,
             deliveries: 0,
             making: 0,
         }
     }
 
-    /// A real coordinator goes on only if the replay gives what the client has. So the new making alone must be right.
+    /// The client keeps the rows that it has.
     pub fn rewind(&mut self, network: &mut Network) {
-        (self.sum, self.last_partition, self.reading) = (Wrapping(0), None, None);
+        (self.replayed, self.last_partition, self.reading) = (Some(Wrapping(0)), None, None);
+        self.going_out = None;
         self.making += 1;
         network.counts.note("replays");
     }
 
-    pub fn note(&mut self, order: &Order) {
-        if self.is_sorted {
-            self.partitions.insert(order.attempt, order.task.assignment.partitions());
+    pub fn finish_delivery(&mut self) {
+        match (self.going_out.take(), &mut self.replayed) {
+            (Some(sum), Some(replayed)) => *replayed += sum,
+            (Some(sum), None) => {
+                self.sum += sum;
+                self.finished.append(&mut self.begun);
+            }
+            (None, _) => {}
         }
+    }
+
+    pub fn note(&mut self, order: &Order) {
+        self.partitions.insert(order.attempt, order.task.assignment.partitions());
     }
 
     /// Each read that has had no answer, with its worker and the time at which it was sent.
@@ -82,11 +105,13 @@ impl Client {
 
     pub fn begin(
         &mut self,
-        outputs: Outputs,
+        mut outputs: Outputs,
         inline: &BTreeMap<AttemptId, Vec<Row>>,
         network: &mut Network,
     ) -> Progress {
         assert!(self.reading.is_none(), "one delivery is read at a time");
+        outputs.is_replay &= network.bug != Some(Bug::ReplayIsSent);
+        self.check_place(&outputs, network);
         let (mut sum, mut awaited) = (Wrapping(0), BTreeMap::new());
         for output in &outputs.outputs {
             let Some(worker) = output.holder else {
@@ -99,6 +124,33 @@ impl Client {
         }
         self.reading = Some(Reading { outputs, sum, awaited, began: network.now });
         self.finish_if_read(network)
+    }
+
+    /// A replay's rows are only compared, and any other delivery's go out. So a replay must end just where the client is.
+    fn check_place(&mut self, outputs: &Outputs, network: &mut Network) {
+        let partitions = outputs.outputs.iter().flat_map(|output| &self.partitions[&output.attempt]);
+        let partitions = BTreeSet::from_iter(partitions.copied());
+        if outputs.is_replay {
+            assert!(
+                self.replayed.is_some() && outputs.sequel == Sequel::OtherRows,
+                "a replay is out of place"
+            );
+            return assert!(partitions.is_disjoint(&self.begun), "a replay has rows that the client lacks");
+        }
+        assert!(partitions.is_disjoint(&self.finished), "the client gets a partition twice");
+        if outputs.sequel != Sequel::Superset {
+            self.begun.extend(partitions);
+        }
+        match self.replayed.take() {
+            Some(replayed) if replayed == self.sum => network.counts.note("replays that agree"),
+            // A real coordinator fails the query here. Going on holds the rest of the new making to the answer too.
+            Some(replayed) => {
+                assert!(self.deliveries > 0, "a replay has rows, and the client has had none");
+                network.counts.note("replays that differ");
+                self.sum = replayed;
+            }
+            None => {}
+        }
     }
 
     pub fn receive(&mut self, read: Read, rows: Option<Rc<[Row]>>, network: &mut Network) -> Progress {
@@ -133,7 +185,7 @@ impl Client {
         self.deliveries += 1;
         match outputs.sequel {
             Sequel::Nothing => return Progress::Ended(Outcome::Answer((self.sum + sum).0)),
-            Sequel::OtherRows => self.sum += sum,
+            Sequel::OtherRows => self.going_out = Some(sum),
             Sequel::Superset => network.counts.note("previews"),
         }
         network.counts.note("deliveries before the last");

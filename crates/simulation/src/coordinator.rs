@@ -119,7 +119,8 @@ impl Coordinator {
                 }
             }
             Message::Read(id, making) => {
-                if self.queries.get(&id).is_some_and(|query| query.client.making == making) {
+                if let Some(query) = self.queries.get_mut(&id).filter(|query| query.client.making == making) {
+                    query.client.finish_delivery();
                     self.supervise(id, Event::Delivered, network);
                 }
             }

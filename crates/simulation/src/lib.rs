@@ -33,6 +33,8 @@ pub enum Bug {
     StaleReplica,
     /// A replica divides the files of whichever seal it has by position.
     AnySeal,
+    /// A replay's rows go out to the client, which has them already.
+    ReplayIsSent,
     /// Workers never expire a lease.
     EndlessLease,
     /// A coordinator waits for ever for a worker that does not answer.
@@ -48,6 +50,8 @@ pub enum Stress {
     Overload,
     /// The only fault is that a zone's workers fail, at once or one by one. Every query must be answered.
     Zone,
+    /// Results go out in small waves, and the only fault is that workers lose their outputs meanwhile.
+    Replay,
 }
 
 #[derive(Debug, Clone, Copy, Default)]

@@ -127,6 +127,14 @@ impl Scenario {
         self.pause_chance *= if is_large { 1.0 } else { 5.0 };
     }
 
+    pub fn lose_results(&mut self) {
+        (self.fault_mode, self.mishap_chance, self.aims_at_results) = (FaultMode::Storm, 0.0, true);
+        self.faults.clear();
+        for query in &mut self.queries {
+            (query.options.inline_bytes, query.options.wave_bytes) = (0, 4_000);
+        }
+    }
+
     pub fn fail_a_zone(&mut self, random: &mut StdRng) {
         use FaultKind::*;
         (self.fault_mode, self.mishap_chance, self.aims_at_results) = (FaultMode::OneZone, 0.0, false);

@@ -29,6 +29,7 @@ impl World {
         let mut scenario = Scenario::draw(seed, &mut random);
         match stress {
             Some(Stress::Overload) => scenario.overload(&mut random),
+            Some(Stress::Replay) => scenario.lose_results(),
             Some(Stress::Zone) => scenario.fail_a_zone(&mut random),
             None => {}
         }

@@ -57,6 +57,12 @@ fn the_loss_of_a_zone_fails_no_query() {
 }
 
 #[test]
+fn a_replay_ends_just_where_the_client_is() {
+    let total = total_of(0..700, Some(Stress::Replay));
+    assert!(total.of("replays that agree") >= 40 && total.of("replays that differ") >= 40, "{total}");
+}
+
+#[test]
 fn two_hundred_workers_that_fail_in_turn_use_up_no_bound() {
     total_of([8100049, 8100449, 8100699, 8103749, 8103899, 8106249], Some(Stress::Zone));
 }
@@ -88,6 +94,7 @@ fn every_planted_bug_is_caught() {
         caught(bug, |violation| matches!(violation, Violation::WrongAnswer(_)));
     }
     caught(Bug::GoneIsEmpty, |violation| matches!(violation, Violation::InternalError(..)));
+    caught(Bug::ReplayIsSent, |violation| matches!(violation, Violation::Panic(it) if it.contains("twice")));
     caught(Bug::EndlessWait, |violation| matches!(violation, Violation::Hang(_)));
     for bug in [Bug::EndlessLease, Bug::UnreleasedCharge] {
         caught(bug, |violation| matches!(violation, Violation::Leak(_)));
