@@ -242,7 +242,17 @@ def doubled(rows, _):
     return [[entry, 2 * count, 2 * total] for entry, count, total in rows[:1]] + rows[1:]
 
 
+def with_a_lone_conflict(kind, error):
+    def falsify(record):
+        loser = {"id": -1, "kind": kind, "ledger": "swapped", "entry": -1, "error": error, "message": "doctored"}
+        record[kind].append(loser | {"began": 1, "ended": 2})
+
+    return falsify
+
+
 DOCTORED_RACES = [
+    (with_a_lone_conflict("posting", "42P01"), ledgers.conflicts_have_rivals),
+    (with_a_lone_conflict("migration", "40001"), ledgers.conflicts_have_rivals),
     (rebalance("swapped", lambda rows, _: sorted(rows)[1:]), ledgers.balanced_ledgers),
     (rebalance("shadowed", lambda *_: []), ledgers.balanced_ledgers),
     (rebalance("recolumned", lambda rows, _: [[*rows[0][:2], None], *rows[1:]]), ledgers.balanced_ledgers),

@@ -31,6 +31,9 @@ MIGRATIONS = {
         "ALTER TABLE recolumned RENAME COLUMN copied TO amount",
     ],
 }
+CONFLICTS = ("40001", "42P01")
+# How long after its error a commit of unknown outcome may take effect, as by a coordinator that was paused.
+IN_DOUBT_S = 60
 LEDGERS = [*MIGRATIONS, "uploaded", "labelled", "shadowed", "guarded"]
 SOURCES = {"archived": "(SELECT * FROM archived UNION ALL SELECT * FROM archive) every"}
 # Two readers of SQL may disagree on where these constants end.
@@ -207,8 +210,28 @@ def balanced_ledgers(record):
                 known[entry] = min(known.get(entry, float("inf")), balance["ended"])
 
 
+def conflicts_have_rivals(record):
+    """Only a commit to the same ledger, made meanwhile, excuses a conflict. Postings never conflict with each other."""
+    events = [each for each in record["posting"] + record["migration"] if each["ledger"] in MIGRATIONS]
+
+    def took_effect_by(event):
+        if event.get("outcome") == "COMMIT":
+            return event["ended"]
+        in_doubt = event.get("error") in ("40003", "lost") or "ended" not in event
+        return event.get("ended", float("inf")) + IN_DOUBT_S if in_doubt else 0
+
+    for loser in (each for each in events if each.get("error") in CONFLICTS):
+        # Only a swap ever drops a table.
+        is_possible = loser["error"] == "40001" or loser["ledger"] == "swapped"
+        may_lose_to_rows = (loser["kind"], loser["error"]) == ("migration", "40001")
+        rivals = (it for it in events if it["ledger"] == loser["ledger"] and it["began"] < loser["ended"])
+        rivals = (it for it in rivals if may_lose_to_rows or it["kind"] == "migration")
+        if not (is_possible and any(loser["began"] < took_effect_by(rival) for rival in rivals)):
+            yield f"{loser['kind']} {loser['id']} of {loser['ledger']} had no rival: {loser['message']}"
+
+
 def intruders_are_refused(record):
     yield from (f"{each['sql']} gave {each['outcome']}" for each in record["intrusion"] if "outcome" in each)
 
 
-PROMISES = [balanced_ledgers, intruders_are_refused]
+PROMISES = [balanced_ledgers, conflicts_have_rivals, intruders_are_refused]

@@ -242,7 +242,7 @@ def failed(event):
     if event["kind"] == "turn" and event.get("error") in ("40001", "23505"):
         return False
     if event["kind"] in ("posting", "migration") and event["ledger"] in ledgers.MIGRATIONS:
-        if event.get("error") in ("40001", "42P01"):
+        if event.get("error") in ledgers.CONFLICTS:  # `conflicts_have_rivals` judges these
             return False
     if event.get("ending") == "disconnect" and event["kind"] == "posting" and event.get("error") == "lost":
         return False
