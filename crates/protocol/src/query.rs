@@ -33,7 +33,7 @@ pub struct Run {
     pub split_seals: Vec<SplitSeal>,
     pub cost_us: u64,
     pub caching: Caching,
-    /// Unless that is off: of every table that the query reads, at its version.
+    /// Unless that is off: of every table that the query reads, at its version. With none, summaries stay in memory.
     pub purges: Vec<berth_types::Purges>,
     /// The reply is to say what each operator did.
     pub is_profiled: bool,

@@ -61,6 +61,8 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// worker's next message, which is at the latest a renewal.
 const RELEASED_AT_ONCE_MAX: usize = 16;
 const LINGERING_BYTES_MAX: u64 = 512 << 10;
+/// Until then a worker may go back to a build that would never erase them.
+const SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION: u32 = 6;
 
 /// An attempt that got no reply.
 struct Lost {
@@ -313,7 +315,9 @@ impl QueryExecution {
     }
 
     fn purges(&self, fragment: FragmentId) -> Vec<berth_types::Purges> {
-        let tables = self.sizes.tables.keys().filter(|_| self.caching[fragment.index()] != Caching::Off);
+        let may_be_stored = self.caching[fragment.index()] != Caching::Off
+            && self.workers.snapshot.feature_version >= SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION;
+        let tables = self.sizes.tables.keys().filter(|_| may_be_stored);
         tables
             .map(|&table| berth_types::Purges { table, count: self.workers.snapshot.purges(table) })
             .collect()

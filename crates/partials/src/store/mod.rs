@@ -199,6 +199,10 @@ impl Store {
     }
 
     fn write_behind(&self, key: Key, record: Record) {
+        // No purge would erase a record that names no table. The seed has no table's values.
+        if record.origin.tables.is_empty() && key != Key::default() {
+            return;
+        }
         let unwritten = &mut *self.unwritten.lock();
         if unwritten.bytes + weight(&record) <= self.memory_bytes_max / 4 {
             unwritten.bytes += weight(&record);
