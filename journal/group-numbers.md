@@ -39,6 +39,18 @@ Two small texts may have lost, since each chunk's slots are now interned key by 
 Three smaller changes were not timed alone. A run of equal keys is looked up once. Slots are prefetched, also while the table grows. And a partial aggregate
 flushes a large table whose older half gets no more rows, unless it has four rows for each group: otherwise keys that come round again in every file would all be sent again.
 
+## In the whole system
+
+These are **together with** [distinct sets](distinct-sets.md), [digests](costly-scalars.md) and that day's changes to joins and fixed costs. The host's load went from 270 to 120 meanwhile.
+
+| In turn | Before | After |
+|---|---|---|
+| `bench/run monday --singly --no-reuse --pages 80`, CPU ms a page | 365, 475, 229 | 353, 164, 173 |
+| History's mix over ClickHouse's at scale 0.3, `bench/run versus --cores 4`, with 8 and 12 variants | 0.42, 0.49 | 0.40, 0.40 |
+| `market_by_month` in those, ns a row | 30, 48 | 27, 40 |
+
+The goals of 0.33 and 10 ns are missed. Of the trend, the kernel's reads are a fifth, decoding a quarter and copying a sixth; grouping and sums are 13%.
+
 ## Wrong guesses
 
 - I took a lookup's branchless append to stop the processor from overlapping its misses. A loop with a mask instead was no quicker: 3.9 ns against 3.7, in a table of 4 MiB.
