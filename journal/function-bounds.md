@@ -13,7 +13,7 @@ Only the last was built.
 | Option | Why not |
 |---|---|
 | The allocator refuses | A failed allocation aborts a Rust process, and an allocator must not unwind |
-| A process for each query | Workers share their cache and their decoded bodies between queries that last milliseconds. Planning, which shares little, [does run so](../docs/sql.md#limits-of-planning) |
+| A process for each query | Workers share their cache and their decoded bodies between queries that last milliseconds. Planning, which shares little, [does run so](../docs/limits.md#planning) |
 | Our own interruptible copy of each function | About 200 of them, and the next one is unguarded again |
 | A declared bound, without which a function is refused | |
 

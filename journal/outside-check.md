@@ -551,7 +551,7 @@ The `58000` [has since been given a fix](bugs/abstentions_under_a_feed.md), whic
 
 Tables were swapped and columns replaced through an upgraded coordinator, while writers used all three. Six confirmed commits lost their rows, and three a value.
 Each was a block on a coordinator that still ran `fcc8f3c`, open across the migration's commit. That is [t1](bugs/t1_ddl_loses_concurrent_writes.md), which such a coordinator still has.
-No commit through an upgraded one lost anything. [Operations](../docs/operations.md#a-rolling-upgrade) said to pause those writers; such migrations are [now refused](bugs/t1_during_an_upgrade.md).
+No commit through an upgraded one lost anything. [Operations](../docs/upgrades.md#a-rolling-upgrade) said to pause those writers; such migrations are [now refused](bugs/t1_during_an_upgrade.md).
 
 ### The 134 cases
 

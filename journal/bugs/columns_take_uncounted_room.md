@@ -4,7 +4,7 @@
 
 **Cause.** Each column has a sketch of 512 bytes, and was counted as 100.
 
-**Fix.** The sketch counts against the [room in the catalog](../../docs/sql.md#limits-of-the-catalog), and so does a schema.
+**Fix.** The sketch counts against the [room in the catalog](../../docs/limits.md#the-catalog), and so does a schema.
 
 **Test.** `test_the_summaries_of_columns_take_room` and `test_comments_on_schemas_take_room` in `test_catalog_limits.py`.
 

@@ -12,4 +12,4 @@ encoded. A name that is repeated counts once. A definition's size is checked as 
 
 **Test.** `test_no_grant_fills_a_coordinator` and the next, in `tests/test_catalog_limits.py`.
 
-**Cost.** A new [limit](../../docs/sql.md#limits-of-the-catalog). Each statement of DDL adds up the size of its transaction's edits.
+**Cost.** A new [limit](../../docs/limits.md#the-catalog). Each statement of DDL adds up the size of its transaction's edits.

@@ -7,7 +7,7 @@ A reader who wrote none of the code found it at fcc8f3c.
 **Cause.** Every heartbeat's reply has all retained definitions in one frame, and nothing limited a name, an added column's value, or the number of tables and buckets.
 
 **Fix.** A table takes *room* in the catalog for its definition and its buckets (`catalog/src/room.rs`). A definition, a role, all roles and the cluster each have a
-[limit](../../docs/sql.md#limits-of-the-catalog), which is checked before every append. A draft names its creator, so that tables that are not committed count for their role.
+[limit](../../docs/limits.md#the-catalog), which is checked before every append. A draft names its creator, so that tables that are not committed count for their role.
 Only growth is refused, so a catalog that is over a limit still opens, and its tables can be dropped.
 And a coordinator sends a definition to a worker once, and not every two seconds: within the limits, one role could still have filled the network.
 

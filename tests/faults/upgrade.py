@@ -24,7 +24,7 @@ ZONES = 3
 
 
 def steps(cluster):
-    """The order of docs/operations.md, in which every coordinator's build always has a whole zone."""
+    """The order of docs/upgrades.md, in which every coordinator's build always has a whole zone."""
     zones = [cluster.workers[zone::ZONES] for zone in range(ZONES)]
     return [zones[0], cluster.coordinators[:1], zones[1], cluster.coordinators[1:], zones[2]]
 
