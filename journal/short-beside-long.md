@@ -47,7 +47,16 @@ An earlier run of the first "before", which got 2.5 cores, had a p95 of 3.2 s. S
 | four jobs | 171 ms | 26 ms | 18 ms |
 | 300 connections | 671 ms | 459 ms | 479 ms |
 
-**The flood's aim of 150 ms is not shown.** Beside it the workers got 42 to 69% of their cores, and in a run with 29% the p95 was 1.9 s.
+Beside that flood the workers got only 42 to 69% of their cores, and in a run with 29% the p95 was 1.9 s. So we ran it again at a load near 30, twice in turn and for 8 s, with all the changes:
+
+| Dashboards' p95 beside | Before | After |
+|---|---|---|
+| nothing | 9, 11 ms | 8, 12 ms |
+| four jobs | 22, 20 ms | 16, 19 ms |
+| 300 connections | 12, 229 ms | 15, 261 ms |
+
+**The flood does not tell the builds apart.** Four more gave 9 to 10 ms. Two of those had one stall of 300 to 700 ms, in a cluster's first flood and not its second. It was not in planning or admission, and we did not find its cause.
+The jobs ran 37 and 41 statements before, and **26 and 23** after, on nearly as much CPU. The later build has other changes to writes, and we did not find which one costs that.
 
 ## What we got wrong
 
