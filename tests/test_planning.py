@@ -50,15 +50,22 @@ def status(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
 
 
-def planners(node):
+def children(node):
     everybody = (int(path.name) for path in Path("/proc").iterdir() if path.name.isdigit())
-    return [pid for pid in everybody if (fields := status(pid)) and fields[1] == str(node.pid) and fields[0] != "Z"]
+    return {pid: fields for pid in everybody if (fields := status(pid)) and fields[1] == str(node.pid)}
+
+
+def planners(node):
+    return [pid for pid, fields in children(node).items() if fields[0] != "Z"]
 
 
 def cpu_s(node):
     """Of the coordinator and its planners, living or dead."""
-    all_fields = filter(None, map(status, [node.pid, *planners(node)]))
-    return sum(int(ticks) for fields in all_fields for ticks in fields[11:15]) / os.sysconf("SC_CLK_TCK")
+    while True:
+        before, others, own = status(node.pid), children(node).values(), status(node.pid)
+        # A planner's time moves to the coordinator when it is reaped, so one that was reaped meanwhile may be missed.
+        if before[13:15] == own[13:15] and all(fields[0] != "X" for fields in others):
+            return sum(int(ticks) for fields in [own, *others] for ticks in fields[11:15]) / os.sysconf("SC_CLK_TCK")
 
 
 def resident_mib(node):
