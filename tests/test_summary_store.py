@@ -261,6 +261,9 @@ def test_answers_are_the_same_with_and_without_summaries_whatever_happens(start_
                 mart.db.execute("VACUUM " + rng.choice(["accounts", "orders", "lines"]))
             elif turn % 8 == 3:
                 worker.restart()
+                # Not counted: the quicker the host, the fewer partials had been written.
+                for sql in QUERIES:
+                    mart.check(sql)
             elif turn in (14, 20):
                 mart.db.execute(alterations.pop(0))
     assert used["hits"] > used["misses"] / 2 and used["corrected_rows"], used
