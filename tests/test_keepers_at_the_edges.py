@@ -109,6 +109,15 @@ def test_a_cluster_comes_back_from_a_power_cut_without_one_worker(start_cluster)
     expect(comes_true(lambda: answer(cluster, SCHEMA) == [(1,)], 10))
 
 
+def test_keepers_that_are_not_known_yet_are_not_listed_as_none(start_cluster):
+    cluster = start_cluster(workers=3)
+    commit(cluster, "s")
+    cut_power(cluster.nodes)
+    start(cluster.coordinators)
+    assert comes_true(lambda: answer(cluster, "SELECT count(*) FROM system.workers") == [(3,)], 30)
+    assert answer(cluster, "SELECT * FROM system.keepers") == "58000"
+
+
 def test_an_old_embedded_catalog_is_noticed_before_the_upgrade_is_finished(tmp_path):
     with tarfile.open(ROOT / "tests/compat/folders/5c98419e-kinds-embedded.tar.xz") as files:
         files.extractall(tmp_path / "cluster")
