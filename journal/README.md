@@ -18,6 +18,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Exchanges](exchanges.md): why a fragment waits for its inputs and pulls them, and how 600 workers avoid 360,000 streams.
 - [Queueing](queueing.md): admission, and where queries wait and in what order.
 - [Priorities](priorities.md): who gets the core when there are too few.
+- [Short queries beside long ones](short-beside-long.md): why small tiles waited behind jobs and trends.
 - [Shares](shares.md): a fair part for each role, resource groups, and estimates for admission.
 
 ## Planning and running
@@ -43,10 +44,16 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Running a body](running-a-body.md): what it costs to start a fragment's operators, when they have only a few thousand rows.
 - [Materialized views](materialized-views.md): a rollup beside each file, in place of a table that every commit keeps up.
 - [Cached partials](cached-partials.md): not reading history again with nothing declared, and what a key must name.
+- [Summaries](summaries.md): why they are by-products of queries, and not cubes.
+- [The store of summaries](summary-store.md): corrections for deletes and joins, and why they save less than the model said.
 - [Bounds on functions](function-bounds.md): why no call can end a node or outlive its cancel, and when a query is blamed for deaths.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
 - [The stored form](stored-form.md): operators on dictionary codes and narrow integers, and percentiles by counts.
 - [Joins on stored forms](join-lookups.md): with sorts, running sums, and what bounds the heavy queries.
+- [Joins of facts](joins-of-facts.md): choosing the side to build on as the join runs.
+- [Group numbers](group-numbers.md): keys that are packed by their ranges.
+- [Distinct values](distinct-sets.md): sets that are sorted by group, and percentiles under a `LIMIT`.
+- [What a tile costs apart from its rows](cost-of-a-tile.md): etcd and the planner, more than the workers.
 - [Costly scalars](costly-scalars.md): long numerics, digests and JSON without an allocation for each row.
 - [One executor](one-executor.md): no second engine to fall back on, what our operators gain over DataFusion's, and what was tuned since.
 - [Spilling](spilling.md): states of ten times the memory limit, also with one hot key.
@@ -61,6 +68,9 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Keepers](keepers.md): one mechanism in the place of five, so that a catalog that goes back loses nothing.
 - [Rows that are merged with a loss](merged-losses.md): a bucket adopts a lost head, so that its earlier rows stay readable.
 - [Tables that a loss had created](lost-and-found.md): they may hold the only copy of earlier rows.
+- [The appender](appender.md): one append for every change that is ready.
+- [Many tables](many-tables.md): what idle tables cost, and default layouts.
+- [Batches of changes](batches.md): a driver's batch as a few queries, with each statement's count and error.
 - [Writes on workers](writes-on-workers.md): receipts as rows, adopted segments, and dropping partitions.
 - [Changing a layout](changing-a-layout.md): new buckets, key, order or replicas for a table that keeps all else.
 - [Reading files](reading-files.md): who reads a file that is loaded, and what is done in doubt.
@@ -70,6 +80,9 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Failed disks](failed-disks.md): finding a worker that answers while its disk does not.
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Sealing](sealing.md): who builds a bucket's files, what manifests cost at 4.5 TB, and a disk that filled with candidates.
+- [When to seal](when-to-seal.md): steady feeds, a giant bucket, and slowing a load.
+- [Bitmap files](bitmap-files.md): with manifests in pages, and a start that reads no sealed file.
+- [Fed tables](fed-tables.md): what a feed costs workers and queries.
 - [Merge policy](merge-policy.md): how often a byte is written, and merging in memory so that scans do not pay for that.
 - [Partitions](partitions.md): why the catalog does not list them, and why an expiry is a commit.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
@@ -80,6 +93,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The disk's queue](disk-queue.md): reading ahead of the core, and dashboards before long scans and upkeep.
 - [Indexes](indexes.md): hash tables beside the segments, on which no answer depends.
 - [Finding a key](keys.md): sorted data as the only index, and a cache of hashed keys that bought nothing.
+- [Random keys](random-keys.md): an index of primary keys, for the files that earn one.
 - [Delete bitmaps](delete-bitmaps.md): derived by each replica, what a scan pays for them, and a late upsert that brought its row back.
 - [Conflicts](conflicts.md): checking keys as a commit is linked, so that an UPDATE can succeed under a feed.
 - [Purging](purging.md): getting a deleted row's bytes off every disk.

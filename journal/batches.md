@@ -34,3 +34,17 @@ A round that fails is undone and halved, until one run fails alone. Earlier runs
 the transaction fails anyway. A duplicate key is found after the round can be undone, and is reported for the first run that has no count yet.
 
 One difference is left. Alone, `SET m = $1` raises for a value that is too large even if no row matches, since constants are folded. In a batch it does not. PostgreSQL's custom and generic plans differ likewise.
+
+## Results
+
+`bench/run batches --runs 30000 --postgres URL`, once, on a shared host. Berth has three workers and three replicas. PostgreSQL 15 has one copy, and `fsync` off. Thousands of rows a second:
+
+| Keys | Driver | Upsert | Update | `n = n + 1` | Delete | PostgreSQL |
+|---|---|---|---|---|---|---|
+| Even | psycopg | 33 | 28 | 25 | 38 | 48 to 65 |
+| Even | JDBC | 8.5 | 4.4 | 5.0 | 10 | 35 to 60 |
+| Zipf | psycopg | 27 | 23 | 2.3 | 35 | 56 to 91 |
+| Zipf | JDBC | 13 | 6.3 | 2.3 | 12 | 42 to 72 |
+
+**PostgreSQL's rate is not reached.** JDBC waits for its answers after 256 statements, and each such round took 45 ms: 6 to 14 to plan, 5 of CPU to run, and most of the rest to link the
+transaction's earlier rounds. The workers spent about 100 µs on each key and replica in those links, much of it filling their cache of keys. We have not looked at why.

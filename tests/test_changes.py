@@ -13,6 +13,7 @@ from adbc_driver_flightsql import dbapi as flight
 from psycopg import errors
 
 from cluster import Cluster, ask, wait_until
+from known_bugs import expect, known_bug
 
 NAMES = (f"t{number}" for number in itertools.count())
 
@@ -401,3 +402,9 @@ def test_for_update_leaves_other_rows_and_other_readers_alone(db, other, t):
 def test_an_update_by_key_reads_one_bucket(db, keyed):
     plan = "\n".join(line for (line,) in db.execute(f"EXPLAIN UPDATE {keyed} SET n = n + 1 WHERE k = 2"))
     assert "1 of 4 buckets" in plan, plan
+
+
+@known_bug("a row that ON CONFLICT skips is not checked for NULLs")
+def test_a_skipped_row_is_refused_for_a_null(db):
+    db.execute("CREATE TABLE skipping (k INT PRIMARY KEY, n INT NOT NULL); INSERT INTO skipping VALUES (1, 1)")
+    expect(ask(db, "INSERT INTO skipping VALUES (1, NULL) ON CONFLICT DO NOTHING") == "23502")
