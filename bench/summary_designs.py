@@ -63,8 +63,12 @@ def reads(mart: Mart, setup: Setup) -> Iterator[Read]:
             yield Read(at_s, query, months)
 
 
-def by_product(all_reads: list[Read], mart: Mart, sights: int, unit_rows: float, slides: bool = True) -> float:
-    """States of a tile and its filters, kept from that sight on. A change costs `unit_rows`."""
+def by_product(
+    all_reads: list[Read], mart: Mart, sights: int, unit_rows: float, slides: bool = True, cells_max: int = 0
+) -> float:
+    """States of a tile and its filters, kept from that sight on. A change costs `unit_rows`.
+
+    Filters whose fields have at most `cells_max` combinations become keys, and so serve any values."""
     changes_a_row_s = {
         age: (1 - NEW_SHARE - OLD_SHARE) / 0.05 if age < HOT_MONTHS else OLD_SHARE / 0.7 * (age >= OLD_AFTER_MONTHS)
         for age in range(MONTHS)
@@ -74,7 +78,9 @@ def by_product(all_reads: list[Read], mart: Mart, sights: int, unit_rows: float,
     total = 0.0
     for read in all_reads:
         page = read.query.page
-        name = read.query.tile, page.filters, None if slides else page.window
+        fields = tuple(field for field, _ in page.filters)
+        cells = math.inf if ACCOUNT in fields else math.prod(len(page.dashboard.controls[it]) for it in fields)
+        name = read.query.tile, fields if cells <= cells_max else page.filters, None if slides else page.window
         seen[name] += 1
         for age, (days, rows) in read.months.items():
             part = 1.0
@@ -124,6 +130,7 @@ def main() -> None:
         "from the second run, corrected": by_product(all_reads, mart, 2, 2),
         "from the first run, corrected, for one window": by_product(all_reads, mart, 1, 2, slides=False),
         "from the first run, corrected": by_product(all_reads, mart, 1, 2),
+        "the same, with filters of up to 40 combinations as keys": by_product(all_reads, mart, 1, 2, cells_max=40),
     }
     for name, rows in designs.items():
         print(f"{rows / plain:4.0%} {name}")
