@@ -44,18 +44,45 @@ keeps twelve digits, judged by the greatest magnitude and the number of terms th
 A sum of plain numerics is never corrected, since its scale may be a deleted row's. Subtracting is 0.8% of the workers' time.
 
 [Grouping facts before their dimensions](grouping-before-dimensions.md) would make the summary as fine as the dimension's keys. A query with a window of time forgoes that where its labels are far fewer.
-That is one more price of its first run.
+That cost such tiles 4% where the workers then kept no summary.
 
 ## Placement
 
 A summary is of all the buckets that a worker was given. Before, a fragment had an affinity only from its second run, and a busy worker shed its buckets one by one, which would now spoil all of
 them. So the choice goes by the planner's guess, which no hit changes, and a worker loses all its buckets or none. Heavy fragments read each bucket at its home, where it is cached, and no longer in one zone.
-We did not measure that against one zone.
+On `quick`, without summaries, one zone would save recent tiles 3% of their CPU time, but each worker would then need all that it stores in its cache.
+
+## What it pays
+
+**The model promised a quarter of the rows, and Monday's workers save an eighth of their time.** Every tile of 340 pages ran under `EXPLAIN ANALYZE` with `berth.query_cache` on and off in turn, after 170 pages
+of warm-up and under the feed. One that can have no summary ran once, and counts on both sides. All three are the pages of that seed over the rows of seed 1, on a busy host, so only the pairs compare.
+
+| Workers' CPU time in seconds, off and on | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Only hits | 5.7, 2.6 | 7.3, 3.1 | 10.4, 3.3 |
+| Hits and misses | 7.2, 4.7 | 4.6, 2.5 | 7.0, 2.7 |
+| Only misses | 4.1, **5.3** | 7.4, **9.2** | 13.0, **16.6** |
+| The others, nearly all without a summary | 26.7, 26.7 | 17.2, 17.4 | 33.5, 33.5 |
+| All | 43.6, 39.4 | 36.6, 32.1 | 63.8, 56.1 |
+
+The model was wrong three times. Half of the time is in tiles that have no summary: they have a group or a distinct value for each booking, shuffle their rows to a large dimension, or read
+so few rows that correcting costs more. A hit costs a third of a scan, and not nothing. And a first run costs a quarter more. In four minutes at 12 pages a second, the queries that may have a summary read 32% of
+their rows, which is near the model, and summaries took 8% more disk.
+
+History's trends gain more, since they repeat. These are milliseconds of the workers' CPU time a query, and the p95, from `bench/run tight --scale 0.3 --keyed --partitioned --only trend --rate 20 --burst 0 --warm-up 15 --duration 20`:
+
+| Without `--query-cache` | With it, before summaries | With it |
+|---|---|---|
+| 26.8 and 25.6; 94 and 153 | 21.3; 68 | 10.0 and 12.5; 28 and 46 |
+
+The build in the middle also lacks other gains of the executor.
+
+We tried limits that admit partials five times as large, and with twice the groups. Seeds 2 and 3 then saved 12.7% in place of 12.1%, for two to four times the disk. The limits stay.
 
 ## Not built
 
 - **One plan for all windows.** Another window may give another order of joins, and so another name. We expected that to matter. It was 1.6% of the tiles of over 20,000 rows, and 2.1% of their rows.
-- **Filters as keys,** to serve new values. Misses for new values were 7% of the workers' time. The set of filtered fields changes too, and every first run would read the rows that its filter now skips.
+- **Filters as keys,** to serve new values. Misses for those were 7 to 20% of the workers' time, by seed. In the model, filters of up to 40 combinations take the rows read from 25% to 18%, and on seed 2 from 30% to 24%.
+  But every first run would join and group the rows that its filter now skips, and summaries would be up to 40 times as large. Doing it only once a shape has come with several values is the next thing to try.
 - **One scan for a page's tiles.** Scans were 34% of the workers' time. If a page paid only for its dearest scan of each table, that would save 25%. It is an upper bound, since tiles read different columns, and they would have to wait
-  for each other. It is the largest gain that is left.
-
+  for each other.
