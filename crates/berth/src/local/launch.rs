@@ -25,13 +25,15 @@ pub struct Launch {
     already_running: Vec<Process>,
     started: Vec<(Node, Child)>,
     attached: bool,
-    deadline: Instant,
+    timeout: Duration,
+    /// When it began to start nodes. Syncing their files before that may take long on a busy disk.
+    began: Instant,
 }
 
 impl Launch {
     pub fn new(layout: &Layout, attached: bool, timeout: Duration) -> Result<Launch> {
         let already_running = processes::find(&layout.nodes())?;
-        Ok(Launch { already_running, started: Vec::new(), attached, deadline: Instant::now() + timeout })
+        Ok(Launch { already_running, started: Vec::new(), attached, timeout, began: Instant::now() })
     }
 
     pub fn found_running(&self, node: &Node) -> bool {
@@ -57,6 +59,7 @@ impl Launch {
 
     /// After a failure, what was running before still runs, and nothing else does.
     pub async fn run(&mut self, layout: &Layout) -> Result<()> {
+        self.began = Instant::now();
         let outcome = self.start_in_order(layout).await;
         if outcome.is_err() {
             let started: Vec<Node> = self.started.drain(..).map(|(node, _)| node).collect();
@@ -123,7 +126,7 @@ impl Launch {
                 }
             }
             ensure!(
-                Instant::now() < self.deadline,
+                self.began.elapsed() < self.timeout,
                 "{} of the {}s did not get ready within --timeout. {}: {why:#}. {}",
                 failed.len(),
                 role.name(),
