@@ -104,6 +104,20 @@ def test_a_table_without_a_key_can_be_deleted_from_on_full_disks(tmp_path):
 
 
 @pytest.mark.root
+def test_a_long_query_leaves_room_to_delete_while_its_rows_are_sealed(tmp_path):
+    dice, flags = random.Random(1), settings("threads=2", "seal-after=3s")
+    with on_small_disks(tmp_path / "cluster", "48m", 1, workers=1, flags=flags) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 64)")
+        for _ in range(40):
+            load(db, "t", 1200, dice)
+        with contextlib.closing(cluster.connect()) as reader:
+            # It keeps open the packs that had its rows, even if they are rewritten.
+            reader.pgconn.send_query(b"SELECT count(*) FROM t, generate_series(1, 100000) n WHERE md5(body || n) = ''")
+            time.sleep(12)
+            assert db.execute("DELETE FROM t WHERE id % 3 <> 0").rowcount == 32_000
+
+
+@pytest.mark.root
 def test_full_workers_answer_a_join_with_a_replicated_table(tmp_path):
     dice, flags = random.Random(1), settings("threads=1")
     with on_small_disks(tmp_path / "cluster", "32m", 9, workers=9, flags=flags) as cluster, cluster.connect() as db:

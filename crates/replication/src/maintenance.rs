@@ -60,7 +60,7 @@ impl Replicas {
             let is_thinning = store.collect(&current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.confirmed_at);
             let is_sweeping = sweeper.lock().sweep(store, &current);
-            store.reclaim().map(|()| is_sweeping || is_thinning)
+            store.reclaim().map(|is_waiting| is_waiting || is_sweeping || is_thinning)
         });
         let reclaimed = reclaimed.await?;
         self.in_jobs(&votes, |store, votes| {

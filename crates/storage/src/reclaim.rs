@@ -76,7 +76,8 @@ fn record_bytes(link: &Link) -> u64 {
 
 impl Store {
     /// Gives the space of collected data back to the file system, and the memory of files that are not read.
-    pub fn reclaim(&self) -> Result<()> {
+    /// Says whether some pack waits for a query to end.
+    pub fn reclaim(&self) -> Result<bool> {
         self.unlist_cold_files()?;
         self.log.check_directory().map_err(disk_error)?;
         let (live, damaged) = (self.live_bytes(), self.packs_with_damage());
@@ -118,11 +119,22 @@ impl Store {
         });
         // First those that hold up every sync. Then those that need the least room, in case the disk is full.
         packs.sort_by_key(|pack| (!pack.awaits_draining(), live(pack)));
-        let mut outcome = self.delete_doomed_files();
+        let (mut outcome, mut is_waiting) = (self.delete_doomed_files(), false);
         for pack in packs {
-            outcome = outcome.and(self.evacuate(&pack));
+            let is_for_room =
+                !(pack.is_tainted() || pack.is_swept.load(SeqCst) || pack.has_rotted.load(SeqCst));
+            if divisor.is_some() && is_for_room && live(&pack) > 0 && self.is_garbage_held(&pack) {
+                is_waiting = true;
+            } else {
+                outcome = outcome.and(self.evacuate(&pack));
+            }
         }
-        outcome
+        outcome.map(|()| is_waiting)
+    }
+
+    /// The file then keeps its room though it is deleted, so rewriting it would only take more.
+    fn is_garbage_held(&self, pack: &Pack) -> bool {
+        pack.segments.load(SeqCst) > self.segments_in(pack.number).len() as isize
     }
 
     fn delete_doomed_files(&self) -> Result<()> {
@@ -227,7 +239,8 @@ impl Store {
         let mut tail = self.log.tail();
         let (pack, offset) = self.log.append(&mut tail, &mut listing, &payload).map_err(disk_error)?;
         for (segment, place) in segments.into_iter().zip(Place::each(&pack, offset, &listing.segments)) {
-            *segment.place.lock() = place;
+            place.count_segments(1);
+            std::mem::replace(&mut *segment.place.lock(), place).count_segments(-1);
         }
         Ok(())
     }

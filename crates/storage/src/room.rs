@@ -66,8 +66,9 @@ impl Store {
             (&self.seal_room, self.log.written_bytes.load(Relaxed));
         let at_most = written.saturating_sub(written_bytes.load(Relaxed)) + bytes.load(Relaxed) + frame_bytes;
         let growth = if purpose == Purpose::Growth { segments } else { &[] };
+        // Seals leave no more than this. Tombstones soon are garbage, which takes no room to rewrite.
         let fits_own_room = || {
-            free >= frame_bytes + self.pack_room(frame_bytes)
+            free >= frame_bytes + self.pack_room(0)
                 && frame_bytes + self.tombstone_bytes() <= self.tombstone_room()
         };
         if fits(at_most)

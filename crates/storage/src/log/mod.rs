@@ -12,7 +12,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use berth_types::{Code, Error, TableId};
@@ -53,6 +53,8 @@ pub(crate) struct Pack {
     pub names_owner: AtomicBool,
     /// Its garbage may have purged rows.
     pub is_swept: AtomicBool,
+    /// How many segments lie in it, with those that only a query still holds.
+    pub segments: AtomicIsize,
     /// How many segments and links of each table its frames list.
     records: Mutex<FxHashMap<TableId, u64>>,
 }
@@ -120,6 +122,7 @@ impl Pack {
             has_rotted,
             names_owner,
             is_swept,
+            segments: AtomicIsize::new(0),
             records: Mutex::default(),
         })
     }
@@ -204,6 +207,13 @@ impl Pack {
 }
 
 impl Place {
+    /// Keeps [`Pack::segments`] true as a segment comes or goes.
+    pub fn count_segments(&self, change: isize) {
+        if let Place::Pack { pack, .. } = self {
+            pack.segments.fetch_add(change, SeqCst);
+        }
+    }
+
     /// The file that holds the segment, and the segment's offset in it.
     pub fn file<'a>(&'a self, last: &'a mut LastOpened) -> io::Result<(&'a File, u64)> {
         match self {

@@ -121,6 +121,7 @@ impl Segment {
         shape: Arc<Shape>,
         cache: Arc<Cache>,
     ) -> Segment {
+        place.count_segments(1);
         Segment {
             groups: OnceLock::new(),
             label,
@@ -381,6 +382,7 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
+        self.place.get_mut().count_segments(-1);
         self.cache.uncharge(*self.charged_bytes.get_mut());
         self.groups.get_mut().into_iter().flatten().for_each(|group| self.cache.release(&mut group.slots));
     }
