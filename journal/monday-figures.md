@@ -1,0 +1,81 @@
+# Monday on an idle machine
+
+[The workload](../bench/monday/README.md) had been run only on a busy host, mostly with one seed, and never at its real size. These runs had a release build and
+a virtual machine with 32 cores of an AMD EPYC and 128 GiB. The seeds were new. **Each figure is from a single run.** Times are in seconds, and a line that fails is in bold.
+
+## The real size, at 5f3259ce
+
+```sh
+bench/run monday monday --seed 107 --warm-up 120 --duration 180 --with feed,jobs,analysts,faults,restart
+```
+
+This is **shortened** from 10 and 30 minutes, so summaries had a fifth of their time to form. The 270 million rows were loaded beforehand, unpinned on 17 cores, in 246 s.
+They took 17.0 GB, which leaves each of the 24 workers a `memory` of 159 MB and a `cache` of 106 MB.
+
+**The cluster was overloaded from the first half minute to the last.** In each, most pages failed.
+
+| Line | |
+|---|---|
+| Each class of pages; each five minutes; dashboards never seen | **Infinite.** Only `account` had a finite median, of 2.7 |
+| Pages that failed | **1,742 of 2,377** |
+| Wrong or stale answers | Not checked: the run was ended 640 s after its start, while it still waited for statements |
+| Ad hoc queries; jobs | **Some never finished** |
+| Commits, p95 | **260** |
+| Rows not yet sealed | 44.3 MB at the start, and 10.1 at the end |
+| Rows not yet summarised | 97% at the start, 91% at the end, and 96% on average |
+| Disk for summaries | 0.6% |
+| After all workers restart | **Infinite.** It took 207 s until every node was healthy |
+| CPU for a page that was answered | 3,638 ms. Workers used 23.8 cores, coordinators 1.06 and etcd 0.40 |
+
+Summaries hardly formed: 17,000 partials were hits and 379,000 were misses, of which only 4,000 were too large and 3,000 were spoiled. The two lines about summaries pass all the same, so they alone show little.
+
+| Errors, of 32 kinds | |
+|---|---|
+| 19,217 | `53000`: the wait for admission ran out |
+| 9,240 | `58000`: too few workers have confirmed that the catalog is up to date |
+| 1,478 | `53000`: the queue is full |
+| 299 | `58000`: no reachable replica has a bucket at the query's version |
+| 198 | Given up by the client |
+
+## `quick`, at 5f3259ce
+
+```sh
+taskset -c 0-4 bench/run monday quick --seed 101 --with feed,jobs,analysts,faults,restart --check 20
+```
+
+These are of full length, but without twice the years. The three ran **side by side**, each on five cores: one for each worker, and two for the coordinators, etcd and the driver.
+Their files were in memory (tmpfs), so syncs and cold reads cost less than on a disk. For their first three minutes, the large mart was being loaded on the other cores.
+
+| Seed | 101 | 102 | 103 |
+|---|---|---|---|
+| The worst class: p95, p99 | **infinite** | **7.82, 26.04** (`trend`) | **infinite** |
+| Each five minutes: p95, p99 | **36.25, infinite** | **6.24, 8.00** | **5.84, 36.44** |
+| Dashboards never seen, p95 | **25.85** | 7.29 | 5.79 |
+| Pages that failed | **163 of 3,935** | 2 of 3,955 | **38 of 3,955** |
+| Wrong or stale, of those checked | 0 of 318 | 0 of 830 | 0 of 686 |
+| Ad hoc queries, p95 | 18.86 | 13.23 | 18.57 |
+| Commits, p95 | **11.29** | 0.38 | 0.30 |
+| The slowest job | **never finished** | 72.7 | **never finished** |
+| MB not yet sealed: start, end | 5.2, 2.0 | 5.2, 2.1 | 5.1, 2.0 |
+| Not yet summarised: start, end, mean | 62%, 41%, 40% | 47%, 39%, 34% | 44%, 32%, 38% |
+| Disk for summaries | 5.8% | 7.6% | 6.5% |
+| After all workers restart: p95, p99 | **3.04, 5.88** | 0.47, 1.36 | 2.93, 8.72 |
+| The median page | 13.01 | 0.16 | 0.29 |
+| Pages within 3 s | 8% | 85% | 79% |
+| CPU ms for a page, with all that runs beside it | 286 | 262 | 291 |
+| Cores: workers, coordinators, etcd | 2.74, 0.79, 0.32 | 2.43, 0.68, 0.35 | 2.80, 0.69, 0.34 |
+| The driver's own delay, p99 | 3.36 | 0.24 | 0.13 |
+| `53000`: the wait for admission ran out | 780 | 2 | 178 |
+| `58000`: two workers died while they ran one part | 202 | 26 | 53 |
+
+No seed passes. Each run had about 46,000 answers, and one or two rarer kinds of error that were not kept.
+
+With one tile at a time (`--singly --pages 200 --check 2`, side by side as well), none of 207 answers that were checked was wrong. One tile of seed 103 failed, and its error was not kept.
+
+| Seed | 101 | 102 | 103 |
+|---|---|---|---|
+| CPU ms for a page, where the aim is 150 | 260 | 175 | 222 |
+| CPU ms for a commit | 95 | 91 | 89 |
+| CPU ms for a tile: `account`, `network`, `trend` | 11, 32, 102 | 12, 22, 55 | 10, 24, 116 |
+| The costliest kinds | `distinct` 20%, `series` 15%, `buckets` 12%, `breakdown` 12% | `distinct` 16%, `breakdown` 14%, `top_others` 14%, `total` 10% | `distinct` 22%, `top_others` 13%, `series` 13%, `breakdown` 12% |
+| The CPU's share for pages that repeat an earlier one | 43% | 50% | 45% |
