@@ -25,6 +25,11 @@ const UNREACHABLE_FOR: Duration = Duration::from_secs(5);
 /// begins anew when a voter comes back, which may be what the seal lacked, and when a purge begins to wait for it.
 const REST_MIN: Duration = Duration::from_millis(250);
 const REST_MAX: Duration = Duration::from_secs(30);
+/// On full disks only a few seals fit at once, and each frees room for others. So once one is published, those of its
+/// table that a purge waits for rest only until that room is back.
+const REST_AFTER_PROGRESS: Duration = Duration::from_secs(2);
+/// For how long after a publication they go on trying so often.
+const PROGRESS_LASTS: Duration = Duration::from_secs(10);
 const FAILED_COPIES_MAX: u32 = 4;
 const FAILURES_STALLED: u32 = 2;
 
@@ -41,6 +46,8 @@ pub(super) struct Progress {
     starts: Vec<Option<Start>>,
     /// Since the last orders.
     returned: BTreeSet<WorkerId>,
+    /// The tables of which a seal has lately ended, and when.
+    progressed_at: BTreeMap<TableId, Instant>,
 }
 
 #[derive(Default)]
@@ -89,6 +96,11 @@ impl Progress {
         let is_reachable =
             |worker: &WorkerId| self.unreachable_until.get(worker).is_none_or(|until| now >= *until);
         let (mut known, mut orders) = (std::mem::take(&mut self.seals), BTreeMap::<_, Vec<_>>::new());
+        self.progressed_at.retain(|_, at| now < *at + PROGRESS_LASTS);
+        let published = known.iter().filter(|(key, seal)| {
+            snapshot.seal_state(key.table, key.bucket).seals().generation >= seal.generation
+        });
+        self.progressed_at.extend(published.map(|(key, _)| (key.table, now)));
         let mut keys = BTreeSet::from_iter(known.keys().copied());
         for table in changed_tables(&mut self.seen, snapshot) {
             let buckets = 0..snapshot.visible_table(table).map_or(0, |state| state.buckets.len() as u32);
@@ -112,6 +124,9 @@ impl Progress {
                 if seal.holds_up_a_purge && !held_up_a_purge || voters.iter().any(|it| returned.contains(it))
                 {
                     (seal.failures, seal.rests_until) = (0, None);
+                }
+                if (seal_state.purges || seal_state.owes_purge) && self.progressed_at.contains_key(&table) {
+                    seal.rests_until = seal.rests_until.min(Some(now + REST_AFTER_PROGRESS));
                 }
                 let needs_all = !self.unreachable_until.is_empty()
                     && !snapshot.is_quorum(voters, |voter| is_reachable(&voter));
@@ -310,6 +325,22 @@ mod tests {
         assert_eq!(sealing.round(|_| Some(SealProgress::Failed)).len(), 1);
         let asked = (0..60).flat_map(|_| sealing.round(|_| Some(SealProgress::Failed))).count();
         assert!(asked < 10, "on a full disk it rests again: {asked}");
+    }
+
+    #[test]
+    fn a_seal_that_a_purge_waits_for_is_tried_soon_after_another_is_published() {
+        let mut sealing = Sealing::begin();
+        for change in [Change::BeginSeals { table: TABLE, buckets: vec![1] }, Change::BeginPurge(TABLE)] {
+            sealing.snapshot = sealing.snapshot.then(&change).unwrap();
+        }
+        let key = ReplicaKey { table: TABLE, bucket: 0 };
+        while sealing.progress.seals.get(&key).is_none_or(|seal| seal.failures < 10) {
+            sealing.round(|_| Some(SealProgress::Failed));
+        }
+        let SealProgress::Held(sealed) = HELD else { unreachable!() };
+        let publication = Change::PublishSeals { table: TABLE, sealed: vec![(1, sealed)] };
+        sealing.snapshot = sealing.snapshot.then(&publication).unwrap();
+        assert_eq!(sealing.time_left(), REST_AFTER_PROGRESS + 2 * ROUND_EVERY);
     }
 
     #[test]
