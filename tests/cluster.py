@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import operator
 import os
 import select
 import shutil
@@ -316,6 +317,18 @@ class Cluster:
         with self.connect(coordinator) as connection:
             cursor = connection.execute(statement, parameters)
             return cursor.fetchall() if cursor.description else None
+
+    def vacuum(self, tables):
+        """Unlike VACUUM, returns only once every replica has installed the new files."""
+        replicas = lambda: [worker.metric("berth_replicas") for worker in self.workers]
+        self.sql(f"VACUUM {tables}")
+        # A worker counts seals as of its last heartbeat. It deletes this table's replicas only after a new one.
+        before = replicas()
+        self.sql("CREATE TABLE after_vacuum WITH (buckets = 64) AS SELECT generate_series(1, 1000) AS n")
+        more = wait_until(lambda: all(map(operator.gt, now := replicas(), before)) and now, "a table's replicas")
+        self.sql("DROP TABLE after_vacuum PURGE")
+        wait_until(lambda: all(map(operator.lt, replicas(), more)), "a heartbeat")
+        wait_until(lambda: not any(worker.metric("berth_replicas_sealing") for worker in self.workers), "the seals")
 
     def load(self, table, *files, check=True):
         return berth("load", "--url", self.url, "--table", table, *files, check=check)

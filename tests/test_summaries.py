@@ -20,8 +20,7 @@ def sales(cluster, db):
         UNION ALL VALUES (-1, 'odd', 5, 1e300, 0.125), (-2, 'odd', NULL, 1, 2), (-3, 'odd', NULL, -1e300, 3),
             (-4, 'lone', 9, 'NaN', 1)"""
     )
-    db.execute("VACUUM sales")
-    wait_until(lambda: not any(worker.metric("berth_replicas_sealing") for worker in cluster.workers), "the seals")
+    cluster.vacuum("sales")
     db.execute("SET berth.skew_splitting = 'off'")
 
 

@@ -30,9 +30,7 @@ def create_sales(cluster):
             f"""INSERT INTO sales SELECT n, TIMESTAMPTZ '{year}-01-01 00:00+00' + n * INTERVAL '780 seconds', n % 11, n % 7,
             repeat(md5(n::TEXT), 8) FROM generate_series(1, {ROWS_A_YEAR}) t(n)"""
         )
-    cluster.sql("VACUUM sales")
-    # Replicas install the new files a second or two later, and have no partials of those.
-    wait_until(lambda: not any(worker.metric("berth_replicas_sealing") for worker in cluster.workers), "the seals")
+    cluster.vacuum("sales")
 
 
 @pytest.fixture(scope="module")
