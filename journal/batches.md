@@ -47,4 +47,4 @@ One difference is left. Alone, `SET m = $1` raises for a value that is too large
 | Zipf | JDBC | 13 | 6.3 | 2.3 | 12 | 42 to 72 |
 
 **PostgreSQL's rate is not reached.** JDBC waits for its answers after 256 statements, and each such round took 45 ms: 6 to 14 to plan, 5 of CPU to run, and most of the rest to link the
-transaction's earlier rounds. The workers spent about 100 µs on each key and replica in those links, much of it filling their cache of keys. We have not looked at why.
+transaction's earlier rounds. The workers spent about 100 µs on each key and replica in those links, much of it filling their cache of keys. By the code, each round leaves two tiny segments in every bucket, and each is looked up in all the earlier ones.
