@@ -45,6 +45,9 @@ pub(crate) struct Sealer {
     installs_for_queries: Mutex<FxHashMap<ReplicaKey, Shared<BoxFuture<'static, ()>>>>,
     builder_count: usize,
     builders: Semaphore,
+    /// On a disk that is nearly full, builders take turns and record each seal at once. Otherwise none would count against
+    /// the room for the next, and together they would leave no room to copy a peer's.
+    turn: Mutex<()>,
     copiers: Semaphore,
     limits: SealLimits,
 }
@@ -66,6 +69,7 @@ impl Sealer {
             installs_for_queries: Mutex::default(),
             builder_count: builders,
             builders: Semaphore::new(builders),
+            turn: Mutex::default(),
             copiers: Semaphore::new(COPIES_MAX),
             limits: SealLimits::within(memory_bytes / builders),
         }
@@ -314,14 +318,13 @@ fn niced(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
 /// One bucket's failure does not stop the others.
 fn build(replicas: &Replicas, tables: &[Table], orders: &[SealOrder], limits: SealLimits) -> Result<()> {
     let (store, mut done, mut outcome) = (&replicas.store, Vec::<Built>::new(), Ok(()));
-    // Then each is recorded at once, or it would not count against the room for the next.
-    let is_nearly_full = store.is_nearly_full();
     let mut built_at = None::<Instant>;
     for order @ SealOrder { key, seals, purges, .. } in orders {
         let Some(table) = tables.iter().find(|table| table.id == key.table) else { continue };
         let (is_wanted, hired) = (|| replicas.is_wanted(order), Mutex::new(Vec::new()));
         let hire = || replicas.sealer.builders.try_acquire().map(|permit| hired.lock().push(permit)).is_ok();
-        let built = loop {
+        let (built, turn) = loop {
+            let turn = store.is_nearly_full().then(|| replicas.sealer.turn.lock());
             match store.build_seal_with(
                 table,
                 key.bucket,
@@ -335,9 +338,10 @@ fn build(replicas: &Replicas, tables: &[Table], orders: &[SealOrder], limits: Se
                         && built_at.is_some_and(|at| at.elapsed() < ROOM_WAIT) =>
                 {
                     store.keep_built(std::mem::take(&mut done))?;
+                    drop(turn);
                     std::thread::sleep(ROOM_WAIT / 16)
                 }
-                built => break built,
+                built => break (built, turn),
             }
         };
         match built {
@@ -348,7 +352,7 @@ fn build(replicas: &Replicas, tables: &[Table], orders: &[SealOrder], limits: Se
             Err(error) if error.code == Code::Cancelled => {}
             Err(error) => outcome = Err(error),
         }
-        if done.iter().map(Built::bytes).sum::<u64>() >= FRAME_BYTES || is_nearly_full {
+        if done.iter().map(Built::bytes).sum::<u64>() >= FRAME_BYTES || turn.is_some() {
             store.keep_built(std::mem::take(&mut done))?;
         }
     }
