@@ -29,7 +29,7 @@ const REST_MAX: Duration = Duration::from_secs(30);
 /// table that a purge waits for rest only until that room is back.
 const REST_AFTER_PROGRESS: Duration = Duration::from_secs(2);
 /// For how long after a publication they go on trying so often.
-const PROGRESS_LASTS: Duration = Duration::from_secs(10);
+const PROGRESS_LASTS: Duration = Duration::from_secs(60);
 const FAILED_COPIES_MAX: u32 = 4;
 const FAILURES_STALLED: u32 = 2;
 
