@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -437,3 +438,27 @@ def test_a_commit_that_the_release_confirmed_without_witnesses_is_not_lost_in_si
     restore()
     start([new, *cluster.catalogs, *cluster.workers])
     expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30))
+
+
+def test_coordinators_that_start_together_do_not_keep_outbidding_each_others_repairs(start_released):
+    cluster = start_released(4)
+    # A large catalog makes a repair long enough to be interrupted.
+    columns = ", ".join(f"c{number} INT" for number in range(1500))
+    for number in range(60):
+        cluster.sql(f"CREATE TABLE wide{number} ({columns}) WITH (buckets = 1)")
+    roll(cluster, upgrade.steps(cluster), BERTH)
+    control, restore = cluster.catalogs + cluster.coordinators, snapshot(cluster.catalogs, cluster.dir.parent)
+    commit(cluster, "s")
+    cut_power(control)
+    restore()
+    fetches = lambda: sum(node.log.read_text().count("catalog from its keepers") for node in cluster.coordinators)
+    fetches_max = fetches() + 10 * len(cluster.coordinators)
+    start(control)
+
+    def has_repaired(index):
+        assert fetches() <= fetches_max
+        return answer(cluster, SCHEMA, index) == [(1,)]
+
+    # A coordinator tries most often while a client waits for it.
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda index: wait_until(lambda: has_repaired(index), "the repair", timeout=120), range(4)))

@@ -16,8 +16,9 @@ use crate::appender::{Appender, Condition};
 use crate::format::{self, decode, encode};
 use crate::log::Log;
 use crate::pins::Pins;
-use crate::publisher::{Publisher, outcome_unknown};
+use crate::publisher::Publisher;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
+use crate::site::outcome_unknown;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{
     CasOutcome, Change, EtcdConfig, KeepersConfig, Presence, Reach, SessionId, SessionList, Snapshot,

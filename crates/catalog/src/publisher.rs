@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
-use crate::site::{EMPTY, Site};
+use crate::site::{EMPTY, Site, outcome_unknown};
 use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig, Snapshot};
 
 const READ_WAIT_MAX: Duration = Duration::from_secs(4);
@@ -301,17 +301,18 @@ impl Publisher {
     /// If a repair is needed, the highest ballot that a keeper has promised.
     async fn try_reading(&self, to_tip: bool) -> Result<Option<Ballot>> {
         let log = &self.site.log;
-        let (term, is_confirmed, seen) = {
+        let (term, is_confirmed, seen, has_had_rival) = {
             let state = self.state.lock();
-            (state.term.clone(), state.is_confirmed, state.seen)
+            (state.term.clone(), state.is_confirmed, state.seen, state.rival.is_some())
         };
         let published = log.published();
         // An embedded store's writer begins a ballot of its own, which shuts out any copy of it.
-        if !is_confirmed && log.store.is_exclusive() || seen > published.position.version {
+        if !is_confirmed && log.store.is_exclusive() || seen > published.position.version && !has_had_rival {
             return Ok(Some(Ballot::default()));
         }
         let continuity = log.store.continuity();
         match read(&self.site, term.as_ref().map(|term| (term, published.position)), to_tip).await? {
+            Reading::Fresh(_, read) if read.position.version < seen => return Ok(Some(Ballot::default())),
             Reading::Fresh(term, catalog) => {
                 self.publish(Some(term), &catalog);
                 *self.site.borne_out.lock() = Some(continuity);
@@ -373,6 +374,7 @@ impl Publisher {
         let mut plan = {
             let state = &mut *self.state.lock();
             let known = state.term.as_ref().map(|term| term.ballot).unwrap_or_default();
+            let promised = state.rival.map_or(promised, |(rival, _)| rival.max(promised));
             if promised > known && promised.owner != ballot.owner && !is_exclusive {
                 let (_, since) = *state
                     .rival
@@ -394,6 +396,11 @@ impl Publisher {
         let outcome = repair(&self.site, &mut plan).await;
         if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
             self.state.lock().last_repair_took = began.elapsed().min(REPAIR_TIME_BELIEVED_MAX);
+            // One that knows that it is behind asks no keeper first, and would outbid its rivals for ever.
+            if matches!(outcome, Err(Failure::Failed(_))) && accepted.is_none() {
+                let rival = self.site.claimed().await.ok().filter(|claimed| *claimed > *ballot);
+                rival.inspect(|rival| self.state.lock().rival = Some((*rival, Instant::now())));
+            }
         }
         let (term, catalog) = outcome?;
         self.publish(term, &catalog);
@@ -588,9 +595,4 @@ impl Publisher {
         self.note_seen(version);
         Ok(true)
     }
-}
-
-pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
-    Code::OutcomeUnknown
-        .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
 }

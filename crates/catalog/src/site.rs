@@ -325,6 +325,11 @@ impl berth_keepers::Site for Site {
     }
 }
 
+pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
+    Code::OutcomeUnknown
+        .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
+}
+
 fn describe_fork(Fork { stored, kept, common }: Fork) -> Error {
     let first = common.map_or("up".into(), |common| (common.0 + 1).to_string());
     let way_on = |from: &str, version: Version, other: &str, last: Version| {
