@@ -323,9 +323,12 @@ class Cluster:
         replicas = lambda: [worker.metric("berth_replicas") for worker in self.workers]
         self.sql(f"VACUUM {tables}")
         # A worker counts seals as of its last heartbeat. It deletes this table's replicas only after a new one.
-        before = replicas()
         self.sql("CREATE TABLE after_vacuum WITH (buckets = 64) AS SELECT generate_series(1, 1000) AS n")
-        more = wait_until(lambda: all(map(operator.gt, now := replicas(), before)) and now, "a table's replicas")
+        own = dict(
+            self.sql("SELECT worker, count(*) FROM system.replicas WHERE table_name = 'after_vacuum' GROUP BY 1")
+        )
+        least = [own[worker.name] for worker in self.workers]
+        more = wait_until(lambda: all(map(operator.ge, now := replicas(), least)) and now, "a table's replicas")
         self.sql("DROP TABLE after_vacuum PURGE")
         wait_until(lambda: all(map(operator.lt, replicas(), more)), "a heartbeat")
         wait_until(lambda: not any(worker.metric("berth_replicas_sealing") for worker in self.workers), "the seals")
