@@ -24,3 +24,15 @@ age then rewrites its table once a week. That cost was not measured at any size 
 `test_keys.py` searches every file of every worker for the deleted text. Its first version could not have failed: zstd's entropy coding hid the random letters
 even while they were there. An assertion that the text is first found on three disks caught that, and the text now has bytes that do not compress.
 In one run on a busy host the whole test took 9 s with `VACUUM`, and 29 s with `purge-after` at 3 s.
+
+## On nearly full disks
+
+Repeating the tests of full disks found three faults, which one run seldom shows.
+
+| Fault | Change | Runs that failed before |
+|---|---|---|
+| A worker rewrote packs for room while a scan held the old ones open, so it freed nothing and filled the disk | It waits until no query holds their garbage | 6 of 6, in a test made for it |
+| Seals that found no room all rested for 30 s together, though the first to be published had made room | They try again soon after one is published | 2 of 14 |
+| Eight builders at once filled each voter with its own candidates, so none could be copied | A nearly full disk builds one seal at a time | 3 of 27 |
+
+With all three changes, 54 of 54 runs passed.
