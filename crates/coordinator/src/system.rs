@@ -75,11 +75,14 @@ impl Coordinator {
                 let rows = tables.map(|state| (&**state, self.controller.seal_backlog(&snapshot, state)));
                 Ok(storage(&Vec::from_iter(rows)))
             }
-            "keepers" => match self.catalog.keepers() {
-                // They are not known until they have confirmed a version.
-                none if none.is_empty() => self.catalog.check().map(|()| keepers(&none)),
-                known => Ok(keepers(&known)),
-            },
+            "keepers" => {
+                // Another coordinator may have changed them. In an outage, the last that were known still help.
+                let synced = self.catalog.sync().await;
+                match self.catalog.keepers() {
+                    none if none.is_empty() => synced.map(|_| keepers(&none)),
+                    known => Ok(keepers(&known)),
+                }
+            }
             "losses" => Ok(losses(&self.catalog.latest().await?.losses)),
             "grants" => Ok(grants(&*self.catalog.latest().await?)),
             "roles" => Ok(roles(&*self.catalog.latest().await?)),
