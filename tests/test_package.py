@@ -1,6 +1,7 @@
 """What `scripts/package` builds, run away from the checkout."""
 
 import os
+import shlex
 import signal
 import subprocess
 
@@ -44,6 +45,8 @@ def test_the_image_runs_the_demo_with_only_its_own_files(packages, tmp_path):
     # What a container's runtime does.
     enter = """cd "$0" && mkdir -p proc dev && mount -t proc proc proc && mount --rbind /dev dev &&
                exec chroot --userspec=10001:10001 . "$@" """
-    contained = ["unshare", "--mount", "sh", "-c", enter, tmp_path / "root"]
+    # A copy of another test's mount would keep that disk from coming back after its power cut.
+    let_go = f"findmnt -rno TARGET | grep -F {shlex.quote(f'{tmp_path.parents[1]}/')} | xargs -r umount --lazy; "
+    contained = ["unshare", "--mount", "--propagation=private", "sh", "-c", let_go + enter, tmp_path / "root"]
     check_demo(*contained, "/usr/local/bin/berth", env={"PATH": os.environ["PATH"]})
     assert "etcd Version" in subprocess.check_output([*contained, "/usr/local/bin/etcd", "--version"], text=True)
