@@ -128,12 +128,16 @@ class Node:
     log: Path
     url: str | None = None
     reader_url: str | None = None
+    # That number may be another process's by now.
+    ended_pid: int | None = None
 
     def is_running(self):
-        return is_running(self.pid)
+        return self.pid != self.ended_pid and is_running(self.pid)
 
     def kill(self, how=signal.SIGKILL, timeout=120):
         """Sends the signal and waits for the process to end."""
+        if self.pid == self.ended_pid:
+            return
         with contextlib.suppress(ProcessLookupError):
             process = os.pidfd_open(self.pid)
             try:
@@ -143,6 +147,7 @@ class Node:
                 assert ended.poll(timeout * 1000), f"{self.name} is still running after {how.name}"
             finally:
                 os.close(process)
+        self.ended_pid = self.pid
 
     def stop(self):
         """Lets the node drain, as a service manager would."""
@@ -173,7 +178,7 @@ class Node:
             process = subprocess.Popen(
                 self.argv, env={}, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )
-        self.pid = process.pid
+        self.pid, self.ended_pid = process.pid, None
         if wait:
             self.wait_healthy()
 
@@ -330,7 +335,13 @@ class Cluster:
         least = [own[worker.name] for worker in self.workers]
         more = wait_until(lambda: all(map(operator.ge, now := replicas(), least)) and now, "a table's replicas")
         self.sql("DROP TABLE after_vacuum PURGE")
-        wait_until(lambda: all(map(operator.lt, replicas(), more)), "a heartbeat")
+
+        def have_fewer():
+            # A worker that was not in the commit's quorum may have got its replicas only since.
+            more[:] = map(max, more, now := replicas())
+            return all(map(operator.lt, now, more))
+
+        wait_until(have_fewer, "a heartbeat")
         wait_until(lambda: not any(worker.metric("berth_replicas_sealing") for worker in self.workers), "the seals")
 
     def load(self, table, *files, check=True):
