@@ -136,10 +136,10 @@ class Node:
 
     def kill(self, how=signal.SIGKILL, timeout=120):
         """Sends the signal and waits for the process to end."""
-        if self.pid == self.ended_pid:
+        if (pid := self.pid) == self.ended_pid:
             return
         with contextlib.suppress(ProcessLookupError):
-            process = os.pidfd_open(self.pid)
+            process = os.pidfd_open(pid)
             try:
                 signal.pidfd_send_signal(process, how)
                 ended = select.poll()
@@ -147,7 +147,7 @@ class Node:
                 assert ended.poll(timeout * 1000), f"{self.name} is still running after {how.name}"
             finally:
                 os.close(process)
-        self.ended_pid = self.pid
+        self.ended_pid = pid
 
     def stop(self):
         """Lets the node drain, as a service manager would."""
