@@ -68,3 +68,5 @@ TPC-H 20, the self-join and the join from a hot key moved no more than the runs 
   machine had been set up only with `scripts/setup --build`. That is no fault of either build.
 - The heavy queries ran at scale 2, not 10, and without the two exports of ten million rows.
 - History ran 8 of its 30 variants, and charging 6 of its 10, with threads for 4 cores rather than the default 12.
+- No commit after 3bf19ea3 has figures from this machine. At 340b5efa, time ran out: `versus`, `crowding` and `batches` were ended before they had any, and
+  `commits`, `analytics`, `heavy` and `scaling` were not begun. [Monday was run](monday-figures.md).

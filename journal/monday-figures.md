@@ -1,7 +1,58 @@
-# Monday on an idle machine
+# Monday on a machine of its own
 
 [The workload](../bench/monday/README.md) had been run only on a busy host, mostly with one seed, and never at its real size. These runs had a release build and
 a virtual machine with 32 cores of an AMD EPYC and 128 GiB. The seeds were new. **Each figure is from a single run.** Times are in seconds, and a line that fails is in bold.
+
+**No run passed.** `quick` failed with each of six seeds, and the real size was overloaded throughout.
+
+## `quick`, at 340b5efa
+
+```sh
+taskset -c 1-5 bench/run monday quick --seed 211 --with feed,jobs,analysts,faults,restart --check 25
+```
+
+These are of full length. The three ran **side by side**, each on five cores: one for each worker, and two for the coordinators, etcd and the driver. They shared one disk.
+The other 16 cores were busy too, with loads and with the runs for twice the years, which used that disk as well.
+
+| Seed | 211 | 212 | 213 |
+|---|---|---|---|
+| The worst class: p95, p99 | **infinite** | **35.42** (`trend`), **infinite** | **infinite** |
+| Each five minutes: p95, p99 | **infinite** | **19.55, 38.53** | **32.79, infinite** |
+| Dashboards never seen, p95 | **37.02** | **20.06** | **21.99** |
+| Pages that failed | **222 of 3,938** | **24 of 3,980** | **174 of 4,045** |
+| Wrong or stale, of those checked | 0 of 310 | no verdict | no verdict |
+| Ad hoc queries, p95 | 42.32 | 20.99 | 18.33 |
+| Commits, p95 | **27.12** | **8.14** | **21.04** |
+| The slowest job | **given up** | **given up** | **given up** |
+| MB not yet sealed: start, end | 5.2, 2.1 | 5.0, 2.1 | 5.1, 2.1 |
+| Not yet summarised: start, end, mean | 65%, 37%, 42% | 57%, 32%, 35% | 51%, 40%, 35% |
+| Disk for summaries | 6.8% | 6.9% | 5.5% |
+| After all workers restart: p95, p99 | **4.93, 7.71** | 1.76, 3.51 | 2.41, 7.22 |
+| Twice the years: CPU over that for five | 0.99 | 1.04 | 1.03 |
+| The median page | 13.21 | 3.44 | 9.80 |
+| Pages within 3 s | 4% | 47% | 27% |
+| CPU ms for a page, with all that runs beside it | 289 | 286 | 287 |
+| CPU ms for a page, one tile at a time: five years, ten | 324, 321 | 231, 240 | 251, 259 |
+| The costliest kinds | `series` 15%, `breakdown` 13%, `top_others` 13% | `breakdown` 25%, `series` 11%, `total` 9% | `distinct` 14%, `breakdown` 13%, `versus` 11% |
+| Cores: workers, coordinators, etcd | 2.68, 0.81, 0.35 | 2.71, 0.76, 0.37 | 2.71, 0.79, 0.34 |
+| The driver's own delay, p99 | 7.07 | 3.89 | 5.59 |
+
+- Seeds 212 and 213 were ended after 720 s, while their answers were being checked. With one tile at a time, no tile failed, and none of the 320 answers that were checked was wrong.
+- The workers were nearly saturated, so the 287 ms is about what the cores allow, and not what the pages ask for. One tile at a time, a page takes 1.5 to 2.2 times the aim of 150 ms.
+- The driver was itself seconds late, which counts against Berth. Whether two cores are too few for it, the coordinators and etcd was not looked into.
+- These runs are worse than those at 5f3259ce, below. The seeds, the disk and the work beside them all differ, so the two sets do not compare the builds.
+
+The five commonest errors follow, with the seconds of the first and the last. All workers were killed at second 310, after the measured time.
+
+| Error | 211 | 212 | 213 |
+|---|---|---|---|
+| `53000`: the wait for admission ran out | 626 (2 to 513) | 256 (29 to 505) | 479 (-4 to 498) |
+| `58000`: too few workers have confirmed that the catalog is up to date | 425 (314 to 323) | 307 (315 to 321) | 403 (314 to 323) |
+| `58000`: two workers died while they ran one part | 160 (311 to 312) | 50 (311) | 171 (311 to 312) |
+| Given up by the client | 55 (211 to 517) | 41 (27 to 504) | 57 (182 to 517) |
+| `53000`: the queue is full | 125 (227 to 243) | 0 | 0 |
+
+Rarer ones were not counted. Among them, seed 212 had `58000`, "the catalog is out of reach", though no member of etcd was harmed.
 
 ## The real size, at 5f3259ce
 
@@ -19,7 +70,7 @@ They took 17.0 GB, which leaves each of the 24 workers a `memory` of 159 MB and 
 | Each class of pages; each five minutes; dashboards never seen | **Infinite.** Only `account` had a finite median, of 2.7 |
 | Pages that failed | **1,742 of 2,377** |
 | Wrong or stale answers | Not checked: the run was ended 640 s after its start, while it still waited for statements |
-| Ad hoc queries; jobs | **Some never finished** |
+| Ad hoc queries; jobs | **Some failed or were given up** |
 | Commits, p95 | **260** |
 | Rows not yet sealed | 44.3 MB at the start, and 10.1 at the end |
 | Rows not yet summarised | 97% at the start, 91% at the end, and 96% on average |
@@ -55,7 +106,7 @@ Their files were in memory (tmpfs), so syncs and cold reads cost less than on a 
 | Wrong or stale, of those checked | 0 of 318 | 0 of 830 | 0 of 686 |
 | Ad hoc queries, p95 | 18.86 | 13.23 | 18.57 |
 | Commits, p95 | **11.29** | 0.38 | 0.30 |
-| The slowest job | **never finished** | 72.7 | **never finished** |
+| The slowest job | **given up** | 72.7 | **given up** |
 | MB not yet sealed: start, end | 5.2, 2.0 | 5.2, 2.1 | 5.1, 2.0 |
 | Not yet summarised: start, end, mean | 62%, 41%, 40% | 47%, 39%, 34% | 44%, 32%, 38% |
 | Disk for summaries | 5.8% | 7.6% | 6.5% |
