@@ -21,7 +21,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
 
     let (mut tables, mut report) = (Vec::new(), Report::default());
     let stragglers = &Stragglers::default();
-    for state in snapshot.tables.values().filter(|state| !state.table.is_temporary()) {
+    for state in snapshot.users_tables().filter(|state| !state.table.is_temporary()) {
         let (table, mut saved) = (&*state.table, described(&snapshot, state));
         let head = |bucket: Bucket| state.buckets[bucket as usize].head;
         let call = |to, buckets: &[Bucket]| {

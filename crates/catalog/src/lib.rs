@@ -68,6 +68,7 @@ mod snapshot;
 mod store;
 mod summary;
 mod survivors;
+mod system_schema;
 mod views;
 mod zones;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{Code, Error, PUBLIC, Result, TEMPORARY, Table, TableId};
+use berth_types::{Code, Error, PUBLIC, Result, SYSTEM, TEMPORARY, Table, TableId};
 
 use crate::access::{Access, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA};
 use crate::{Edit, SchemaEdit, Snapshot};
@@ -112,7 +112,10 @@ impl Rights<'_> {
     /// To give a table this name. In `public`, one like `"sales.orders"` takes that name in `sales` too.
     pub fn check_place(&self, schema: &str, name: &str, snapshot: &Snapshot) -> Result<()> {
         self.check_schema(schema, Privileges::CREATE)?;
-        match name.split_once('.').filter(|(other, _)| schema == PUBLIC && snapshot.has_schema(other)) {
+        match name
+            .split_once('.')
+            .filter(|(other, _)| schema == PUBLIC && (snapshot.has_schema(other) || *other == SYSTEM))
+        {
             Some((other, _)) => self.check_schema(other, Privileges::CREATE),
             None => Ok(()),
         }

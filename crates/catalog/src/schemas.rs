@@ -59,7 +59,8 @@ impl Snapshot {
 
     /// Called after a transaction's edits.
     pub(crate) fn check_schemas(&self) -> Result<()> {
-        match self.tables.values().find(|state| !self.has_schema(state.table.schema_name())) {
+        self.check_no_view_of_history()?;
+        match self.users_tables().find(|state| !self.has_schema(state.table.schema_name())) {
             None => Ok(()),
             Some(state) => Err(Code::Conflict.error(format!(
                 "one transaction has dropped a schema while another put \"{}\" in it; nothing was committed",

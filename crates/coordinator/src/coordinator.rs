@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use berth_catalog::{Catalog, Presence};
 use berth_controller::Controller;
 use berth_exec::Memory;
@@ -28,6 +29,7 @@ use crate::descriptions::Descriptions;
 use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
+use crate::history_queue::Queue;
 use crate::metrics::Metrics;
 use crate::planners::Planners;
 use crate::plans::Plans;
@@ -67,6 +69,7 @@ pub struct Limits {
     pub statement_timeout_max: Duration,
     pub admission: AdmissionLimits,
     pub result_cache_bytes: usize,
+    pub keeps_query_history: bool,
 }
 
 impl Default for Limits {
@@ -76,6 +79,7 @@ impl Default for Limits {
             statement_timeout_max: Duration::from_secs(24 * 3600),
             admission: AdmissionLimits::default(),
             result_cache_bytes: 64 << 20,
+            keeps_query_history: true,
         }
     }
 }
@@ -101,6 +105,9 @@ pub struct Coordinator {
     health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
+    pub(crate) history_queue: Arc<Queue>,
+    /// Taken from that queue. Whoever commits holds the lock.
+    pub(crate) uncommitted_history: tokio::sync::Mutex<Option<RecordBatch>>,
     pub(crate) callers: Callers,
     pub(crate) sessions: Sessions,
     /// Apart from the threads that do I/O, so that no statement can delay a lease or a cancel.
@@ -162,11 +169,19 @@ impl Coordinator {
             "Held for merges and for clients",
             move || reserved.used_bytes() as f64,
         );
+        let history_queue = Queue::new(limits.keeps_query_history, &mut registry);
         let coordinator = Arc::new(Coordinator {
             incarnation,
             address: advertise,
             writer: Writer::new(catalog.clone(), network.clone(), writer),
-            records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
+            records: Records::new(
+                name.clone(),
+                incarnation,
+                Metrics::new(&mut registry),
+                history_queue.clone(),
+            ),
+            history_queue,
+            uncommitted_history: Default::default(),
             repeats: Repeats::new(),
             flights,
             dashboards: Dashboards::default(),
@@ -212,6 +227,7 @@ impl Coordinator {
         tokio::spawn(coordinator.clone().shut_out_old_builds());
         tokio::spawn(coordinator.clone().watch_builds());
         tokio::spawn(coordinator.clone().keep_history());
+        tokio::spawn(coordinator.clone().keep_query_history());
         tokio::spawn(coordinator.clone().keep_views_compiled());
         Ok(coordinator)
     }

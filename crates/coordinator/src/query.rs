@@ -13,7 +13,7 @@ use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Result, TableId, batch_bytes};
+use berth_types::{Code, Error, Name, QUERY_HISTORY, Result, SYSTEM, TableId, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -114,7 +114,7 @@ impl Coordinator {
         // A child token, so that cancelling the query by its id leaves its session alone.
         let bounds = Bounds { cancel: request.cancel.child_token(), timeout, deadline: began + timeout };
         let live = Arc::new(self.records.begin(
-            request.sender(),
+            request.sender(self.resource_group_of(&request.user).as_deref()),
             request.text(),
             bounds.cancel.clone(),
             request.write.is_some(),
@@ -127,6 +127,9 @@ impl Coordinator {
                 return Ok((self.explain(request).await?, None));
             }
             let planned = self.plan(request, &live).await?;
+            if planned.0.tables().any(|table| table.is_system()) {
+                self.catch_up_query_history().await;
+            }
             let role = match writes {
                 Some(_) => Role::Alone,
                 None => self.flights.join(request, &planned.0, &self.catalog).await?,
@@ -266,6 +269,9 @@ impl Coordinator {
             Err(error) if !matches!(error.code, Code::Syntax | Code::TooComplex | Code::Busy) => error,
             outcome => return outcome,
         };
+        if error.code == Code::UndefinedTable && error.message.contains(&Name::key(SYSTEM, QUERY_HISTORY)) {
+            Box::pin(self.query_history_table()).await?;
+        }
         let newest = self.catalog.latest().await?;
         if newest.version == cached.version { Err(error) } else { plan(newest.as_edited(edits)?).await }
     }

@@ -9,11 +9,12 @@ use berth_protocol::coordinators::{
     Cancel, Detail, FindQueries, ListQueries, QueryKind, QueryRecord, QueryState, Totals,
 };
 use berth_protocol::query::Renew;
-use berth_types::{Code, Error, Incarnation, QueryId, Result};
+use berth_types::{Code, DEFAULT_GROUP, Error, Incarnation, QueryId, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use crate::history::{Tally, since_epoch};
+use crate::history_queue::{Pending, Queue};
 use crate::metrics::Metrics;
 use crate::recent::{Recent, Shelf};
 use crate::statistics::Statistics;
@@ -28,6 +29,7 @@ pub struct Records {
     incarnation: Incarnation,
     metrics: Metrics,
     pub statistics: Statistics,
+    history: Arc<Queue>,
     state: Mutex<State>,
 }
 
@@ -49,6 +51,7 @@ pub struct Live {
     pub id: QueryId,
     records: Arc<Records>,
     entry: Arc<Entry>,
+    history: Arc<Pending>,
     /// Its rows are yet to be stored when they have all been read, so only its [`WriteRecord`] can finish it.
     pub is_write: bool,
 }
@@ -58,16 +61,22 @@ pub struct Sender<'a> {
     pub user: &'a str,
     pub role: Option<u32>,
     pub application: &'a str,
+    pub resource_group: Option<&'a str>,
 }
 
 /// The record of a statement that writes rows. It is listed as running until it is ended, and as cancelled if it is dropped.
 pub struct WriteRecord(pub(crate) Arc<Live>);
 
 /// That of a write which has finished, in a transaction that may yet fail.
-pub struct FinishedWrite(Weak<Entry>);
+pub struct FinishedWrite(Weak<Entry>, Arc<Pending>);
 
 impl Records {
-    pub fn new(name: String, incarnation: Incarnation, metrics: Metrics) -> Arc<Records> {
+    pub fn new(
+        name: String,
+        incarnation: Incarnation,
+        metrics: Metrics,
+        history: Arc<Queue>,
+    ) -> Arc<Records> {
         let recent = Recent::new(RECENT_BYTES_MAX);
         let state = State { next_sequence: 0, live: BTreeMap::new(), recent, tally: Tally::default() };
         Arc::new(Records {
@@ -75,6 +84,7 @@ impl Records {
             incarnation,
             metrics,
             statistics: Statistics::new(),
+            history,
             state: Mutex::new(state),
         })
     }
@@ -104,6 +114,7 @@ impl Records {
             user: sender.user.to_owned(),
             role: sender.role,
             application: sender.application.to_owned(),
+            resource_group: sender.resource_group.unwrap_or(DEFAULT_GROUP).to_owned(),
             shape: 0,
             text,
             state: QueryState::Planning,
@@ -118,7 +129,7 @@ impl Records {
         };
         let entry = Arc::new(Entry { began: Instant::now(), cancel, record: Mutex::new(record) });
         state.live.insert(id.sequence, entry.clone());
-        Live { id, records: self.clone(), entry, is_write }
+        Live { id, records: self.clone(), entry, history: self.history.pending(), is_write }
     }
 
     pub fn renewal(&self) -> Renew {
@@ -239,7 +250,7 @@ impl WriteRecord {
 
     pub fn finish(self) -> FinishedWrite {
         self.0.record().state = QueryState::Finished;
-        FinishedWrite(Arc::downgrade(&self.0.entry))
+        FinishedWrite(Arc::downgrade(&self.0.entry), self.0.history.clone())
     }
 
     pub fn fail(self, error: &Error) {
@@ -254,10 +265,12 @@ impl FinishedWrite {
 
     /// It has stored no row after all, perhaps because of an `error`.
     pub fn void(&self, error: Option<&Error>) {
-        let Some(entry) = self.0.upgrade() else { return };
-        let mut record = entry.record.lock();
-        record.totals.rows = 0;
-        record.state = error.cloned().map_or(QueryState::Finished, QueryState::Failed);
+        if let Some(entry) = self.0.upgrade() {
+            let mut record = entry.record.lock();
+            record.totals.rows = 0;
+            record.state = error.cloned().map_or(QueryState::Finished, QueryState::Failed);
+        }
+        self.1.void(error);
     }
 }
 
@@ -275,6 +288,7 @@ impl Drop for Live {
             record.elapsed_us = self.elapsed_us();
             self.records.metrics.count(&record);
             self.records.statistics.count(&record);
+            self.history.fill(&record);
             log(&record);
             let is = |kind| is_of_kind(&record, kind);
             let is_notable = is(QueryKind::Slow) || is(QueryKind::Recovered) || is(QueryKind::Failed);

@@ -37,8 +37,13 @@ pub struct Request {
 }
 
 impl Request {
-    pub(crate) fn sender(&self) -> Sender<'_> {
-        Sender { user: &self.user, role: self.role(), application: &self.application }
+    pub(crate) fn sender<'a>(&'a self, roles_group: Option<&'a str>) -> Sender<'a> {
+        Sender {
+            user: &self.user,
+            role: self.role(),
+            application: &self.application,
+            resource_group: self.settings.resource_group.as_deref().or(roles_group),
+        }
     }
 
     /// The words that the statement has before its source, and that.

@@ -17,9 +17,37 @@ pub fn shape(sql: &str) -> u64 {
     shape.finish()
 }
 
+/// A statement with a `?` for each constant or list of them, and no comments.
+pub fn without_constants(sql: &str) -> String {
+    // Its SQL is in JSON's strings, which would pass for names.
+    if sql.trim_start().starts_with(['{', '[']) {
+        return "SUBMIT ?".to_owned();
+    }
+    let (mut text, mut end) = (String::new(), 0);
+    for (lexeme, place) in skim::lexemes(sql) {
+        let is_spaced = place.start > std::mem::replace(&mut end, place.end) && !text.is_empty();
+        let is_constant = matches!(lexeme, Lexeme::Literal | Lexeme::Parameter(_));
+        if is_constant && text.ends_with("?,") {
+            text.pop();
+        } else {
+            text.extend([if is_spaced { " " } else { "" }, if is_constant { "?" } else { &sql[place] }]);
+        }
+    }
+    text
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shape_has_no_value() {
+        let sql = r"/* ann */ SELECT 1.5e3,E'a\'b' , $x$c$x$ AS x FROM t WHERE k IN (1, 2, $1) -- d
+            AND s = U&'e' OR s = 'cut sho";
+        let expected = "SELECT ? , ? AS x FROM t WHERE k IN (?) AND s = ? OR s = ?";
+        assert_eq!(without_constants(sql).replace("U&", ""), expected);
+        assert_eq!(without_constants(r#" {"sql": "SELECT 'f'"}"#), "SUBMIT ?");
+    }
 
     #[test]
     fn only_constants_may_differ_within_a_dashboard() {

@@ -3,9 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
-};
+use arrow::array::{BooleanArray, Float64Array, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Loss, Member, Object, Role, Snapshot};
 use berth_controller::SealBacklog;
@@ -14,6 +12,7 @@ use berth_types::{
     BucketState, Code, PartialCounts, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId,
 };
 
+use crate::columns::{counts, milliseconds, table, texts};
 use crate::fleet::WorkerStatus;
 use crate::shares::{GroupRow, role_setting_sql};
 use crate::views::ViewRow;
@@ -22,6 +21,7 @@ use crate::{Advice, Coordinator, Summaries, Viewer, explain};
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
     let empty = match name {
         "queries" => queries(&[]),
+        "query_history" => crate::history_queue::rows(&[]),
         "instances" => instances(&[]),
         "workers" => workers(&[]),
         "replicas" => replicas(&[]),
@@ -71,7 +71,7 @@ impl Coordinator {
             }
             "storage" => {
                 let snapshot = self.catalog.latest().await?;
-                let tables = snapshot.tables.values().filter(|state| state.table.view.is_none());
+                let tables = snapshot.users_tables().filter(|state| state.table.view.is_none());
                 let rows = tables.map(|state| (&**state, self.controller.seal_backlog(&snapshot, state)));
                 Ok(storage(&Vec::from_iter(rows)))
             }
@@ -201,7 +201,7 @@ fn all_replicas<'a>(
         false => "unknown",
     };
     let mut rows = Vec::new();
-    for contents in snapshot.tables.values().filter(|state| state.table.kind() == RelationKind::Table) {
+    for contents in snapshot.users_tables().filter(|state| state.table.kind() == RelationKind::Table) {
         let table = &*contents.table;
         for (bucket, &state) in (0..).zip(&contents.buckets) {
             rows.extend(snapshot.groups[&table.group].map.voters(bucket).iter().map(|&worker| Replica {
@@ -401,21 +401,4 @@ fn advice(Advice { dashboards, proposals: rows, .. }: &Advice) -> RecordBatch {
         ("sql", texts(rows, |row| Some(&row.sql))),
         ("example", texts(rows, |row| Some(&dashboards[*row.serves.first()?].sql))),
     ])
-}
-
-fn table<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
-    let columns = columns.map(|(name, values)| (name, values, true));
-    RecordBatch::try_from_iter_with_nullable(columns).expect("every column has a value for every row")
-}
-
-fn texts<'a, R, T: AsRef<str>>(rows: &'a [R], value: impl Fn(&'a R) -> Option<T>) -> ArrayRef {
-    Arc::new(rows.iter().map(value).collect::<StringArray>())
-}
-
-fn counts<R>(rows: &[R], value: impl Fn(&R) -> Option<u64>) -> ArrayRef {
-    Arc::new(rows.iter().map(|row| value(row).map(|count| count as i64)).collect::<Int64Array>())
-}
-
-fn milliseconds<R>(rows: &[R], microseconds: impl Fn(&R) -> Option<u64>) -> ArrayRef {
-    Arc::new(rows.iter().map(|row| microseconds(row).map(|us| us as f64 / 1000.0)).collect::<Float64Array>())
 }

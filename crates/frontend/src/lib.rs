@@ -112,7 +112,7 @@ impl Frontend {
         tokio::join!(self.coordinator.drain(), self.sessions.wait());
         self.sessions_ended.cancel();
         self.http_clients.close();
-        self.http_clients.wait().await;
+        tokio::join!(self.http_clients.wait(), self.coordinator.catch_up_query_history());
     }
 
     /// All that the HTTP port serves. No request's body is read before its sender has logged in.

@@ -244,6 +244,8 @@ pub struct QueryRecord {
     pub role: Option<u32>,
     #[serde(default)]
     pub application: String,
+    #[serde(default)]
+    pub resource_group: String,
     pub text: String,
     /// A digest of its text without the constants. Zero until it is planned.
     #[serde(default)]
@@ -284,6 +286,13 @@ pub struct Totals {
     pub saved_us: u64,
     /// It took the rows of an identical query.
     pub is_coalesced: bool,
+    #[serde(default)]
+    pub scanned_rows: u64,
+    #[serde(default)]
+    pub scanned_bytes: u64,
+    /// The most that it has held on one worker.
+    #[serde(default)]
+    pub memory_bytes: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -141,6 +141,12 @@ pub struct Usage {
     pub streams_us: u64,
     pub wall_us: u64,
     pub scanned_rows: u64,
+    /// Of those rows' columns, in the forms that the scans gave.
+    #[serde(default)]
+    pub scanned_bytes: u64,
+    /// The most that its query has held on this worker so far.
+    #[serde(default)]
+    pub memory_bytes: u64,
     pub drivers: u32,
     pub partials: PartialCounts,
 }

@@ -59,7 +59,7 @@ pub use runtime_filter::{
 pub use segment_id::SegmentId;
 pub use share::{DEFAULT_GROUP, Share, ShareId, ShareLimit, ShareLimits};
 pub use survivor::{Remains, Survivor};
-pub use table::name::{DATABASE, Name, PUBLIC, SearchPath, TEMPORARY, Tables};
+pub use table::name::{DATABASE, Name, PUBLIC, QUERY_HISTORY, SYSTEM, SearchPath, TEMPORARY, Tables};
 pub use table::plain_view::{Binding, PlainSource, PlainView, RelationKind, SeenColumn};
 pub use table::stored_sql::StoredSql;
 pub use table::view::{RollupId, View, ViewSource};

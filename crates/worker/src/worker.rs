@@ -283,6 +283,7 @@ impl Worker {
             cancel: registration.cancel.clone(),
             profile: run.is_profiled.then(Profile::default),
             scanned_rows: AtomicU64::new(0),
+            scanned_bytes: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
             partials: Default::default(),
             written: Default::default(),
@@ -323,6 +324,8 @@ impl Worker {
             streams_us: attempt.streams_us.load(Relaxed),
             wall_us: began.elapsed().as_micros() as u64,
             scanned_rows,
+            scanned_bytes: attempt.scanned_bytes.load(Relaxed),
+            memory_bytes: attempt.memory.peak_bytes() as u64,
             drivers: drivers as u32,
             partials,
         };

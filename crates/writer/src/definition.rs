@@ -4,7 +4,7 @@ use berth_catalog::{Group, NewGroup, Snapshot, check_definition_size, check_name
 use berth_scheduler::placement::layout;
 use berth_types::{
     Code, Column, ColumnType, Error, GroupId, Layout, Name, PUBLIC, PartitionInterval, PlainView, Result,
-    Retention, TEMPORARY, Table, TimePartitions, View,
+    Retention, SYSTEM, TEMPORARY, Table, TimePartitions, View,
 };
 
 use crate::sizing::{BUCKETS_MAX, buckets_for, most_buckets};
@@ -161,7 +161,10 @@ impl TableSpec {
 
     fn free_name(&self, snapshot: &Snapshot) -> Result<String> {
         let schema = self.schema.as_deref().unwrap_or(PUBLIC);
-        snapshot.check_schema(schema)?;
+        // Sessions refuse that one.
+        if schema != SYSTEM {
+            snapshot.check_schema(schema)?;
+        }
         snapshot.check_name_is_free(schema, &self.name)?;
         Ok(Name::key(schema, &self.name))
     }

@@ -43,6 +43,9 @@ pub struct Args {
     /// Memory for small results, which are used again until one of their tables changes
     #[arg(long, default_value = "64MiB", value_parser = settings::bytes)]
     result_cache: usize,
+    /// Whether to record ended statements in system.query_history
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
+    query_history: bool,
     /// Client connections to this coordinator
     #[arg(long, default_value_t = berth_frontend::Config::default().connections_max)]
     pub connections_max: usize,
@@ -81,6 +84,7 @@ impl Args {
             statement_timeout: self.statement_timeout.into(),
             statement_timeout_max: self.statement_timeout_max.into(),
             result_cache_bytes: self.result_cache,
+            keeps_query_history: self.query_history,
             admission: AdmissionLimits {
                 latency_goal: self.latency_goal.into(),
                 workers_queue: self.workers_queue.into(),

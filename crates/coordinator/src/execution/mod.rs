@@ -402,6 +402,9 @@ impl QueryExecution {
             (done.output_stats.rows, done.output_stats.bytes, done.usage);
         if record.state == AttemptState::Done {
             let fragment = record.fragment.index();
+            query.totals.scanned_rows += done.usage.scanned_rows;
+            query.totals.scanned_bytes += done.usage.scanned_bytes;
+            query.totals.memory_bytes = query.totals.memory_bytes.max(done.usage.memory_bytes);
             query.fragments[fragment].add_operators(&done.operators);
         }
         if !done.output_stats.is_materialized {

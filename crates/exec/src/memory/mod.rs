@@ -73,6 +73,7 @@ struct Pool {
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
     shares: AtomicUsize,
+    peak_bytes: AtomicUsize,
     /// The query's, and the node's.
     transit_bytes: AtomicUsize,
     all_transit_bytes: Arc<AtomicUsize>,
@@ -163,6 +164,7 @@ impl Memory {
             disk: self.disk.clone(),
             is_overgrown: self.is_overgrown,
             shares: AtomicUsize::new(0),
+            peak_bytes: AtomicUsize::new(0),
             transit_bytes: AtomicUsize::new(0),
             all_transit_bytes: self.transit_bytes.clone(),
             firsts: AtomicUsize::new(0),
@@ -179,6 +181,11 @@ impl QueryMemory {
 
     pub fn used_bytes(&self) -> usize {
         self.pool.query.used_bytes.load(Relaxed)
+    }
+
+    /// The most that it has held.
+    pub fn peak_bytes(&self) -> usize {
+        self.pool.peak_bytes.load(Relaxed)
     }
 
     /// A query that ran out of memory only because other queries had it is not at fault: the node is busy.
@@ -319,6 +326,7 @@ impl Pool {
             self.is_crowded_out.store(true, Relaxed);
             return Err(self.crowded_out());
         }
+        self.peak_bytes.fetch_max(self.query.used_bytes.load(Relaxed), Relaxed);
         Ok(())
     }
 

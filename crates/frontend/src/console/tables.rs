@@ -19,7 +19,7 @@ pub async fn list(State(frontend): State<Arc<Frontend>>, login: Login) -> Result
     let snapshot = frontend.coordinator.catalog().latest().await?.as_seen_by(login.principal.as_ref())?;
     // It sorts every bucket of every table.
     let shown = tokio::task::spawn_blocking(move || {
-        let tables = snapshot.tables.values().filter(|state| state.table.kind() == RelationKind::Table);
+        let tables = snapshot.users_tables().filter(|state| state.table.kind() == RelationKind::Table);
         tables.map(|state| show(state, &snapshot)).collect()
     });
     Ok(Json(shown.await.map_err(berth_types::Error::internal)?))

@@ -43,6 +43,7 @@ const SYSTEM_TABLES: &[&str] = &[
     "losses",
     "resource_groups",
     "role_settings",
+    "query_history",
 ];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];
@@ -157,8 +158,7 @@ impl Relation {
 pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> {
     let oid = |table: &Table| FIRST_USER_OID.wrapping_add(table.id.0 as i32);
     let listed = snapshot
-        .tables
-        .values()
+        .users_tables()
         .filter(|state| !state.table.is_temporary() || state.table.schema.as_deref() == temporary);
     let users = listed.map(|state| {
         let table = &*state.table;

@@ -21,7 +21,7 @@ use berth_catalog::{Edit, Pinned};
 use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Name, Result};
+use berth_types::{Code, Error, Name, QUERY_HISTORY, Result, SYSTEM};
 use bytes::Bytes;
 use datafusion::common::TableReference;
 use datafusion::scalar::ScalarValue;
@@ -79,6 +79,7 @@ pub fn knows_word(word: &str) -> bool {
 
 pub fn has_table(table: &TableReference) -> bool {
     match table.schema() {
+        Some(SYSTEM) if table.table() == QUERY_HISTORY => false,
         Some(schema) => {
             !is_table_function(table) && ["system", "pg_catalog", "information_schema"].contains(&schema)
         }

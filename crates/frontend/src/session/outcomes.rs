@@ -79,7 +79,14 @@ impl Session {
 
     fn begin_write(&self, text: &str) -> WriteRecord {
         let role = self.caller().map(|caller| caller.principal.id);
-        let sender = Sender { user: &self.login.name, role, application: self.settings.application_name() };
+        let resource_group =
+            self.settings.query.resource_group.as_deref().or(self.settings.roles_group.as_deref());
+        let sender = Sender {
+            user: &self.login.name,
+            role,
+            resource_group,
+            application: self.settings.application_name(),
+        };
         self.frontend.coordinator.begin_write(sender, text)
     }
 }

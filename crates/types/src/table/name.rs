@@ -17,6 +17,10 @@ pub type Tables = imbl::OrdMap<String, Arc<TableState>>;
 pub const DATABASE: &str = "berth";
 /// The schema that always exists.
 pub const PUBLIC: &str = "public";
+/// The schema of the system tables.
+pub const SYSTEM: &str = "system";
+/// The only one of them that is stored.
+pub const QUERY_HISTORY: &str = "query_history";
 /// What a session calls the schema of its temporary tables.
 pub const TEMPORARY: &str = "pg_temp";
 
@@ -124,6 +128,10 @@ impl Table {
     pub fn set_name(&mut self, schema: &str, local_name: &str) {
         (self.name, self.schema) =
             (Name::key(schema, local_name), (schema != PUBLIC).then(|| schema.to_owned()));
+    }
+
+    pub fn is_system(&self) -> bool {
+        self.schema_name() == SYSTEM
     }
 
     pub fn is_temporary(&self) -> bool {

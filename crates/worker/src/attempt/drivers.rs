@@ -21,7 +21,6 @@ use arrow::array::RecordBatch;
 use berth_columns::{Chunk, Grain};
 use berth_exchange::{Buffer, Builder, Router, Selection};
 use berth_exec::{Chunks, MEMORY_WAIT_MAX, Partitions, Request, RunContext, Transit, chunk_bytes};
-use berth_storage::Scanner;
 use berth_types::{
     Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy, batch_bytes,
 };
@@ -264,13 +263,7 @@ impl Drivers {
                     }
                     _ => scanner,
                 };
-                attempt
-                    .scanned(
-                        scanner.through(runtime_filters).for_grains(grains),
-                        Scanner::poll_chunk,
-                        |chunk| chunk.rows,
-                    )
-                    .boxed()
+                attempt.chunks_of(scanner.through(runtime_filters).for_grains(grains)).boxed()
             }
             (LocalInput::View(input), Input::Scan(scan @ Scan { view: Some(view), .. })) => {
                 assert!(assignment.skew_splits.is_empty() || *program.split_by(index) == SplitBy::Repeat);

@@ -12,15 +12,16 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use berth_columns::Chunk;
 use berth_exchange::{Budget, Buffer, Builder, Selection, Storage};
-use berth_exec::{Profile, QueryMemory, Reservation, Transit};
+use berth_exec::{Profile, QueryMemory, Reservation, Transit, chunk_bytes};
 use berth_partials::Teams;
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
 use berth_types::{
     Assignment, Bucket, Code, Error, Head, Input, Output, PartialCounts, Partition, ReplicaKey, Result, Scan,
-    SplitBy,
+    SplitBy, batch_bytes,
 };
 use bytes::Bytes;
 use futures::{Stream, stream};
@@ -59,6 +60,7 @@ pub struct Attempt {
     pub cancel: CancellationToken,
     pub profile: Option<Profile>,
     pub scanned_rows: AtomicU64,
+    pub scanned_bytes: AtomicU64,
     pub streams_us: AtomicU64,
     pub partials: Mutex<PartialCounts>,
     pub written: write::Written,
@@ -267,14 +269,18 @@ impl Attempt {
 
     /// Counts the scan's rows, its memory, its reads and its waits for the disk.
     fn batches_of(self: &Arc<Self>, scanner: Scanner) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-        self.scanned(scanner, Scanner::poll_next, RecordBatch::num_rows)
+        self.scanned(scanner, Scanner::poll_next, |batch| (batch.num_rows(), batch_bytes(batch)))
+    }
+
+    fn chunks_of(self: &Arc<Self>, scanner: Scanner) -> impl Stream<Item = Result<Chunk>> + use<> {
+        self.scanned(scanner, Scanner::poll_chunk, |chunk| (chunk.rows, chunk_bytes(chunk)))
     }
 
     fn scanned<R>(
         self: &Arc<Self>,
         scanner: Scanner,
         poll: fn(&mut Scanner, &mut Context) -> Poll<Option<Result<R>>>,
-        count: fn(&R) -> usize,
+        rows_and_bytes: fn(&R) -> (usize, usize),
     ) -> impl Stream<Item = Result<R>> + use<R> {
         let mut scanner = scanner.charged_to(self.disk.clone()).within(self.hold());
         let (attempt, mut wait) = (self.clone(), None);
@@ -283,7 +289,9 @@ impl Attempt {
             let polled = poll(&mut scanner, context);
             match &polled {
                 Poll::Ready(Some(Ok(batch))) => {
-                    _ = attempt.scanned_rows.fetch_add(count(batch) as u64, Relaxed)
+                    let (rows, bytes) = rows_and_bytes(batch);
+                    attempt.scanned_rows.fetch_add(rows as u64, Relaxed);
+                    attempt.scanned_bytes.fetch_add(bytes as u64, Relaxed);
                 }
                 Poll::Ready(_) => {}
                 Poll::Pending => wait = Some(attempt.worker.cpu.wait_for_disk()),

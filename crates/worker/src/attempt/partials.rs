@@ -6,7 +6,7 @@ use std::sync::Arc;
 use berth_columns::Grain;
 use berth_exec::{Chunks, Request, Reservation, StateSource};
 use berth_partials::{Slice, Teams};
-use berth_storage::{Contents, Scanner, Store};
+use berth_storage::{Contents, Store};
 use berth_types::{
     Assignment, Bucket, Caching, Input, PartialCounts, Partition, Program, Purges, Result, RuntimeFilter,
     Scan,
@@ -120,7 +120,7 @@ impl berth_partials::Driver for Drivers {
     ) -> Chunks {
         let scanner = self.attempt.worker.replicas.scan(slice.contents.clone(), scan);
         let scanner = scanner.through(runtime_filters).for_grains(grains);
-        self.attempt.scanned(scanner, Scanner::poll_chunk, |chunk| chunk.rows).boxed()
+        self.attempt.chunks_of(scanner).boxed()
     }
 
     fn reserve(&self) -> Reservation {

@@ -7,11 +7,11 @@
 //! rows is a delete of their keys, and perhaps an append. It names the [`View`] that it read, and the commit fails if
 //! another has written one of those keys since. All else that it relies on is a [`Premise`].
 
+mod ending;
 mod partitions;
 mod statement;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
@@ -25,8 +25,7 @@ use crate::effects::no_deletes;
 use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX, TendedLoad};
 use crate::rows::{Rows, filled_columns};
-use crate::runner::{self, Committed, Contents, Terms};
-use crate::{Context, Imported, TableSpec, View, Writer, group_commit};
+use crate::{Context, Imported, TableSpec, View, Writer};
 
 /// Dropping it aborts it.
 pub struct Transaction {
@@ -557,40 +556,5 @@ impl Transaction {
             }
         }
         self.edits.retain(|edit| !matches!(edit, Edit::Recycle { table, .. } if unkept.contains(table)));
-    }
-
-    /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
-    /// but [`Code::OutcomeUnknown`], nothing was committed. If the future is dropped, the commit may go on.
-    pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Committed> {
-        if let Some(label) = &mut self.label {
-            let snapshot = self.writer.context.catalog.cached();
-            *label = snapshot.label_for(*label, &self.labelled);
-            snapshot.check_repeat(*label)?;
-        }
-        if let Some(version) = self.repeats {
-            return Ok(Committed { version, is_repeat: true, notices: Vec::new() });
-        }
-        self.settle_drafts();
-        let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
-        let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };
-        let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
-        let made = |version| Committed { version, is_repeat: false, notices: Vec::new() };
-        match self.state {
-            State::Failed(error) => Err(error),
-            State::Loading(tended) if !is_small => {
-                tended.into_load().await.commit(self.undone, terms, interrupt).await
-            }
-            _ if is_plain && rest.is_empty() => Ok(made(context.catalog.cached().version)),
-            _ if is_plain => {
-                group_commit::join(&self.writer.small_commits, rest, terms.conditions.premises, interrupt)
-                    .await
-                    .map(made)
-            }
-            // By itself, since an edit that is refused would fail a whole group, and a check would not see the others.
-            _ => {
-                runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt)
-                    .await
-            }
-        }
     }
 }

@@ -1,0 +1,39 @@
+//! The schema `system` has one stored table, the history of queries, which coordinators write.
+
+use std::sync::Arc;
+
+use berth_types::{Code, Name, QUERY_HISTORY, Result, SYSTEM, Table, TableState};
+
+use crate::Snapshot;
+
+impl Snapshot {
+    pub fn query_history(&self) -> Option<&Arc<Table>> {
+        let found = self.tables.get(&Name::key(SYSTEM, QUERY_HISTORY));
+        found.map(|state| &state.table).filter(|table| table.is_system())
+    }
+
+    /// The visible tables and views that users have made.
+    pub fn users_tables(&self) -> impl Iterator<Item = &Arc<TableState>> {
+        self.tables.values().filter(|state| !state.table.is_system())
+    }
+
+    /// Backups and dumps lack the history, so such a view could not be restored.
+    pub(crate) fn check_no_view_of_history(&self) -> Result<()> {
+        let Some(history) = self.query_history() else { return Ok(()) };
+        match self.tables.values().any(|state| state.table.sources().any(|key| key == history.name)) {
+            true => Err(Code::Unsupported.error(format!("a view of {} is not supported", history.name))),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Coordinators rely on the history's name and columns.
+pub(crate) fn check_alteration(before: &Table, after: &Table) -> Result<()> {
+    let is_kept = (&before.name, &before.schema, &before.columns, &before.primary_key)
+        == (&after.name, &after.schema, &after.columns, &after.primary_key);
+    match is_kept || !before.is_system() && !after.is_system() {
+        true => Ok(()),
+        false => Err(Code::Forbidden
+            .error(format!("permission denied: the names and columns in schema {SYSTEM} cannot be changed"))),
+    }
+}

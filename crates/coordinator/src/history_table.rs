@@ -1,0 +1,98 @@
+//! Commits ended statements to `system.query_history`, an ordinary table that is made when it is first needed.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::compute::cast;
+use berth_catalog::Snapshot;
+use berth_sql::values::column_for;
+use berth_types::{Error, PartitionInterval, QUERY_HISTORY, Result, SYSTEM, Table};
+use berth_writer::TableSpec;
+use tokio::time::timeout;
+
+use crate::Coordinator;
+use crate::history_queue::rows;
+
+const SINCE_FEATURE_VERSION: u32 = 6;
+const COMMIT_EVERY: Duration = Duration::from_secs(10);
+/// For a query of the history, and for a coordinator that is stopping.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+const WORKERS_FOR_A_BUCKET: usize = 16;
+
+impl Coordinator {
+    pub(crate) async fn keep_query_history(self: Arc<Self>) {
+        let mut has_failed = false;
+        loop {
+            _ = timeout(COMMIT_EVERY, self.history_queue.has_enough.notified()).await;
+            let error = self.commit_query_history().await.err();
+            if let Some(error) = error.as_ref().filter(|_| !has_failed) {
+                tracing::info!(%error, "cannot write the history of queries, and will try again");
+            }
+            has_failed = error.is_some();
+        }
+    }
+
+    /// Waits a moment for the statements that have ended here to be committed.
+    pub async fn catch_up_query_history(self: &Arc<Self>) {
+        let coordinator = self.clone();
+        _ = timeout(WAIT_MAX, tokio::spawn(async move { coordinator.commit_query_history().await })).await;
+    }
+
+    pub(crate) async fn query_history_table(&self) -> Result<Arc<Table>> {
+        let snapshot = self.catalog.cached();
+        if let Some(table) = snapshot.query_history() {
+            return Ok(table.clone());
+        }
+        snapshot.check_feature_version(SINCE_FEATURE_VERSION)?;
+        let made = async {
+            let mut transaction = self.writer().begin();
+            let (table, _) = transaction.create_table(&definition(&snapshot)?).await?;
+            transaction.commit(pending()).await.map(|_| table)
+        };
+        let made = made.await;
+        // Another coordinator may have come first.
+        self.catalog.latest().await?.query_history().cloned().map_or(made, Ok)
+    }
+
+    async fn commit_query_history(&self) -> Result<()> {
+        let mut uncommitted = self.uncommitted_history.lock().await;
+        // The first turn may be that of rows whose commit has failed.
+        for _ in 0..1 + usize::from(uncommitted.is_some()) {
+            if uncommitted.is_none() && self.history_queue.is_empty() {
+                break;
+            }
+            let table = self.query_history_table().await?;
+            let ended = uncommitted.get_or_insert_with(|| rows(&self.history_queue.take()));
+            let mut transaction = self.writer().begin();
+            // By key, so that a commit whose outcome is unknown can be repeated.
+            transaction.upsert(&table, as_stored(ended, &table)?).await?;
+            transaction.commit_apart().await?;
+            *uncommitted = None;
+        }
+        Ok(())
+    }
+}
+
+fn definition(snapshot: &Snapshot) -> Result<TableSpec> {
+    let schema = rows(&[]).schema();
+    let columns = schema.fields().iter().filter_map(|field| column_for(field.name(), field.data_type()));
+    Ok(TableSpec {
+        name: QUERY_HISTORY.into(),
+        schema: Some(SYSTEM.into()),
+        columns: columns.collect(),
+        primary_key: vec!["started_at".into(), "id".into()],
+        buckets: Some(snapshot.active_members().count().div_ceil(WORKERS_FOR_A_BUCKET).max(1) as u32),
+        partition_by: Some("started_at".into()),
+        partition_interval: Some(PartitionInterval::Day),
+        retention: Some("30 days".parse()?),
+        ..TableSpec::default()
+    })
+}
+
+fn as_stored(ended: &RecordBatch, table: &Table) -> Result<RecordBatch> {
+    let columns = table.columns.iter().zip(ended.columns());
+    let columns = columns.map(|(column, values)| Ok((&column.name, cast(values, &column.kind.arrow())?)));
+    columns.collect::<Result<Vec<_>, _>>().and_then(RecordBatch::try_from_iter).map_err(Error::internal)
+}
