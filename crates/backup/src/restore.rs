@@ -5,9 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{
-    Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, Object, Role, RoleChange, SchemaEdit, Snapshot,
-};
+use berth_catalog::{Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, Object, SchemaEdit, Snapshot};
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
 use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table};
@@ -150,16 +148,14 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
         .extend(kept.iter().map(|(name, _)| format!("role \"{name}\" already exists, and is left as it is")));
     let mut edits =
         Vec::from_iter(new.iter().map(|&(name, _)| Edit::Access(AccessEdit::CreateRole(name.clone()))));
-    for (name, Role { can_login, is_admin, verifier, member_of, .. }) in new {
-        let change =
-            RoleChange { can_login: Some(*can_login), is_admin: Some(*is_admin), verifier: verifier.clone() };
-        edits.push(Edit::Access(AccessEdit::AlterRole(name.clone(), change)));
+    for (name, role) in new {
+        edits.push(Edit::Access(AccessEdit::AlterRole(name.clone(), role.as_change())));
         let joins = |group: &String| AccessEdit::Membership {
             group: group.clone(),
             member: name.clone(),
             is_granted: true,
         };
-        edits.extend(member_of.iter().map(joins).map(Edit::Access));
+        edits.extend(role.member_of.iter().map(joins).map(Edit::Access));
     }
     for (name, limits) in &manifest.resource_groups {
         if present.access.resource_groups.contains_key(name) {

@@ -37,6 +37,9 @@ pub struct Access {
     pub resource_groups: BTreeMap<String, ShareLimits>,
     #[serde(default)]
     pub settings: RoleSettings,
+    /// By folder, or by prefix in S3: SELECT is to read the files there, and INSERT to write them.
+    #[serde(default)]
+    pub places: BTreeMap<String, Grants>,
 }
 
 /// What sessions start with, by role and then by setting. A user of the coordinators' file may have some too.
@@ -52,6 +55,14 @@ pub struct Role {
     /// SCRAM-SHA-256, in PostgreSQL's notation.
     pub verifier: Option<String>,
     pub member_of: BTreeSet<String>,
+    /// Its members do not.
+    #[serde(default)]
+    pub bypasses_policies: bool,
+    /// When its password expires, in microseconds since 1970.
+    #[serde(default)]
+    pub valid_until_us: Option<i64>,
+    #[serde(default)]
+    pub connection_limit: Option<u32>,
 }
 
 /// Who has logged in as a role of the catalog.
@@ -129,6 +140,12 @@ pub enum AccessEdit {
         name: String,
         value: Option<String>,
     },
+    GrantOnPlace {
+        place: String,
+        grantee: String,
+        privileges: Privileges,
+        is_granted: bool,
+    },
 }
 
 /// `None` leaves a property as it is.
@@ -138,6 +155,43 @@ pub struct RoleChange {
     pub is_admin: Option<bool>,
     /// An empty one takes the password away.
     pub verifier: Option<String>,
+    #[serde(default)]
+    pub bypasses_policies: Option<bool>,
+    /// `i64::MAX` is never.
+    #[serde(default)]
+    pub valid_until_us: Option<i64>,
+    /// A negative one is none.
+    #[serde(default)]
+    pub connection_limit: Option<i64>,
+}
+
+impl Role {
+    /// What makes a new role like it, but for its groups.
+    pub fn as_change(&self) -> RoleChange {
+        RoleChange {
+            can_login: Some(self.can_login),
+            is_admin: Some(self.is_admin),
+            verifier: self.verifier.clone(),
+            bypasses_policies: Some(self.bypasses_policies),
+            valid_until_us: self.valid_until_us,
+            connection_limit: self.connection_limit.map(i64::from),
+        }
+    }
+
+    pub(crate) fn apply(&mut self, change: &RoleChange) {
+        self.can_login = change.can_login.unwrap_or(self.can_login);
+        self.is_admin = change.is_admin.unwrap_or(self.is_admin);
+        self.verifier = change.verifier.clone().or(self.verifier.take()).filter(|it| !it.is_empty());
+        self.bypasses_policies = change.bypasses_policies.unwrap_or(self.bypasses_policies);
+        self.valid_until_us = change.valid_until_us.or(self.valid_until_us).filter(|it| *it != i64::MAX);
+        self.connection_limit =
+            change.connection_limit.map_or(self.connection_limit, |it| it.try_into().ok());
+    }
+
+    /// Whether it has an option that builds before feature version 6 would pass over.
+    pub fn has_later_options(&self) -> bool {
+        self.bypasses_policies || self.valid_until_us.is_some() || self.connection_limit.is_some()
+    }
 }
 
 impl Privileges {

@@ -4,10 +4,12 @@
 
 use berth_types::{Code, Result, StoredSql, Textual};
 
-use crate::{AccessEdit, Change, Edit, Member, MemberState, Snapshot};
+use crate::{AccessEdit, Change, Edit, Member, MemberState, Role, Snapshot};
 
 /// That of the oldest release that may run beside this build.
 pub const FEATURE_VERSION_MIN: u32 = 5;
+/// Rights on places, columns and rows, and the limits of a login.
+const FINE_RIGHTS_SINCE_FEATURE_VERSION: u32 = 6;
 
 impl Snapshot {
     /// Whether a build that is too old to run beside this one could still serve. A new cluster has version 0 too.
@@ -78,6 +80,12 @@ fn needed_by_edit(edit: &Edit) -> u32 {
             | AccessEdit::DropResourceGroup(_)
             | AccessEdit::RoleSetting { .. },
         ) => crate::resource_groups::SINCE_FEATURE_VERSION,
+        Edit::Access(AccessEdit::AlterRole(_, change)) => {
+            let mut role = Role::default();
+            role.apply(change);
+            if role.has_later_options() { FINE_RIGHTS_SINCE_FEATURE_VERSION } else { FEATURE_VERSION_MIN }
+        }
+        Edit::Access(AccessEdit::GrantOnPlace { .. }) => FINE_RIGHTS_SINCE_FEATURE_VERSION,
         Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
 }

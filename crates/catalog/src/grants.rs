@@ -6,9 +6,7 @@ use std::sync::Arc;
 use berth_types::{Code, Error, RelationKind, Result, TableId};
 
 use crate::Snapshot;
-use crate::access::{
-    Access, AccessEdit, Acl, EVERYONE, Grants, Object, Privileges, READ_ALL_DATA, Role, RoleChange,
-};
+use crate::access::{Access, AccessEdit, Acl, EVERYONE, Grants, Object, Privileges, READ_ALL_DATA, Role};
 
 const SINCE_FEATURE_VERSION: u32 = 2;
 const ORPHANS_SINCE_FEATURE_VERSION: u32 = 3;
@@ -24,20 +22,13 @@ impl Snapshot {
         }
         match edit {
             AccessEdit::CreateRole(name) => self.access_mut().create_role(name)?,
-            AccessEdit::AlterRole(name, RoleChange { can_login, is_admin, verifier }) => {
-                let role = self.access_mut().role_mut(name)?;
-                role.can_login = can_login.unwrap_or(role.can_login);
-                role.is_admin = is_admin.unwrap_or(role.is_admin);
-                role.verifier = verifier.clone().or(role.verifier.take()).filter(|it| !it.is_empty());
-            }
+            AccessEdit::AlterRole(name, change) => self.access_mut().role_mut(name)?.apply(change),
             AccessEdit::DropRole(name) => self.drop_role(name)?,
             AccessEdit::Membership { group, member, is_granted } => {
                 self.access_mut().set_membership(group, member, *is_granted)?
             }
             AccessEdit::Grant { object, creator, grantee, privileges, is_granted } => {
-                if grantee != EVERYONE {
-                    self.access.check_role(grantee)?;
-                }
+                self.access.check_grantee(grantee)?;
                 self.change_acl(object, |acl| match creator {
                     Some(creator) => grant(
                         acl.defaults.entry(creator.clone()).or_default(),
@@ -47,6 +38,12 @@ impl Snapshot {
                     ),
                     None => grant(&mut acl.grants, grantee, *privileges, *is_granted),
                 })
+            }
+            AccessEdit::GrantOnPlace { place, grantee, privileges, is_granted } => {
+                self.access.check_grantee(grantee)?;
+                let places = &mut self.access_mut().places;
+                grant(places.entry(place.clone()).or_default(), grantee, *privileges, *is_granted);
+                places.retain(|_, grants| !grants.is_empty());
             }
             AccessEdit::Owner { object, owner } => {
                 owner.iter().try_for_each(|owner| self.access.check_role(owner))?;
@@ -134,10 +131,11 @@ impl Snapshot {
                 && is_its(self.access.table(table.id))
         });
         let orphans = Vec::from_iter(orphans.map(|view| view.id));
-        let Access { roles, database, schemas, tables, settings, .. } = self.access_mut();
+        let Access { roles, database, schemas, tables, settings, places, .. } = self.access_mut();
         orphans.iter().for_each(|view| _ = tables.remove(view));
         roles.remove(name);
         settings.remove(name);
+        places.values_mut().for_each(|grants| _ = grants.remove(name));
         roles.values_mut().for_each(|role| _ = role.member_of.remove(name));
         for acl in schemas.values_mut().chain(tables.values_mut()).chain([database]) {
             acl.retain_roles(|role| role != name);
@@ -150,6 +148,10 @@ impl Snapshot {
 impl Access {
     pub fn check_role(&self, name: &str) -> Result<()> {
         if self.roles.contains_key(name) { Ok(()) } else { Err(no_role(name)) }
+    }
+
+    fn check_grantee(&self, name: &str) -> Result<()> {
+        if name == EVERYONE { Ok(()) } else { self.check_role(name) }
     }
 
     fn role_mut(&mut self, name: &str) -> Result<&mut Role> {

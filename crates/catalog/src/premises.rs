@@ -308,6 +308,7 @@ impl<'a> Survey<'a> {
             | AccessEdit::AlterResourceGroup(..)
             | AccessEdit::DropResourceGroup(_) => (None, [None, None]),
             AccessEdit::RoleSetting { role, .. } => (None, [Some(role), None]),
+            AccessEdit::GrantOnPlace { grantee, .. } => (None, [Some(grantee), None]),
             AccessEdit::AlterRole(name, _) | AccessEdit::DropRole(name) => (None, [Some(name), None]),
             AccessEdit::Membership { group, member, .. } => (None, [Some(group), Some(member)]),
             AccessEdit::Created { owner, .. } => (None, [owner.as_ref(), None]),

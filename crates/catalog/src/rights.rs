@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use berth_types::{Code, Error, PUBLIC, Result, SYSTEM, TEMPORARY, Table, TableId};
 
-use crate::access::{Access, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA};
+use crate::access::{Access, Acl, EVERYONE, Grants, Object, Principal, Privileges, READ_ALL_DATA};
 use crate::{Edit, SchemaEdit, Snapshot};
 
 /// One role's, with those of its groups.
@@ -95,8 +95,18 @@ impl Rights<'_> {
         }
         let least =
             if self.is_in(READ_ALL_DATA) { Privileges::SELECT | Privileges::USAGE } else { Privileges::NONE };
-        let grants = self.roles.iter().chain(&[EVERYONE]).filter_map(|role| acl.grants.get(*role));
-        grants.fold(least, |all, granted| all | *granted)
+        least | self.among(&acl.grants)
+    }
+
+    fn among(&self, grants: &Grants) -> Privileges {
+        let own = self.roles.iter().chain(&[EVERYONE]).filter_map(|role| grants.get(*role));
+        own.fold(Privileges::NONE, |all, granted| all | *granted)
+    }
+
+    /// Those on which it has been granted `needed`. An admin needs no grant.
+    pub fn places(&self, needed: Privileges) -> Vec<String> {
+        let places = self.access.places.iter().filter(|(_, grants)| self.among(grants).contains(needed));
+        places.map(|(place, _)| place.clone()).collect()
     }
 
     pub fn on(&self, object: &Object) -> Privileges {

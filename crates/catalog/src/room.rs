@@ -84,7 +84,9 @@ pub(crate) fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
 pub fn check_name_sizes(edits: &[Edit]) -> Result<()> {
     edits.iter().try_for_each(|edit| match edit {
         Edit::Schema { name, edit: SchemaEdit::Create { .. } }
-        | Edit::Access(AccessEdit::CreateRole(name)) => check_name_size(name),
+        | Edit::Access(AccessEdit::CreateRole(name) | AccessEdit::GrantOnPlace { place: name, .. }) => {
+            check_name_size(name)
+        }
         Edit::Access(AccessEdit::RoleSetting { value: Some(value), .. }) => check_name_size(value),
         Edit::Access(AccessEdit::AlterRole(_, change)) => {
             change.verifier.as_deref().map_or(Ok(()), check_name_size)

@@ -89,7 +89,7 @@ fn describe_access(edit: &AccessEdit, table: impl Fn(&TableId) -> String) -> Opt
     let words = |is_granted: &bool| if *is_granted { ("grant", "to") } else { ("revoke", "from") };
     Some(match edit {
         AccessEdit::CreateRole(name) => format!("create role {name}"),
-        AccessEdit::AlterRole(name, RoleChange { can_login, is_admin, verifier }) => {
+        AccessEdit::AlterRole(name, change @ RoleChange { can_login, is_admin, verifier, .. }) => {
             let flag = |value: &Option<bool>, word| {
                 value.map(|is_on| format!(" {}{word}", if is_on { "" } else { "no" }))
             };
@@ -97,6 +97,12 @@ fn describe_access(edit: &AccessEdit, table: impl Fn(&TableId) -> String) -> Opt
                 flag(can_login, "login"),
                 flag(is_admin, "superuser"),
                 verifier.as_ref().map(|_| " password".into()),
+                flag(&change.bypasses_policies, "bypassrls"),
+                change.valid_until_us.map(|us| match chrono::DateTime::from_timestamp_micros(us) {
+                    Some(time) => format!(" valid until {time}"),
+                    None => " valid until infinity".into(),
+                }),
+                change.connection_limit.map(|limit| format!(" connection limit {limit}")),
             ];
             format!("alter role {name}{}", String::from_iter(changed.into_iter().flatten()))
         }
@@ -110,6 +116,10 @@ fn describe_access(edit: &AccessEdit, table: impl Fn(&TableId) -> String) -> Opt
             let future =
                 creator.as_ref().map_or(String::new(), |creator| format!("new tables of {creator} in "));
             format!("{verb} {privileges} on {future}{} {to} {grantee}", named(object))
+        }
+        AccessEdit::GrantOnPlace { place, grantee, privileges, is_granted } => {
+            let (verb, to) = words(is_granted);
+            format!("{verb} {privileges} on place {place} {to} {grantee}")
         }
         AccessEdit::Owner { object, owner } => {
             format!("give {} to {}", named(object), owner.as_deref().unwrap_or("the admins"))

@@ -17,6 +17,7 @@ mod portable;
 mod postgres;
 mod row_queues;
 mod rows;
+mod seats;
 mod session;
 mod settings;
 mod socket;

@@ -21,6 +21,7 @@ use tokio::task::spawn_blocking;
 use crate::audit;
 use crate::guesses::{Guesses, Turn};
 use crate::passwords::Verifier;
+use crate::seats::Seats;
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// For each user.
@@ -89,6 +90,7 @@ pub struct Users {
     /// By name, a tag of the password that last matched each verifier. HTTP sends the password with every request.
     matched: Mutex<HashMap<Arc<str>, (Verifier, hmac::Tag)>>,
     revoked: Mutex<HashMap<Arc<str>, Revoked>>,
+    pub seats: Seats,
 }
 
 /// A name that is unknown gets a verifier too, so that the exchange does not tell which names exist.
@@ -131,6 +133,7 @@ impl Users {
             hasher: RandomState::new(),
             matched: Mutex::default(),
             revoked: Mutex::default(),
+            seats: Seats::default(),
         };
         for User { name, password, role } in users {
             let verifier = Verifier::salted(password, all.salt(name)).map_err(|error| error.at(name))?;
@@ -168,7 +171,12 @@ impl Users {
             return Ok(account.clone());
         }
         let snapshot = self.catalog.sync().await?;
-        let role = snapshot.access.roles.get(name).filter(|role| role.can_login);
+        let is_valid = |until_us| chrono::Utc::now().timestamp_micros() < until_us;
+        let role = snapshot
+            .access
+            .roles
+            .get(name)
+            .filter(|it| it.can_login && it.valid_until_us.is_none_or(is_valid));
         Ok(match role.and_then(|role| Some((role, role.verifier.as_ref()?))) {
             Some((role, verifier)) => {
                 let principal = Principal { name: name.into(), id: role.id };

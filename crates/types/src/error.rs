@@ -103,6 +103,8 @@ pub enum Code {
     InvalidOffset,
     InvalidFrameOffset,
     NullValue,
+    InvalidObjectDefinition,
+    TooManyConnections,
 }
 
 impl Code {
@@ -159,6 +161,8 @@ impl Code {
             Code::FailedTransaction => "25P02",
             Code::IdleInTransaction => "25P03",
             Code::Busy => "53000",
+            Code::TooManyConnections => "53300",
+            Code::InvalidObjectDefinition => "42P17",
             Code::DiskFull => "53100",
             Code::OutOfMemory => "53200",
             Code::Cancelled => "57014",

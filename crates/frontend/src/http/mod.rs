@@ -47,7 +47,7 @@ impl IntoResponse for Failure {
         let status = match code {
             Code::BadLogin => StatusCode::UNAUTHORIZED,
             Code::Forbidden => StatusCode::FORBIDDEN,
-            Code::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Code::Busy | Code::TooManyConnections => StatusCode::TOO_MANY_REQUESTS,
             Code::Unavailable | Code::Stopping => StatusCode::SERVICE_UNAVAILABLE,
             Code::Conflict => StatusCode::CONFLICT,
             Code::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
@@ -66,7 +66,9 @@ pub fn grpc_status(Error { code, message, .. }: Error) -> tonic::Status {
         Code::UndefinedTable | Code::UndefinedObject => tonic::Code::NotFound,
         Code::DuplicateTable => tonic::Code::AlreadyExists,
         Code::Unsupported => tonic::Code::Unimplemented,
-        Code::Busy | Code::DiskFull | Code::OutOfMemory => tonic::Code::ResourceExhausted,
+        Code::Busy | Code::TooManyConnections | Code::DiskFull | Code::OutOfMemory => {
+            tonic::Code::ResourceExhausted
+        }
         Code::Cancelled => tonic::Code::Cancelled,
         Code::Unavailable | Code::Stopping => tonic::Code::Unavailable,
         Code::Conflict => tonic::Code::Aborted,

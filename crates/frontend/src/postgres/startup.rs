@@ -125,6 +125,9 @@ async fn start(
     let login = log_in(frontend, security, wire, user, client).await?;
     audit::login(user, client, "postgres");
     wire.context.authentication_in_progress = false;
+    if let Some(role) = &login.principal {
+        crate::seats::check_cluster(role, &frontend.coordinator).await?;
+    }
     let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
     session.keep_settings_as_defaults();

@@ -14,7 +14,7 @@ use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
 use super::{Outcome, Session, done};
-use crate::sql::{AccessStatement, Target};
+use crate::sql::{AccessStatement, RoleOptions, Target};
 use crate::users::Role;
 
 impl AccessStatement {
@@ -29,8 +29,9 @@ impl AccessStatement {
             AccessStatement::Membership { is_granted: true, .. } => "GRANT ROLE",
             AccessStatement::Membership { .. } => "REVOKE ROLE",
             AccessStatement::Grant { on: Target::FutureTablesIn { .. }, .. } => "ALTER DEFAULT PRIVILEGES",
-            AccessStatement::Grant { is_granted: true, .. } => "GRANT",
-            AccessStatement::Grant { .. } => "REVOKE",
+            AccessStatement::Grant { is_granted: true, .. }
+            | AccessStatement::GrantOnPlaces { is_granted: true, .. } => "GRANT",
+            AccessStatement::Grant { .. } | AccessStatement::GrantOnPlaces { .. } => "REVOKE",
             AccessStatement::Owner { tag, .. } => tag,
             AccessStatement::Reassign { .. } => "REASSIGN OWNED",
         }
@@ -164,11 +165,12 @@ impl Session {
     }
 
     fn access_edits(&mut self, statement: &AccessStatement, snapshot: &Snapshot) -> Result<Vec<AccessEdit>> {
-        let is_own_password = |name: &str, change: &RoleChange| {
-            *name == *self.login.name && (change.can_login, change.is_admin) == (None, None)
+        let is_own_password = |name: &str, RoleOptions { change, valid_until, .. }: &RoleOptions| {
+            let of_password = RoleChange { verifier: change.verifier.clone(), ..RoleChange::default() };
+            *name == *self.login.name && *change == of_password && valid_until.is_none()
         };
         let needs_admin = match statement {
-            AccessStatement::AlterRole { name, change } => !is_own_password(name, change),
+            AccessStatement::AlterRole { name, options } => !is_own_password(name, options),
             AccessStatement::Grant { .. }
             | AccessStatement::Owner { .. }
             | AccessStatement::RoleSetting { .. } => false,
@@ -189,15 +191,29 @@ impl Session {
                     Code::DuplicateObject.error(format!("role \"{name}\" already exists, in users.toml"))
                 );
             }
-            AccessStatement::CreateRole { name, change, groups } => {
+            AccessStatement::CreateRole { name, options: options @ RoleOptions { groups, .. } } => {
                 let made = [
                     AccessEdit::CreateRole(name.clone()),
-                    AccessEdit::AlterRole(name.clone(), change.clone()),
+                    AccessEdit::AlterRole(name.clone(), self.role_change(options)?),
                 ];
                 made.into_iter().chain(memberships(groups, std::slice::from_ref(name), true)).collect()
             }
-            AccessStatement::AlterRole { name, change } => {
-                vec![AccessEdit::AlterRole(name.clone(), change.clone())]
+            AccessStatement::AlterRole { name, options } => {
+                vec![AccessEdit::AlterRole(name.clone(), self.role_change(options)?)]
+            }
+            &AccessStatement::GrantOnPlaces { ref places, privileges, ref grantees, is_granted } => {
+                let grantees =
+                    grantees.iter().filter(|it| self.frontend.users.role_in_file(it) != Some(Role::Admin));
+                let pairs =
+                    grantees.flat_map(|grantee| places.iter().map(|place| (place.clone(), grantee.clone())));
+                pairs
+                    .map(|(place, grantee)| AccessEdit::GrantOnPlace {
+                        place,
+                        grantee,
+                        privileges,
+                        is_granted,
+                    })
+                    .collect()
             }
             AccessStatement::DropRoles { names, if_exists } => {
                 let (present, absent): (Vec<_>, Vec<_>) = names
@@ -268,6 +284,16 @@ impl Session {
                 objects.map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
             }
         })
+    }
+
+    fn role_change(&self, options: &RoleOptions) -> Result<RoleChange> {
+        let instant = |text: &str| match &*text.trim().to_ascii_lowercase() {
+            "infinity" => Ok(i64::MAX),
+            "-infinity" => Ok(0),
+            _ => berth_sql::literals::timestamptz(text, self.settings.time_zone()),
+        };
+        let valid_until_us = options.valid_until.as_deref().map(instant).transpose()?;
+        Ok(RoleChange { valid_until_us, ..options.change.clone() })
     }
 
     pub(super) fn check_admin(&self, what: &str) -> Result<()> {

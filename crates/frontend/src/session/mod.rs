@@ -78,6 +78,7 @@ pub struct Session {
     prepared: HashMap<String, execute::Kept>,
     /// From its first temporary table on, even if that was rolled back.
     temporary_schema: Option<Arc<str>>,
+    _seat: Option<crate::seats::Seat>,
     _awaited_by_drain: TaskTrackerToken,
 }
 
@@ -106,7 +107,9 @@ impl Session {
     pub fn new(frontend: Arc<Frontend>, login: Login) -> Result<Session> {
         frontend.check_open()?;
         let settings = role_settings::at_login(&frontend.coordinator, &login);
+        let seat = |role| frontend.users.seats.take(role, &frontend.coordinator);
         Ok(Session {
+            _seat: login.principal.as_ref().map(seat).transpose()?,
             _awaited_by_drain: frontend.sessions.token(),
             quota: frontend.coordinator.quota(&login.name),
             frontend,

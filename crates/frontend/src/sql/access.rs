@@ -13,12 +13,11 @@ use crate::passwords::Verifier;
 pub enum AccessStatement {
     CreateRole {
         name: String,
-        change: RoleChange,
-        groups: Vec<String>,
+        options: RoleOptions,
     },
     AlterRole {
         name: String,
-        change: RoleChange,
+        options: RoleOptions,
     },
     DropRoles {
         names: Vec<String>,
@@ -31,6 +30,12 @@ pub enum AccessStatement {
     },
     Grant {
         on: Target,
+        privileges: Privileges,
+        grantees: Vec<String>,
+        is_granted: bool,
+    },
+    GrantOnPlaces {
+        places: Vec<String>,
         privileges: Privileges,
         grantees: Vec<String>,
         is_granted: bool,
@@ -66,6 +71,14 @@ pub enum AccessStatement {
     },
 }
 
+#[derive(Debug, Clone, Default)]
+pub struct RoleOptions {
+    pub change: RoleChange,
+    /// As it was written, since it may be a time of the session's zone.
+    pub valid_until: Option<String>,
+    pub groups: Vec<String>,
+}
+
 #[derive(Debug, Clone)]
 pub enum Target {
     Database,
@@ -84,16 +97,16 @@ pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
     Ok(Some(if reader.sees("create user") || reader.sees("create role") || reader.sees("create group") {
         let can_login = reader.sees("create user");
         let name = (0..3).map(|_| reader.name()).last().expect("there are three")?;
-        let (mut change, groups) = role_options(reader)?;
-        change.can_login.get_or_insert(can_login);
-        AccessStatement::CreateRole { name, change, groups }
+        let mut options = role_options(reader)?;
+        options.change.can_login.get_or_insert(can_login);
+        AccessStatement::CreateRole { name, options }
     } else if reader.eat_any(&["alter role", "alter user"]) {
         let name = reader.name()?;
         if reader.sees("set") || reader.sees("reset") || reader.sees("in database") {
             return role_setting(reader, name).map(Some);
         }
         match role_options(reader)? {
-            (change, groups) if groups.is_empty() => AccessStatement::AlterRole { name, change },
+            options if options.groups.is_empty() => AccessStatement::AlterRole { name, options },
             _ => return Err(unsupported("IN ROLE in ALTER ROLE")),
         }
     } else if reader.eat_any(&["drop role", "drop user", "drop group"]) {
@@ -140,22 +153,30 @@ fn role_setting(reader: &mut Reader, role: String) -> Result<AccessStatement> {
     Ok(AccessStatement::RoleSetting { role, name, value })
 }
 
-fn role_options(reader: &mut Reader) -> Result<(RoleChange, Vec<String>)> {
-    let (mut change, mut groups) = (RoleChange::default(), Vec::new());
+fn role_options(reader: &mut Reader) -> Result<RoleOptions> {
+    let RoleOptions { mut change, mut valid_until, mut groups } = RoleOptions::default();
     reader.eat("with");
     while !reader.at_end() {
         match reader.name()?.as_str() {
             word @ ("login" | "nologin") => change.can_login = Some(word == "login"),
             word @ ("superuser" | "nosuperuser") => change.is_admin = Some(word == "superuser"),
+            word @ ("bypassrls" | "nobypassrls") => change.bypasses_policies = Some(word == "bypassrls"),
+            "valid" if reader.eat("until") => valid_until = Some(reader.value()?),
+            "connection" if reader.eat("limit") => {
+                let written = reader.value()?;
+                let limit = written.parse::<i32>().ok().filter(|limit| *limit >= -1);
+                let invalid = || Code::InvalidSetting.error(format!("invalid connection limit: {written}"));
+                change.connection_limit = Some(limit.ok_or_else(invalid)?.into());
+            }
             "password" if reader.eat("null") => change.verifier = Some(String::new()),
             "password" => change.verifier = Some(Verifier::of(&reader.value()?)?.to_string()),
             "in" if reader.eat_any(&["role", "group"]) => groups = reader.list(Reader::name)?,
             // As every role is.
-            "encrypted" | "inherit" | "nocreatedb" | "nocreaterole" | "noreplication" | "nobypassrls" => {}
+            "encrypted" | "inherit" | "nocreatedb" | "nocreaterole" | "noreplication" => {}
             other => return Err(unsupported(format!("{} for a role", other.to_uppercase()))),
         }
     }
-    Ok((change, groups))
+    Ok(RoleOptions { change, valid_until, groups })
 }
 
 fn default_privileges(reader: &mut Reader) -> Result<AccessStatement> {
@@ -174,6 +195,8 @@ fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>
         reader.eat("privileges");
         if *reader.peek() == Token::LParen { Err(unsupported("a privilege on columns")) } else { Ok(word) }
     })?;
+    let places = sees_places(reader)?.then(|| reader.expect("on place").and_then(|()| reader.list(place)));
+    let places = places.transpose()?;
     let on = reader.eat("on").then(|| target(reader)).transpose()?;
     reader.expect(if is_granted { "to" } else { "from" })?;
     let grantees = reader.list(|reader| {
@@ -184,6 +207,13 @@ fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>
         return Err(unsupported("letting a grantee grant in turn"));
     }
     reader.eat_any(&["cascade", "restrict"]);
+    if let Some(places) = places {
+        let all = Privileges::SELECT | Privileges::INSERT;
+        let privileges = granted
+            .iter()
+            .try_fold(Privileges::NONE, |sum, word| privilege(word, all).map(|one| sum | one))?;
+        return Ok(AccessStatement::GrantOnPlaces { places, privileges, grantees, is_granted });
+    }
     Ok(match on {
         Some(on) => AccessStatement::Grant {
             privileges: privileges(&granted, &on, is_granted)?,
@@ -193,6 +223,25 @@ fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>
         },
         None => AccessStatement::Membership { groups: granted, members: grantees, is_granted },
     })
+}
+
+/// A table may be called `place` too.
+fn sees_places(reader: &Reader) -> Result<bool> {
+    let mut ahead = reader.fork()?;
+    Ok(ahead.eat("on place") && matches!(ahead.peek(), Token::SingleQuotedString(_)))
+}
+
+fn place(reader: &mut Reader) -> Result<String> {
+    let written = reader.value()?;
+    let place = written.trim_end_matches('/');
+    let is_absolute =
+        place.starts_with('/') || place.strip_prefix("s3://").is_some_and(|it| !it.starts_with('/'));
+    if !is_absolute || place.contains('*') || place.split('/').any(|part| part == "..") {
+        return Err(Code::InvalidSetting.error(format!(
+            "'{written}' is no place: give a folder below /, or s3://BUCKET/PREFIX, with no .. or * in it"
+        )));
+    }
+    Ok(place.to_owned())
 }
 
 fn target(reader: &mut Reader) -> Result<Target> {
@@ -215,18 +264,20 @@ fn privileges(words: &[String], on: &Target, is_granted: bool) -> Result<Privile
         _ => Privileges::OF_TABLES,
     };
     words.iter().try_fold(Privileges::NONE, |sum, word| match (word.as_str(), on) {
-        ("all", _) => Ok(sum | all),
         ("connect" | "temp" | "temporary", Target::Database) if is_granted => Ok(sum),
         ("connect" | "temp" | "temporary", Target::Database) => Err(unsupported(format!("revoking {word}"))),
         // There are no foreign keys or triggers to use them on.
         ("references" | "trigger", _) if all == Privileges::OF_TABLES => Ok(sum),
-        _ => match Privileges::named(word).filter(|named| all.contains(*named)) {
-            Some(named) => Ok(sum | named),
-            None => {
-                Err(Code::InvalidStatement.error(format!("invalid privilege type {word} for this object")))
-            }
-        },
+        _ => Ok(sum | privilege(word, all)?),
     })
+}
+
+/// On an object that can have `all`.
+fn privilege(word: &str, all: Privileges) -> Result<Privileges> {
+    let named =
+        if word == "all" { Some(all) } else { Privileges::named(word).filter(|it| all.contains(*it)) };
+    named
+        .ok_or_else(|| Code::InvalidStatement.error(format!("invalid privilege type {word} for this object")))
 }
 
 /// `ALTER TABLE | VIEW | MATERIALIZED VIEW | SCHEMA name OWNER TO role`

@@ -30,7 +30,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::copy::{Format, Load};
-pub use access::{AccessStatement, Target};
+pub use access::{AccessStatement, RoleOptions, Target};
 pub use create::set_option as set_table_option;
 use parse::parse;
 pub use plain_insert::{Cell, PlainInsert};
