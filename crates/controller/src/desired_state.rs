@@ -89,6 +89,9 @@ fn desired_table(
     let owed_purges = snapshot.is_truncated_unpurged(id).into();
     Some(DesiredTable {
         table: if is_left_out { Table { id, ..Table::default() } } else { Table::clone(&state.table) },
+        images: Arc::default(),
+        is_only_saved: false,
+        late_purges: 0,
         is_left_out,
         purges: snapshot.purges(id).max(owed_purges),
         replicas: snapshot.groups[&state.table.group].buckets_of(worker).map(replica).collect(),

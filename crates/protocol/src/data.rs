@@ -145,6 +145,9 @@ pub struct Describe {
     /// Lets the peer leave out what large seals list, which then comes by [`ListSeal`](crate::seals::ListSeal).
     #[serde(default)]
     pub may_abridge: bool,
+    /// Asks for each head as one link, as it is held for a snapshot.
+    #[serde(default)]
+    pub as_held: bool,
 }
 call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_types::Link>>>>);
 

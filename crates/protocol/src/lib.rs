@@ -15,6 +15,7 @@ pub mod query;
 pub mod readout;
 pub mod rollups;
 pub mod seals;
+pub mod snapshots;
 pub mod staged;
 pub mod summaries;
 pub mod survivors;

@@ -110,7 +110,7 @@ pub struct Definitions {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DesiredTable {
     pub table: Table,
-    /// Then `table` has only its id, and is as in the last desired state.
+    /// Then `table` has only its id and `images` is empty. Both are as in the last desired state.
     #[serde(default)]
     pub is_left_out: bool,
     /// How many times all of its buckets have been sealed without their deleted rows.
@@ -118,6 +118,22 @@ pub struct DesiredTable {
     /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica,
     /// which it may drop once that has been out of use for a while.
     pub replicas: Vec<DesiredReplica>,
+    /// Oldest first. Their heads must stay readable.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub images: Arc<[crate::snapshots::DesiredImage]>,
+    /// It has been dropped, and stays only for its images.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_only_saved: bool,
+    /// How many times snapshots have let go of rows that were purged earlier.
+    #[serde(default)]
+    pub late_purges: u32,
+}
+
+impl DesiredTable {
+    /// Whenever it rises, garbage of the table must leave the disk.
+    pub fn sweeps(&self) -> u32 {
+        self.purges + self.late_purges
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -206,7 +206,9 @@ impl Replicas {
         self.on_disk(move |_| sweeper.lock().caught_up_at = Some(Instant::now())).await?;
         let _ = tokio::time::timeout(CATCH_UP_WAIT, self.learn(&heads)).await;
         // Before the sync, which then covers all that was found.
-        let lacking = self.store.unlearned(heads);
+        let (mut lacking, heads): (Vec<_>, Vec<_>) =
+            heads.into_iter().partition(|it| self.awaits_snapshots(it.0));
+        lacking.extend(self.store.unlearned(heads));
         self.sync().await?;
         Ok(lacking.into_iter().map(|(key, _)| key).collect())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_protocol::members::DesiredState;
-use berth_storage::{IndexKey, Intent, Versions, Vote};
+use berth_storage::{IndexKey, Intent, SavedHead, Versions, Vote};
 use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId, Version};
 use rustc_hash::FxHashSet;
 
@@ -36,7 +36,8 @@ impl Current {
             desired.replicas.sort_by_key(|replica| replica.bucket);
             if std::mem::take(&mut desired.is_left_out) {
                 let last = last.and_then(|last| last.table(desired.table.id));
-                desired.table = last.expect("a definition is left out only once it was sent").table.clone();
+                let last = last.expect("a definition is left out only once it was sent");
+                (desired.table, desired.images) = (last.table.clone(), last.images.clone());
             }
         }
         if let Some(gone) = desired_state.gone.take() {
@@ -53,7 +54,7 @@ impl Current {
             lost_purges_at: confirmed_at,
         };
         let loses_none = |last: &&Current| {
-            let mut purged = last.desired_state.tables.iter().filter(|desired| desired.purges > 0);
+            let mut purged = last.desired_state.tables.iter().filter(|desired| desired.sweeps() > 0);
             last.confirmed_at.elapsed() < DROPPED_RETAINED_MIN
                 && !purged.any(|desired| current.is_dropped(desired.table.id))
         };
@@ -74,6 +75,34 @@ impl Current {
         })
     }
 
+    /// The heads that snapshots have of a bucket, oldest first, each with those snapshots' numbers.
+    pub fn images_of(&self, key: ReplicaKey) -> impl DoubleEndedIterator<Item = (&Range<u64>, SavedHead)> {
+        self.table(key.table).into_iter().flat_map(|desired| desired.images.iter()).filter_map(move |image| {
+            let (_, head, generation) =
+                image.heads[image.heads.binary_search_by_key(&key.bucket, |it| it.0).ok()?];
+            Some((&image.numbers, SavedHead { key, head, generation }))
+        })
+    }
+
+    /// Those that it must hold apart, since they are not the newest. Each comes once, and the latest first.
+    pub fn saved_heads_of(&self, key: ReplicaKey) -> impl Iterator<Item = SavedHead> {
+        let mut later = self.vote(key).map(|vote| vote.head);
+        let all = self.images_of(key).rev().map(|(_, saved)| saved);
+        all.filter(move |saved| later.replace(saved.head) != Some(saved.head))
+    }
+
+    /// The same, of all the buckets that it votes on.
+    pub fn saved_heads(&self) -> impl Iterator<Item = SavedHead> {
+        let tables = self.desired_state.tables.iter().filter(|desired| !desired.images.is_empty());
+        let keys = tables.flat_map(|desired| {
+            desired
+                .replicas
+                .iter()
+                .map(|replica| ReplicaKey { table: desired.table.id, bucket: replica.bucket })
+        });
+        keys.flat_map(|key| self.saved_heads_of(key))
+    }
+
     /// The replicas that have been moved here since `last`, or all without one. Those of a new table miss nothing.
     pub fn given_since(&self, last: Option<&Current>) -> Vec<ReplicaKey> {
         let is_given = |key: &ReplicaKey| {
@@ -91,7 +120,7 @@ impl Current {
     }
 
     pub fn indexes(&self) -> Vec<IndexKey> {
-        let tables = self.desired_state.tables.iter().map(|desired| &desired.table);
+        let tables = self.desired_state.tables.iter().filter(|it| !it.is_only_saved).map(|it| &it.table);
         let mut keys = Vec::from_iter(
             tables.flat_map(|table| table.indexes.iter().map(|index| (table.id, index.columns[0]))),
         );
@@ -132,6 +161,10 @@ impl Intent for Current {
 
     fn predates_a_loss(&self, commit: CommitId) -> bool {
         commit.writer.era() < self.desired_state.fences.next_writer.era()
+    }
+
+    fn is_saved(&self, key: ReplicaKey, head: Head) -> bool {
+        self.images_of(key).any(|(_, saved)| saved.head == head)
     }
 
     fn versions(&self) -> Option<Versions<'_>> {

@@ -37,6 +37,7 @@ impl Replicas {
                     even_unproved: false,
                     with_records: false,
                     may_abridge: true,
+                    as_held: false,
                 };
                 keys.into_iter().zip(self.chains(peer, &describe).await.unwrap_or_default())
             });

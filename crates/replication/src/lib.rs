@@ -13,6 +13,7 @@
 //! | `transfer`, `manifests`, `peers` | moves links, segments and files between workers, through a coordinator if need be |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
 //! | `keeping`, `kept_log` | keeps the catalog's log for the coordinators |
+//! | `snapshots` | fetches and measures the old heads that snapshots have |
 //! | `views` | which rows it keeps materialized views' rollups of |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
@@ -41,6 +42,7 @@ mod pull;
 mod readout;
 mod repair;
 mod sealing;
+mod snapshots;
 mod stalls;
 mod survivors;
 mod sweeping;
@@ -55,7 +57,7 @@ use std::time::Duration;
 
 use berth_protocol::data::Addressee;
 use berth_rpc::{Call, Network, Router};
-use berth_storage::{Contents, Scanner, Store};
+use berth_storage::{Contents, SavedHead, Scanner, Store};
 use berth_types::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -112,6 +114,7 @@ pub struct Replicas {
     mend_rests: Mutex<mend::Rests>,
     sweeper: Arc<Mutex<Sweeper>>,
     sealer: Sealer,
+    snapshots: snapshots::Snapshots,
     /// Pages and ranges that are being read for peers.
     serving: Semaphore,
     download_writes: Semaphore,
@@ -151,6 +154,7 @@ impl Replicas {
             identity,
             log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
+            snapshots: Default::default(),
             detours: Detours::default(),
             stalls: Mutex::default(),
             mend_rests: Mutex::default(),
@@ -179,6 +183,7 @@ impl Replicas {
         self.route_cancels(router);
         self.route_keeping(router);
         self.route_survivors(router);
+        self.route_snapshots(router);
     }
 
     /// Never returns.
@@ -190,6 +195,7 @@ impl Replicas {
             self.keep_salvaging(),
             self.keep_installing_seals(),
             self.keep_compacting(),
+            self.keep_fetching_snapshots(),
             self.keep_indexing(),
             self.keep_scrubbing(),
             self.keep_probing(),
@@ -221,13 +227,16 @@ impl Replicas {
         let key = |bucket| ReplicaKey { table, bucket };
         let is_lagging = self.current.borrow().is_none()
             || missing.iter().any(|&bucket| self.lagging.lock().contains(&key(bucket)));
+        let wants = self.store.lacking(heads.iter().map(|&(bucket, head)| (key(bucket), head)));
+        let saved = self.saved_among(&wants);
         // The bulk of a repair is left to the background, where its rate is bounded.
         if !is_lagging || missing.len() <= KEYS_PER_PULL && !self.pace.is_downloading() {
             let wait = if is_lagging { READ_WAIT_LAGGING } else { READ_WAIT };
-            let wants = heads.iter().map(|&(bucket, head)| (key(bucket), head)).collect();
-            let _ = tokio::time::timeout(wait, self.obtain(Some(coordinator), wants)).await;
+            let _ = tokio::time::timeout(wait, self.obtain_to_read(coordinator, wants, &saved)).await;
         }
-        let lacking = self.store.lacking(heads.iter().map(|&(bucket, head)| (key(bucket), head)));
+        let mut lacking = self.store.lacking(heads.iter().map(|&(bucket, head)| (key(bucket), head)));
+        lacking
+            .retain(|&(key, head)| !self.store.unheld([SavedHead { key, head, generation: 0 }]).is_empty());
         let read = match self.store.try_read(table, heads) {
             Err(evicted) if lacking.is_empty() => {
                 self.read_evicted(table, heads).await.unwrap_or(Err(evicted))

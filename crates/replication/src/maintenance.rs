@@ -52,6 +52,7 @@ impl Replicas {
     /// Says whether there may be more to merge or to sweep.
     async fn compact_and_collect(&self, current: Current) -> Result<bool> {
         let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
+        let held = self.hold_snapshots(&current).await;
         let merged = self.in_jobs(&votes, Store::compact).await;
         // Even if compaction failed: on a full disk, this is what makes room.
         let sweeper = self.sweeper.clone();
@@ -68,6 +69,7 @@ impl Replicas {
             Ok(())
         })
         .await?;
+        held?;
         Ok(reclaimed? | merged?.contains(&true))
     }
 

@@ -67,6 +67,7 @@ impl Replicas {
                 even_unproved: true,
                 with_records: false,
                 may_abridge: true,
+                as_held: false,
             };
             let chains = self.chains(*peer, &describe).await.unwrap_or_default();
             describe.heads.into_iter().zip(chains)

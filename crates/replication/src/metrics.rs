@@ -21,6 +21,7 @@ pub(crate) struct Counters {
     pub pulled_links: AtomicU64,
     pub pulled_bytes: AtomicU64,
     pub refused_reads: AtomicU64,
+    pub snapshot_heads_lacking: AtomicU64,
     pub bytes_beside_store: AtomicU64,
     pub indexing: Mutex<IndexProgress>,
 }
@@ -58,6 +59,11 @@ impl Collector for Metrics {
                 "berth_replicas_sealing",
                 "Assigned replicas whose seal is under way, or published and not yet installed here",
                 replicas.seals_outstanding(),
+            ),
+            (
+                "berth_snapshot_buckets_lacking",
+                "Old versions of its buckets that snapshots have, and that it has yet to fetch",
+                counters.snapshot_heads_lacking.load(Relaxed),
             ),
             ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
             ("berth_segments", "Segments held, staged ones too", usage.segments),

@@ -83,9 +83,12 @@ impl Replicas {
         let this = self.clone();
         router.on(move |ListStalls| std::future::ready(this.stalls.lock().list(Instant::now())));
         let this = self.clone();
-        router.on(move |Describe { cluster, heads, depth, even_unproved, with_records, may_abridge }| {
+        router.on(move |describe: Describe| {
+            let Describe { cluster, heads, depth, even_unproved, with_records, may_abridge, as_held } =
+                describe;
             let chain = |&(key, head)| match even_unproved {
                 true => this.store.links(key),
+                false if as_held => this.store.held_link(key, head).map(|link| vec![link]),
                 false => this.store.chain(key, head, depth).map(|mut links| {
                     links.retain(|link| with_records || !is_record(link));
                     links
@@ -247,6 +250,7 @@ impl Pull {
                 even_unproved: false,
                 with_records: true,
                 may_abridge: true,
+                as_held: false,
             };
             async move { (peer, self.replicas.chains(peer, &describe).await, describe.heads) }
         };

@@ -79,6 +79,8 @@ impl Replicas {
         {
             tracing::debug!(%error, "cannot ask the peers what is garbage");
         }
+        // First, since a peer's links may take the place of those that prove them.
+        _ = self.hold_snapshots(&current).await;
         let before = lacking.len();
         let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
         let was_cut_short =

@@ -84,13 +84,13 @@ impl Sweeper {
 
     fn hear_of_purges(&mut self, current: &Current) {
         self.purges.retain(|table, _| !current.is_dropped(*table));
-        for desired in current.desired_state.tables.iter().filter(|desired| desired.purges > 0) {
+        for desired in current.desired_state.tables.iter().filter(|desired| desired.sweeps() > 0) {
             let table = desired.table.id;
             // Its read replicas cannot go yet.
             if current.is_unsettled(table) {
                 continue;
             }
-            if self.purges.insert(table, desired.purges).is_some_and(|known| known >= desired.purges) {
+            if self.purges.insert(table, desired.sweeps()).is_some_and(|known| known >= desired.sweeps()) {
                 continue;
             }
             let replicas = desired.replicas.iter();

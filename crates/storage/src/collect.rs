@@ -37,6 +37,10 @@ pub trait Intent {
     fn predates_a_loss(&self, _: CommitId) -> bool {
         false
     }
+    /// Whether a snapshot has the head.
+    fn is_saved(&self, _: ReplicaKey, _: Head) -> bool {
+        false
+    }
     /// Without them, every head from the watermark on is kept.
     fn versions(&self) -> Option<Versions<'_>> {
         None
@@ -150,6 +154,7 @@ impl Replica {
         if intent.is_dropped(key.table) {
             return false;
         }
+        self.held.retain(|held| now <= held.since || intent.is_saved(key, held.link.head));
         // It takes no commits, and this replica may have more of it than has been found so far.
         if intent.was_lost(key.table) && self.links().next().is_some() {
             return true;
@@ -190,7 +195,7 @@ impl Replica {
             }
         }
         self.drop_loose_segments(intent);
-        self.links().next().is_some() || !self.segments.is_empty()
+        self.links().next().is_some() || !self.segments.is_empty() || !self.held.heads.is_empty()
     }
 
     fn is_abandoned(&mut self, key: ReplicaKey, intent: &impl Intent, now: Instant) -> bool {
@@ -257,7 +262,8 @@ impl Replica {
 
     fn drop_unlisted(&mut self, must_stay: impl Fn(&Label) -> bool) {
         let listed: FxHashSet<_> = self.listed_segments().copied().collect();
-        self.segments.retain(|id, segment| listed.contains(id) || must_stay(&segment.label));
+        self.segments
+            .retain(|id, segment| listed.contains(id) || self.held.lists(id) || must_stay(&segment.label));
     }
 
     /// Those that a transaction has read its own changes from. No catalog names one.

@@ -287,7 +287,7 @@ impl Store {
             let mut replicas = self.replicas.write();
             let Some(replica) = replicas.get_mut(&fold.key) else { continue };
             let listed = FxHashSet::from_iter(replica.listed_segments().copied());
-            for id in fold.sources.iter().filter(|id| !listed.contains(id)) {
+            for id in fold.sources.iter().filter(|id| !listed.contains(id) && !replica.held.lists(id)) {
                 replica.segments.remove(id);
             }
         }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use berth_types::{Code, Link, Result};
+use berth_types::{Code, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::files::pieces_hash_to;
-use crate::log::frame::{self, Listing};
+use crate::log::frame::{self, Listing, RECORD_BYTES, record_bytes};
 use crate::log::{Pack, Place, REWRITTEN_FRAME_BYTES, disk_error};
 use crate::replica::Replica;
 use crate::stored::Segment;
@@ -33,8 +33,6 @@ const SHORT_DIVISOR: u64 = 8;
 /// The same while it refuses rows, so that dropping even a small table helps.
 const FULL_DIVISOR: u64 = 32;
 const SMALL_PACK_BYTES: u64 = SHORT_DIVISOR * GARBAGE_BYTES_MIN;
-/// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
-const RECORD_BYTES: u64 = 64;
 /// The least that a disk reads.
 const BLOCK_BYTES: u64 = 4096;
 
@@ -65,13 +63,6 @@ fn cursor(segment: &Segment) -> Position {
         Place::Pack { pack, offset } => (pack.number, (*offset).into()),
         Place::File(_) | Place::Memory(_) => (NO_PACK, segment.label.id.0),
     }
-}
-
-/// An upper bound on what a listing spends on it.
-fn record_bytes(link: &Link) -> u64 {
-    let files = link.manifest.iter().flat_map(|manifest| &manifest.files);
-    let described = files.map(|file| file.listed_bytes() as u64);
-    RECORD_BYTES + 10 * link.segments.len() as u64 + described.sum::<u64>()
 }
 
 impl Store {
@@ -159,7 +150,8 @@ impl Store {
                 .written
                 .iter()
                 .map(|it| (*it.packs.end(), RECORD_BYTES * (1 + it.segments.len() as u64)));
-            for (pack, bytes) in segments.chain(links).chain(candidates).chain(records) {
+            let held = replica.held.heads.iter().map(|held| (held.pack, held.record_bytes));
+            for (pack, bytes) in segments.chain(links).chain(candidates).chain(records).chain(held) {
                 let live = live.entry(pack).or_default();
                 live.all += bytes;
                 live.passing += if is_passing { bytes } else { 0 };
@@ -253,6 +245,8 @@ impl Store {
             listing.links.extend(entries.map(|entry| (key, entry.link.clone())));
             let records = replica.written.iter().filter(|record| record.packs.contains(&pack));
             listing.links.extend(records.map(|record| (key, record.to_link())));
+            let held = replica.held.heads.iter().filter(|held| held.pack == pack);
+            listing.links.extend(held.map(|held| (key, held.link.clone())));
             let candidates = replica.candidates.iter().filter(|(_, own)| *own == pack);
             listing.candidates.extend(candidates.map(|(link, _)| (key, link.clone())));
         }
@@ -262,13 +256,16 @@ impl Store {
         let (new, _) = self.log.append(&mut tail, &mut listing, &[]).map_err(disk_error)?;
         let mut replicas = self.replicas.write();
         for key in FxHashSet::from_iter(listing.links.iter().chain(&listing.candidates).map(|(key, _)| key)) {
-            let Some(Replica { entries, candidates, written, .. }) = replicas.get_mut(key) else { continue };
+            let Some(Replica { entries, candidates, written, held, .. }) = replicas.get_mut(key) else {
+                continue;
+            };
             for record in written.iter_mut().filter(|record| record.packs.contains(&pack)) {
                 record.packs = new.number..=new.number;
             }
             let packs = entries
                 .iter_mut()
                 .map(|entry| &mut entry.pack)
+                .chain(held.heads.iter_mut().map(|held| &mut held.pack))
                 .chain(candidates.iter_mut().map(|(_, own)| own));
             packs.filter(|own| **own == pack).for_each(|own| *own = new.number);
         }

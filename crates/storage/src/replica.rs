@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::Contents;
 use crate::budget::Budget;
 use crate::contents::Digest;
+use crate::held::{DIVIDER, Held, HeldHead, is_held};
 use crate::memtable::{Memtable, substitute};
 use crate::pace::Pace;
 use crate::proof::{Below, Entry, Proof};
@@ -33,6 +34,7 @@ pub(crate) struct Replica {
     pub memtables: Vec<Memtable>,
     pub pace: Pace,
     pub written: Written,
+    pub held: Held,
     /// The last intent whose head it held: its version, and that head's height.
     pub last_voted: Option<(Version, u64)>,
     /// Of the highest head that it has [dropped as unread](crate::thin).
@@ -131,10 +133,12 @@ impl Replica {
         self.entries.iter().map(|entry| &entry.link).chain(self.candidates.iter().map(|(link, _)| link))
     }
 
-    /// All its segments but the bitmap files.
+    /// All its segments but the bitmap files, and those that only snapshots have.
     pub fn row_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
         let bitmaps = FxHashSet::from_iter(self.links().flat_map(Link::bitmap_files));
-        self.segments.values().filter(move |segment| !bitmaps.contains(&segment.label.id))
+        let in_use = FxHashSet::from_iter(self.listed_segments().filter(|id| self.held.lists(id)));
+        let has_rows = move |id| !bitmaps.contains(id) && (!self.held.lists(id) || in_use.contains(id));
+        self.segments.iter().filter(move |(id, _)| has_rows(*id)).map(|(_, segment)| segment)
     }
 
     /// What its links, candidates and records list.
@@ -188,6 +192,9 @@ impl Replica {
 
     /// Of two links to one head it keeps the better.
     pub fn add_link(&mut self, link: Link, pack: u64) {
+        if is_held(&link) {
+            return self.add_held(link, pack);
+        }
         if is_record(&link) {
             return self.written.insert(Record::stored(&link, pack));
         }
@@ -220,6 +227,27 @@ impl Replica {
         };
         self.entries.insert(position, entry);
         self.prove_from(position + 1)
+    }
+
+    /// A later link to the head is better, unless it lacks something or stands on an earlier seal.
+    fn add_held(&mut self, link: Link, pack: u64) {
+        let rank = |link: &Link| (link.generation(), self.has_all_of(link));
+        if self.held.get(link.head).is_none_or(|old| rank(old) <= rank(&link)) {
+            self.held.insert(HeldHead::new(link, pack));
+        }
+    }
+
+    pub fn has_all_of(&self, held: &Link) -> bool {
+        held.segments.iter().all(|&id| id == DIVIDER || self.segment(id).is_some())
+    }
+
+    /// The link that it holds for a snapshot, if all is here. `damaged` is the store's count of damaged segments.
+    pub fn whole_held(&self, head: Head, damaged: u64) -> Option<&Link> {
+        let held = self.held.heads.iter().find(|held| held.link.head == head)?;
+        (held.whole_at.load(Relaxed) == damaged || self.has_all_of(&held.link)).then(|| {
+            held.whole_at.store(damaged, Relaxed);
+            &held.link
+        })
     }
 
     /// A later seal is better, and otherwise a link that is compacted or passes over more commits.

@@ -212,7 +212,8 @@ impl Store {
     pub fn read(&self, table: TableId, heads: &[(Bucket, Head)]) -> Result<Vec<Contents>, Vec<Bucket>> {
         let (mut found, mut missing) = (Vec::with_capacity(heads.len()), Vec::new());
         for &(bucket, head) in heads {
-            match self.contents(ReplicaKey { table, bucket }, head) {
+            let key = ReplicaKey { table, bucket };
+            match self.contents(key, head).or_else(|| self.held_contents(key, head)) {
                 Some(contents) => found.push(contents),
                 None => missing.push(bucket),
             }
@@ -220,7 +221,7 @@ impl Store {
         if missing.is_empty() { Ok(found) } else { Err(missing) }
     }
 
-    /// The same, but it refuses the heads whose contents were evicted too. Never waits for the disk.
+    /// The same, but it refuses the heads whose contents were evicted or are only held. Never waits for the disk.
     pub fn try_read(&self, table: TableId, heads: &[(Bucket, Head)]) -> Result<Vec<Contents>, Vec<Bucket>> {
         let replicas = self.replicas.read();
         let (mut found, mut missing) = (Vec::with_capacity(heads.len()), Vec::new());
@@ -341,7 +342,7 @@ impl Store {
         self.append(&mut self.log.tail(), purpose, segments, links)
     }
 
-    fn append(
+    pub(crate) fn append(
         &self,
         tail: &mut Tail,
         purpose: Purpose,

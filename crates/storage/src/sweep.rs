@@ -54,6 +54,7 @@ impl Store {
                 Place::File(_) | Place::Memory(_) => None,
             });
             let links = replica.entries.iter().map(|entry| entry.pack);
+            let links = links.chain(replica.held.heads.iter().map(|held| held.pack));
             for pack in segments.chain(links).chain(replica.candidates.iter().map(|(_, pack)| *pack)) {
                 *live.entry(pack).or_default() += 1;
             }

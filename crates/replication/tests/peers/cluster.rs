@@ -107,7 +107,18 @@ impl Catalog {
             tables: if self.dropped {
                 Vec::new()
             } else {
-                vec![DesiredTable { table: table(), is_left_out: false, replicas, purges: 0 }.into()]
+                vec![
+                    DesiredTable {
+                        table: table(),
+                        is_left_out: false,
+                        images: Arc::default(),
+                        is_only_saved: false,
+                        late_purges: 0,
+                        replicas,
+                        purges: 0,
+                    }
+                    .into(),
+                ]
             },
             next_table: TableId(1),
             losses: Default::default(),

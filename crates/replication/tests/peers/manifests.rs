@@ -66,6 +66,7 @@ async fn replicas_with_large_manifests_are_refilled_in_small_messages() {
         even_unproved: false,
         with_records: true,
         may_abridge: true,
+        as_held: false,
     };
     assert!(rmp_serde::to_vec(&cluster.call(1, &describe).await.unwrap()).unwrap().len() < 2 << 20);
 }

@@ -110,7 +110,12 @@ impl Store {
         Some((link.clone(), replica.listed(link)?.into_vec()))
     }
 
-    fn apply_all(&self, link: &Link, below: &Contents, segments: &[Arc<Segment>]) -> Result<Contents> {
+    pub(crate) fn apply_all(
+        &self,
+        link: &Link,
+        below: &Contents,
+        segments: &[Arc<Segment>],
+    ) -> Result<Contents> {
         if let Some(manifest) = &link.manifest {
             let parts = Store::parts_of(manifest, segments)?;
             let markers = segments[manifest.files.len()..].to_vec();

@@ -74,6 +74,16 @@ pub(crate) struct Frame {
     pub payload_offset: u64,
 }
 
+/// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
+pub(crate) const RECORD_BYTES: u64 = 64;
+
+/// An upper bound on what a listing spends on it.
+pub(crate) fn record_bytes(link: &Link) -> u64 {
+    let files = link.manifest.iter().flat_map(|manifest| &manifest.files);
+    let described = files.map(|file| file.listed_bytes() as u64);
+    RECORD_BYTES + 10 * link.segments.len() as u64 + described.sum::<u64>()
+}
+
 impl Frame {
     pub fn end(&self) -> u64 {
         self.payload_offset + self.listing.segments.iter().map(|label| u64::from(label.length)).sum::<u64>()
