@@ -325,13 +325,19 @@ def test_a_limit_does_not_end_a_result_that_came_out_otherwise(cluster, db):
         read_through_a_loss(cluster, db, "SELECT n, body, random() FROM bulky LIMIT 110000", signal.SIGKILL)
 
 
-def write_through_a_loss(cluster, db, sql):
-    """Restarts a worker once the writer has had the statement's first rows. Gives its count of rows."""
+@pytest.fixture(params=["auto", "coordinator", "workers"])
+def site(request):
+    return request.param
+
+
+def write_through_a_loss(cluster, db, sql, site):
+    """Restarts a worker once the statement's first rows are on their way to a writer. Gives its count of rows."""
     has_rows = "SELECT 1 FROM system.queries WHERE state = 'running' AND rows > 0 AND sql LIKE '%lots%'"
-    db.execute("SET berth.always_split = on; SET berth.inline_bytes = '1MB'; SET berth.writes = coordinator")
+    db.execute(f"SET berth.always_split = on; SET berth.inline_bytes = '1MB'; SET berth.writes = {site}")
     with ThreadPoolExecutor(1) as pool:
         statement = pool.submit(db.execute, sql)
-        wait_until(lambda: statement.done() or cluster.sql(has_rows), "the first rows", timeout=120)
+        has_begun = lambda: cluster.sql(has_rows) or (site != "coordinator" and next_holder(cluster))
+        wait_until(lambda: statement.done() or has_begun(), "the first rows", timeout=120)
         (next_holder(cluster) or cluster.workers[0]).restart()
         wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
         return statement.result().rowcount
@@ -348,19 +354,19 @@ def lots(db):
 MERGE = "MERGE INTO lots USING notes ON notes.n = lots.n WHEN MATCHED THEN UPDATE SET v = v + 1"
 
 
-def test_a_change_whose_rows_come_out_otherwise_is_run_again(cluster, db, lots):
+def test_a_change_whose_rows_come_out_otherwise_is_run_again(cluster, db, lots, site):
     with db.transaction():
         db.execute("INSERT INTO lots VALUES (-1, 1, 'earlier')")
-        assert write_through_a_loss(cluster, db, MERGE) == ROWS
+        assert write_through_a_loss(cluster, db, MERGE, site) == ROWS
     assert db.execute("SELECT v, count(*), count(DISTINCT n) FROM lots GROUP BY v").fetchall() == [
         (1, ROWS + 1, ROWS + 1)
     ]
 
 
-def test_a_change_in_a_large_transaction_is_run_again(cluster, db, lots):
+def test_a_change_in_a_large_transaction_is_run_again(cluster, db, lots, site):
     with db.transaction():
         db.execute("INSERT INTO lots SELECT -n - 1, 1, body FROM notes WHERE n < 10000")
-        assert write_through_a_loss(cluster, db, MERGE) == ROWS
+        assert write_through_a_loss(cluster, db, MERGE, site) == ROWS
     assert db.execute("SELECT v, count(*), count(DISTINCT n) FROM lots GROUP BY v").fetchall() == [
         (1, ROWS + 10000, ROWS + 10000)
     ]

@@ -4,7 +4,9 @@
 
 import contextlib
 import os
+import subprocess
 import time
+from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 from unittest import mock
@@ -177,6 +179,21 @@ def test_keepers_bring_back_the_catalog_though_etcd_has_lost_the_end_of_the_upgr
     wait_until(lambda: answer("SELECT x FROM u") == [(2,)], "the row")
 
 
+def test_an_upgraded_coordinator_serves_after_a_wiped_member_though_the_workers_keep_to_the_other(earlier):
+    cluster, _ = earlier
+    upgraded = cluster.coordinators[1]
+    for node in upgraded, cluster.workers[0], *cluster.catalogs:
+        node.kill()
+        node.argv = [str(BERTH), *node.argv[1:]]
+    cluster.catalogs[0].wipe()
+    for member in cluster.catalogs:
+        member.start(wait=False)
+    for worker in cluster.workers:
+        worker.restart()
+    upgraded.start()
+    wait_until(lambda: upgrade.attempt(cluster.sql, "SELECT k FROM t", coordinator=1) == [(1,)], "the row")
+
+
 SWAP = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
 MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v"]
 
@@ -209,7 +226,7 @@ def test_views_and_declared_types_of_the_release_before_mean_the_same(half_upgra
     old.execute("CREATE TABLE ports (name VARCHAR); INSERT INTO ports VALUES ('OSL ')")
     for db in old, new:
         db.execute("SET TIME ZONE 'Europe/Oslo'")
-    assert ask(new, "TABLE weeks") == old.execute("TABLE weeks").fetchall()
+    assert ask(new, "TABLE weeks") == ask(old, "TABLE weeks") == [(datetime(2024, 7, 7, 23, tzinfo=UTC),)]
     assert ask(new, "SELECT name = 'OSL'::char(5) FROM ports") == [(True,)]
 
 
@@ -233,6 +250,7 @@ def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote
     new.execute("INSERT INTO quotes SELECT 2.50, ARRAY[0.25]")
     expected = [(Decimal("2.5"), [Decimal("0.25")]), (10**22, [Decimal("1.5"), None])]
     assert [ask(db, "SELECT * FROM quotes ORDER BY x") for db in (old, new)] == [expected] * 2
+    assert [ask(db, "SELECT prices::text FROM quotes WHERE x < 3") for db in (old, new)] == [[("{0.25}",)]] * 2
     assert ask(old, "BEGIN; DELETE FROM quotes; COMMIT") is None
     assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
 
@@ -265,6 +283,7 @@ def test_a_layout_is_changed_only_once_the_upgrade_is_finished(half_upgraded):
             upgrade.replace(cluster, node, BERTH)
         new.execute("FINISH UPGRADE")
         new.execute("ALTER TABLE t SET (buckets = 5)")
+        assert [ask(new, migration) for migration in MIGRATIONS] == [None] * 2
         assert ask(new, "TABLE t") == [(1, 1)]
     finally:
         for node in cluster.coordinators[0], *cluster.workers:
@@ -346,6 +365,22 @@ def test_a_coordinator_that_is_too_old_and_was_only_paused_commits_nothing(too_o
             too_old.coordinators[0].resume()
         assert ask(old, "COMMIT") == "58000"
     assert too_old.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
+
+
+def test_a_table_and_an_index_of_one_name_are_dumped_and_restored(too_old, start_cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("saved")
+    too_old.sql("CREATE INDEX twin ON t (v); CREATE TABLE twin AS SELECT 2 AS n")
+    too_old.sql(f"BACKUP TO '{folder}/backup'")
+    start_as_this_build(*too_old.coordinators, *too_old.workers)
+    wait_until(lambda: upgrade.attempt(too_old.sql, "SELECT n FROM twin"), "the row")
+    subprocess.run(["pg_dump", too_old.url, "--file", folder / "dump.sql"], check=True, timeout=60)
+    target = start_cluster(workers=1)
+    for source in ["--file", folder / "dump.sql"], ["--command", f"RESTORE FROM '{folder}/backup'"]:
+        subprocess.run(["psql", target.url, "--set=ON_ERROR_STOP=1", *source], check=True, timeout=60)
+        assert target.sql("SELECT v, n FROM t, twin") == [(1, 2)]
+        [(index,)] = target.sql("SELECT indexname FROM pg_indexes")
+        assert index != "twin"
+        target.sql("DROP TABLE t, twin")
 
 
 def test_earlier_views_with_sql_that_postgresql_refuses(earlier):
