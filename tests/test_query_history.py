@@ -1,0 +1,108 @@
+"""`system.query_history` has every ended statement once, outlives coordinators, and never gets in a query's way."""
+
+import subprocess
+
+from cluster import ask, fill, settings, wait_until
+
+TAGGED = "SELECT {} FROM system.query_history WHERE application_name = %s ORDER BY started_at"
+
+
+def history(cluster, columns, application, coordinator=0):
+    with cluster.connect(coordinator) as db:
+        return db.execute(TAGGED.format(columns), [application]).fetchall()
+
+
+def test_a_statement_is_recorded_with_its_costs_and_without_its_values(start_cluster):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE t AS SELECT n AS k, 'v' || n AS v FROM generate_series(1, 50000) AS s(n)")
+    cluster.sql("CREATE RESOURCE GROUP night")
+    with cluster.connect(application_name="board") as db:
+        db.execute("SET berth.resource_group = night")
+        db.execute("SELECT count(DISTINCT v) FROM t WHERE k NOT IN (-1, -2) AND v <> 'secret' /* secret */")
+        db.execute("RESET berth.resource_group")
+        assert ask(db, "SELECT 'secret'::int FROM t") == "22P02"
+    costs = "cpu_ms > 0 AND elapsed_ms >= queued_ms AND bytes_read > rows_read AND memory_bytes > 50000"
+    assert history(cluster, f"user_name, resource_group, state, sqlstate, rows, rows_read, {costs}", "board") == [
+        ("admin", "night", "finished", None, 1, 50000, True),
+        ("admin", "default", "failed", "22P02", 0, 0, False),
+    ]
+    assert history(cluster, "shape", "board")[1] == ("SELECT ?::int FROM t",)
+    assert "secret" not in str(cluster.sql("SELECT * FROM system.query_history"))
+
+
+def test_a_write_has_the_outcome_of_its_transaction(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t (k INT PRIMARY KEY)")
+    with cluster.connect(application_name="feed") as db:
+        db.execute("INSERT INTO t VALUES (1), (2)")
+        assert ask(db, "INSERT INTO t VALUES (1)") == "23505"
+        db.execute("BEGIN; INSERT INTO t VALUES (3); DELETE FROM t")
+        assert len(history(cluster, "id", "feed")) == 2
+        db.execute("ROLLBACK")
+    assert history(cluster, "sqlstate, rows", "feed") == [(None, 2), ("23505", 0), ("57014", 0), ("57014", 0)]
+
+
+def test_it_outlives_coordinators(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=3)
+    for at, name in enumerate(["killed", "stopped"]):
+        with cluster.connect(at, application_name=name) as db:
+            db.execute("SELECT 1")
+        if name == "killed":
+            wait_until(lambda: history(cluster, "id", "killed", coordinator=2), "the timer")
+            cluster.coordinators[at].kill()
+        else:
+            cluster.coordinators[at].stop()
+        assert history(cluster, "coordinator", name, coordinator=2) == [(f"c{at}",)]
+
+
+def test_without_its_workers_nothing_else_fails_and_its_rows_come_later_and_once(start_cluster):
+    cluster = start_cluster(workers=9)
+    cluster.sql("SELECT count(*) FROM system.query_history")
+    cluster.sql("SELECT count(*) FROM system.query_history")
+    holders = [worker for worker in cluster.workers if worker.metric("berth_segments") > 0]
+    wait_until(lambda: len(cluster.sql("TABLE system.keepers")) == 5, "keepers")
+    cluster.sql("CREATE TABLE t (k INT) WITH (buckets = 1, replicas = 7)")
+    for worker in holders[:2]:
+        worker.kill()
+    with cluster.connect(application_name="meanwhile") as db:
+        for k in range(5):
+            db.execute("INSERT INTO t VALUES (%s)", [k])
+            ask(cluster.connect(), "SELECT count(*) FROM system.query_history")
+        wait_until(lambda: "cannot write the history" in cluster.coordinators[0].log.read_text(), "a failure", 120)
+    for worker in holders[:2]:
+        worker.start()
+    wait_until(lambda: history(cluster, "state", "meanwhile") == [("finished",)] * 5, "the rows", 60)
+
+
+def test_it_is_in_no_list_of_tables_no_dump_and_no_backup(start_cluster, tmp_path):
+    cluster, target = start_cluster(workers=1), start_cluster(workers=1)
+    fill(cluster)
+    lists = "SELECT table_name FROM system.replicas UNION SELECT table_name FROM system.storage"
+    before = cluster.sql(lists)
+    assert cluster.sql("SELECT count(*) > 0 FROM system.query_history") == [(True,)]
+    assert cluster.sql(lists) == before
+    assert b"query_history" not in subprocess.run(["pg_dump", cluster.url], check=True, capture_output=True).stdout
+    assert target.sql("SELECT count(*) FROM system.query_history") == [(0,)]
+    cluster.sql(f"BACKUP TO '{tmp_path}/backup'")
+    target.sql(f"RESTORE FROM '{tmp_path}/backup'")
+    assert target.sql("SELECT count(*) FROM system.query_history") == [(1,)]
+
+
+def test_an_admin_may_empty_it_or_change_its_retention_but_not_its_columns(start_cluster):
+    cluster = start_cluster(workers=1)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE kept AS TABLE system.query_history")
+        for change in ["ADD x INT", "DROP shape", "RENAME TO other", "SET SCHEMA public"]:
+            assert ask(db, f"ALTER TABLE system.query_history {change}") == "42501", change
+        assert ask(db, "CREATE VIEW v AS TABLE system.query_history") == "0A000"
+        db.execute("ALTER TABLE system.query_history SET (retention = '7 days')")
+        for verb in "TRUNCATE", "DROP":
+            db.execute(f"{verb} TABLE system.query_history; SET application_name = '{verb}'")
+            db.execute("SELECT 1")
+            assert history(cluster, "shape", verb) == [("SELECT ?",)]
+
+
+def test_it_can_be_switched_off(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(coordinator="query-history=false"))
+    fill(cluster)
+    assert cluster.sql("SELECT count(*) FROM system.query_history") == [(0,)]
