@@ -13,7 +13,7 @@ import psycopg
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from cluster import Cluster, fetch, fill, total, wait_until
+from cluster import Cluster, fetch, fill, settings, total, wait_until
 
 ENDLESS = "SELECT sum(n % 7) AS {} FROM generate_series(1, 1000000000000000) AS s(n)"
 MARKUP = "<img src=x onerror=alert(1)></pre><script>alert(2)</script>"
@@ -316,3 +316,57 @@ def test_a_query_is_still_listed_after_a_thousand_more(cluster):
         assert db.execute("SELECT application_name FROM system.queries WHERE sql LIKE '%AS early F%'").fetchall() == [
             ("early",)
         ]
+
+
+def test_a_fault_is_explained_by_the_tables_that_the_user_sees(start_cluster, page):
+    cluster = start_cluster(workers=4, flags=settings(coordinator="replace-after=15m"))
+    cluster.sql("CREATE TABLE safe (k INT) WITH (buckets = 16); CREATE USER ann PASSWORD 'p'")
+    for name, replicas in ("lone", 1), ("pair", 2), ("hidden", 1):
+        cluster.sql(f"CREATE TABLE {name} (k INT) WITH (buckets = 16, replicas = {replicas})")
+    cluster.sql("GRANT SELECT ON safe TO ann")
+    cluster.workers[3].kill()
+    log_in(page, cluster.coordinators[0], url="postgres://ann:p@")
+    meaning = page.locator(".card", has_text="What this means")
+    expect(meaning).to_contain_text("still has the replicas to be read and written")
+    expect(meaning).to_contain_text("Repair begins when a worker has been away for 15")
+    cluster.sql("GRANT SELECT ON lone, pair TO ann")
+    expect(meaning).to_contain_text("neither read nor written in: lone")
+    expect(meaning).to_contain_text("read but not written in: pair")
+    expect(meaning).not_to_contain_text("hidden")
+
+
+def test_a_query_shows_its_cpu_time_while_it_runs_and_after_a_cancel(cluster, page):
+    spin = "SELECT sum(a.n % 7 + s.n % 3) AS spinning FROM numbers a, generate_series(1, 1000000) s(n), numbers b"
+    cpu_ms = lambda: cluster.sql("SELECT max(cpu_ms) FROM system.queries WHERE sql = %s", [spin])[0][0] or 0
+    log_in(page, cluster.coordinators[0], "queries")
+    page.get_by_label("Running").check()
+    page.get_by_label("Filter by SQL or user").fill("SPINNING FROM")
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        outcome = pool.submit(db.execute, spin)
+        wait_until(lambda: cpu_ms() > 2000, "its time to show")
+        row = page.get_by_role("row").filter(has_text="spinning")
+        row.get_by_role("button", name="Cancel").click()
+        assert isinstance(outcome.exception(60), psycopg.errors.QueryCanceled)
+    assert cpu_ms() > 2000
+    expect(row).to_contain_text("Left the list")
+    expect(row.get_by_role("button")).to_have_count(0)
+
+
+def test_pages_bear_a_phone_a_bad_address_a_refresh_and_a_dead_coordinator(start_cluster, page):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE few WITH (buckets = 64) AS SELECT 1 AS k")
+    page.set_viewport_size({"width": 360, "height": 700})
+    log_in(page, cluster.coordinators[0], "statements/:%")
+    expect(page.get_by_role("heading", name="Statements of %")).to_be_visible()
+    assert page.evaluate("document.querySelector('header').scrollWidth <= innerWidth")
+    page.get_by_role("link", name="(no name)").focus()
+    page.evaluate("window.before = document.activeElement")
+    wait_until(lambda: not page.evaluate("before.isConnected"), "a refresh")
+    expect(page.get_by_role("link", name="(no name)")).to_be_focused()
+    page.get_by_role("link", name="Tables").click()
+    expect(page.get_by_role("row").filter(has_text="few")).to_contain_text("64.0× in bucket")
+    expect(page.locator(".tag.warn")).to_have_count(0)
+    page.get_by_role("link", name="Cluster").click()
+    expect(page.get_by_text("Healthy")).to_be_visible()
+    cluster.coordinators[0].kill()
+    expect(page.get_by_text("Healthy")).to_be_hidden()

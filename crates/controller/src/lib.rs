@@ -102,6 +102,10 @@ impl Controller {
         })
     }
 
+    pub fn replace_after(&self) -> Duration {
+        self.config.replace_after
+    }
+
     pub fn route(self: &Arc<Self>, router: &mut Router) {
         let controller = self.clone();
         router.on(move |call: Heartbeat| {

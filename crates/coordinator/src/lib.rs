@@ -21,6 +21,7 @@ mod health_check;
 mod history;
 mod history_queue;
 mod history_table;
+mod impact;
 mod metrics;
 mod overview;
 mod peers;

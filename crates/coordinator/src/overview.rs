@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::Snapshot;
+use berth_catalog::{Principal, Snapshot};
 use berth_protocol::coordinators::ListSeconds;
-use berth_types::{Version, WorkerId};
+use berth_types::{Error, Result, Version, WorkerId};
 use serde::Serialize;
 
 use crate::Coordinator;
 use crate::fleet::WorkerStatus;
 use crate::history::{self, LOOK_EVERY, Point, since_epoch};
+use crate::impact::{Impact, impact};
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -20,6 +21,9 @@ pub struct Overview {
     coordinators: Vec<CoordinatorRow>,
     workers: Vec<WorkerRow>,
     history: Vec<Point>,
+    /// None if no worker is away.
+    impact: Option<Impact>,
+    replace_after_us: u64,
 }
 
 #[derive(Serialize)]
@@ -69,7 +73,8 @@ impl Coordinator {
         }
     }
 
-    pub async fn overview(&self) -> Overview {
+    /// It names only the tables that `principal` sees.
+    pub async fn overview(&self, principal: Option<&Principal>) -> Result<Overview> {
         let (others, lagging) = tokio::join!(self.ask_others(&ListSeconds), self.lagging());
         let answers: Vec<_> = others.chain([(self.incarnation, self.history.seconds())]).collect();
         let coordinators = self.catalog.coordinators().into_iter().map(|presence| CoordinatorRow {
@@ -96,13 +101,24 @@ impl Coordinator {
                 }
             });
         let seconds = answers.into_iter().flat_map(|(_, seconds)| seconds);
-        Overview {
+        let is_away = Vec::from_iter(statuses.iter().map(|it| matches!(it.state(), "down" | "suspect")));
+        let impact = match is_away.contains(&true) {
+            true => {
+                let seen = snapshot.clone().as_seen_by(principal)?;
+                let work = move || impact(&seen, |worker| is_away.get(worker.index()) != Some(&true));
+                Some(tokio::task::spawn_blocking(work).await.map_err(Error::internal)?)
+            }
+            false => None,
+        };
+        Ok(Overview {
+            impact,
+            replace_after_us: self.controller.replace_after().as_micros() as u64,
             version: snapshot.version,
             unready: self.ready().err().map(|error| error.message),
             coordinators,
             workers: workers.collect(),
             history: history::add_up(seconds, since_epoch().as_secs()),
-        }
+        })
     }
 }
 

@@ -6,9 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use berth_protocol::coordinators::{
-    Cancel, Detail, FindQueries, ListQueries, QueryKind, QueryRecord, QueryState, Totals,
+    AttemptState, Cancel, Detail, FindQueries, ListQueries, QueryKind, QueryRecord, QueryState, Totals,
 };
-use berth_protocol::query::Renew;
+use berth_protocol::query::{Progress, Renew};
 use berth_types::{Code, DEFAULT_GROUP, Error, Incarnation, QueryId, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
@@ -141,6 +141,20 @@ impl Records {
         }
     }
 
+    /// So that a query that is running, or was cancelled, shows the CPU time of attempts that have not ended.
+    pub fn note_progress(&self, Progress { query, attempt, cpu_us }: Progress) {
+        let Some(entry) = self.state.lock().live.get(&query.sequence).cloned() else { return };
+        let QueryRecord { attempts, totals, .. } = &mut *entry.record.lock();
+        if let Some(record) =
+            attempts.get_mut(attempt.0 as usize).filter(|it| it.state == AttemptState::Running)
+        {
+            let more_us = cpu_us.saturating_sub(record.usage.cpu_us);
+            record.usage.cpu_us += more_us;
+            totals.cpu_us += more_us;
+            totals.unfinished_us += more_us;
+        }
+    }
+
     pub fn live(&self) -> usize {
         self.state.lock().live.len()
     }
@@ -193,8 +207,11 @@ impl Entry {
     }
 
     fn matches(&self, FindQueries { kind, containing, .. }: &FindQueries) -> bool {
-        let record = self.up_to_date();
-        is_of_kind(&record, *kind) && (record.user == *containing || record.text.contains(containing))
+        let (record, containing) = (self.up_to_date(), containing.to_lowercase());
+        is_of_kind(&record, *kind)
+            && (containing.is_empty()
+                || record.user.to_lowercase() == containing
+                || record.text.to_lowercase().contains(&containing))
     }
 
     fn up_to_date(&self) -> MutexGuard<'_, QueryRecord> {

@@ -54,7 +54,9 @@ impl Coordinator {
                     (Ok(_), false) => tracing::info!(worker = member.name, "a worker is back"),
                     _ => {}
                 }
-                self.fleet.tracker().observe_renewal(self.fleet.now(), worker, reply.ok());
+                let (load, progress) = reply.ok().unzip();
+                self.fleet.tracker().observe_renewal(self.fleet.now(), worker, load);
+                progress.into_iter().flatten().for_each(|it| self.records.note_progress(it));
             }
             drop(snapshot);
             tokio::time::sleep_until(began + if was_reachable { RENEW_EVERY } else { RETRY_EVERY }).await;

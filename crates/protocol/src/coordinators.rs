@@ -293,6 +293,9 @@ pub struct Totals {
     /// The most that it has held on one worker.
     #[serde(default)]
     pub memory_bytes: u64,
+    /// The part of `cpu_us` that is of attempts that are running, or were stopped or lost.
+    #[serde(default)]
+    pub unfinished_us: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

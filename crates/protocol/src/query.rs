@@ -249,7 +249,15 @@ pub struct Renewal {
     pub coordinator: Option<SocketAddr>,
     pub renew: Renew,
 }
-call!(5, Control, Renewal => Option<WorkerLoad>);
+call!(5, Control, Renewal => Option<(WorkerLoad, Vec<Progress>)>);
+
+/// What one of the renewing coordinator's attempts has used so far.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Progress {
+    pub query: QueryId,
+    pub attempt: AttemptId,
+    pub cpu_us: u64,
+}
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {

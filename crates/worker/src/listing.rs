@@ -1,13 +1,19 @@
 //! What is really on this worker. An entry goes when the last thing that uses memory or CPU for it has
 //! gone, not when it is told to, so that a leak shows.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use berth_protocol::query::Progress;
 use berth_scheduler::load::Burden;
 use berth_types::{AttemptId, FragmentId, Incarnation, QueryId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
+
+use crate::cpu::CpuAccount;
+
+/// Most attempts end sooner, and report their own time.
+const PROGRESS_US_MIN: u64 = 50_000;
 
 #[derive(Default)]
 pub struct Listing {
@@ -19,6 +25,7 @@ struct State {
     next_key: u64,
     entries: FxHashMap<u64, Entry>,
     backlogs: FxHashMap<Incarnation, Burden>,
+    accounts: FxHashMap<u64, Weak<CpuAccount>>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +78,17 @@ impl Listing {
         self.state.lock().entries.values().copied().collect()
     }
 
+    pub fn progress_for(&self, asker: Incarnation) -> Vec<Progress> {
+        let state = self.state.lock();
+        let accounts =
+            Vec::from_iter(state.accounts.iter().map(|(key, it)| (state.entries[key], it.clone())));
+        drop(state);
+        let progress = accounts.into_iter().filter_map(|(Entry { query, attempt, .. }, account)| {
+            Some(Progress { query, attempt, cpu_us: account.upgrade()?.used_us() })
+        });
+        progress.filter(|it| it.query.coordinator == asker && it.cpu_us >= PROGRESS_US_MIN).collect()
+    }
+
     pub fn backlog_of_others(&self, asker: Incarnation) -> Burden {
         let state = self.state.lock();
         let others = state.backlogs.iter().filter(|(coordinator, _)| **coordinator != asker);
@@ -81,9 +99,16 @@ impl Listing {
     }
 }
 
+impl Listed {
+    pub fn show_time_of(&self, account: &Arc<CpuAccount>) {
+        self.listing.state.lock().accounts.insert(self.key, Arc::downgrade(account));
+    }
+}
+
 impl Drop for Listed {
     fn drop(&mut self) {
         let mut state = self.listing.state.lock();
+        state.accounts.remove(&self.key);
         let entry = state.entries.remove(&self.key).expect("an entry is removed once");
         if let Kind::Instance { cost_us, background_us } = entry.kind {
             let mut backlog = state.backlogs.remove(&entry.query.coordinator).unwrap_or_default();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use berth_exec::{Memory, Profile, Transit};
 use berth_protocol::members::ListViews;
 use berth_protocol::query::{
-    Abort, Done, Failure, Fetch, Page, Release, Renewal, Report, Run, Usage, WorkerLoad,
+    Abort, Done, Failure, Fetch, Page, Progress, Release, Renewal, Report, Run, Usage, WorkerLoad,
 };
 use berth_replication::Replicas;
 use berth_rpc::{Backlog, Network, Router, Server, Unsent};
@@ -215,13 +215,16 @@ impl Worker {
         router
     }
 
-    fn renew(&self, Renewal { cluster, worker, coordinator, renew }: Renewal) -> Option<WorkerLoad> {
+    fn renew(
+        &self,
+        Renewal { cluster, worker, coordinator, renew }: Renewal,
+    ) -> Option<(WorkerLoad, Vec<Progress>)> {
         if !self.resources.replicas.hear_from(coordinator, cluster) || worker != self.resources.name {
             return None;
         }
-        let load = self.load(renew.coordinator);
+        let reply = (self.load(renew.coordinator), self.listing.progress_for(renew.coordinator));
         self.queries.renew(renew);
-        Some(load)
+        Some(reply)
     }
 
     /// Takes the attempt's slot before it returns, so that an abort that follows finds it.
@@ -287,10 +290,11 @@ impl Worker {
             streams_us: AtomicU64::new(0),
             partials: Default::default(),
             written: Default::default(),
-            _listed: self.listing.add(entry),
+            listed: self.listing.add(entry),
             orders: orders.into(),
             run,
         });
+        attempt.listed.show_time_of(&attempt.account);
         let ended = attempt
             .cancel
             .run_until_cancelled(self.resources.cpu.spawn(attempt.account.clone(), attempt.clone().finish()))

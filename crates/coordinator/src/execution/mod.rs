@@ -383,8 +383,10 @@ impl QueryExecution {
         let outcome =
             reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
         let cpu_us = outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
-        query.totals.cpu_us += cpu_us;
-        self.permit.limits().check_cpu_time(query.totals.cpu_us)?;
+        let counted_us = query.attempts[attempt.0 as usize].usage.cpu_us.min(cpu_us);
+        query.totals.cpu_us += cpu_us - counted_us;
+        query.totals.unfinished_us -= counted_us;
+        self.permit.limits().check_cpu_time(query.totals.cpu_us - query.totals.unfinished_us)?;
         query.totals.partial_hits += outcome.as_ref().map_or(0, |done| done.usage.partials.hits);
         query.totals.saved_us += outcome.as_ref().map_or(0, |done| done.usage.partials.saved_us);
         let record = &mut query.attempts[attempt.0 as usize];

@@ -40,8 +40,11 @@ pub async fn log_out(
     Ok(Json(frontend.users.revoke_token(&token).await?))
 }
 
-pub async fn overview(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<Overview> {
-    Json(frontend.coordinator.overview().await)
+pub async fn overview(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+) -> Result<Json<Overview>, Failure> {
+    Ok(Json(frontend.coordinator.overview(login.principal.as_ref()).await?))
 }
 
 pub async fn advice(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {

@@ -64,7 +64,7 @@ pub struct Attempt {
     pub streams_us: AtomicU64,
     pub partials: Mutex<PartialCounts>,
     pub written: write::Written,
-    pub _listed: Listed,
+    pub listed: Listed,
     /// For `run`, and the plan that is made of it.
     pub orders: tokio::sync::Mutex<Transit>,
 }

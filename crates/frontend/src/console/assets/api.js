@@ -66,7 +66,13 @@ export async function watch(path, everyMs, signal, show) {
     // To replace what is being pressed would lose the click.
     while (document.querySelector("main :active")) await sleep(50);
     if (signal.aborted) return;
-    if (reply !== undefined && show(reply) === false) return;
+    const focused = document.querySelector("main a:focus");
+    const goesOn = reply === undefined || show(reply) !== false;
+    if (focused && !focused.isConnected) {
+      const links = [...document.querySelectorAll("main a")];
+      links.find((link) => link.href === focused.href)?.focus({ preventScroll: true });
+    }
+    if (!goesOn) return;
     do await sleep(everyMs);
     while (document.hidden && !signal.aborted);
   }

@@ -12,7 +12,9 @@ const RATE_OVER_S = 5;
 export function clusterPage(main, signal) {
   watch("/console/api/overview", 1000, signal, (overview) => {
     const workers = overview.workers.filter((worker) => worker.state !== "removed");
-    fill(main, heading(overview, workers), traffic(overview.history), heatMap(workers), replicas(workers));
+    const trouble = overview.impact && impact(overview, workers);
+    const rest = [traffic(overview.history), heatMap(workers), replicas(workers)];
+    fill(main, heading(overview, workers), trouble, rest);
   });
 }
 
@@ -48,6 +50,28 @@ function heading({ coordinators, version, unready }, workers) {
       ? troubles.map((text) => html("span.pill.warn", text))
       : html("span.pill.good", "Healthy"),
     html("span.muted.end", [...size, `data version ${count(version)}`].join(" · ")),
+  );
+}
+
+function impact({ impact: { unreadable, unwritable, lacks_workers }, replace_after_us, unready }, workers) {
+  const tables = ({ count: all, first }, what) => {
+    const more = all > first.length ? ` and ${count(all - first.length)} more` : "";
+    return all > 0 && html("p", html("b", what), ` ${first.join(", ")}${more}`);
+  };
+  const repair = workers.some((worker) => worker.arriving > 0)
+    ? "Replicas are being copied to other workers."
+    : lacks_workers
+      ? "Too few workers are left to hold every replica. Start those that are away, or add others."
+      : `Repair begins when a worker has been away for ${time(replace_after_us)}.`;
+  const isWell = !unready && unreadable.count + unwritable.count === 0;
+  return card(
+    "What this means",
+    null,
+    unready && html("p", "This coordinator is not ready, so any statement may fail."),
+    isWell && html("p", "Every bucket of your tables still has the replicas to be read and written."),
+    tables(unreadable, "Some rows can be neither read nor written in:"),
+    tables(unwritable, "Some rows can be read but not written in:"),
+    html("p", repair),
   );
 }
 

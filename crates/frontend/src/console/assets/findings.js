@@ -53,7 +53,7 @@ function recoveries(all) {
     const { replacements } = worst;
     const verb = replacements[0].cause === "Hedge" ? "hedged" : "retried";
     const others = attempts.length > 1 ? ` In all, ${count(attempts.length)} instances were ${verb}.` : "";
-    const ending = worst.state === "Done" && verb === "hedged" ? ", but it finished first" : "";
+    const ending = worst.state === "Done" && verb === "hedged" ? ", but the original finished first" : "";
     return {
       us: lostUs(worst),
       title: `${whyReplaced(worst)} in fragment ${worst.fragment.name}.`,

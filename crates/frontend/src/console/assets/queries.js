@@ -24,6 +24,9 @@ const HEADINGS = [
   "",
 ];
 
+/** As many as a coordinator sends. */
+const LISTED_MAX = 100;
+
 /** Outlasts a look at one query. */
 const search = { kind: "any", containing: "" };
 
@@ -32,7 +35,7 @@ export const isLive = (query) => ["Planning", "Queued", "Running"].includes(quer
 export function statePill({ state }) {
   if (state.Failed?.code === "Cancelled") return html("span.pill.plain", "Cancelled");
   if (state.Failed) return html("span.pill.bad", { title: state.Failed.message }, "Failed");
-  return html(`span.pill.${{ Finished: "good", Queued: "warn" }[state] ?? "first"}`, state);
+  return html(`span.pill.${{ Finished: "good", Queued: "warn", "Left the list": "plain" }[state] ?? "first"}`, state);
 }
 
 export function cancelButton(query) {
@@ -54,13 +57,14 @@ export function queriesPage(main, signal) {
     const path = `/console/api/queries?${new URLSearchParams(Object.assign(search, change))}`;
     let shown = null;
     watch(path, 1000, AbortSignal.any([signal, searching.signal]), (queries) => {
-      // Rows that move cannot be clicked. Those that are still there are brought up to date.
+      // Rows that move cannot be clicked. One that was live and is no longer found may have ended in any way.
       const isHeld = shown?.length > 0 && list.matches(":hover");
-      shown = isHeld ? shown.map((old) => queries.find((query) => query.id === old.id) ?? old) : queries;
-      fill(status, isHeld ? "Held still under the pointer" : "Live, newest first");
-      const focused = list.contains(document.activeElement) && document.activeElement.hash;
+      const gone = (old) => (isLive(old) ? { ...old, state: "Left the list" } : old);
+      const now = (old) => queries.find((query) => query.id === old.id) ?? gone(old);
+      shown = isHeld ? shown.map(now) : queries;
+      const live = queries.length < LISTED_MAX ? "Live, newest first" : `Only the newest ${LISTED_MAX}`;
+      fill(status, isHeld ? "Held still under the pointer" : live);
       fill(list, shown.length ? table(HEADINGS, shown.map(row)) : html("p.empty", "No such queries lately."));
-      if (focused) list.querySelector(`a[href="${focused}"]`)?.focus({ preventScroll: true });
     });
   };
   const choice = ([kind, label]) => {

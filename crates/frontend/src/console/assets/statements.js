@@ -10,7 +10,7 @@ const named = (application) => application || "(no name)";
 
 export function statementsPage(main, signal, item) {
   // After a colon, so that the application without a name can be chosen too.
-  const chosen = item ? decodeURIComponent(item.slice(1)) : null;
+  const chosen = item ? new URLSearchParams(`name=${item.slice(1)}`).get("name") : null;
   const [applications, statements] = [0, 1].map(() => html("section.card.flush.scroll.queries"));
   const note = html("span.muted.end", "The last 15 to 30 minutes, with most time in all first");
   const everything = chosen !== null && html("a.end", { href: "#/statements" }, "Show all");
@@ -42,11 +42,12 @@ function statementRow(group) {
   return [names(group.applications.map(named), 2), link, ...counts(group)];
 }
 
+/** Percentiles are within 5%, and the slowest is exact. */
 const counts = (group) => [
   count(group.runs),
   group.failed > 0 && html("span.tag.warn", count(group.failed)),
-  time(group.p50_us),
-  html(group.p95_us >= 1e6 ? "b" : "span", time(group.p95_us)),
+  time(Math.min(group.p50_us, group.slowest_us)),
+  html(group.p95_us >= 1e6 ? "b" : "span", time(Math.min(group.p95_us, group.slowest_us))),
   time(group.slowest_us),
   time(group.total_us),
   time(group.cpu_us),

@@ -7,6 +7,8 @@ import { bytes, count, plural } from "./format.js";
 const HEADINGS = ["Table", "Owner", ["Rows"], ["Size"], "Buckets", "Partitions", ["Skew"], "Buckets by size"];
 /** A bucket this many times the mean holds its table's queries up. */
 const SKEWED = 3;
+/** A smaller one holds nothing up. */
+const SKEWED_BYTES_MIN = 16 << 20;
 
 export function tablesPage(main, signal) {
   const list = html("section.card.flush.scroll.tables");
@@ -22,7 +24,8 @@ function row(each) {
   const [largest] = each.bucket_bytes;
   const skew = (largest * each.buckets) / each.bytes;
   const hasSkew = each.buckets > 1 && each.bytes > 0;
-  const title = `Bucket ${each.largest_bucket} has ${bytes(largest)}, which is so many times the mean`;
+  const title = `The largest bucket has ${bytes(largest)}, which is so many times the mean`;
+  const isSkewed = skew >= SKEWED && largest >= SKEWED_BYTES_MIN;
   const bar = (size) => html("i", { style: { height: percent(size / largest) } });
   return [
     html("b", each.name),
@@ -31,7 +34,10 @@ function row(each) {
     bytes(each.bytes),
     buckets(each),
     each.partitions && partitions(each.partitions),
-    hasSkew && html(skew >= SKEWED ? "span.tag.warn" : "span", { title }, `${skew.toFixed(1)}×`),
+    hasSkew && [
+      html(isSkewed ? "span.tag.warn" : "span", { title }, `${skew.toFixed(1)}×`),
+      html("span.muted", ` in bucket ${each.largest_bucket}`),
+    ],
     hasSkew && html("div.sizes", each.bucket_bytes.map(bar)),
   ];
 }
