@@ -17,7 +17,8 @@ const HOSTS_PER_SUBNET: u16 = 250;
 const CATALOG_FIRST_HOST: u8 = 201;
 /// Below the range from which Linux draws ports for outgoing connections, even where that is set to begin at
 /// 16,384, so a node that restarts finds its own still free.
-const PORTS: Range<u16> = 10_000..16_000;
+/// Browsers refuse 10080.
+const PORTS: Range<u16> = 10_081..16_000;
 
 /// Each cluster has its own 127.B.0.0/16 and each node one address in that. All nodes use the same ports.
 #[derive(Clone, Copy, Serialize, Deserialize)]
