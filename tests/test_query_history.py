@@ -2,7 +2,7 @@
 
 import subprocess
 
-from cluster import ask, fill, settings, wait_until
+from cluster import ask, fill, settings, total, wait_until
 
 TAGGED = "SELECT {} FROM system.query_history WHERE application_name = %s ORDER BY started_at"
 
@@ -34,9 +34,9 @@ def test_a_write_has_the_outcome_of_its_transaction(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY)")
     with cluster.connect(application_name="feed") as db:
-        db.execute("INSERT INTO t VALUES (1), (2)")
+        db.execute("INSERT INTO t SELECT generate_series(1, 2)")
         assert ask(db, "INSERT INTO t VALUES (1)") == "23505"
-        db.execute("BEGIN; INSERT INTO t VALUES (3); DELETE FROM t")
+        db.execute("BEGIN; INSERT INTO t SELECT 3; DELETE FROM t")
         assert len(history(cluster, "id", "feed")) == 2
         db.execute("ROLLBACK")
     assert history(cluster, "sqlstate, rows", "feed") == [(None, 2), ("23505", 0), ("57014", 0), ("57014", 0)]
@@ -66,7 +66,7 @@ def test_without_its_workers_nothing_else_fails_and_its_rows_come_later_and_once
         worker.kill()
     with cluster.connect(application_name="meanwhile") as db:
         for k in range(5):
-            db.execute("INSERT INTO t VALUES (%s)", [k])
+            db.execute("INSERT INTO t SELECT %s::int", [k])
             ask(cluster.connect(), "SELECT count(*) FROM system.query_history")
         wait_until(lambda: "cannot write the history" in cluster.coordinators[0].log.read_text(), "a failure", 120)
     for worker in holders[:2]:
@@ -77,6 +77,7 @@ def test_without_its_workers_nothing_else_fails_and_its_rows_come_later_and_once
 def test_it_is_in_no_list_of_tables_no_dump_and_no_backup(start_cluster, tmp_path):
     cluster, target = start_cluster(workers=1), start_cluster(workers=1)
     fill(cluster)
+    total(cluster)
     lists = "SELECT table_name FROM system.replicas UNION SELECT table_name FROM system.storage"
     before = cluster.sql(lists)
     assert cluster.sql("SELECT count(*) > 0 FROM system.query_history") == [(True,)]
@@ -105,4 +106,5 @@ def test_an_admin_may_empty_it_or_change_its_retention_but_not_its_columns(start
 def test_it_can_be_switched_off(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(coordinator="query-history=false"))
     fill(cluster)
+    total(cluster)
     assert cluster.sql("SELECT count(*) FROM system.query_history") == [(0,)]

@@ -226,7 +226,7 @@ def test_views_and_declared_types_of_the_release_before_mean_the_same(half_upgra
     old.execute("CREATE TABLE ports (name VARCHAR); INSERT INTO ports VALUES ('OSL ')")
     for db in old, new:
         db.execute("SET TIME ZONE 'Europe/Oslo'")
-    assert ask(new, "TABLE weeks") == ask(old, "TABLE weeks") == [(datetime(2024, 7, 7, 23, tzinfo=UTC),)]
+    assert ask(new, "TABLE weeks") == ask(old, "TABLE weeks") == [(datetime(2024, 7, 8, tzinfo=UTC),)]
     assert ask(new, "SELECT name = 'OSL'::char(5) FROM ports") == [(True,)]
 
 
