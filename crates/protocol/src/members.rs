@@ -119,10 +119,10 @@ pub struct DesiredTable {
     /// which it may drop once that has been out of use for a while.
     pub replicas: Vec<DesiredReplica>,
     /// Oldest first. Their heads must stay readable.
-    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    #[serde(default)]
     pub images: Arc<[crate::snapshots::DesiredImage]>,
     /// It has been dropped, and stays only for its images.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_only_saved: bool,
     /// How many times snapshots have let go of rows that were purged earlier.
     #[serde(default)]
