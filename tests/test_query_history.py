@@ -57,19 +57,23 @@ def test_it_outlives_coordinators(start_cluster):
 
 def test_without_its_workers_nothing_else_fails_and_its_rows_come_later_and_once(start_cluster):
     cluster = start_cluster(workers=9)
-    cluster.sql("SELECT count(*) FROM system.query_history")
-    cluster.sql("SELECT count(*) FROM system.query_history")
-    holders = [worker for worker in cluster.workers if worker.metric("berth_segments") > 0]
+
+    def two_readers():
+        cluster.sql("SET berth.replica_choice = random; SELECT id FROM system.query_history")
+        readers = [worker for worker in cluster.workers if worker.metric("berth_scanned_rows_total") > 0]
+        return len(readers) >= 2 and readers[:2]
+
+    holders = wait_until(two_readers, "two of its replicas to be read")
     wait_until(lambda: len(cluster.sql("TABLE system.keepers")) == 5, "keepers")
     cluster.sql("CREATE TABLE t (k INT) WITH (buckets = 1, replicas = 7)")
-    for worker in holders[:2]:
+    for worker in holders:
         worker.kill()
     with cluster.connect(application_name="meanwhile") as db:
         for k in range(5):
             db.execute("INSERT INTO t SELECT %s::int", [k])
             ask(cluster.connect(), "SELECT count(*) FROM system.query_history")
         wait_until(lambda: "cannot write the history" in cluster.coordinators[0].log.read_text(), "a failure", 120)
-    for worker in holders[:2]:
+    for worker in holders:
         worker.start()
     wait_until(lambda: history(cluster, "state", "meanwhile") == [("finished",)] * 5, "the rows", 60)
 

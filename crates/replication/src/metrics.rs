@@ -38,8 +38,11 @@ impl Replicas {
         self.store.disk_load()
     }
 
+    /// It counts the replicas that `system.replicas` lists.
     pub fn usage(&self) -> berth_storage::Usage {
-        self.store.usage()
+        let current = self.current.borrow().clone();
+        let tables = current.iter().flat_map(|it| &it.desired_state.tables).map(|desired| &desired.table);
+        self.store.usage_without(&Vec::from_iter(tables.filter(|it| it.is_system()).map(|it| it.id)))
     }
 }
 
@@ -49,7 +52,7 @@ impl Collector for Metrics {
         let (usage, disk, counters) = (replicas.usage(), replicas.disk_load(), &replicas.counters);
         let indexing = *counters.indexing.lock();
         let gauges = [
-            ("berth_replicas", "Replicas held, read replicas too", usage.replicas),
+            ("berth_replicas", "Replicas of users' tables held, read replicas too", usage.replicas),
             (
                 "berth_replicas_lagging",
                 "Assigned replicas that cannot be served yet",

@@ -515,6 +515,11 @@ impl Store {
     }
 
     pub fn usage(&self) -> Usage {
+        self.usage_without(&[])
+    }
+
+    /// The replicas, links and segments of those tables are not counted, but their bytes are.
+    pub fn usage_without(&self, tables: &[berth_types::TableId]) -> Usage {
         let ((files, file_bytes), pack_bytes) = (self.log.files.usage(), self.log.bytes());
         let mut usage = Usage {
             files,
@@ -531,7 +536,7 @@ impl Store {
             merges: self.merges.load(Relaxed),
             ..Usage::default()
         };
-        for replica in self.replicas.read().values() {
+        for (_, replica) in self.replicas.read().iter().filter(|(key, _)| !tables.contains(&key.table)) {
             usage.replicas += 1;
             usage.links += replica.entries.len() as u64;
             usage.segments += replica.segments.len() as u64;
