@@ -5,5 +5,5 @@ SELECT c.relname || ' ' || c.oid || ' ' || string_agg(a.attname || ':' || t.typn
 FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 JOIN pg_type t ON t.oid = a.atttypid
 WHERE c.relnamespace = 'pg_catalog'::regnamespace AND (c.relkind = 'r' OR c.relname IN (
   'pg_indexes', 'pg_matviews', 'pg_replication_slots', 'pg_roles', 'pg_seclabels', 'pg_settings', 'pg_stat_activity',
-  'pg_stat_gssapi', 'pg_stat_user_tables', 'pg_tables', 'pg_user', 'pg_user_mappings', 'pg_views'))
+  'pg_stat_gssapi', 'pg_stat_user_tables', 'pg_tables', 'pg_user', 'pg_user_mappings', 'pg_views', 'pg_policies'))
 GROUP BY c.relname, c.oid ORDER BY c.relname;

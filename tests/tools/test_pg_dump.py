@@ -31,6 +31,36 @@ def test_what_is_dumped_can_be_restored(cluster, url, run, tmp_path):
     assert cluster.sql("SELECT n FROM dumped.a_count") == [(2,)]
 
 
+def test_policies_are_dumped_and_give_no_partial_dump(cluster, url, run, tmp_path):
+    cluster.sql(
+        """CREATE USER "Clerk" PASSWORD 'p'; CREATE SCHEMA kept; CREATE TABLE kept.t (k INTEGER, owner TEXT);
+           CREATE TABLE kept.open AS SELECT 2 AS k; INSERT INTO kept.t VALUES (1, 'Clerk'), (2, 'Clerk'), (2, '');
+           ALTER TABLE kept.t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+           CREATE POLICY own ON kept.t TO "Clerk" USING (owner = current_user) WITH CHECK (k > 0);
+           CREATE POLICY listed ON kept.t AS RESTRICTIVE FOR SELECT USING (k IN (SELECT k FROM kept.open));
+           ALTER TABLE kept.t RENAME owner TO author; ALTER TABLE kept.t RENAME TO notes"""
+    )
+    state = [
+        "TABLE pg_policies ORDER BY 3",
+        "SELECT relrowsecurity, relforcerowsecurity FROM pg_class ORDER BY relname",
+    ]
+    before = [cluster.sql(sql) for sql in state]
+    run("pg_dump", url, "--schema=kept", "--file", tmp_path / "dump.sql")
+    cluster.sql("DROP SCHEMA kept CASCADE")
+    run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
+    assert [cluster.sql(sql) for sql in state] == before
+    described = subprocess.run(["psql", url, "-c", r"\d kept.notes"], capture_output=True, text=True)
+    assert 'POLICY "listed" AS RESTRICTIVE FOR SELECT' in described.stdout, described.stderr
+
+    cluster.sql('GRANT pg_read_all_data TO "Clerk"')
+    as_clerk = psycopg.conninfo.make_conninfo(url, user="Clerk", password="p")
+    with psycopg.connect(as_clerk) as clerk:
+        assert ask(clerk, "TABLE kept.notes") == [(2, "Clerk")]
+    dumped = subprocess.run(["pg_dump", as_clerk, "--schema=kept"], capture_output=True, text=True)
+    assert dumped.returncode != 0 and "row-level security" in dumped.stderr
+    cluster.sql('DROP SCHEMA kept CASCADE; DROP ROLE "Clerk"')
+
+
 def test_an_array_of_decimals_is_dumped_with_its_scale(cluster, url, run, tmp_path):
     cluster.sql("CREATE SCHEMA fx; CREATE TABLE fx.rates (k INTEGER, many DECIMAL(30,25)[])")
     run("pg_dump", url, "--schema=fx", "--file", tmp_path / "dump.sql")

@@ -6,7 +6,7 @@ use berth_types::{Code, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::Deserialize;
 
-use crate::format::{FORMAT, Manifest, hash_of};
+use crate::format::{FORMAT_MAX, Manifest, hash_of};
 use crate::repository::Repository;
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -101,9 +101,9 @@ pub(crate) async fn read_manifest(repository: &Repository, backup: &str) -> Resu
     }
     let unknown = |cause: String| Code::Unsupported.error(format!("{cause}: restore it with a later build"));
     match serde_json::from_slice(&bytes) {
-        Ok(Versioned { format: 1..=FORMAT }) => {
+        Ok(Versioned { format: 1..=FORMAT_MAX }) => {
             serde_json::from_slice(&bytes).map_err(|error| unknown(error.to_string()))
         }
-        _ => Err(unknown(format!("it is not in a format up to {FORMAT}"))),
+        _ => Err(unknown(format!("it is not in a format up to {FORMAT_MAX}"))),
     }
 }

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Format 1 had neither labels nor markers.
 pub(crate) const FORMAT: u32 = 2;
+/// For a manifest that an earlier build must refuse: it would restore the grants without what limits them.
+pub(crate) const FORMAT_MAX: u32 = 3;
 /// Of a BLAKE3 hash, in a name.
 const HASH_BYTES: usize = 14;
 
@@ -29,6 +31,8 @@ pub(crate) struct Manifest {
     pub role_settings: berth_catalog::RoleSettings,
     #[serde(default)]
     pub database_acl: Acl,
+    #[serde(default)]
+    pub places: BTreeMap<String, berth_catalog::Grants>,
     /// Oldest first.
     #[serde(default)]
     pub labels: Vec<Label>,

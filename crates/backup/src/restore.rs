@@ -171,6 +171,17 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
         let set = |(name, value)| AccessEdit::RoleSetting { role: role.clone(), name, value: Some(value) };
         edits.extend(settings.clone().into_iter().map(set).map(Edit::Access));
     }
+    for (place, grants) in
+        manifest.places.iter().filter(|(place, _)| !present.access.places.contains_key(*place))
+    {
+        let grant = |(grantee, privileges)| AccessEdit::GrantOnPlace {
+            place: place.clone(),
+            grantee,
+            privileges,
+            is_granted: true,
+        };
+        edits.extend(grants.clone().into_iter().map(grant).map(Edit::Access));
+    }
     let mut acls = vec![(Object::Database, &manifest.database_acl)];
     for SavedSchema { name, comment, acl } in &manifest.schemas {
         if !present.has_schema(name) {

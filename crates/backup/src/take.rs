@@ -7,7 +7,7 @@ use berth_types::{Bucket, Head, PUBLIC, Result, TableState};
 
 use crate::Report;
 use crate::dispatch::{Dispatch, Need, Stragglers};
-use crate::format::{FORMAT, Manifest, SavedSchema, SavedTable, hash_of, json};
+use crate::format::{FORMAT, FORMAT_MAX, Manifest, SavedSchema, SavedTable, hash_of, json};
 use crate::repository::Repository;
 
 /// Dropping the future leaves an unfinished backup, whose files the next one need not copy.
@@ -60,8 +60,11 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         comment,
         acl: snapshot.access.schema(name).clone(),
     };
+    let has_limits = tables.iter().any(|saved| saved.acl.row_security.is_some())
+        || snapshot.access.roles.values().any(|role| role.has_later_options());
     Manifest {
-        format: FORMAT,
+        format: if has_limits { FORMAT_MAX } else { FORMAT },
+        places: snapshot.access.places.clone(),
         cluster: snapshot.cluster.to_string(),
         version: snapshot.version,
         tables,

@@ -6,7 +6,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use berth_sql::change::{Batching, Change};
 use berth_sql::optimise::Optimiser;
 use berth_sql::planning_error;
-use berth_types::{Binding, Result, Table, encoded_schema};
+use berth_types::{Binding, ColumnsRead, Result, Table, encoded_schema};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
@@ -34,6 +34,16 @@ pub struct Bound {
     pub bindings: Vec<Binding>,
     /// The plan is wrong once a table has one of these keys.
     pub passed_over: Vec<String>,
+    pub reads: Reads,
+}
+
+/// What the rights to a plan depend on, beside its tables.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Reads {
+    /// A table that is in none of these is taken to be read whole.
+    pub columns: Vec<ColumnsRead>,
+    /// See [`Uses::reads_actor`](bind::Uses::reads_actor).
+    pub has_actor: bool,
 }
 
 /// What a statement takes and gives.
@@ -117,6 +127,7 @@ pub fn plan_bound(
         change,
         bindings: uses.bindings,
         passed_over: uses.passed_over,
+        reads: Reads { columns: uses.columns.into_iter().collect(), has_actor: uses.reads_actor },
     })
 }
 

@@ -1,4 +1,4 @@
-//! What the catalog keeps of a view or a default: SQL that is [printed](crate::print) from its bound tree, so that no
+//! What the catalog keeps of a view, a default or a policy: SQL that is [printed](crate::print) from its bound tree, so that no
 //! session and no later build reads it otherwise, and the tables and columns that it depends on.
 
 use std::collections::{BTreeMap, HashSet};
@@ -7,9 +7,12 @@ use std::sync::Arc;
 use berth_sql::Tables;
 use berth_sql::literals::Zone;
 use berth_sql::optimise::Optimiser;
-use berth_types::{Binding, Column, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, View};
+use berth_types::{
+    Binding, Code, Column, PlainSource, PlainView, PolicyCondition, Result, SeenColumn, StoredSql, Table,
+    View,
+};
 
-use crate::bind::{Environment, Uses, definitions};
+use crate::bind::{Environment, Uses, definitions, policies};
 use crate::lower::lower;
 use crate::parse::{for_script, with_statement, with_tokens_replaced};
 use crate::tree::{Query, Relation, Source};
@@ -27,9 +30,7 @@ pub fn new_view(
     let sql = &if is_upgraded { sql.to_owned() } else { for_script(sql)? };
     with_statement(sql, |statement| {
         let bound = definitions::new_view(&statement, replaced, environment)?;
-        // What Berth cannot run is refused now, and not at each reading.
-        let optimiser = Optimiser::new(&environment.zone, environment.times);
-        lower(&bound.query, &[], usize::MAX, &optimiser).map_err(berth_sql::planning_error)?;
+        check_runs(&bound.query, environment)?;
         if !is_upgraded {
             let sql = as_written(sql, &bound.uses)?;
             return Ok(PlainView {
@@ -57,8 +58,36 @@ pub fn new_default(column: &Column, environment: &Environment, is_upgraded: bool
     }
 }
 
+/// A condition of a policy on the table with this key, by the names that tables and columns have now.
+pub fn policy_condition(
+    text: policies::Text,
+    key: &str,
+    environment: &Environment,
+) -> Result<PolicyCondition> {
+    let (tables, state) = (environment.tables, &environment.tables[key]);
+    let (query, condition) = policies::as_query(text, state, environment)?;
+    check_runs(&query, environment)?;
+    let relations = own_relations(&query);
+    let (sql, alias) = print::condition(&query, relations[0], &condition)?;
+    let columns = sources(&query, bindings(&relations[..1]), tables).remove(0).columns;
+    let stored =
+        PolicyCondition { sql, alias, columns, sources: sources(&query, bindings(&relations[1..]), tables) };
+    policies::as_query(policies::Text::Stored(&stored), state, environment)?;
+    Ok(stored)
+}
+
+/// What Berth cannot run is refused now, and not at each reading.
+fn check_runs(query: &Query, environment: &Environment) -> Result<()> {
+    let optimiser = Optimiser::new(&environment.zone, environment.times);
+    lower(query, &[], usize::MAX, &optimiser).map(drop).map_err(berth_sql::planning_error)
+}
+
 /// While an earlier build may have to read it. Its instants get offsets, or each reader would take them in its own zone.
 fn as_written(sql: &str, uses: &Uses) -> Result<String> {
+    if uses.reads_actor {
+        return Err(Code::Unsupported
+            .error("current_user cannot be stored until the cluster's upgrade is over: run FINISH UPGRADE"));
+    }
     with_tokens_replaced(sql, |start| uses.instants.get(&start).map(print::quoted))
 }
 
@@ -112,18 +141,22 @@ pub fn with_plan<T>(
 
 /// Fails unless the text can be read again: it is longer than what was written, and may pass a limit.
 fn printed(query: &Query, form: StoredSql, tables: &Tables) -> Result<PlainView> {
-    let named = own_relations(query)
-        .into_iter()
-        .filter_map(table_of)
-        .map(|table| (&table.name, print::name_of(table)));
-    let bindings =
-        BTreeMap::from_iter(named).into_iter().map(|(key, written)| Binding { written, key: key.clone() });
     let view = PlainView {
         sql: form.mark(&print::query(query)?),
-        sources: sources(query, bindings.collect(), tables),
+        sources: sources(query, bindings(&own_relations(query)), tables),
     };
     definitions::plain_view(&Table::default(), &view, &Environment::new(tables))?;
     Ok(view)
+}
+
+/// Those of printed SQL.
+fn bindings(relations: &[&Relation]) -> Vec<Binding> {
+    let named =
+        relations.iter().filter_map(|it| table_of(it)).map(|table| (&table.name, print::name_of(table)));
+    BTreeMap::from_iter(named)
+        .into_iter()
+        .map(|(key, written)| Binding { written, key: key.clone() })
+        .collect()
 }
 
 fn sources(query: &Query, bindings: Vec<Binding>, tables: &Tables) -> Vec<PlainSource> {

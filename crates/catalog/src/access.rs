@@ -16,8 +16,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::BitOr;
+use std::sync::Arc;
 
-use berth_types::{PUBLIC, ShareLimit, ShareLimits, TableId};
+use berth_types::{PUBLIC, Policy, RowSecurity, ShareLimit, ShareLimits, TableId};
 use serde::{Deserialize, Serialize};
 
 /// As a grantee, every role.
@@ -68,7 +69,7 @@ pub struct Role {
 /// Who has logged in as a role of the catalog.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Principal {
-    pub name: std::sync::Arc<str>,
+    pub name: Arc<str>,
     pub id: u32,
 }
 
@@ -88,6 +89,12 @@ pub struct Acl {
     pub grants: Grants,
     /// Of a schema: what is granted on each new table, by the name of whoever creates that.
     pub defaults: BTreeMap<String, Grants>,
+    /// Of a table or a view, by position. They add to `grants`.
+    #[serde(default)]
+    pub columns: BTreeMap<usize, Grants>,
+    /// Of a table. It is here so that it goes wherever the grants do: through TRUNCATE, the recycle bin and backups.
+    #[serde(default)]
+    pub row_security: Option<Arc<RowSecurity>>,
 }
 
 /// By grantee.
@@ -145,6 +152,25 @@ pub enum AccessEdit {
         grantee: String,
         privileges: Privileges,
         is_granted: bool,
+    },
+    GrantOnColumns {
+        table: TableId,
+        columns: BTreeSet<usize>,
+        grantee: String,
+        privileges: Privileges,
+        is_granted: bool,
+    },
+    /// `None` leaves a switch as it is.
+    RowSecurity {
+        table: TableId,
+        is_enabled: Option<bool>,
+        is_forced: Option<bool>,
+    },
+    /// Without a policy, it drops the one of that name.
+    Policy {
+        table: TableId,
+        name: String,
+        policy: Option<Policy>,
     },
 }
 
@@ -258,7 +284,13 @@ impl Access {
     }
 }
 
-static ADMINS_ONLY: Acl = Acl { owner: None, grants: Grants::new(), defaults: BTreeMap::new() };
+static ADMINS_ONLY: Acl = Acl {
+    owner: None,
+    grants: Grants::new(),
+    defaults: BTreeMap::new(),
+    columns: BTreeMap::new(),
+    row_security: None,
+};
 static OPEN_TO_USE: std::sync::LazyLock<Acl> = std::sync::LazyLock::new(|| Acl {
     grants: Grants::from([(EVERYONE.to_owned(), Privileges::USAGE)]),
     ..Acl::default()

@@ -85,7 +85,12 @@ fn needed_by_edit(edit: &Edit) -> u32 {
             role.apply(change);
             if role.has_later_options() { FINE_RIGHTS_SINCE_FEATURE_VERSION } else { FEATURE_VERSION_MIN }
         }
-        Edit::Access(AccessEdit::GrantOnPlace { .. }) => FINE_RIGHTS_SINCE_FEATURE_VERSION,
+        Edit::Access(
+            AccessEdit::GrantOnPlace { .. }
+            | AccessEdit::GrantOnColumns { .. }
+            | AccessEdit::RowSecurity { .. }
+            | AccessEdit::Policy { .. },
+        ) => FINE_RIGHTS_SINCE_FEATURE_VERSION,
         Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
 }
@@ -132,6 +137,22 @@ mod tests {
                 [false, true]
             );
         }
+    }
+
+    #[test]
+    fn rights_that_the_release_before_would_pass_over_wait_too() {
+        let (table, role) = (berth_types::TableId(1), |change| AccessEdit::AlterRole("ann".into(), change));
+        let is_taken = |edit: &AccessEdit| {
+            [5, 6].map(|version| cluster(version, 6).check_features_of(&[Edit::Access(edit.clone())]).is_ok())
+        };
+        let later = [
+            AccessEdit::RowSecurity { table, is_enabled: Some(true), is_forced: None },
+            AccessEdit::Policy { table, name: "own".into(), policy: None },
+            role(crate::RoleChange { valid_until_us: Some(1), ..Default::default() }),
+            role(crate::RoleChange { connection_limit: Some(0), ..Default::default() }),
+        ];
+        later.iter().for_each(|edit| assert_eq!(is_taken(edit), [false, true], "{edit:?}"));
+        assert_eq!(is_taken(&role(Role::default().as_change())), [true, true]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Code, Error, RelationKind, Result, TableId};
+use berth_types::{Code, Error, RelationKind, Result, RowSecurity, TableId};
 
 use crate::Snapshot;
 use crate::access::{Access, AccessEdit, Acl, EVERYONE, Grants, Object, Privileges, READ_ALL_DATA, Role};
@@ -36,7 +36,13 @@ impl Snapshot {
                         *privileges,
                         *is_granted,
                     ),
-                    None => grant(&mut acl.grants, grantee, *privileges, *is_granted),
+                    None => {
+                        grant(&mut acl.grants, grantee, *privileges, *is_granted);
+                        // As in PostgreSQL, what is revoked on a table is revoked on its columns too.
+                        for grants in acl.columns.values_mut().filter(|_| !is_granted) {
+                            grant(grants, grantee, *privileges, false);
+                        }
+                    }
                 })
             }
             AccessEdit::GrantOnPlace { place, grantee, privileges, is_granted } => {
@@ -44,6 +50,27 @@ impl Snapshot {
                 let places = &mut self.access_mut().places;
                 grant(places.entry(place.clone()).or_default(), grantee, *privileges, *is_granted);
                 places.retain(|_, grants| !grants.is_empty());
+            }
+            AccessEdit::GrantOnColumns { table, columns, grantee, privileges, is_granted } => {
+                self.access.check_grantee(grantee)?;
+                self.change_acl(&Object::Table(*table), |acl| {
+                    for column in columns {
+                        grant(acl.columns.entry(*column).or_default(), grantee, *privileges, *is_granted);
+                    }
+                })
+            }
+            AccessEdit::RowSecurity { table, is_enabled, is_forced } => {
+                self.change_row_security(*table, |it| {
+                    it.is_enabled = is_enabled.unwrap_or(it.is_enabled);
+                    it.is_forced = is_forced.unwrap_or(it.is_forced);
+                })
+            }
+            AccessEdit::Policy { table, name, policy: Some(policy) } => {
+                policy.roles.iter().try_for_each(|role| self.access.check_grantee(role))?;
+                self.change_row_security(*table, |it| _ = it.policies.insert(name.clone(), policy.clone()))
+            }
+            AccessEdit::Policy { table, name, policy: None } => {
+                self.change_row_security(*table, |it| _ = it.policies.remove(name))
             }
             AccessEdit::Owner { object, owner } => {
                 owner.iter().try_for_each(|owner| self.access.check_role(owner))?;
@@ -95,10 +122,18 @@ impl Snapshot {
         Arc::make_mut(&mut self.access)
     }
 
+    pub(crate) fn change_row_security(&mut self, table: TableId, change: impl FnOnce(&mut RowSecurity)) {
+        self.change_acl(&Object::Table(table), |acl| {
+            change(Arc::make_mut(acl.row_security.get_or_insert_default()));
+            acl.row_security.take_if(|it| **it == RowSecurity::default());
+        })
+    }
+
     /// Of an object that is gone, there is nothing to change.
     fn change_acl(&mut self, object: &Object, change: impl FnOnce(&mut Acl)) {
         let mut acl = self.access.acl(object).clone();
         change(&mut acl);
+        acl.columns.retain(|_, grants| !grants.is_empty());
         match object {
             Object::Database => self.access_mut().database = acl,
             Object::Schema(name) if self.has_schema(name) => {
@@ -123,6 +158,15 @@ impl Snapshot {
             return Err(Code::DependentObjects.error(format!(
                 "role {name} cannot be dropped, since it owns {owned}: use REASSIGN OWNED, or drop that"
             )));
+        }
+        // Its members would lose a restrictive policy unnoticed.
+        for (table, security) in self.tables_with_policies() {
+            if let Some((policy, _)) = security.policies.iter().find(|(_, it)| it.roles.contains(name)) {
+                return Err(Code::DependentObjects.error(format!(
+                    "role {name} cannot be dropped, since policy {policy} of table {} names it: alter or drop that",
+                    table.name
+                )));
+            }
         }
         let dropped = self.retained.values().filter_map(|table| Some(&table.dropped.as_ref()?.1.table));
         let orphans = dropped.filter(|table| {
@@ -191,8 +235,14 @@ impl Access {
 impl Acl {
     fn retain_roles(&mut self, is_kept: impl Fn(&str) -> bool) {
         self.owner.take_if(|owner| !is_kept(owner));
-        for grants in self.defaults.values_mut().chain([&mut self.grants]) {
+        for grants in self.defaults.values_mut().chain(self.columns.values_mut()).chain([&mut self.grants]) {
             grants.retain(|grantee, _| is_kept(grantee));
+        }
+        if let Some(security) = &mut self.row_security {
+            Arc::make_mut(security).policies.retain(|_, policy| {
+                policy.roles.retain(|role| is_kept(role));
+                !policy.roles.is_empty()
+            });
         }
     }
 }

@@ -51,6 +51,7 @@ mod lost_and_found;
 mod marks;
 mod names;
 mod pins;
+mod policies;
 mod premises;
 mod publisher;
 mod purges;
@@ -73,8 +74,8 @@ mod views;
 mod zones;
 
 pub use access::{
-    Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA, Role, RoleChange,
-    RoleSettings,
+    Access, AccessEdit, Acl, EVERYONE, Grants, Object, Principal, Privileges, READ_ALL_DATA, Role,
+    RoleChange, RoleSettings,
 };
 pub use appender::Condition;
 pub use audit::whole_version;

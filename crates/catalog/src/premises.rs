@@ -309,6 +309,24 @@ impl<'a> Survey<'a> {
             | AccessEdit::DropResourceGroup(_) => (None, [None, None]),
             AccessEdit::RoleSetting { role, .. } => (None, [Some(role), None]),
             AccessEdit::GrantOnPlace { grantee, .. } => (None, [Some(grantee), None]),
+            AccessEdit::GrantOnColumns { table, grantee, .. } => {
+                self.granted.insert(*table);
+                (None, [Some(grantee), None])
+            }
+            AccessEdit::RowSecurity { table, .. } => {
+                self.granted.insert(*table);
+                (None, [None, None])
+            }
+            AccessEdit::Policy { table, policy, .. } => {
+                self.granted.insert(*table);
+                self.premises
+                    .push(Premise::Acl(Object::Table(*table), self.seen[0].access.table(*table).clone()));
+                let Some(policy) = policy else { return };
+                self.roles.extend(policy.roles.iter().cloned());
+                return self.read(
+                    policy.using.iter().chain(&policy.check).flat_map(|it| it.source_keys()).collect(),
+                );
+            }
             AccessEdit::AlterRole(name, _) | AccessEdit::DropRole(name) => (None, [Some(name), None]),
             AccessEdit::Membership { group, member, .. } => (None, [Some(group), Some(member)]),
             AccessEdit::Created { owner, .. } => (None, [owner.as_ref(), None]),
@@ -340,7 +358,13 @@ impl<'a> Survey<'a> {
     /// `table` comes to be in its schema, and to read its sources.
     fn place(&mut self, table: &Table) {
         self.schemas.insert(table.schema_name().to_owned());
-        let mut keys = Vec::from_iter(table.sources());
+        self.read(table.sources().collect());
+    }
+
+    fn read<'k>(&mut self, mut keys: Vec<&'k str>)
+    where
+        'a: 'k,
+    {
         while let Some(key) = keys.pop() {
             if let Some(source) = self.find(|seen| seen.tables.get(key)).map(|state| &state.table)
                 && self.sources.insert(source.id)

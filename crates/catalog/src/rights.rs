@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{Code, Error, PUBLIC, Result, SYSTEM, TEMPORARY, Table, TableId};
+use berth_types::{Code, Error, PUBLIC, PlainSource, Result, SYSTEM, TEMPORARY, Table, TableId, TableState};
 
 use crate::access::{Access, Acl, EVERYONE, Grants, Object, Principal, Privileges, READ_ALL_DATA};
 use crate::{Edit, SchemaEdit, Snapshot};
@@ -33,7 +33,12 @@ impl Snapshot {
         let saw = |table| self.access.rights(principal).is_ok_and(|then| then.sees(table));
         let is_seen = |table| rights.sees(table) && (saw(table) || newest.has_unchanged(table));
         let listed = self.tables.iter().filter(|(_, state)| is_seen(&state.table));
-        seen.tables = listed.map(|(key, state)| (key.clone(), state.clone())).collect();
+        // A table's sizes and ranges tell of its hidden rows too.
+        let shown = |state: &Arc<TableState>| match rights.is_restricted(state.table.id) {
+            true => Arc::new(TableState::empty(state.table.clone())),
+            false => state.clone(),
+        };
+        seen.tables = listed.map(|(key, state)| (key.clone(), shown(state))).collect();
         Ok(Arc::new(seen))
     }
 
@@ -81,6 +86,30 @@ impl Rights<'_> {
         self.roles[1..].iter().copied()
     }
 
+    /// All the names by which a grant or a policy can mean it.
+    pub(crate) fn grantees(&self) -> impl Iterator<Item = &str> {
+        self.roles.iter().copied().chain([EVERYONE])
+    }
+
+    /// Whether the table's policies bind it.
+    pub fn is_restricted(&self, table: TableId) -> bool {
+        let acl = self.access.table(table);
+        acl.row_security.as_ref().is_some_and(|it| it.is_enabled && (it.is_forced || !self.owns_by(acl)))
+            && !self.is_admin
+            && !self.access.roles.get(self.roles[0]).is_some_and(|role| role.bypasses_policies)
+    }
+
+    /// For `what` cannot follow policies.
+    pub fn check_unrestricted(&self, table: &Table, what: &str) -> Result<()> {
+        match self.is_restricted(table.id) {
+            true => Err(Code::Unsupported.error(format!(
+                "{what} is not supported with row-level security, which binds {} in table \"{}\"",
+                self.roles[0], table.name
+            ))),
+            false => Ok(()),
+        }
+    }
+
     pub fn owns(&self, object: &Object) -> bool {
         self.owns_by(self.access.acl(object))
     }
@@ -99,7 +128,7 @@ impl Rights<'_> {
     }
 
     fn among(&self, grants: &Grants) -> Privileges {
-        let own = self.roles.iter().chain(&[EVERYONE]).filter_map(|role| grants.get(*role));
+        let own = self.grantees().filter_map(|role| grants.get(role));
         own.fold(Privileges::NONE, |all, granted| all | *granted)
     }
 
@@ -113,6 +142,32 @@ impl Rights<'_> {
         let of_others =
             if matches!(object, Object::Table(_)) { Privileges::OF_SCHEMAS } else { Privileges::OF_TABLES };
         self.granted(self.access.acl(object)).without(of_others)
+    }
+
+    /// What it has been granted on that column itself.
+    pub fn on_column(&self, table: TableId, position: usize) -> Privileges {
+        self.access.table(table).columns.get(&position).map_or(Privileges::NONE, |grants| self.among(grants))
+    }
+
+    /// It needs one privilege on the table, or on each of `columns`. If there are none, any column will do.
+    pub fn check_columns(&self, table: &Table, needed: Privileges, columns: &BTreeSet<usize>) -> Result<()> {
+        let has = |position| self.on_column(table.id, position).contains(needed);
+        self.check_named_by_a_view(table, needed).or_else(|refusal| match columns.is_empty() {
+            true if table.visible_columns().any(|(position, _)| has(position)) => Ok(()),
+            false if columns.iter().all(|position| has(*position)) => Ok(()),
+            _ => Err(refusal),
+        })
+    }
+
+    /// To write a view or a policy, it must be able to read what that reads.
+    pub fn check_plain_sources(&self, sources: &[PlainSource], tables: &Snapshot) -> Result<()> {
+        for source in sources {
+            let Some(state) = tables.tables.get(&source.binding.key) else { continue };
+            let read = source.columns.iter().filter(|seen| seen.read_as.is_some()).map(|seen| seen.position);
+            self.check_table(&state.table, Privileges::NONE)?;
+            self.check_columns(&state.table, Privileges::SELECT, &read.collect())?;
+        }
+        Ok(())
     }
 
     pub fn check_schema(&self, schema: &str, needed: Privileges) -> Result<()> {
@@ -161,21 +216,37 @@ impl Rights<'_> {
         checked: &mut BTreeSet<TableId>,
     ) -> Result<()> {
         self.check_table(table, Privileges::SELECT)?;
+        self.check_owners_read(table, tables, checked)
+    }
+
+    /// The same, but for its own right to `table`.
+    pub fn check_owners_read(
+        &self,
+        table: &Table,
+        tables: &Snapshot,
+        checked: &mut BTreeSet<TableId>,
+    ) -> Result<()> {
         let mut open = vec![table];
         while let Some(view) = open.pop() {
             if !checked.insert(view.id) || view.sources().next().is_none() {
                 continue;
             }
-            let owner = self.access.table(view.id).owner.as_ref().map(|owner| self.access.rights_of(owner));
             for source in view.sources().filter_map(|key| Some(&*tables.tables.get(key)?.table)) {
-                let allowed = owner
-                    .iter()
-                    .try_for_each(|owner| owner.check_named_by_a_view(source, Privileges::SELECT));
-                allowed.map_err(|error| error.at(format_args!("{} {}", view.kind(), view.name)))?;
+                self.check_as_owner(view, |owner| {
+                    owner.check_named_by_a_view(source, Privileges::SELECT)?;
+                    view.view.iter().try_for_each(|_| owner.check_unrestricted(source, "a materialized view"))
+                })?;
                 open.push(source);
             }
         }
         Ok(())
+    }
+
+    /// Runs `check` with the rights of the view's owner, unless it is the admins'.
+    pub fn check_as_owner(&self, view: &Table, check: impl FnOnce(&Rights) -> Result<()>) -> Result<()> {
+        let Some(owner) = &self.access.table(view.id).owner else { return Ok(()) };
+        check(&self.access.rights_of(owner))
+            .map_err(|error| error.at(format_args!("{} {}", view.kind(), view.name)))
     }
 
     /// `statement` has all the edits of the edit's statement, and `before` is what they follow. A new table is checked
@@ -205,9 +276,8 @@ impl Rights<'_> {
             Edit::Alter { before: old, after } => {
                 check_move(old, after)?;
                 // A view that is replaced needs what a new one does.
-                let sources = after.sources().filter(|_| after.plain_view != old.plain_view);
-                let mut sources = sources.filter_map(|key| before.tables.get(key));
-                sources.try_for_each(|source| self.check_table(&source.table, Privileges::SELECT))
+                let replacing = after.plain_view.as_ref().filter(|_| after.plain_view != old.plain_view);
+                replacing.map_or(Ok(()), |view| self.check_plain_sources(&view.sources, before))
             }
             Edit::Undrop(new) => {
                 table(&new.id).map_or(Ok(()), |old| self.check_owner(old).and_then(|()| check_place(new)))
@@ -230,7 +300,11 @@ impl Rights<'_> {
 
     /// Whether a table is listed for it.
     pub fn sees(&self, table: &Table) -> bool {
+        let is_open = |(at, grants): (&usize, _)| {
+            table.columns.get(*at).is_some_and(|it| it.is_visible()) && self.among(grants) != Privileges::NONE
+        };
         self.on(&Object::Table(table.id)) != Privileges::NONE
+            || self.access.table(table.id).columns.iter().any(is_open)
     }
 
     /// Any privilege will do.

@@ -132,6 +132,13 @@ impl Snapshot {
                     growth.push((self.charged_for(after), added));
                 }
             }
+            if let Edit::Access(
+                AccessEdit::Policy { table, policy: Some(_), .. }
+                | AccessEdit::GrantOnColumns { table, is_granted: true, .. },
+            ) = edit
+            {
+                growth.push((self.charged_for_id(*table), encoded_bytes(edit)));
+            }
             if let Edit::Schema { name, edit } = edit {
                 let added = match edit {
                     SchemaEdit::Create { temporary_of: None, .. } if !self.has_schema(name) => {
@@ -166,6 +173,9 @@ impl Snapshot {
             let owner = self.unless_admin(self.access.schema(name).owner.as_deref());
             (owner, schema_bytes(name) + schema.comment.as_ref().map_or(0, String::len))
         }));
+        let fine =
+            self.access.tables.iter().filter(|(_, it)| it.row_security.is_some() || !it.columns.is_empty());
+        taken.extend(fine.map(|(&id, acl)| (charged(id), encoded_bytes(&(&acl.columns, &acl.row_security)))));
         taken.extend(growth);
         let require = |counts: &dyn Fn(Option<&str>) -> bool, most: usize, whose: &str| {
             let bytes: usize = taken.iter().filter(|(role, _)| counts(*role)).map(|(_, bytes)| bytes).sum();

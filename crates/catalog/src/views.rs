@@ -29,6 +29,7 @@ impl Snapshot {
     }
 
     pub(crate) fn follow_rename(&mut self, before: &str, renamed: &Table) {
+        self.follow_rename_in_policies(before, renamed);
         for view in Vec::from_iter(self.dependents(before).cloned()) {
             let state = self.tables.get_mut(&view.name).expect("it was just found");
             Arc::make_mut(&mut Arc::make_mut(state).table).follow_rename(before, renamed);
@@ -76,7 +77,7 @@ impl Snapshot {
                 )));
             }
         }
-        Ok(())
+        self.check_policies(edits, &dropped, after)
     }
 
     /// Called after a transaction's edits, which it refuses if they leave a view without what it reads.

@@ -1,11 +1,11 @@
-//! The SQL of plain views and of defaults, which only planner processes read and print.
+//! The SQL of plain views, defaults and policies, which only planner processes read and print.
 
 use std::sync::Arc;
 
 use berth_catalog::Snapshot;
 use berth_planner::{Description, Standalone, Tables};
 use berth_sql::literals::Zone;
-use berth_types::{Code, Column, PlainView, Result, Table};
+use berth_types::{Code, Column, Error, PlainView, PolicyCondition, Result, Table};
 
 use crate::planners::Job;
 use crate::{Coordinator, Settings};
@@ -24,6 +24,40 @@ impl Coordinator {
         let description = self.planners.run(user, &describe, &snapshot.tables).await?.decode()?;
         let define = Job::DefinePlainView { sql: sql.into(), replaced, options, is_upgraded };
         Ok((self.planners.run(user, &define, &snapshot.tables).await?.decode()?, description))
+    }
+
+    /// Checks a new condition of a policy on `table`, and gives what the catalog is to keep.
+    pub async fn define_policy(
+        &self,
+        user: &str,
+        (table, sql): (&Table, &str),
+        settings: &Settings,
+        tables: &Tables,
+    ) -> Result<PolicyCondition> {
+        let (key, options) = (table.name.clone(), settings.planner.clone());
+        let job = Job::DefinePolicy { key, sql: sql.into(), stored: None, options };
+        self.planners
+            .run(user, &job, tables)
+            .await?
+            .decode()
+            .map_err(|error| Error { position: None, ..error })
+    }
+
+    /// A condition of a policy on the table with this key, by the names that things have now. One that lacks something
+    /// stays as it is.
+    pub async fn reprinted_policy(
+        &self,
+        user: &str,
+        key: &str,
+        condition: &Arc<PolicyCondition>,
+        tables: &Tables,
+    ) -> Result<Arc<PolicyCondition>> {
+        let (key, stored) = (key.to_owned(), Some(condition.clone()));
+        let job = Job::DefinePolicy { key, sql: "".into(), stored, options: Default::default() };
+        match self.planners.run(user, &job, tables).await?.decode() {
+            Err(lack) if lack.code == Code::DependentObjects => Ok(condition.clone()),
+            printed => printed,
+        }
     }
 
     /// Checks a column's new default, and gives the text that the catalog is to keep.

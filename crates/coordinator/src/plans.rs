@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use berth_catalog::Snapshot;
+use berth_catalog::{Principal, Snapshot};
 use berth_exec::FragmentPlan;
 use berth_planner::views::Note;
-use berth_planner::{Change, Options, Plan};
+use berth_planner::{Change, Options, Plan, Reads};
 use berth_scheduler::supervisor::Sizes;
 use berth_sql::times::Times;
 use berth_types::{
-    Code, Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId, TableState,
+    Code, Error, FragmentId, Graph, Partitioning, Program, Result, RowRules, Table, TableId, TableState,
 };
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
@@ -52,6 +52,9 @@ pub struct Planned {
     tables: Vec<(Arc<Table>, u64)>,
     /// The keys of those that its statement names itself.
     pub named: Vec<String>,
+    pub reads: Reads,
+    /// The policies that are in it.
+    pub rules: RowRules,
     /// Keys that must stay free.
     passed_over: Vec<String>,
     /// The views that each of those had.
@@ -147,24 +150,32 @@ impl Plans {
         self.planners.run(user, &Job::Export { sql, options }, &snapshot.tables).await?.decode()
     }
 
+    /// With the policies that bind `principal` in the `granting` version.
     pub async fn get(
         &self,
         user: &str,
         source: &Source,
         options: &Options,
         snapshot: Arc<Snapshot>,
+        (principal, granting): (Option<&Principal>, Arc<Snapshot>),
     ) -> Result<Arc<Planned>> {
         options.search_path.check_temporary(|schema| snapshot.has_schema(schema))?;
-        let key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
-        if let Some(planned) = self.cache.get(&key)
-            && planned.is_still_good(&snapshot)
+        let mut key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
+        // Most plans serve everybody. Only one that has policies, or asks for the user, is kept under its actor.
+        if let Some(planned) = [Default::default(), options.actor.clone()].into_iter().find_map(|actor| {
+            key.options.actor = actor;
+            self.cache.get(&key).filter(|it| it.is_valid(&snapshot) && it.obeys(principal, &granting))
+        }) && planned.is_still_good(&snapshot)
             && (planned.period.is_none()
                 || planned.period == options.times.unwrap_or_else(Times::now).period())
         {
             return Ok(planned);
         }
         let mut job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
-        let (plan, awaited) = self.plan(user, &mut job, &snapshot).await?;
+        let tables = job.restrict(&snapshot.tables, |named| {
+            granting.row_rules(principal, named.values().map(|it| &it.table))
+        });
+        let (plan, awaited) = self.plan(user, &mut job, &tables, &snapshot).await?;
         let (shapes, made, from_shapes) = (self.shapes.clone(), self.made.clone(), self.from_shapes.clone());
         let decoding = self.compute.spawn(async move {
             let plan: Plan = plan.decode()?;
@@ -172,7 +183,11 @@ impl Plans {
             from_shapes.inc_by(plan.is_from_shape.into());
             Planned::new(plan, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, ..it })
         });
-        let planned = Arc::new(AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??);
+        let planned = AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??;
+        let planned = Arc::new(Planned { rules: granting.row_rules(principal, planned.tables()), ..planned });
+        if planned.rules.is_empty() && !planned.reads.has_actor {
+            key.options.actor = Default::default();
+        }
         if planned.is_reusable && planned.change.is_none() {
             self.cache.insert(key, planned.clone());
         }
@@ -193,6 +208,7 @@ impl Plans {
             outputs,
             tables,
             named,
+            reads: Reads::default(),
             passed_over,
             change: None,
             reusable: false,
@@ -216,6 +232,8 @@ impl Plans {
             change: query.change.clone(),
             write: Some(write),
             named: query.named.clone(),
+            reads: query.reads.clone(),
+            rules: query.rules.clone(),
             passed_over: query.passed_over.clone(),
             ..self.of_graph(graph, query.tables().cloned().collect(), text, snapshot)?
         })
@@ -226,13 +244,14 @@ impl Plans {
         &self,
         user: &str,
         job: &mut Job,
+        tables: &berth_planner::Tables,
         snapshot: &Snapshot,
     ) -> Result<(Reply, Vec<Compilation>)> {
-        let (tables, mut awaited) = (job.may_name(&snapshot.tables), Vec::new());
+        let mut awaited = Vec::new();
         if let Job::Plan { views, .. } = job {
-            Offered { views: *views, awaited } = self.compilations.offer(snapshot, &tables).await;
+            Offered { views: *views, awaited } = self.compilations.offer(snapshot, tables).await;
         }
-        let reply = self.planners.run(user, job, &tables).await;
+        let reply = self.planners.run(user, job, tables).await;
         let is_too_complex = |error: &Error| matches!(error.code, Code::TooComplex | Code::Internal);
         let has_failed = reply
             .as_ref()
@@ -242,7 +261,7 @@ impl Plans {
             Job::Plan { views, .. } if has_failed && !views.is_empty() => views.clear(),
             _ => return Ok((reply?, awaited)),
         }
-        Ok((self.planners.run(user, job, &tables).await?, awaited))
+        Ok((self.planners.run(user, job, tables).await?, awaited))
     }
 }
 
@@ -276,6 +295,8 @@ impl Planned {
             awaited: Vec::new(),
             notes: plan.notes,
             named: plan.named,
+            reads: plan.reads,
+            rules: RowRules::default(),
             passed_over: plan.passed_over,
             shape: shape(text),
             is_reusable: plan.reusable || plan.period.is_some(),
@@ -342,12 +363,17 @@ impl Planned {
             && !self.passed_over.iter().any(|key| snapshot.tables.contains_key(key))
     }
 
+    /// Whether it has just the policies that `principal`, and the owners of its views, are bound by in that version.
+    pub fn obeys(&self, principal: Option<&Principal>, granting: &Snapshot) -> bool {
+        self.rules == granting.row_rules(principal, self.tables())
+    }
+
+    /// It must be valid in `snapshot`.
     fn is_still_good(&self, snapshot: &Snapshot) -> bool {
         let has_doubled =
             |(table, rows): &(Arc<Table>, u64)| snapshot.tables[&table.name].rows > 2 * rows + 1000;
         let mut views = self.tables.iter().zip(&self.views);
-        self.is_valid(snapshot)
-            && !self.tables.iter().any(has_doubled)
+        !self.tables.iter().any(has_doubled)
             && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
             && self.awaited.iter().all(|compilation| compilation.outcome().is_none())
     }

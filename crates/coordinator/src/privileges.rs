@@ -1,15 +1,19 @@
-//! Checks a plan against its caller's grants. It is done for every run, so one cached plan serves all who may run it.
+//! Checks a plan against its caller's grants and policies. It is done for every run, so one cached plan serves all who may run it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use berth_catalog::{Edit, Pinned, Privileges, Snapshot};
+use berth_catalog::{Edit, Pinned, Privileges, Rights, Snapshot};
 use berth_planner::Options;
-use berth_sql::change::Needs;
-use berth_types::{Code, Error, Result, Table};
+use berth_sql::change::Change;
+use berth_types::{Code, ColumnsRead, Error, Result};
 
 use crate::planners::Job;
 use crate::plans::Planned;
-use crate::{Caller, Coordinator, Settings, Source};
+use crate::{Caller, Coordinator, Mode, Request, Settings, Site, Source};
+
+/// For one run of a statement.
+const PLANS_MAX: usize = 4;
 
 impl Caller {
     /// `planned` is valid in `read`. The grants are those of `newest`, which is the same unless `read` is a
@@ -25,17 +29,31 @@ impl Caller {
 
     fn check_by(&self, planned: &Planned, read: &Snapshot, granting: &Snapshot) -> Result<()> {
         let (rights, mut checked) = (granting.access.rights(&self.principal)?, BTreeSet::new());
-        let target = planned.change.as_ref().map(|change| &change.table);
-        if let Some(change) = &planned.change {
-            rights.check_table(&change.table, privileges(change.needs))?;
+        let target = planned.change.as_ref().map(|change| change.table.id);
+        planned.change.iter().try_for_each(|change| check_change(&rights, change))?;
+        let reads = &planned.reads.columns;
+        for table in planned.tables().filter(|it| Some(it.id) != target && planned.named.contains(&it.name)) {
+            match reads.iter().any(|read| (read.through, read.table) == (None, table.id)) {
+                true => rights.check_table(table, Privileges::NONE)?,
+                false => rights.check_read(table, read, &mut checked)?,
+            }
         }
-        let is_target = |table: &Table| target.is_some_and(|target| target.id == table.id);
-        for table in planned.tables().filter(|table| !is_target(table) && planned.named.contains(&table.name))
-        {
-            rights.check_read(table, read, &mut checked)?;
+        let find = |id| {
+            planned.tables().find(|it| it.id == id).ok_or_else(|| Error::internal("a plan lacks a table"))
+        };
+        for ColumnsRead { through, table, columns } in reads {
+            let table = find(*table)?;
+            let check = |rights: &Rights| rights.check_columns(table, Privileges::SELECT, columns);
+            through.map_or_else(|| check(&rights), |view| rights.check_as_owner(find(view)?, check))?;
+            // The binder has not opened a materialized view.
+            if table.view.is_some() {
+                rights.check_owners_read(table, read, &mut checked)?;
+            }
+            checked.insert(table.id);
         }
-        // The rest should be its views' sources, which are checked already. What no view accounts for is its own read.
-        for table in planned.tables().filter(|table| !is_target(table) || planned.scans(table.id)) {
+        checked.extend(planned.change.iter().filter(|it| it.needs.select).map(|it| it.table.id));
+        // What nothing accounts for is its own read.
+        for table in planned.tables().filter(|it| Some(it.id) != target || planned.scans(it.id)) {
             if !checked.contains(&table.id) {
                 rights.check_read(table, read, &mut checked)?;
             }
@@ -45,6 +63,49 @@ impl Caller {
 }
 
 impl Coordinator {
+    /// `planned`, or if its policies have changed another plan, once the request has been found to be allowed.
+    pub(crate) async fn authorised(
+        &self,
+        request: &Request,
+        mut planned: Arc<Planned>,
+        read: &Arc<Snapshot>,
+    ) -> Result<Arc<Planned>> {
+        for _ in 0..PLANS_MAX {
+            if self.may_run(request, &planned, read).await? {
+                return Ok(planned);
+            }
+            planned = Box::pin(self.planned(request, read.clone())).await?;
+        }
+        Err(Code::Conflict.error("the policies of a table keep changing: try again"))
+    }
+
+    /// False if the plan does not have the policies that are now in force. It fails for any other lack of rights.
+    pub(crate) async fn may_run(
+        &self,
+        request: &Request,
+        planned: &Planned,
+        read: &Arc<Snapshot>,
+    ) -> Result<bool> {
+        // Its owner may change a table's layout, and sees no row by that.
+        if matches!(request.site, Site::Copy { .. }) {
+            return Ok(true);
+        }
+        let newest = match (&request.caller, &request.version) {
+            (Some(_), Some(_)) => {
+                self.catalog.latest().await?.as_edited(&request.edits)?.with_grants_for(read)
+            }
+            _ => read.clone(),
+        };
+        if !planned.obeys(request.principal(), &newest) {
+            return Ok(false);
+        }
+        request.caller.iter().try_for_each(|caller| caller.check(planned, read, &newest))?;
+        if !planned.rules.is_empty() {
+            check_under_policies(request, planned, read, &newest)?;
+        }
+        Ok(true)
+    }
+
     /// Passes on the outcome of planning `source`, unless it is an error that may speak of a table that `caller` does not
     /// see. That becomes the refusal which a statement without the mistake would get.
     pub async fn concealing<T>(
@@ -54,7 +115,7 @@ impl Coordinator {
         (source, settings): (&Source, &Settings),
         (edits, version): (&[Edit], Option<&Pinned>),
     ) -> Result<T> {
-        let (Err(error), Some(Caller { principal })) = (&outcome, caller) else { return outcome };
+        let (Err(error), Some(Caller { principal, .. })) = (&outcome, caller) else { return outcome };
         if matches!(error.code, Code::Busy | Code::Unavailable) {
             return outcome;
         }
@@ -88,12 +149,38 @@ impl Coordinator {
     }
 }
 
-fn privileges(Needs { select, insert, update, delete }: Needs) -> Privileges {
+fn check_under_policies(
+    request: &Request,
+    planned: &Planned,
+    read: &Snapshot,
+    newest: &Snapshot,
+) -> Result<()> {
+    // Today's policy names its tables by today's keys.
+    let is_another =
+        |key: &&str| read.tables.get(*key).is_some_and(|then| !newest.has_unchanged(&then.table));
+    if let Some(key) = planned.rules.sources().find(is_another) {
+        return Err(Code::Conflict.error(format!(
+            "\"{key}\", which a policy reads, has meanwhile been altered or replaced: try again"
+        )));
+    }
+    match request.mode {
+        Mode::Run => Ok(()),
+        Mode::Export => Err(Code::Unsupported.error("a query under row-level security cannot be exported as a plan")),
+        _ if request.caller.as_ref().is_none_or(|caller| caller.is_admins_session) => Ok(()),
+        _ => Err(Code::Forbidden.error(
+            "permission denied to EXPLAIN a query under row-level security, since estimates and counts tell of hidden \
+             rows: an admin can, after SET ROLE",
+        )),
+    }
+}
+
+fn check_change(rights: &Rights, Change { table, needs, .. }: &Change) -> Result<()> {
+    rights.check_table(table, if needs.delete { Privileges::DELETE } else { Privileges::NONE })?;
     let each = [
-        (select, Privileges::SELECT),
-        (insert, Privileges::INSERT),
-        (update, Privileges::UPDATE),
-        (delete, Privileges::DELETE),
+        (needs.insert, Privileges::INSERT, &needs.inserted),
+        (needs.update, Privileges::UPDATE, &needs.updated),
+        (needs.select, Privileges::SELECT, &needs.read),
     ];
-    each.into_iter().filter(|(is_needed, _)| *is_needed).fold(Privileges::NONE, |all, (_, one)| all | one)
+    let mut needed = each.into_iter().filter(|(is_needed, ..)| *is_needed);
+    needed.try_for_each(|(_, privilege, columns)| rights.check_columns(table, privilege, columns))
 }

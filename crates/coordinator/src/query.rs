@@ -136,13 +136,12 @@ impl Coordinator {
             };
             let flight = match role {
                 Role::Leader(flight) => Some(flight),
-                Role::Served(shared) => {
-                    // The cached version is no older than the one that the rows are of.
-                    self.check_grants(request, &planned.0, &self.catalog.cached()).await?;
+                // The cached version is no older than the one that the rows are of.
+                Role::Served(shared) if self.may_run(request, &planned.0, &self.catalog.cached()).await? => {
                     let tables = planned.0.read_tables();
                     return Ok((Answer { tables, ..self.served(shared, request, &live)? }, None));
                 }
-                Role::Alone => None,
+                Role::Served(_) | Role::Alone => None,
             };
             let mut admitted = self.admit(request, writes, &live, planned, flight.as_ref()).await?;
             let (first, charge) = admitted.execution.run().await?;
@@ -232,7 +231,9 @@ impl Coordinator {
     pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {
         let (source, options) = (Source::Plan(json.into()), Settings::default().planner);
         let planned = self
-            .with_fresh_names(edits, |snapshot| self.plans.get(user, &source, &options, snapshot))
+            .with_fresh_names(edits, |snapshot| {
+                self.plans.get(user, &source, &options, snapshot.clone(), (None, snapshot))
+            })
             .await?;
         Ok(Description {
             parameters: Vec::new(),
@@ -279,15 +280,12 @@ impl Coordinator {
     async fn explain(self: &Arc<Self>, request: &Request) -> Result<Answer> {
         let Request { source, settings, mode, user, .. } = request;
         let snapshot = self.snapshot_for(request).await?;
-        if request.caller.is_some() {
-            let planned = self.planned(request, snapshot.clone()).await?;
-            self.check_grants(request, &planned, &snapshot).await?;
-        }
+        let planned = self.planned(request, snapshot.clone()).await?;
+        let planned = self.authorised(request, planned, &snapshot).await?;
         if *mode == Mode::Export {
             let json = self.plans.export(user, source, &settings.planner, snapshot.clone()).await?;
             return explain::answer(vec![json], snapshot.version, &self.quota(user));
         }
-        let planned = self.planned(request, snapshot.clone()).await?;
         let version = snapshot.version;
         let lines =
             explain::preview(&planned, &mut self.workers(snapshot, settings), request.caller.as_ref());
@@ -300,7 +298,12 @@ impl Coordinator {
         snapshot: Arc<Snapshot>,
     ) -> Result<Arc<Planned>> {
         let Request { source, settings, user, caller, edits, version, .. } = request;
-        let planned = self.plans.get(user, source, &settings.planner, snapshot).await;
+        let granting = match version.as_ref().and(caller.as_ref()) {
+            Some(_) => self.catalog.cached().as_edited(edits)?.with_grants_for(&snapshot),
+            None => snapshot.clone(),
+        };
+        let planned =
+            self.plans.get(user, source, &settings.planner, snapshot, (request.principal(), granting)).await;
         self.concealing(planned, caller.as_ref(), (source, settings), (edits, version.as_deref())).await
     }
 
@@ -387,7 +390,10 @@ impl Coordinator {
             if !planned.is_valid(&snapshot) {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
-            self.check_grants(request, &planned, &snapshot).await?;
+            planned = self.authorised(request, planned, &snapshot).await?;
+            if !planned.rules.is_empty() {
+                live.conceal_plan();
+            }
             let committed = base.snapshot().clone();
             pinned = Some(
                 match writes.as_deref_mut().filter(|writes| needs_view(&planned, writes, request, &base)) {
@@ -438,24 +444,6 @@ impl Coordinator {
         );
         execution.write = write;
         Ok(Admitted { execution, pinned, _plan_charge })
-    }
-
-    pub(crate) async fn check_grants(
-        &self,
-        request: &Request,
-        planned: &Planned,
-        read: &Snapshot,
-    ) -> Result<()> {
-        match (&request.caller, &request.version) {
-            (None, _) => Ok(()),
-            // Its owner may change a table's layout, and sees no row by that.
-            _ if matches!(request.site, Site::Copy { .. }) => Ok(()),
-            (Some(caller), None) => caller.check(planned, read, read),
-            (Some(caller), Some(_)) => {
-                let newest = self.catalog.latest().await?.as_edited(&request.edits)?;
-                caller.check(planned, read, &newest.with_grants_for(read))
-            }
-        }
     }
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {

@@ -2,6 +2,7 @@
 //! that users see, so a query that is not shown holds nothing for long.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -44,6 +45,8 @@ struct Entry {
     began: Instant,
     cancel: CancellationToken,
     record: Mutex<QueryRecord>,
+    /// Its plan's estimates and counts include rows that policies hide from its user.
+    is_plan_concealed: AtomicBool,
 }
 
 /// A query's place among the live ones, which it leaves on drop.
@@ -127,7 +130,12 @@ impl Records {
             fragments: Vec::new(),
             attempts: Vec::new(),
         };
-        let entry = Arc::new(Entry { began: Instant::now(), cancel, record: Mutex::new(record) });
+        let entry = Arc::new(Entry {
+            began: Instant::now(),
+            cancel,
+            record: Mutex::new(record),
+            is_plan_concealed: false.into(),
+        });
         state.live.insert(id.sequence, entry.clone());
         Live { id, records: self.clone(), entry, history: self.history.pending(), is_write }
     }
@@ -172,7 +180,13 @@ impl Records {
             Detail::Latest => RECENT_IN_DETAIL,
             Detail::None | Detail::Of(_) => usize::MAX,
         };
-        self.entries(user, ended_max).iter().filter_map(|entry| entry.show(*detail)).collect()
+        let shown = |entry: &Arc<Entry>| match entry.show(*detail)? {
+            record if user.is_some() && entry.is_plan_concealed.load(Ordering::SeqCst) => {
+                Some(QueryRecord { fragments: Vec::new(), attempts: Vec::new(), ..record })
+            }
+            record => Some(record),
+        };
+        self.entries(user, ended_max).iter().filter_map(shown).collect()
     }
 
     pub fn find(&self, find: &FindQueries) -> Vec<QueryRecord> {
@@ -240,6 +254,11 @@ impl Entry {
 impl Live {
     pub fn record(&self) -> MutexGuard<'_, QueryRecord> {
         self.entry.record.lock()
+    }
+
+    /// From all but admins.
+    pub fn conceal_plan(&self) {
+        self.entry.is_plan_concealed.store(true, Ordering::SeqCst);
     }
 
     pub fn elapsed_us(&self) -> u64 {

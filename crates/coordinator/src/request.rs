@@ -56,7 +56,11 @@ impl Request {
     }
 
     pub(crate) fn role(&self) -> Option<u32> {
-        self.caller.as_ref().map(|caller| caller.principal.id)
+        self.caller.as_ref()?.session_role
+    }
+
+    pub(crate) fn principal(&self) -> Option<&Principal> {
+        self.caller.as_ref().map(|caller| &caller.principal)
     }
 }
 
@@ -83,6 +87,9 @@ impl Viewer<'_> {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Caller {
     pub principal: Principal,
+    /// The id of the role that has logged in, which is another after SET ROLE. A user of the file has none.
+    pub session_role: Option<u32>,
+    pub is_admins_session: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

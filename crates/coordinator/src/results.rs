@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use berth_catalog::Snapshot;
+use berth_catalog::{Access, Snapshot};
 use berth_types::{TableState, Version};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -50,23 +50,32 @@ pub struct Kept {
 }
 
 /// The states of a plan's tables at one version. Versions share a table's state until it changes, and a weak reference
-/// keeps its address from being used again.
+/// keeps its address from being used again. If any has policies, its rows depend on the roles and their rights too.
 #[derive(Clone)]
-pub struct TablesRead(Arc<[Weak<TableState>]>);
+pub struct TablesRead(Arc<[Weak<TableState>]>, Option<Weak<Access>>);
 
 #[derive(Clone)]
 struct ByBytes;
 
 impl TablesRead {
     pub fn of(planned: &Planned, snapshot: &Snapshot) -> TablesRead {
-        TablesRead(planned.states(snapshot).map(Arc::downgrade).collect())
+        TablesRead(
+            planned.states(snapshot).map(Arc::downgrade).collect(),
+            access(planned, snapshot).map(Arc::downgrade),
+        )
     }
 
     /// Whether `planned` would read the same at `snapshot`.
     pub fn are_in(&self, planned: &Planned, snapshot: &Snapshot) -> bool {
         planned.is_valid(snapshot)
             && planned.states(snapshot).map(Arc::as_ptr).eq(self.0.iter().map(Weak::as_ptr))
+            && access(planned, snapshot).map(Arc::as_ptr) == self.1.as_ref().map(Weak::as_ptr)
     }
+}
+
+fn access<'a>(planned: &Planned, snapshot: &'a Snapshot) -> Option<&'a Arc<Access>> {
+    Some(&snapshot.access)
+        .filter(|access| planned.tables().any(|it| access.table(it.id).row_security.is_some()))
 }
 
 impl Results {

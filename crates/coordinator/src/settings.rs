@@ -252,6 +252,11 @@ impl Settings {
         self
     }
 
+    pub fn with_actor(mut self, actor: berth_types::Actor) -> Settings {
+        self.planner.actor = actor;
+        self
+    }
+
     /// See [`Options::parameters`].
     pub fn with_parameters(mut self, declared: &[Option<berth_planner::Type>]) -> Settings {
         self.planner.parameters = declared.to_vec();

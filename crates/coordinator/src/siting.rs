@@ -34,7 +34,7 @@ impl Coordinator {
         let planned = self.planned(request, snapshot.clone()).await.ok()?;
         let is_for_workers = is_for_workers(&request.site, &planned, &snapshot)
             && planned.change.is_none()
-            && self.check_grants(request, &planned, &snapshot).await.is_ok();
+            && self.may_run(request, &planned, &snapshot).await == Ok(true);
         is_for_workers.then(|| (planned.schema.clone(), estimated_rows(&planned) as u64))
     }
 

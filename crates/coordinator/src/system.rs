@@ -282,6 +282,21 @@ fn role_settings(snapshot: &Snapshot) -> RecordBatch {
 
 /// An object that has an owner and no grants has a row too.
 fn grants(snapshot: &Snapshot) -> RecordBatch {
+    #[derive(Clone, Default)]
+    struct Row<'a> {
+        schema: Option<String>,
+        table: Option<&'a Table>,
+        owner: Option<&'a String>,
+        grant: Option<(&'a String, &'a str)>,
+        creator: Option<&'a String>,
+        column: Option<&'a String>,
+        place: Option<&'a String>,
+    }
+    fn each<'a>(grants: &'a berth_catalog::Grants, on: Row<'a>) -> impl Iterator<Item = Row<'a>> {
+        let all =
+            grants.iter().flat_map(|(grantee, granted)| granted.names().map(move |name| (grantee, name)));
+        all.map(move |grant| Row { grant: Some(grant), ..on.clone() })
+    }
     let mut rows = Vec::new();
     for object in snapshot.objects() {
         let (acl, before) = (snapshot.access.acl(&object), rows.len());
@@ -289,26 +304,33 @@ fn grants(snapshot: &Snapshot) -> RecordBatch {
             Object::Database => (None, None),
             Object::Schema(name) => (Some(name), None),
             Object::Table(id) => {
-                snapshot.table(id).map(|it| (it.table.schema_name().to_owned(), &it.table.name)).unzip()
+                snapshot.table(id).map(|it| (it.table.schema_name().to_owned(), &*it.table)).unzip()
             }
         };
-        let defaults = acl.defaults.iter().map(|(creator, grants)| (Some(creator), grants));
-        for (creator, grants) in [(None, &acl.grants)].into_iter().chain(defaults) {
-            let each =
-                grants.iter().flat_map(|(grantee, granted)| granted.names().map(move |name| (grantee, name)));
-            rows.extend(each.map(|grant| (schema.clone(), table, &acl.owner, Some(grant), creator)));
+        let whole = Row { schema, table, owner: acl.owner.as_ref(), ..Row::default() };
+        rows.extend(each(&acl.grants, whole.clone()));
+        for (creator, grants) in &acl.defaults {
+            rows.extend(each(grants, Row { creator: Some(creator), ..whole.clone() }));
         }
-        rows.extend(
-            (rows.len() == before && acl.owner.is_some()).then_some((schema, table, &acl.owner, None, None)),
-        );
+        for (at, grants) in &acl.columns {
+            if let Some(column) = table.and_then(|it| it.columns.get(*at)).filter(|it| it.is_visible()) {
+                rows.extend(each(grants, Row { column: Some(&column.name), ..whole.clone() }));
+            }
+        }
+        rows.extend((rows.len() == before && acl.owner.is_some()).then_some(whole));
+    }
+    for (place, grants) in &snapshot.access.places {
+        rows.extend(each(grants, Row { place: Some(place), ..Row::default() }));
     }
     table([
-        ("schema_name", texts(&rows, |(schema, ..)| schema.as_ref())),
-        ("table_name", texts(&rows, |(_, table, ..)| *table)),
-        ("owner", texts(&rows, |(_, _, owner, ..)| owner.as_ref())),
-        ("grantee", texts(&rows, |(.., grant, _)| grant.map(|(grantee, _)| grantee))),
-        ("privilege", texts(&rows, |(.., grant, _)| grant.map(|(_, privilege)| privilege))),
-        ("on_new_tables_of", texts(&rows, |(.., creator)| *creator)),
+        ("schema_name", texts(&rows, |row| row.schema.as_ref())),
+        ("table_name", texts(&rows, |row| Some(&row.table?.name))),
+        ("owner", texts(&rows, |row| row.owner)),
+        ("grantee", texts(&rows, |row| Some(row.grant?.0))),
+        ("privilege", texts(&rows, |row| Some(row.grant?.1))),
+        ("on_new_tables_of", texts(&rows, |row| row.creator)),
+        ("column_name", texts(&rows, |row| row.column)),
+        ("place", texts(&rows, |row| row.place)),
     ])
 }
 

@@ -121,6 +121,22 @@ fn describe_access(edit: &AccessEdit, table: impl Fn(&TableId) -> String) -> Opt
             let (verb, to) = words(is_granted);
             format!("{verb} {privileges} on place {place} {to} {grantee}")
         }
+        AccessEdit::GrantOnColumns { table: id, columns, grantee, privileges, is_granted } => {
+            let ((verb, to), numbers) = (words(is_granted), Vec::from_iter(columns.iter().map(|at| at + 1)));
+            format!("{verb} {privileges} on columns {numbers:?} of {} {to} {grantee}", table(id))
+        }
+        AccessEdit::RowSecurity { table: id, is_enabled, is_forced } => {
+            let enable = is_enabled.map(|is_on| if is_on { "enable" } else { "disable" });
+            let force = is_forced.map(|is_on| if is_on { "force" } else { "no force" });
+            format!(
+                "{} row level security on {}",
+                Vec::from_iter(enable.into_iter().chain(force)).join(", "),
+                table(id)
+            )
+        }
+        AccessEdit::Policy { table: id, name, policy } => {
+            format!("{} policy {name} on {}", if policy.is_some() { "set" } else { "drop" }, table(id))
+        }
         AccessEdit::Owner { object, owner } => {
             format!("give {} to {}", named(object), owner.as_deref().unwrap_or("the admins"))
         }

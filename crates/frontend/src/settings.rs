@@ -18,6 +18,8 @@ pub const READ_ONLY: &str = "default_transaction_read_only";
 pub const ISOLATION: &str = "default_transaction_isolation";
 /// Lasts until its transaction ends.
 pub const TRANSACTION_ISOLATION: &str = "transaction_isolation";
+pub const ROLE: &str = "role";
+const ROW_SECURITY: &str = "row_security";
 const SYNCHRONIZE_SCANS: &str = "synchronize_seqscans";
 const QUOTE_ALL: &str = "quote_all_identifiers";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
@@ -86,7 +88,9 @@ const DEFINITIONS: &[Definition] = &[
     setting("max_identifier_length", "63", Accepts::Nothing),
     setting("max_index_keys", "32", Accepts::Nothing),
     setting("password_encryption", "scram-sha-256", Accepts::Only(&["scram-sha-256"])),
-    setting("row_security", "on", Accepts::Anything),
+    // The session checks it.
+    setting(ROLE, "none", Accepts::Anything),
+    setting(ROW_SECURITY, "on", Accepts::Boolean),
     setting("search_path", "public", Accepts::SearchPath),
     reported("server_encoding", "UTF8", Accepts::Nothing),
     reported("server_version", SERVER_VERSION, Accepts::Nothing),
@@ -111,6 +115,8 @@ pub struct Settings {
     changed: BTreeMap<&'static str, String>,
     idle_timeout: Duration,
     is_admin: bool,
+    /// What `"$user"` means in the search path.
+    current_user: Arc<str>,
     /// For the queries of a session that has set no timeout.
     coordinators_timeout: Duration,
 }
@@ -172,16 +178,37 @@ impl Settings {
             changed,
             idle_timeout: IDLE_MAX,
             is_admin,
+            current_user: login.name.clone(),
             coordinators_timeout,
         }
     }
 
-    /// Its user may have been made an admin, or have ceased to be one.
+    /// Its user may have been made an admin, or have ceased to be one, or have set another role.
     pub fn follow(&mut self, login: &Login) {
+        if self.current_user != login.name {
+            self.current_user = login.name.clone();
+            if let Some(schemas) = self.changed.get("search_path").and_then(|path| schemas_in(path)) {
+                self.search(schemas);
+            }
+        }
         if self.is_admin != (login.role == Role::Admin) {
             self.is_admin = !self.is_admin;
             self.changed.insert("is_superuser", if self.is_admin { "on" } else { "off" }.to_owned());
         }
+    }
+
+    fn search(&mut self, schemas: Vec<String>) {
+        let meant = |schema: String| if schema == "$user" { self.current_user.to_string() } else { schema };
+        self.query.search_path_mut().schemas = schemas.into_iter().map(meant).collect();
+    }
+
+    /// That of SET ROLE.
+    pub fn role(&self) -> Option<&str> {
+        self.changed.get(ROLE).map(String::as_str).filter(|role| *role != "none")
+    }
+
+    pub fn refuses_policies(&self) -> bool {
+        self.changed.get(ROW_SECURITY).is_some_and(|value| value == "off")
     }
 
     pub fn get(&self, name: &str) -> Result<String> {
@@ -250,10 +277,7 @@ impl Settings {
                 self.time_zone().name().to_owned()
             }
             Accepts::SearchPath => {
-                let user = &self.changed["session_authorization"];
-                let schemas = schemas_in(value).ok_or_else(|| invalid("must be names apart by commas"))?;
-                let meant = |schema: String| if schema == "$user" { user.clone() } else { schema };
-                self.query.search_path_mut().schemas = schemas.into_iter().map(meant).collect();
+                self.search(schemas_in(value).ok_or_else(|| invalid("must be names apart by commas"))?);
                 value.to_owned()
             }
             Accepts::IdleTimeout => {

@@ -18,13 +18,14 @@ pub mod views;
 use std::sync::Arc;
 
 use berth_binder::bind::Environment;
+pub use berth_binder::bind::policies::Text as PolicyText;
 pub use berth_binder::outputs::Output;
-pub use berth_binder::plan::Description;
 use berth_binder::plan::{self, Reader};
+pub use berth_binder::plan::{Description, Reads};
 use berth_binder::stored;
 pub use berth_binder::types::Type;
 use berth_sql::planning_error;
-use berth_types::{Assembly, Column, Graph, PlainView, Result, Table};
+use berth_types::{Assembly, Column, Graph, PlainView, PolicyCondition, Result, Table};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::Statement;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,7 @@ pub struct Plan {
     pub named: Vec<String>,
     /// And for as long as no table has one of these keys, which come earlier on the search path.
     pub passed_over: Vec<String>,
+    pub reads: Reads,
     /// What the result's rows mean, unless the statement is a query.
     pub change: Option<Change>,
     /// False if it holds a value that is only good for one run, such as that of `now()`.
@@ -99,13 +101,14 @@ pub fn plan_with_views(
             ..fragment::graph(&root, assembly, &result, &columns, options)?
         };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
-        let Bound { tables, passed_over, change, reusable, period, is_from_shape, .. } = bound;
+        let Bound { tables, passed_over, reads, change, reusable, period, is_from_shape, .. } = bound;
         Ok(Plan {
             graph,
             outputs,
             tables,
             named,
             passed_over,
+            reads,
             change,
             reusable,
             period,
@@ -138,6 +141,16 @@ pub fn plain_view(
     is_upgraded: bool,
 ) -> Result<PlainView> {
     stored::new_view(sql, replaced, &options.environment(tables), is_upgraded)
+}
+
+/// See [`stored::policy_condition`].
+pub fn policy_condition(
+    text: PolicyText,
+    key: &str,
+    tables: &Tables,
+    options: &Options,
+) -> Result<PolicyCondition> {
+    stored::policy_condition(text, key, &options.environment(tables))
 }
 
 /// See [`stored::new_default`].

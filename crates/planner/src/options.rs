@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use berth_binder::SessionValues;
 use berth_binder::bind::Environment;
@@ -9,7 +10,7 @@ use berth_binder::types::Type;
 use berth_sql::Tables;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, SearchPath};
+use berth_types::{Actor, Code, Error, RowRules, SearchPath};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +40,9 @@ pub struct Options {
     pub time_zone: Zone,
     pub search_path: SearchPath,
     pub session: SessionValues,
+    pub actor: Actor,
+    /// Only a job for a planner has any.
+    pub rules: Arc<RowRules>,
     /// The types that the client has declared. If it is empty, those of the values.
     pub parameters: Vec<Option<Type>>,
     /// No plan that is reusable depends on them.
@@ -62,6 +66,8 @@ impl Default for Options {
             time_zone: Zone::default(),
             search_path: SearchPath::default(),
             session: SessionValues::default(),
+            actor: Actor::default(),
+            rules: Arc::default(),
             parameters: Vec::new(),
             times: None,
         }
@@ -89,6 +95,8 @@ impl Options {
         Environment {
             search_path: self.search_path.clone(),
             session: self.session.clone(),
+            actor: self.actor.clone(),
+            rules: self.rules.clone(),
             zone: self.time_zone.clone(),
             times: self.times.unwrap_or_else(Times::now),
             parameters: self.parameters.clone(),

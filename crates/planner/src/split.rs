@@ -106,7 +106,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Candidate> {
             let nulls: f64 = by.iter().map(|column| node.estimate.column(*column).null_fraction).product();
             of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_FRACTION))
         }
-        Op::Filter(_) => input(),
+        Op::Filter(_) | Op::Barrier => input(),
         Op::Compute(values) => {
             let mut candidates = input();
             for candidate in &mut candidates {

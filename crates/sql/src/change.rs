@@ -11,6 +11,7 @@
 //! The *old key* is the table's [identity](Table::identity), and the *new row* has all of its columns. A statement
 //! that never deletes has no old key, and one that never adds has no new row.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -45,12 +46,16 @@ pub struct Batching {
 }
 
 /// The privileges that a statement needs on its table, whether or not any row comes to use them.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Needs {
     pub select: bool,
     pub insert: bool,
     pub update: bool,
     pub delete: bool,
+    /// The columns that its own text reads, fills and sets, on which those privileges will do too.
+    pub read: BTreeSet<usize>,
+    pub inserted: BTreeSet<usize>,
+    pub updated: BTreeSet<usize>,
 }
 
 /// What is to be done with one row.
@@ -63,6 +68,10 @@ pub enum Action {
     Repeated,
     /// A later run of its batch replaces it, so its values are only checked.
     Overwritten,
+    /// The table's policies do not allow its new row.
+    Forbidden,
+    /// They do not allow the row that it has met to be changed.
+    Protected,
 }
 
 /// One batch of a change's result, taken apart.
@@ -106,6 +115,13 @@ impl Change {
                  rows have one key, or match one row",
                 self.table.name
             )));
+        }
+        let violations = [(Action::Protected, " (USING expression)"), (Action::Forbidden, "")];
+        if let Some((_, clause)) = violations.iter().find(|(it, _)| actions.values().contains(&(*it as i16)))
+        {
+            let table = self.table.local_name();
+            return Err(Code::Forbidden
+                .error(format!("new row violates row-level security policy{clause} for table \"{table}\"")));
         }
         let project =
             |columns: Range<usize>| result.project(&Vec::from_iter(columns)).map_err(Error::internal);

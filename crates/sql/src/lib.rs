@@ -41,6 +41,7 @@ mod case;
 pub mod change;
 mod clock;
 pub mod error;
+pub mod fence;
 pub mod functions;
 pub mod literals;
 pub mod numeric;

@@ -13,11 +13,12 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use crate::clock::{find_stable, is_coarse, is_folded_too_early, is_stable};
 use crate::error::wrap;
+use crate::fence;
 use crate::functions::number::arithmetic::chain;
 use crate::literals::Zone;
 use crate::once::Draws;
 use crate::rewrite::subquery::Hider;
-use crate::rewrite::{fence, has_call, prepare, set_operations, shared, shared_views};
+use crate::rewrite::{has_call, prepare, set_operations, shared, shared_views};
 use crate::rules::applicable::optimiser_for;
 use crate::search::any_operator;
 use crate::session::{SESSION, analyse};

@@ -52,7 +52,7 @@ pub struct Column {
     pub modifier: Option<Modifier>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ColumnType {
     Boolean,
     SmallInt,

@@ -20,6 +20,7 @@ mod named_partitions;
 mod operator_stats;
 mod partials;
 mod partitioning;
+mod policy;
 mod recipe;
 mod runtime_filter;
 mod segment_id;
@@ -52,6 +53,9 @@ pub use named_partitions::times_meet;
 pub use operator_stats::OperatorStats;
 pub use partials::{Caching, PartialCounts, Purges, SummaryStatus, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};
+pub use policy::{
+    Actor, ColumnsRead, Command, Policy, PolicyCondition, RestrictedReader, RowRules, RowSecurity,
+};
 pub use recipe::Recipe;
 pub use runtime_filter::{
     Condition, Cutoff, KeySet, Receipt, RuntimeFilter, Test, TextTest, Word, float_rank,

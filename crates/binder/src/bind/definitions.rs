@@ -129,7 +129,27 @@ impl Binder<'_> {
             return Err(Code::TooComplex.error(message));
         }
         let (form, sources) = (StoredSql::of(&view.sql).0, view.sources.clone());
-        with_statement(&view.sql, |statement| self.stored_query(&statement, form, sources, &table.columns))
+        let outer = self.rights.through.replace(table.id);
+        let query = with_statement(&view.sql, |statement| {
+            self.stored_query(&statement, form, sources, &table.columns)
+        });
+        self.rights.through = outer;
+        query
+    }
+
+    /// Runs `work` for a stored text, which sees its `sources` and nothing of the statement around it.
+    pub(super) fn in_definition<T>(
+        &mut self,
+        sources: Vec<PlainSource>,
+        form: StoredSql,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        self.open_views.push(OpenView { sources });
+        let outer = (take(&mut self.scopes), take(&mut self.with_queries), self.stored.replace(form));
+        let outcome = work(self);
+        (self.scopes, self.with_queries, self.stored) = outer;
+        self.open_views.pop();
+        outcome
     }
 
     fn stored_query(
@@ -139,19 +159,14 @@ impl Binder<'_> {
         sources: Vec<PlainSource>,
         columns: &[Column],
     ) -> Result<Query> {
-        self.open_views.push(OpenView { sources });
-        let outer = (take(&mut self.scopes), take(&mut self.with_queries), self.stored.replace(form));
         let lists = |query: &Query, actual: Type, listed: Type| {
             let mut outputs = query.columns.iter().zip(columns);
             outputs.any(|(output, column)| output.of.is(actual) && Type::of_column(column).is(listed))
         };
-        let mut query = self.by_its_age(|binder| binder.query(as_query(statement)?), lists);
-        if form == StoredSql::Written {
-            query = query.and_then(|query| self.as_listed(query, columns));
-        }
-        (self.scopes, self.with_queries, self.stored) = outer;
-        self.open_views.pop();
-        query
+        self.in_definition(sources, form, |binder| {
+            let query = binder.by_its_age(|binder| binder.query(as_query(statement)?), lists)?;
+            if form == StoredSql::Written { binder.as_listed(query, columns) } else { Ok(query) }
+        })
     }
 
     /// Binds a text. An earlier build's is bound again if its dates were local times, as it may show itself.

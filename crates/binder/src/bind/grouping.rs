@@ -230,7 +230,7 @@ impl Check<'_> {
         if self.grouping.keys.contains(&value) || self.dependent.contains(&value) {
             return None;
         }
-        if let Source::Table(state) = &relation.source
+        if let Source::Table(state) | Source::Restricted(state, _) = &relation.source
             && let key @ [_, ..] = &state.0.table.primary_key[..]
             && key.iter().all(|at| self.is_in_every_set(&relation.columns[*at]))
         {

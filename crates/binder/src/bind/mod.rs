@@ -8,6 +8,7 @@ mod from;
 mod grouping;
 mod kernels;
 mod names;
+pub mod policies;
 mod query;
 mod relations;
 mod scope;
@@ -16,7 +17,7 @@ mod sets;
 mod windows;
 mod with;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::SessionValues;
@@ -26,7 +27,9 @@ use berth_sql::change::Change;
 use berth_sql::literals::Zone;
 use berth_sql::shapes::Shapes;
 use berth_sql::times::Times;
-use berth_types::{Binding, Code, Error, Name, Result, SearchPath, StoredSql, Table, TableId};
+use berth_types::{
+    Actor, Binding, Code, ColumnsRead, Error, Name, Result, RowRules, SearchPath, StoredSql, Table, TableId,
+};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
@@ -45,6 +48,8 @@ pub struct Environment<'a> {
     pub calls_kernels: bool,
     pub search_path: SearchPath,
     pub session: SessionValues,
+    pub actor: Actor,
+    pub rules: Arc<RowRules>,
     pub zone: Zone,
     pub times: Times,
     /// The types that the client has declared.
@@ -88,6 +93,10 @@ pub struct Uses {
     pub passed_over: Vec<String>,
     /// Those that stand in a FROM clause of the statement itself.
     pub read: Vec<TableId>,
+    /// Of every table and view in a FROM clause, also inside views and policies.
+    pub columns: BTreeSet<ColumnsRead>,
+    /// Whether a view, a default or a policy has asked who the user is.
+    pub reads_actor: bool,
     /// In a new view or default, the quoted constants that were read as instants, by where each begins.
     pub instants: BTreeMap<Location, ScalarValue>,
 }
@@ -101,6 +110,8 @@ impl<'a> Environment<'a> {
             calls_kernels: false,
             search_path: SearchPath::default(),
             session: SessionValues::default(),
+            actor: Actor::default(),
+            rules: Arc::default(),
             zone: Zone::default(),
             times: Times::now(),
             parameters: Vec::new(),
@@ -148,6 +159,7 @@ struct Binder<'a> {
     with_queries: Vec<WithQuery>,
     /// The stored definitions that are being bound, from the outermost.
     open_views: Vec<OpenView>,
+    rights: Rights,
     /// `None` in a statement's own text, unless that is to be stored.
     stored: Option<StoredSql>,
     earlier: expr::Earlier,
@@ -265,6 +277,19 @@ struct WithQuery {
     reads: usize,
 }
 
+/// What is kept track of for privileges and policies.
+#[derive(Default)]
+struct Rights {
+    /// The innermost open view, with whose owner's rights tables are read.
+    through: Option<TableId>,
+    /// The relations whose use is not in [`Uses::columns`] yet, each with its columns.
+    relations: Vec<(Option<TableId>, TableId, Vec<ColumnId>)>,
+    /// The tables whose policies' subqueries are being bound.
+    open_policies: Vec<TableId>,
+    /// Whether a change is known to read its own table's columns, so that the policies for SELECT bind it too.
+    reads_target: bool,
+}
+
 struct OpenView {
     /// What its names meant when it was created.
     sources: Vec<berth_types::PlainSource>,
@@ -283,6 +308,7 @@ impl<'a> Binder<'a> {
             level: Level::default(),
             with_queries: Vec::new(),
             open_views: Vec::new(),
+            rights: Rights::default(),
             stored: environment.has_stored_text.then_some(StoredSql::Written),
             earlier: expr::Earlier::default(),
             columns_made: 0,
@@ -299,7 +325,8 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn finish(self, query: Query, change: Option<Change>) -> Statement {
+    fn finish(mut self, query: Query, change: Option<Change>) -> Statement {
+        self.note_columns_read(&query);
         Statement {
             query,
             change,

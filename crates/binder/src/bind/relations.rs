@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::ast::folded;
 use berth_sql::reference::missing_table;
-use berth_types::{Binding, Code, Error, Name, RelationKind, Result, TableState};
+use berth_types::{Binding, Code, Command, Error, Name, RelationKind, Result, TableState};
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast;
 
@@ -60,7 +60,12 @@ impl Binder<'_> {
                 if self.open_views.is_empty() {
                     self.uses.read.push(state.table.id);
                 }
-                (Some(state.table.clone()), self.relation_as_seen(state, &written.table, seen, alias)?)
+                let table = state.table.clone();
+                let (mut relation, scope) = self.relation_as_seen(state, &written.table, seen, alias)?;
+                let columns = relation.columns.iter().map(|column| column.id).collect();
+                self.rights.relations.push((self.rights.through, table.id, columns));
+                self.restrict(&mut relation, &[Command::Select])?;
+                (Some(table), (relation, scope))
             }
         };
         scope.relations[0].origin =

@@ -29,6 +29,11 @@ pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);
 pub static STATEMENT_DELAY: Function =
     scalar("statement_delay", &[INTERVAL], INTERVAL, |mut call| Ok(call.arguments.swap_remove(0)));
 
+/// These give their argument too, which is that user's name in this one statement.
+pub static CURRENT_USER: Function =
+    scalar("CURRENT_USER", &[NAME], NAME, |mut call| Ok(call.arguments.swap_remove(0)));
+pub static SESSION_USER: Function = CURRENT_USER.or("SESSION_USER");
+
 /// Gives its first argument, a volatile field of a row. Its copies, which all have one number, are drawn once.
 pub static DRAWN_ONCE: Function = scalar("drawn_once", &[ELEMENT, TEXT], ELEMENT, |mut call| {
     let [value, number] = call.take()?;

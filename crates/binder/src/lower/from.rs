@@ -5,13 +5,14 @@ use std::sync::Arc;
 use berth_sql::rewrite::has_call;
 use berth_sql::search::outer_columns;
 use berth_sql::suffix::Named;
+use berth_types::TableState;
 use datafusion::common::{
     JoinConstraint, JoinType, NullEquality, Result, TableReference, internal_datafusion_err, not_impl_err,
 };
 use datafusion::logical_expr::{self as logical, LogicalPlan, TableSource};
 
 use super::subquery::subquery;
-use super::{Lowerer, filtered, with_alias};
+use super::{Lowerer, Open, filtered, with_alias};
 use crate::tree::{Column, Expr, FromItem, JoinKind, Relation, Source};
 
 impl<'a> Lowerer<'a> {
@@ -81,20 +82,13 @@ impl<'a> Lowerer<'a> {
     fn relation(&mut self, relation: &'a Relation, left: Option<&LogicalPlan>) -> Result<LogicalPlan> {
         let level = self.level + usize::from(relation.is_lateral);
         let mut rows = match &relation.source {
-            Source::Table(state) => {
-                let name = self.new_name(&state.0.table.name);
-                let is_read = |at: &usize| self.used.contains(&relation.columns[*at].id);
-                let mut read = Vec::from_iter((0..relation.columns.len()).filter(is_read));
-                // Some of DataFusion's rules know a relation only by its columns.
-                read.extend((read.is_empty() && !relation.columns.is_empty()).then_some(0));
-                let columns = Vec::from_iter(read.iter().map(|at| relation.columns[*at].clone()));
-                let source = berth_sql::source::Source::new(state.0.clone(), read.clone());
-                let plan = self.scan(&columns, name, Arc::new(source))?;
-                for (column, at) in columns.iter().zip(read) {
-                    let stored = state.0.table.columns.get(at);
-                    self.columns.entry(column.id).and_modify(|held| held.stored = stored);
-                }
-                return Ok(plan);
+            Source::Table(state) => return self.table(&state.0, &[&relation.columns]),
+            Source::Restricted(state, by) => {
+                let rows = self.table(&state.0, &[&relation.columns, &by.columns])?;
+                self.open.push(Open { input: rows.schema().clone(), ..Open::new(self.level) });
+                let condition = self.condition(&by.condition)?;
+                self.open.pop();
+                return filtered(rows, Some(condition)).map(berth_sql::fence::barrier);
             }
             Source::Given(source) => {
                 let name = self.unique_name(&relation.alias);
@@ -122,6 +116,26 @@ impl<'a> Lowerer<'a> {
         }
         let plan = self.aliased(rows, &relation.alias)?;
         self.hold(&relation.columns, &plan);
+        Ok(plan)
+    }
+
+    /// Each of `lists` has all the table's columns, under ids of its own.
+    fn table(&mut self, state: &'a Arc<TableState>, lists: &[&[Column]]) -> Result<LogicalPlan> {
+        let (name, width) = (self.new_name(&state.table.name), lists[0].len());
+        let is_read = |at: &usize| lists.iter().any(|columns| self.used.contains(&columns[*at].id));
+        let mut read = Vec::from_iter((0..width).filter(is_read));
+        // Some of DataFusion's rules know a relation only by its columns.
+        read.extend((read.is_empty() && width > 0).then_some(0));
+        let source = berth_sql::source::Source::new(state.clone(), read.clone());
+        let plan = self.scan(&[], name, Arc::new(source))?;
+        for all in lists {
+            let columns = Vec::from_iter(read.iter().map(|at| all[*at].clone()));
+            self.hold(&columns, &plan);
+            for (column, at) in columns.iter().zip(&read) {
+                let stored = state.table.columns.get(*at);
+                self.columns.entry(column.id).and_modify(|held| held.stored = stored);
+            }
+        }
         Ok(plan)
     }
 

@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use super::constants::constant;
 use super::{Printer, leading, whole_row};
 use crate::functions::Lowering;
-use crate::functions::internal::{DRAWN_ONCE, STATEMENT_DELAY};
+use crate::functions::internal::{CURRENT_USER, DRAWN_ONCE, SESSION_USER, STATEMENT_DELAY};
 use crate::tree::{
     Aggregate, CastKind, Expr, Frame, FrameBound, Kind, Quantifier, Query, SortKey, SubqueryKind, Subscript,
     Test, Window,
@@ -61,6 +61,9 @@ impl Printer {
             Kind::Parameter(number) => (format!("${}::{}", number + 1, expr.of.sql()), Hold::Cast),
             Kind::Call(_, arguments) if matches!(arguments[..], [_, Expr { kind: Kind::Call(delay, _), .. }] if *delay == STATEMENT_DELAY) => {
                 atom("statement_timestamp()".to_owned())
+            }
+            Kind::Call(function, _) if [&CURRENT_USER, &SESSION_USER].contains(function) => {
+                atom(function.name.to_owned())
             }
             Kind::Call(function, arguments) if **function == DRAWN_ONCE => return self.form(&arguments[0]),
             Kind::Call(function, arguments) if is_operator(function.name) => {

@@ -18,12 +18,24 @@ use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
 use berth_types::{Name, PUBLIC, Result, TEMPORARY, Table};
 use datafusion::sql::sqlparser::keywords::ALL_KEYWORDS;
 
-use crate::tree::{ColumnId, Expr, Kind, Query, WithId};
+use crate::tree::{ColumnId, Expr, Kind, Query, Relation, WithId};
 
 pub use constants::quoted;
 
 pub fn query(query: &Query) -> Result<String> {
     let names = Vec::from_iter(query.columns.iter().map(|column| column.name.clone()));
+    printer_for(query).query(query, &names)
+}
+
+/// The `condition` of a `query` that reads just `relation`, and what it calls that.
+pub fn condition(query: &Query, relation: &Relation, condition: &Expr) -> Result<(String, String)> {
+    let mut printer = printer_for(query);
+    printer.relation(relation)?;
+    let alias = printer.relations.keys().next().expect("it has just been printed").clone();
+    Ok((printer.expr(condition)?, alias))
+}
+
+fn printer_for(query: &Query) -> Printer {
     let mut printer = Printer::default();
     query.each_expr(&mut |part| {
         if let Kind::Row(fields) = &part.kind
@@ -39,7 +51,7 @@ pub fn query(query: &Query) -> Result<String> {
             printer.taken.extend(lists.chain([&inner.columns]).flat_map(|it| query::different_names(it)));
         });
     }
-    printer.query(query, &names)
+    printer
 }
 
 /// One that reads no column.

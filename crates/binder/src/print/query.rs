@@ -176,13 +176,13 @@ impl Printer {
         Ok(format!("{left}{}{kind} {right}{on}", self.new_line()))
     }
 
-    fn relation(&mut self, relation: &Relation) -> Result<String> {
+    pub(super) fn relation(&mut self, relation: &Relation) -> Result<String> {
         let mut shown = Vec::from_iter(relation.columns.iter().map(|column| column.id));
         let mut names = different_names(&relation.columns);
         let mut listed = names.len();
         // What it is called without an alias, and whether its columns need to be listed.
         let (text, own_name, lists_columns) = match &relation.source {
-            Source::Table(state) | Source::View(state, _) => {
+            Source::Table(state) | Source::Restricted(state, _) | Source::View(state, _) => {
                 let (table, Name { schema, table: name }) = (&state.0.table, name_of(&state.0.table));
                 shown = table.visible_columns().map(|(position, _)| relation.columns[position].id).collect();
                 let own = Vec::from_iter(table.visible_columns().map(|(_, column)| column.name.clone()));

@@ -281,6 +281,8 @@ pub struct Relation {
 pub enum Source {
     /// Or a materialized view.
     Table(Same<TableState>),
+    /// Those rows of a table that its policies show.
+    Restricted(Same<TableState>, Box<Restriction>),
     /// A plain view, with its query.
     View(Same<TableState>, Box<Query>),
     With(WithId),
@@ -292,6 +294,13 @@ pub enum Source {
     },
     /// A system table, or another fragment's output.
     Given(Same<dyn TableSource>),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Restriction {
+    /// The table's again, with other ids, since it takes no privilege that a policy reads them.
+    pub columns: Vec<Column>,
+    pub condition: Expr,
 }
 
 /// What the field at this position of a row is called.
@@ -321,6 +330,13 @@ impl SetOperator {
             SetOperator::Intersect => "INTERSECT",
             SetOperator::Except => "EXCEPT",
         }
+    }
+}
+
+impl Expr {
+    /// The column that it is, if it is just that.
+    pub fn column(&self) -> Option<ColumnId> {
+        if let Kind::Column(id) = self.kind { Some(id) } else { None }
     }
 }
 

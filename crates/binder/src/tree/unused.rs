@@ -9,9 +9,7 @@ impl Query {
     /// Those that an expression names, at any depth.
     pub fn used_columns(&self) -> HashSet<ColumnId> {
         let mut used = HashSet::new();
-        self.each_expr(&mut |part| {
-            used.extend(if let Kind::Column(id) = part.kind { Some(id) } else { None })
-        });
+        self.each_expr(&mut |part| used.extend(part.column()));
         used
     }
 

@@ -91,6 +91,7 @@ macro_rules! walks {
                     FromItem::Relation(relation) => match &$($mut)? relation.source {
                         Source::View(_, query) | Source::Query(query) => queries.push(query),
                         Source::Functions { calls, .. } => expressions.extend(calls),
+                        Source::Restricted(_, by) => expressions.push(&$($mut)? by.condition),
                         Source::Table(_) | Source::With(_) | Source::Given(_) => {}
                     },
                     FromItem::Join(join) => {

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_planner::views::Candidate;
-use berth_planner::{Description, Options, Shapes, Standalone, Tables, advice, submitted};
+use berth_planner::{Description, Options, PolicyText, Shapes, Standalone, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
-use berth_types::{Column, Error, Name, Result, Table, TableState};
+use berth_types::{Column, Error, Name, PolicyCondition, Result, RowRules, Table, TableState};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;
@@ -39,6 +39,8 @@ pub enum Job {
     Named { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::PlainView`].
     DefinePlainView { sql: Arc<str>, replaced: Option<Arc<Table>>, options: Options, is_upgraded: bool },
+    /// Gives a [`PolicyCondition`] for the table that has this key: a new one, or one that is `stored`, printed anew.
+    DefinePolicy { key: String, sql: Arc<str>, stored: Option<Arc<PolicyCondition>>, options: Options },
     /// Gives what [`berth_planner::default`] does.
     DefineDefault { column: Column, options: Options, is_upgraded: bool },
     /// Gives what [`berth_planner::reprinted`] does, for the table or view that has this key and query.
@@ -89,6 +91,7 @@ impl Job {
             | Job::CompileView { sql, .. }
             | Job::Named { sql, .. }
             | Job::Reprint { sql, .. }
+            | Job::DefinePolicy { sql, .. }
             | Job::DefinePlainView { sql, .. } => sql,
             Job::Describe { sql, .. }
             | Job::Introspect { sql, .. }
@@ -127,6 +130,7 @@ impl Job {
             | Job::DefineView { options, .. }
             | Job::Describe { options, .. }
             | Job::Named { options, .. }
+            | Job::DefinePolicy { options, .. }
             | Job::DefinePlainView { options, .. } => {
                 options.search_path.schemas_for(&bare).any(|schema| schema == table.schema_name())
                     || !table.is_temporary() && is_written(table.schema_name())
@@ -146,6 +150,14 @@ impl Job {
         };
         let mut wanted: Vec<_> =
             tables.iter().filter(|(key, state)| !is_ruled_out(key) && is_wanted(&state.table)).collect();
+        let of_policies: Vec<&str> = match self {
+            Job::Plan { options, .. } => options.rules.sources().collect(),
+            Job::DefinePolicy { key, stored, .. } => {
+                stored.iter().flat_map(|it| it.source_keys()).chain([&**key]).collect()
+            }
+            _ => Vec::new(),
+        };
+        wanted.extend(of_policies.into_iter().filter_map(|key| tables.get_key_value(key)));
         let mut named = Tables::new();
         while let Some((name, state)) = wanted.pop() {
             if named.insert(name.clone(), state.clone()).is_none() {
@@ -153,6 +165,20 @@ impl Job {
             }
         }
         named
+    }
+
+    /// Gives a job that plans the rules of the tables that it may name, and returns those. A policy may bring more.
+    pub fn restrict(&mut self, tables: &Tables, rules_of: impl Fn(&Tables) -> RowRules) -> Tables {
+        loop {
+            let named = self.may_name(tables);
+            let rules = rules_of(&named);
+            match self {
+                Job::Plan { options, .. } | Job::Submitted { options, .. } if *options.rules != rules => {
+                    options.rules = Arc::new(rules)
+                }
+                _ => return named,
+            }
+        }
     }
 
     /// Runs in the planner, and gives the message that is its [`Reply`].
@@ -205,6 +231,10 @@ impl Job {
             }
             Job::DefinePlainView { sql, replaced, options, is_upgraded } => {
                 reply(&berth_planner::plain_view(&sql, replaced.as_deref(), tables, &options, is_upgraded))
+            }
+            Job::DefinePolicy { key, sql, stored, options } => {
+                let text = stored.as_deref().map_or(PolicyText::New(&sql), PolicyText::Stored);
+                reply(&berth_planner::policy_condition(text, &key, tables, &options))
             }
             Job::Named { sql, options } => reply(&berth_planner::named(&sql, tables, &options)),
             Job::DefineDefault { column, options, is_upgraded } => {

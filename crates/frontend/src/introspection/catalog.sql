@@ -14,15 +14,18 @@ SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::in
   false AS relisshared, CASE WHEN r.is_temporary THEN 't' ELSE 'p' END AS relpersistence, r.kind AS relkind,
   r.column_count::smallint AS relnatts,
   r.checks::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
-  false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
+  r.has_row_security AS relrowsecurity, r.forces_row_security AS relforcerowsecurity,
+  true AS relispopulated, 'd' AS relreplident,
   false AS relispartition, 0::int AS relfrozenxid, 0::int AS relminmxid, NULL::text[] AS relacl,
   r.options AS reloptions, NULL::text AS relpartbound
 FROM (
-  SELECT oid, name, schema_name, owner, row_count, has_index, is_temporary, kind, column_count, checks, options
+  SELECT oid, name, schema_name, owner, row_count, has_index, is_temporary, kind, column_count, checks, options,
+    has_row_security, forces_row_security
   FROM facts.relations
   UNION ALL
   SELECT i.oid, i.name, t.schema_name, t.owner, t.row_count, false AS has_index, t.is_temporary, 'i' AS kind,
-    i.column_count, 0::int AS checks, CASE WHEN i.oid = 0 THEN t.options END AS options
+    i.column_count, 0::int AS checks, CASE WHEN i.oid = 0 THEN t.options END AS options,
+    false AS has_row_security, false AS forces_row_security
   FROM facts.indexes i JOIN facts.relations t ON t.oid = i.relation
 ) r JOIN facts.schemas s ON s.name = r.schema_name;
 
@@ -124,12 +127,14 @@ SELECT 1::int AS oid, current_database() AS datname, 10::int AS datdba, 6::int A
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT oid, name AS rolname, is_admin AS rolsuper, true AS rolinherit, false AS rolcreaterole,
-       false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, -1::int AS rolconnlimit,
-       NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig
+       false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, connection_limit AS rolconnlimit,
+       valid_until AS rolvaliduntil, bypasses_policies AS rolbypassrls, NULL::text[] AS rolconfig
 FROM facts.users;
 
 CREATE VIEW pg_catalog.pg_user AS
-SELECT name AS usename, oid AS usesysid, false AS usecreatedb, is_admin AS usesuper FROM facts.users WHERE can_login;
+SELECT name AS usename, oid AS usesysid, false AS usecreatedb, is_admin AS usesuper,
+       bypasses_policies AS usebypassrls, valid_until AS valuntil
+FROM facts.users WHERE can_login;
 
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT name, value AS setting, NULL::text AS unit FROM facts.settings;
@@ -146,8 +151,19 @@ FROM facts.sessions s LEFT JOIN facts.users u ON u.name = s.user_name;
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(owner) AS tableowner,
        NULL::text AS "tablespace", has_index AS hasindexes, false AS hasrules, false AS hastriggers,
-       false AS rowsecurity
+       has_row_security AS rowsecurity
 FROM facts.relations WHERE is_table;
+
+CREATE VIEW pg_catalog.pg_policy AS
+SELECT p.oid, p.name AS polname, t.oid AS polrelid, p.command_letter AS polcmd, p.is_permissive AS polpermissive,
+       p.role_ids AS polroles, p.using_sql AS polqual, p.check_sql AS polwithcheck
+FROM facts.policies p JOIN facts.relations t ON t.oid = p.relation;
+
+CREATE VIEW pg_catalog.pg_policies AS
+SELECT t.schema_name AS schemaname, t.name AS tablename, p.name AS policyname,
+       CASE WHEN p.is_permissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive, p.role_names AS roles,
+       p.command AS cmd, p.using_sql AS qual, p.check_sql AS with_check
+FROM facts.policies p JOIN facts.relations t ON t.oid = p.relation;
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(owner) AS viewowner, definition

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder,
-    TimestampMicrosecondArray,
+    ArrayRef, BooleanArray, Int32Array, Int32Builder, Int64Array, ListBuilder, RecordBatch, StringArray,
+    StringBuilder, TimestampMicrosecondArray,
 };
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_catalog::{EVERYONE, Privileges, Snapshot, free_name};
@@ -13,7 +13,10 @@ use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
-use berth_types::{Column, Layout, PUBLIC, RelationKind, StoredSql, TEMPORARY, Table, UTC};
+use berth_types::{
+    Column, Command, Layout, PUBLIC, PolicyCondition, RelationKind, RowSecurity, StoredSql, TEMPORARY, Table,
+    UTC,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +110,8 @@ pub struct Relation {
     pub indexes: Vec<Index>,
     /// The tables and views that it reads.
     pub sources: Vec<i32>,
+    /// It has its policies only if the query asks about those.
+    pub row_security: RowSecurity,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,31 +165,36 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
     let listed = snapshot
         .users_tables()
         .filter(|state| !state.table.is_temporary() || state.table.schema.as_deref() == temporary);
-    let users = listed.map(|state| {
-        let table = &*state.table;
-        let sources: BTreeSet<_> =
-            table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
-        Relation {
-            oid: oid(table),
-            schema: shown(table.schema_name()),
-            name: shown(table.local_name()),
-            columns: visible_schema(table),
-            rows: state.rows,
-            bytes: state.bytes,
-            options: (table.kind() == RelationKind::Table).then(|| options(table, snapshot)),
-            definition: table.view_sql().map(|sql| StoredSql::of(sql).1.to_owned()),
-            is_reprinted: false,
-            kind: match table.kind() {
-                RelationKind::Table => 'r',
-                RelationKind::View => 'v',
-                RelationKind::MaterializedView => 'm',
-            },
-            owner: snapshot.access.table(table.id).owner.clone(),
-            comment: table.comment.as_deref().map(shown),
-            indexes: Index::all_of(table),
-            sources: sources.into_iter().collect(),
-        }
-    });
+    let users =
+        listed.map(|state| {
+            let table = &*state.table;
+            let sources: BTreeSet<_> =
+                table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
+            Relation {
+                oid: oid(table),
+                schema: shown(table.schema_name()),
+                name: shown(table.local_name()),
+                columns: visible_schema(table),
+                rows: state.rows,
+                bytes: state.bytes,
+                options: (table.kind() == RelationKind::Table).then(|| options(table, snapshot)),
+                definition: table.view_sql().map(|sql| StoredSql::of(sql).1.to_owned()),
+                is_reprinted: false,
+                kind: match table.kind() {
+                    RelationKind::Table => 'r',
+                    RelationKind::View => 'v',
+                    RelationKind::MaterializedView => 'm',
+                },
+                owner: snapshot.access.table(table.id).owner.clone(),
+                comment: table.comment.as_deref().map(shown),
+                indexes: Index::all_of(table),
+                sources: sources.into_iter().collect(),
+                row_security: snapshot.access.table(table.id).row_security.as_deref().map_or_else(
+                    RowSecurity::default,
+                    |it| RowSecurity { policies: Default::default(), ..*it },
+                ),
+            }
+        });
     let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
         let columns = system_schema(name)?;
         Some(Relation {
@@ -202,6 +212,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             comment: None,
             indexes: Vec::new(),
             sources: Vec::new(),
+            row_security: RowSecurity::default(),
         })
     });
     users.chain(system).collect()
@@ -336,10 +347,11 @@ impl Facts {
                 vec![("view", integers(&rows, |row| row.0)), ("source", integers(&rows, |row| row.1))]
             }
             "relations" => self.relation_columns(),
+            "policies" => self.policy_columns(),
             "attributes" => self.attribute_columns(),
             "users" => {
                 // Whoever owns the tables must be listed.
-                let owner = RoleFacts { name: OWNER.1.into(), is_admin: true, can_login: false };
+                let owner = RoleFacts { name: OWNER.1.into(), is_admin: true, ..RoleFacts::default() };
                 let others = (FIRST_USER_OID..).zip(&self.users).filter(|(_, user)| user.name != owner.name);
                 let listed = self.users.iter().find(|user| user.name == owner.name).unwrap_or(&owner);
                 let users: Vec<_> = [(OWNER.0, listed)].into_iter().chain(others).collect();
@@ -348,6 +360,18 @@ impl Facts {
                     ("name", texts(&users, |(_, user)| user.name.clone())),
                     ("is_admin", booleans(&users, |(_, user)| user.is_admin)),
                     ("can_login", booleans(&users, |(_, user)| user.can_login)),
+                    ("bypasses_policies", booleans(&users, |(_, user)| user.bypasses_policies)),
+                    (
+                        "connection_limit",
+                        integers(&users, |(_, user)| user.connection_limit.map_or(-1, |it| it as i32)),
+                    ),
+                    (
+                        "valid_until",
+                        Arc::new(
+                            TimestampMicrosecondArray::from_iter(users.iter().map(|it| it.1.valid_until_us))
+                                .with_timezone(UTC),
+                        ),
+                    ),
                 ]
             }
             "sessions" => self.session_columns(),
@@ -385,6 +409,8 @@ impl Facts {
             ("schema_name", texts(rows, |row| row.schema.clone())),
             ("name", texts(rows, |row| row.name.clone())),
             ("is_table", booleans(rows, Relation::is_table)),
+            ("has_row_security", booleans(rows, |row| row.row_security.is_enabled)),
+            ("forces_row_security", booleans(rows, |row| row.row_security.is_forced)),
             ("kind", texts(rows, |row| row.kind.to_string())),
             ("owner", integers(rows, |row| self.oid_of(row.owner.as_deref()))),
             ("has_index", booleans(rows, |row| !row.indexes.is_empty())),
@@ -395,6 +421,39 @@ impl Facts {
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),
+        ]
+    }
+
+    fn policy_columns(&self) -> Vec<(&'static str, ArrayRef)> {
+        let tables = self.relations.iter();
+        let rows =
+            Vec::from_iter(tables.flat_map(|table| {
+                table.row_security.policies.iter().map(|(name, it)| (table.oid, name, it))
+            }));
+        let (mut names, mut ids) =
+            (ListBuilder::new(StringBuilder::new()), ListBuilder::new(Int32Builder::new()));
+        let id = |role: &String| Some(if role == EVERYONE { 0 } else { self.oid_of(Some(role)) });
+        names.extend(rows.iter().map(|row| Some(row.2.roles.iter().map(Some))));
+        ids.extend(rows.iter().map(|row| Some(row.2.roles.iter().map(id))));
+        let sql = |condition: &Option<Arc<PolicyCondition>>| condition.as_ref().map(|it| it.sql.clone());
+        let command = |command| match command {
+            None => ("ALL", "*"),
+            Some(Command::Select) => ("SELECT", "r"),
+            Some(Command::Insert) => ("INSERT", "a"),
+            Some(Command::Update) => ("UPDATE", "w"),
+            Some(Command::Delete) => ("DELETE", "d"),
+        };
+        vec![
+            ("oid", Arc::new(Int32Array::from_iter_values((FIRST_USER_OID..).take(rows.len())))),
+            ("relation", integers(&rows, |row| row.0)),
+            ("name", texts(&rows, |row| row.1)),
+            ("command", texts(&rows, |row| command(row.2.command).0)),
+            ("command_letter", texts(&rows, |row| command(row.2.command).1)),
+            ("is_permissive", booleans(&rows, |row| row.2.is_permissive)),
+            ("role_names", Arc::new(names.finish())),
+            ("role_ids", Arc::new(ids.finish())),
+            ("using_sql", Arc::new(StringArray::from_iter(rows.iter().map(|row| sql(&row.2.using))))),
+            ("check_sql", Arc::new(StringArray::from_iter(rows.iter().map(|row| sql(&row.2.check))))),
         ]
     }
 

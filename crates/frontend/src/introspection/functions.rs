@@ -86,7 +86,8 @@ const FUNCTIONS: &[(&str, Body)] = &[
         let field = relation(facts, arguments[0]).and_then(|found| found.columns.fields().get(position?));
         Ok(field.and_then(|field| field.metadata().get(COMMENT).cloned()))
     }),
-    ("current_user session_user current_role user", |facts, _| some(&facts.login.name)),
+    ("current_user current_role user", |facts, _| some(&facts.login.name)),
+    ("session_user", |facts, _| facts.settings.get("session_authorization").map(Some)),
     ("current_setting", |facts, arguments| match facts.settings.get(&arguments[0].to_lowercase()) {
         Err(_) if arguments.get(1) == Some(&"true") => Ok(None),
         value => value.map(Some),
@@ -118,16 +119,19 @@ const FUNCTIONS: &[(&str, Body)] = &[
     }),
     ("pg_is_in_recovery", |_, _| some(false)),
     ("pg_get_userbyid", user_name),
-    ("has_table_privilege has_any_column_privilege", |facts, arguments| has_on_table(facts, arguments, 2)),
-    ("has_column_privilege", |facts, arguments| has_on_table(facts, arguments, 3)),
+    ("has_table_privilege", |facts, arguments| has_on_table(facts, arguments, Part::Whole)),
+    ("has_any_column_privilege", |facts, arguments| has_on_table(facts, arguments, Part::AnyColumn)),
+    ("has_column_privilege", |facts, arguments| has_on_table(facts, arguments, Part::NamedColumn)),
     ("has_schema_privilege", |facts, arguments| {
-        has_privilege(facts, arguments, 2, Code::UndefinedSchema, |_, id_or_name| {
+        has_privilege(facts, arguments, Part::Whole, Code::UndefinedSchema, |_, id_or_name| {
             let Namespace { oid, name, .. } = schema(facts, id_or_name)?;
             Some(SYSTEM_SCHEMAS.iter().all(|(own, _)| own != oid).then(|| Object::Schema(name.clone())))
         })
     }),
     ("has_database_privilege", |facts, arguments| {
-        has_privilege(facts, arguments, 2, Code::UndefinedObject, |_, _| Some(Some(Object::Database)))
+        has_privilege(facts, arguments, Part::Whole, Code::UndefinedObject, |_, _| {
+            Some(Some(Object::Database))
+        })
     }),
     ("pg_table_is_visible", |facts, arguments| {
         let indexed = || index(facts, arguments[0]).map(|(table, _)| table);
@@ -144,6 +148,10 @@ const FUNCTIONS: &[(&str, Body)] = &[
     (ALWAYS_NULL, |_, _| Ok(None)),
     // The catalog holds a default as SQL already.
     ("pg_get_expr", |facts, arguments| {
+        let security = relation(facts, arguments[1]).map(|table| &table.row_security);
+        if security.is_some_and(|it| it.conditions().any(|(_, condition)| condition.sql == arguments[0])) {
+            return some(arguments[0]);
+        }
         let stand_in = || format!("NULL /* this default {NOT_DUMPED} */");
         or_in_a_dump(facts, default_for_dump(arguments[0]), stand_in).map(Some)
     }),
@@ -345,8 +353,16 @@ fn name_of_role<'a>(facts: &'a Facts, id: &str) -> Option<&'a str> {
     }
 }
 
-fn has_on_table(facts: &Facts, arguments: &[&str], count: usize) -> Result<Option<String>> {
-    has_privilege(facts, arguments, count, Code::UndefinedTable, |held, id_or_name| {
+/// What of its object a privilege is asked for.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Whole,
+    AnyColumn,
+    NamedColumn,
+}
+
+fn has_on_table(facts: &Facts, arguments: &[&str], part: Part) -> Result<Option<String>> {
+    has_privilege(facts, arguments, part, Code::UndefinedTable, |held, id_or_name| {
         // PostgreSQL's own catalog is not listed.
         let is_of_catalog = ["pg_", "information_schema."].iter().any(|start| id_or_name.starts_with(start));
         let table = relation(facts, id_or_name).map(|table| held.table(&table.schema, &table.name));
@@ -354,12 +370,11 @@ fn has_on_table(facts: &Facts, arguments: &[&str], count: usize) -> Result<Optio
     })
 }
 
-/// Whether a role has any of those in the last argument. It is the session's, unless one is named before the `count`
-/// arguments that start with the object.
+/// Whether a role has any of those in the last argument. It is the session's, unless one is named before the object.
 fn has_privilege(
     facts: &Facts,
     arguments: &[&str],
-    count: usize,
+    part: Part,
     missing: Code,
     find: impl Fn(&Held, &str) -> Option<Option<Object>>,
 ) -> Result<Option<String>> {
@@ -368,6 +383,7 @@ fn has_privilege(
     if arguments.contains(&"") {
         return Ok(None);
     }
+    let count = if part == Part::NamedColumn { 3 } else { 2 };
     let (named, arguments) = arguments.split_at(arguments.len() - count);
     let given = named.first().copied().unwrap_or(&facts.login.name);
     let role = held.holder(given).map_or_else(|| name_of_role(facts, given).unwrap_or(given), |_| given);
@@ -377,7 +393,11 @@ fn has_privilege(
         .or((role == OWNER.1).then_some(Holder::Admin))
         .ok_or_else(|| Code::UndefinedObject.error(format!("role \"{role}\" does not exist")))?;
     let granted = match find(held, arguments[0]) {
-        Some(object) => held.by(holder, object.as_ref()),
+        Some(object) if part == Part::Whole => held.by(holder, object.as_ref()),
+        Some(object) => {
+            let column = (part == Part::NamedColumn).then_some(arguments[1]);
+            held.by(holder, object.as_ref()) | held.on_columns(holder, object.as_ref(), column)
+        }
         // PostgreSQL's own catalog is not listed.
         None if holder == Holder::Admin || is_own && holder == Holder::Reader => held.by(holder, None),
         None if is_own => Privileges::NONE,

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use self::run::Input;
 use berth_binder::parse::skim::{self, Lexeme};
-use berth_catalog::{Edit, Pinned};
+use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
 use berth_sql::times::Times;
@@ -183,6 +183,9 @@ impl Introspection {
             system_tables: Vec::new(),
         };
         self.reprint_views(sql, &mut input.relations, login, &read.tables).await?;
+        if sql.to_ascii_lowercase().contains("pg_polic") {
+            self.add_policies(&mut input.relations, login, &read).await?;
+        }
         if lists_sessions(sql) {
             input.sessions = self.coordinator.activity(login.viewer()).await;
         }
@@ -222,6 +225,29 @@ impl Introspection {
             {
                 view.definition = now.view_sql().map(|sql| berth_types::StoredSql::of(sql).1.to_owned());
                 view.is_reprinted = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// With the names that their tables and columns have now.
+    async fn add_policies(
+        &self,
+        relations: &mut [facts::Relation],
+        login: &Login,
+        read: &Snapshot,
+    ) -> Result<()> {
+        for relation in relations {
+            let key = Name::key(&relation.schema, &relation.name);
+            let security =
+                read.tables.get(&key).and_then(|it| read.access.table(it.table.id).row_security.as_ref());
+            let Some(security) = security else { continue };
+            for (name, mut policy) in security.policies.clone() {
+                for condition in Vec::from_iter(policy.using.iter_mut().chain(&mut policy.check)) {
+                    *condition =
+                        self.coordinator.reprinted_policy(&login.name, &key, condition, &read.tables).await?;
+                }
+                relation.row_security.policies.insert(name, policy);
             }
         }
         Ok(())

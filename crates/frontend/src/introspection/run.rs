@@ -79,7 +79,10 @@ impl Input {
             settings: shown,
             system_tables,
         } = self;
-        let mut settings = Settings::new(&login, Duration::ZERO);
+        let user = shown.iter().find(|(name, _)| name == "session_authorization");
+        let name = user.map_or(login.name.clone(), |(_, user)| user.as_str().into());
+        let mut settings = Settings::new(&Login { name, ..login.clone() }, Duration::ZERO);
+        settings.follow(&login);
         for (name, value) in shown {
             if settings.get(&name)? != value {
                 settings.apply(&name, &value)?;

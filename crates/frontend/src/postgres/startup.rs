@@ -67,7 +67,7 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
         let register = || frontend.coordinator.sessions().register(frontend.connections_max);
         match admitted.and_then(|session| Ok((session, register()?))) {
             Ok((mut session, registration)) => {
-                registration.introduce(&session.login.name, session.login.own().role, client.to_string());
+                registration.introduce(&session.user.name, session.user.own().role, client.to_string());
                 session.pid = registration.key.id;
                 wire.charge = Some(session.quota.empty_charge());
                 wire.send(Authentication::Ok);
@@ -130,6 +130,9 @@ async fn start(
     }
     let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
+    if session.settings.role().is_some() {
+        session.assume_role(&*frontend.coordinator.catalog().sync().await?)?;
+    }
     session.keep_settings_as_defaults();
     Ok(session)
 }
@@ -202,7 +205,6 @@ fn is_harmless(name: &str, value: &str) -> bool {
         }
         "backslash_quote" => value == "safe_encoding",
         "lc_monetary" | "lc_numeric" | "lc_time" => matches!(value, "C" | "C.UTF-8" | "POSIX"),
-        "role" => value == "none",
         "session_replication_role" => value == "origin",
         _ => false,
     };

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use berth_catalog::{AccessEdit, Edit, Object, Pinned, Privileges, Rights, RoleChange, Snapshot};
 use berth_coordinator::{Caller, Settings, Source};
-use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table};
+use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table, TableId};
 use berth_writer::TableSpec;
 
 use super::{Outcome, Session, done};
@@ -34,6 +34,7 @@ impl AccessStatement {
             AccessStatement::Grant { .. } | AccessStatement::GrantOnPlaces { .. } => "REVOKE",
             AccessStatement::Owner { tag, .. } => tag,
             AccessStatement::Reassign { .. } => "REASSIGN OWNED",
+            AccessStatement::Policy(statement) => statement.tag(),
         }
     }
 }
@@ -48,13 +49,13 @@ impl Session {
     /// known at once of another coordinator's commit.
     pub(super) async fn refresh_login(&mut self, is_exact: bool) -> Result<()> {
         let coordinator = &self.frontend.coordinator;
-        self.settings.roles_group = coordinator.resource_group_of(&self.login.name);
-        let (Some(principal), catalog) = (&self.login.principal, coordinator.catalog()) else {
-            return Ok(());
-        };
-        let snapshot = if is_exact { catalog.sync().await? } else { catalog.cached() };
-        self.login.role = Role::of(snapshot.access.rights(principal)?.is_admin);
-        self.settings.follow(&self.login);
+        self.settings.roles_group = coordinator.resource_group_of(&self.user.name);
+        let (is_role, has_set_role) = (self.user.principal.is_some(), self.settings.role().is_some());
+        let (is_exact, catalog) = (is_exact && (is_role || has_set_role), coordinator.catalog());
+        // Nothing later asks whether the user is still a member of the role that it has set.
+        let snapshot =
+            if is_exact || is_role && has_set_role { catalog.sync().await? } else { catalog.cached() };
+        self.assume_role(&snapshot)?;
         self.transaction.seen.extend(is_exact.then_some(snapshot));
         Ok(())
     }
@@ -67,7 +68,8 @@ impl Session {
 
     /// For the coordinator to check a plan by.
     pub(super) fn caller(&self) -> Option<Caller> {
-        self.login.principal.clone().map(|principal| Caller { principal })
+        let (session_role, is_admins_session) = (self.user.own().role, self.user.role == Role::Admin);
+        self.login.principal.clone().map(|principal| Caller { principal, session_role, is_admins_session })
     }
 
     /// A role may learn the columns only of those tables that are listed for it.
@@ -112,14 +114,13 @@ impl Session {
             if !schema.starts_with(TEMPORARY) {
                 rights.check_place(schema, &spec.name, snapshot)?;
             }
-            Ok(())
+            spec.plain_view.iter().try_for_each(|view| rights.check_plain_sources(&view.sources, snapshot))
         })?;
-        let plain = spec.plain_view.iter().flat_map(|view| &view.sources).map(|source| &source.binding.key);
         let materialized = spec.view.iter().flat_map(|view| &view.sources).map(|source| &source.table.name);
-        self.check_sources(plain.chain(materialized), snapshot)
+        self.check_sources(materialized, snapshot)
     }
 
-    /// Those of a view, by key.
+    /// Those of a materialized view, by key.
     pub(super) fn check_sources<'a>(
         &self,
         keys: impl IntoIterator<Item = &'a String>,
@@ -127,18 +128,48 @@ impl Session {
     ) -> Result<()> {
         let mut sources = keys.into_iter().filter_map(|key| snapshot.tables.get(key));
         self.check(snapshot, |rights| {
-            sources.try_for_each(|source| rights.check_table(&source.table, Privileges::SELECT))
+            sources.try_for_each(|source| {
+                rights.check_table(&source.table, Privileges::SELECT)?;
+                rights.check_unrestricted(&source.table, "a materialized view")
+            })
         })
     }
 
     /// For what goes to the writer without a plan, and takes room before its statement ends.
     pub(super) async fn table_to_fill(&mut self, name: &Name, needed: Privileges) -> Result<Arc<Table>> {
+        self.table_with_columns_to_fill(name, needed, &[]).await
+    }
+
+    /// Without `columns`, all of them are filled.
+    pub(super) async fn table_with_columns_to_fill(
+        &mut self,
+        name: &Name,
+        needed: Privileges,
+        columns: &[String],
+    ) -> Result<Arc<Table>> {
         let mut snapshot = self.snapshot().await?;
         let table = self.table_named(&snapshot, name)?;
         if self.login.principal.is_some() && self.settings.is_repeatable() {
             snapshot = self.newest().await?;
         }
-        self.check(&snapshot, |rights| rights.check_table(&table, needed)).map(|()| table)
+        self.check(&snapshot, |rights| {
+            if needed == Privileges::INSERT {
+                let filled = table
+                    .visible_columns()
+                    .filter(|(_, it)| columns.is_empty() || columns.contains(&it.name));
+                rights.check_table(&table, Privileges::NONE)?;
+                rights.check_columns(&table, needed, &filled.map(|(at, _)| at).collect())?;
+            } else {
+                rights.check_table(&table, needed)?;
+            }
+            // As in PostgreSQL, no policy binds TRUNCATE.
+            if needed == Privileges::TRUNCATE {
+                Ok(())
+            } else {
+                rights.check_unrestricted(&table, "COPY FROM")
+            }
+        })?;
+        Ok(table)
     }
 
     /// Makes a table that it has just created its user's.
@@ -156,7 +187,7 @@ impl Session {
 
     pub(super) async fn access_statement(&mut self, statement: &AccessStatement) -> Result<Outcome> {
         let snapshot = self.newest().await?;
-        for edit in self.access_edits(statement, &snapshot)? {
+        for edit in self.access_edits(statement, &snapshot).await? {
             self.edit_access(edit);
         }
         // So that it is this statement that fails, if a role is missing or still owns something.
@@ -164,7 +195,11 @@ impl Session {
         Ok(done(statement.tag()))
     }
 
-    fn access_edits(&mut self, statement: &AccessStatement, snapshot: &Snapshot) -> Result<Vec<AccessEdit>> {
+    async fn access_edits(
+        &mut self,
+        statement: &AccessStatement,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<AccessEdit>> {
         let is_own_password = |name: &str, RoleOptions { change, valid_until, .. }: &RoleOptions| {
             let of_password = RoleChange { verifier: change.verifier.clone(), ..RoleChange::default() };
             *name == *self.login.name && *change == of_password && valid_until.is_none()
@@ -173,6 +208,7 @@ impl Session {
             AccessStatement::AlterRole { name, options } => !is_own_password(name, options),
             AccessStatement::Grant { .. }
             | AccessStatement::Owner { .. }
+            | AccessStatement::Policy(_)
             | AccessStatement::RoleSetting { .. } => false,
             _ => true,
         };
@@ -227,17 +263,29 @@ impl Session {
             AccessStatement::Membership { groups, members, is_granted } => {
                 memberships(groups, members, *is_granted)
             }
-            &AccessStatement::Grant { ref on, privileges, ref grantees, is_granted } => {
+            AccessStatement::Policy(statement) => Box::pin(self.policy_edits(statement, snapshot)).await?,
+            &AccessStatement::Grant { ref on, privileges, ref on_columns, ref grantees, is_granted } => {
                 let (creator, mut edits) = (self.creator_in(on, snapshot)?, Vec::new());
                 let objects = self.owned_objects(on, snapshot)?;
                 let mut grantees = BTreeSet::from_iter(grantees);
                 // Those of the file can read everything as it is.
-                grantees.retain(|name| !is_granted || !self.is_beyond_grants(name, privileges));
+                let all = on_columns.iter().fold(privileges, |all, (more, _)| all | *more);
+                grantees.retain(|name| !is_granted || !self.is_beyond_grants(name, all));
                 // First, since a short statement can ask for very many.
                 let bytes_of_each: usize = grantees.iter().map(|name| size_of::<Edit>() + name.len()).sum();
-                self.charge_edits(objects.len() * bytes_of_each)?;
+                let columns: usize = on_columns.iter().map(|(_, names)| names.len()).sum();
+                self.charge_edits(objects.len() * bytes_of_each * (1 + columns))?;
                 for object in objects {
-                    for &grantee in &grantees {
+                    for &(privileges, ref names) in on_columns {
+                        let (table, columns) = columns_named(&object, names, snapshot)?;
+                        edits.extend(grantees.iter().map(|&grantee| {
+                            let (columns, grantee) = (columns.clone(), grantee.clone());
+                            AccessEdit::GrantOnColumns { table, columns, grantee, privileges, is_granted }
+                        }));
+                    }
+                    for &grantee in
+                        grantees.iter().filter(|_| on_columns.is_empty() || privileges != Privileges::NONE)
+                    {
                         let (object, creator, grantee) = (object.clone(), creator.clone(), grantee.clone());
                         edits.push(AccessEdit::Grant { object, creator, grantee, privileges, is_granted });
                     }
@@ -312,7 +360,7 @@ impl Session {
 
     /// None stands for the admins. Nobody can give a view more rights than their own by giving it away.
     pub(super) fn new_owner(&self, name: &str, snapshot: &Snapshot) -> Result<Option<String>> {
-        let name = if matches!(name, "current_user" | "current_role") { &self.login.name } else { name };
+        let name = self.role_meant_by(name);
         self.check_may_act_as(name, snapshot)?;
         let is_own = self.login.principal.is_none() && *name == *self.login.name;
         Ok((!is_own && self.frontend.users.role_in_file(name) != Some(Role::Admin)).then(|| name.to_owned()))
@@ -389,4 +437,22 @@ impl Session {
             }
         }
     }
+}
+
+/// `object` is a table or a view.
+fn columns_named(
+    object: &Object,
+    names: &[String],
+    snapshot: &Snapshot,
+) -> Result<(TableId, BTreeSet<usize>)> {
+    let Object::Table(id) = *object else { unreachable!("nothing else has columns") };
+    let table = &snapshot.table(id).expect("it was just found").table;
+    let missing = |name| {
+        Code::UndefinedColumn
+            .error(format!("column \"{name}\" of relation \"{}\" does not exist", table.name))
+    };
+    Ok((
+        id,
+        names.iter().map(|name| table.position(name).ok_or_else(|| missing(name))).collect::<Result<_>>()?,
+    ))
 }

@@ -148,6 +148,7 @@ impl Session {
             if !Modifier::narrows(earlier.modifier, column.modifier) {
                 continue;
             }
+            self.check(snapshot, |rights| rights.check_unrestricted(before, "narrowing a column"))?;
             let value = quoted(&earlier.name);
             let cut = format!("CAST({value} AS {})", Type::of_column(column).sql());
             let table = format!("{}.{}", quoted(before.schema_name()), quoted(before.local_name()));

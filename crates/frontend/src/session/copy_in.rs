@@ -50,7 +50,7 @@ impl Session {
         Load { mode, label }: &Load,
         cancel: &CancellationToken,
     ) -> Result<CopyIn> {
-        let table = self.table_to_fill(table, mode.privileges()).await?;
+        let table = self.table_with_columns_to_fill(table, mode.privileges(), columns).await?;
         let (input, by_default) = (mode.input(&table)?, mode.default_columns(&table));
         let columns = if columns.is_empty() { &by_default } else { columns };
         let peak = Peak::new(self.quota.empty_charge());

@@ -19,12 +19,14 @@ mod layout;
 mod listed_writes;
 mod outcomes;
 mod plain_insert;
+mod policies;
 mod premises;
 mod prepared;
 mod recycle_bin;
 mod role_settings;
 mod schemas;
 mod set;
+mod set_role;
 mod tables;
 mod transaction;
 mod values;
@@ -38,14 +40,14 @@ use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Mode, Quota, Request, Site, Source};
 use berth_planner::{Description, Type};
 use berth_sql::times::Times;
-use berth_types::{Code, Result};
+use berth_types::{Actor, Code, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::interrupt::Interrupt;
 use crate::introspection::{Asker, Effect, concerns_cluster, concerns_others, lists_tables};
 use crate::rows::Rows;
-use crate::settings::Settings;
+use crate::settings::{ROLE, Settings};
 use crate::sql::{Change, Control, Query, Reads, Statement};
 use crate::users::{Login, Role};
 use crate::{Frontend, audit};
@@ -58,6 +60,9 @@ pub use transaction::Block;
 
 pub struct Session {
     frontend: Arc<Frontend>,
+    /// Who has logged in. Shares, quotas and the audit log go by it.
+    pub user: Login,
+    /// Whose rights its statements have: the same, until SET ROLE.
     pub login: Login,
     pub quota: Quota,
     pub settings: Settings,
@@ -113,6 +118,7 @@ impl Session {
             _awaited_by_drain: frontend.sessions.token(),
             quota: frontend.coordinator.quota(&login.name),
             frontend,
+            user: login.clone(),
             login,
             defaults: settings.clone(),
             settings,
@@ -152,13 +158,14 @@ impl Session {
             _ => interrupt.guard(running).await,
         };
         self.note_outcome(&outcome);
-        audit::changes(&self.login.name, statement.operation().as_slice(), &outcome);
+        self.follow_role();
+        audit::changes(&self.user.name, statement.operation().as_slice(), &outcome);
         self.audited(outcome)
     }
 
     /// Logs a refusal. It is for whatever a protocol can ask of a session: to run a statement, prepare or describe it.
     pub fn audited<T>(&self, outcome: Result<T>) -> Result<T> {
-        outcome.inspect_err(|error| audit::refusal(&self.login.name, error))
+        outcome.inspect_err(|error| audit::refusal(&self.user.name, error))
     }
 
     async fn run_if_allowed(
@@ -170,7 +177,14 @@ impl Session {
         self.transaction.seen.clear();
         let _cells =
             (statement.cells_bytes() > 0).then(|| self.quota.charge(statement.cells_bytes())).transpose()?;
-        if !matches!(statement, Statement::Control(_)) {
+        // These must work though the role that has been set is gone.
+        if let Statement::Set { name, value, .. } = statement
+            && name == ROLE
+        {
+            if value.is_some() {
+                self.frontend.coordinator.catalog().sync().await?;
+            }
+        } else if !matches!(statement, Statement::Control(_) | Statement::DiscardAll) {
             self.refresh_login(statement.operation().is_some() || matches!(statement, Statement::Access(_)))
                 .await?;
             self.check_standing().await?;
@@ -233,7 +247,7 @@ impl Session {
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
             Statement::SetDefaultModes(modes) => self.set_default_modes(*modes)?,
             Statement::ResetAll => {
-                self.reset_settings()?;
+                self.reset_all()?;
                 done("RESET")
             }
             Statement::DiscardTemporary => {
@@ -242,6 +256,7 @@ impl Session {
             }
             Statement::DiscardAll => {
                 self.reset_settings()?;
+                self.refresh_login(false).await?;
                 self.discard_temporary();
                 self.close(None)?;
                 done("DISCARD ALL")
@@ -454,10 +469,15 @@ impl Session {
             _ => Source::Sql { text: query.text.as_str().into(), parameters: parameters.values.clone() },
         };
         let (user, settings) = (
-            self.login.name.to_string(),
+            self.user.name.to_string(),
             self.settings_for(&query.text, query.reads).await?.with_parameters(&parameters.declared),
         );
         let settings = settings.for_stored_text(query.reads == Reads::StoredDefaults);
+        let settings = settings.with_actor(Actor {
+            current_user: self.login.name.clone(),
+            session_user: self.user.name.clone(),
+            refuses_policies: self.settings.refuses_policies(),
+        });
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();

@@ -82,7 +82,7 @@ impl Session {
         let resource_group =
             self.settings.query.resource_group.as_deref().or(self.settings.roles_group.as_deref());
         let sender = Sender {
-            user: &self.login.name,
+            user: &self.user.name,
             role,
             resource_group,
             application: self.settings.application_name(),

@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use berth_catalog::Privileges;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Form, reading_bytes};
-use berth_types::{Column, Result, Table, Textual};
+use berth_types::{Code, Column, Result, Table, Textual};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
@@ -33,7 +33,11 @@ impl Session {
     ) -> Result<Option<Outcome>> {
         let table = match &self.transaction.batch_table {
             Some((name, table)) if *name == insert.table => table.clone(),
-            _ => self.table_to_fill(&insert.table, Privileges::INSERT).await?,
+            _ => match self.table_to_fill(&insert.table, Privileges::INSERT).await {
+                // A plan knows grants on columns, and policies.
+                Err(error) if matches!(error.code, Code::Forbidden | Code::Unsupported) => return Ok(None),
+                table => table?,
+            },
         };
         let bytes = bytes_of_rows(insert, &table, parameters);
         if bytes > ROWS_BYTES_MAX {

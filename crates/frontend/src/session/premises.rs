@@ -64,6 +64,7 @@ impl Session {
                 edits.iter().try_for_each(|edit| rights.check_edit(edit, edits, &before))
             })?;
         }
+        newest.check_policies_after(self.edits())?;
         seen.push(newest);
         let premises = Premise::of_statement(self.edits(), first, self.login.principal.as_ref(), &seen)?;
         self.writes().rely_on(premises);
@@ -92,6 +93,7 @@ impl Session {
         writes.rely_on_reads(&self.transaction.reads.iter().filter_map(as_now).collect());
         let exists = |principal| Premise::Author { principal, is_admin: false, groups: Vec::new() };
         writes.rely_on(self.login.principal.clone().map(exists));
+        writes.rely_on(self.user.principal.clone().filter(|_| self.user.name != self.login.name).map(exists));
         Some(writes)
     }
 }

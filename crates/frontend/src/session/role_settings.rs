@@ -5,7 +5,7 @@ use berth_coordinator::Coordinator;
 use berth_types::{Code, Result};
 
 use super::Session;
-use crate::settings::{ISOLATION, Settings, TRANSACTION_ISOLATION};
+use crate::settings::{ISOLATION, ROLE, Settings, TRANSACTION_ISOLATION};
 use crate::users::Login;
 
 pub(super) fn at_login(coordinator: &Coordinator, login: &Login) -> Settings {
@@ -30,10 +30,8 @@ impl Session {
         value: Option<&str>,
         snapshot: &Snapshot,
     ) -> Result<Vec<AccessEdit>> {
-        let own_name = &*self.login.name;
-        let role =
-            if matches!(role, "current_user" | "current_role" | "session_user") { own_name } else { role };
-        if role != own_name {
+        let role = self.role_meant_by(role);
+        if *role != *self.login.name {
             self.check_admin("ALTER ROLE")?;
         }
         // One that has left the file may still have settings to take away.
@@ -55,6 +53,9 @@ impl Session {
             return Err(
                 Code::InvalidSetting.error(format!("{name} lasts for one transaction: set {ISOLATION}"))
             );
+        }
+        if name == ROLE {
+            return Err(Code::Unsupported.error("a role's sessions cannot start as another role"));
         }
         let mut trial = self.settings.clone();
         trial.check_may_set(name)?;

@@ -51,6 +51,9 @@ impl Session {
                 .coordinator
                 .check_resource_group(&group.trim().to_ascii_lowercase(), self.edits())?;
         }
+        if name == settings::ROLE {
+            self.login_as(value, &self.frontend.coordinator.catalog().cached())?;
+        }
         let is_isolation = name == settings::TRANSACTION_ISOLATION;
         if is_isolation
             && self.transaction.has_read

@@ -282,6 +282,7 @@ impl Session {
         if let (Err(_), Some(settings)) = (&outcome, settings_before) {
             self.settings = settings;
         }
+        self.follow_role();
         outcome
     }
 
@@ -297,7 +298,7 @@ impl Session {
         };
         let unlisted = listed.unlisted.take();
         // In a task of its own, so that it ends properly even if the client has gone.
-        let user = self.login.name.clone();
+        let user = self.user.name.clone();
         let changes = audit::describe(writes.edits(), &self.frontend.coordinator.catalog().cached());
         let (_waiting, gone) = tokio::sync::oneshot::channel::<()>();
         let committing = self.frontend.sessions.spawn(async move {
@@ -319,6 +320,7 @@ impl Session {
         if let Some(settings) = std::mem::take(&mut self.transaction).settings_before {
             self.settings = settings;
         }
+        self.follow_role();
     }
 
     pub(super) fn writes(&mut self) -> &mut berth_writer::Transaction {

@@ -36,6 +36,7 @@ impl Session {
                 }
                 "pg_backend_pid" => Some(self.pid.to_string()),
                 "version" => Some(format!("PostgreSQL {}", self.settings.get("server_version")?)),
+                "session_user" => Some(self.user.name.to_string()),
                 _ => Some(self.login.name.to_string()),
             };
             values.functions.insert(name.to_owned(), value);

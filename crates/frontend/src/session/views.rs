@@ -84,7 +84,8 @@ impl Session {
         let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
         let defined = coordinator.define_plain_view(&self.login.name, (sql, None), settings, snapshot).await;
         let (view, description) = self.concealing(defined, Source::sql(sql), settings, None).await?;
-        self.check_sources(&description.named, snapshot)?;
+        self.check_seen(&description.named)?;
+        self.check(snapshot, |rights| rights.check_plain_sources(&view.sources, snapshot))?;
         names.iter().try_for_each(|name| check_new_name(name))?;
         let columns = view_columns(&description.schema, names, RelationKind::View, snapshot)?;
         // As in PostgreSQL, a view of a temporary table is temporary.

@@ -4,6 +4,7 @@ use berth_catalog::{Privileges, RoleChange};
 use berth_types::{Code, Name, Result, ShareLimit};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::policies::{self, PolicyStatement};
 use super::reader::{Reader, unsupported};
 use super::resource_groups;
 use super::settings::{assignment, setting_name};
@@ -31,6 +32,8 @@ pub enum AccessStatement {
     Grant {
         on: Target,
         privileges: Privileges,
+        /// Further ones, each on the columns with these names.
+        on_columns: Vec<(Privileges, Vec<String>)>,
         grantees: Vec<String>,
         is_granted: bool,
     },
@@ -46,6 +49,7 @@ pub enum AccessStatement {
         owner: String,
         tag: &'static str,
     },
+    Policy(PolicyStatement),
     Reassign {
         from: Vec<String>,
         to: String,
@@ -132,6 +136,8 @@ pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
         default_privileges(reader)?
     } else if reader.sees("grant") || reader.sees("revoke") {
         grant(reader, target)?
+    } else if let Some(statement) = policies::statement(reader)? {
+        AccessStatement::Policy(statement)
     } else {
         return owner(reader);
     }))
@@ -190,11 +196,14 @@ fn default_privileges(reader: &mut Reader) -> Result<AccessStatement> {
 
 fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>) -> Result<AccessStatement> {
     let is_granted = reader.eat("grant") || reader.expect("revoke").map(|()| false)?;
-    let granted = reader.list(|reader| {
+    let listed = reader.list(|reader| {
         let word = reader.name()?;
         reader.eat("privileges");
-        if *reader.peek() == Token::LParen { Err(unsupported("a privilege on columns")) } else { Ok(word) }
+        Ok((word, reader.optional_list(Reader::name)?))
     })?;
+    let (whole, on_columns): (Vec<_>, Vec<_>) =
+        listed.into_iter().partition(|(_, columns)| columns.is_empty());
+    let granted = Vec::from_iter(whole.into_iter().map(|(word, _)| word));
     let places = sees_places(reader)?.then(|| reader.expect("on place").and_then(|()| reader.list(place)));
     let places = places.transpose()?;
     let on = reader.eat("on").then(|| target(reader)).transpose()?;
@@ -207,6 +216,13 @@ fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>
         return Err(unsupported("letting a grantee grant in turn"));
     }
     reader.eat_any(&["cascade", "restrict"]);
+    if !on_columns.is_empty() && !matches!(on, Some(Target::Tables(_) | Target::TablesIn(_))) {
+        return Err(Code::InvalidStatement.error("column privileges are only valid for relations"));
+    }
+    let of_columns = |(word, columns): (String, _)| match &*word {
+        "references" => Ok((Privileges::NONE, columns)),
+        _ => Ok((privilege(&word, Privileges::SELECT | Privileges::INSERT | Privileges::UPDATE)?, columns)),
+    };
     if let Some(places) = places {
         let all = Privileges::SELECT | Privileges::INSERT;
         let privileges = granted
@@ -217,6 +233,7 @@ fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>
     Ok(match on {
         Some(on) => AccessStatement::Grant {
             privileges: privileges(&granted, &on, is_granted)?,
+            on_columns: on_columns.into_iter().map(of_columns).collect::<Result<_>>()?,
             on,
             grantees,
             is_granted,

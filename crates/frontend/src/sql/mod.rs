@@ -9,6 +9,7 @@ mod create;
 mod indexes;
 mod parse;
 mod plain_insert;
+mod policies;
 mod query;
 mod reader;
 mod relations;
@@ -34,6 +35,7 @@ pub use access::{AccessStatement, RoleOptions, Target};
 pub use create::set_option as set_table_option;
 use parse::parse;
 pub use plain_insert::{Cell, PlainInsert};
+pub use policies::{Clauses, PolicyChange, PolicyStatement};
 pub use secrets::as_shown;
 
 /// A statement that is longer takes too long to parse on an I/O thread.

@@ -245,8 +245,8 @@ fn set(reader: &mut Reader) -> Result<Statement> {
     if reader.eat("session characteristics as transaction") {
         return modes(reader).map(Statement::SetDefaultModes);
     }
-    if reader.sees("role") || reader.sees("session authorization") {
-        return Err(unsupported("changing a session's role"));
+    if reader.sees("session authorization") {
+        return Err(unsupported("SET SESSION AUTHORIZATION, unlike SET ROLE,"));
     }
     let local = !reader.eat("session") && reader.eat("local");
     let (name, value) = assignment(reader)?;

@@ -197,7 +197,9 @@ impl Distributor<'_> {
         let needed = &tree.output.iter().copied().filter(|column| needed.contains(column)).collect();
         let with = |more: ColSet| needed | &more;
         let placed = match &tree.op {
-            Op::Scan(scan) => self.scan(scan, needed),
+            Op::Scan(scan) if scan.guard.is_empty() => self.scan(scan, needed),
+            Op::Scan(scan) => self.filtered_scan(scan, &scan.guard, needed),
+            Op::Barrier => self.place_loosely(&tree.inputs[0], needed, wanted),
             _ if let Some(rewritten) = self.percentiles_first(tree) => {
                 self.place_loosely(&rewritten, needed, wanted)
             }

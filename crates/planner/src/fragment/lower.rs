@@ -120,6 +120,7 @@ impl<'a> Lowering<'a> {
             Op::Unnest { plan, from, to } => (self.exactly(&node.inputs[0], from)?.unnest(plan)?, to.clone()),
             Op::Opaque { plan, columns } => (self.opaque(plan, node.inputs.len())?, columns.clone()),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
+            Op::Barrier => unreachable!("a placed tree has none"),
         };
         Ok(Lowered { plan, columns })
     }

@@ -63,6 +63,7 @@ impl Outline<'_> {
             }
             Op::Opaque { .. } => "values".into(),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
+            Op::Barrier => unreachable!("a placed tree has none"),
         }
     }
 

@@ -28,6 +28,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::prune;
+use crate::tree::barrier::behind_barrier;
 use crate::tree::{
     Aggregate, Col, Columns, GroupingSets, InputNode, Join, Node, Op, Scan, SortKey, Tree, Window,
 };
@@ -160,7 +161,8 @@ impl Importer<'_> {
             LogicalPlan::Extension(extension)
                 if let Some(fence) = extension.node.as_any().downcast_ref::<Fence>() =>
             {
-                self.relation(&fence.input)
+                let Relation { tree, columns } = self.relation(&fence.input)?;
+                Ok(Relation { tree: if fence.is_barrier { behind_barrier(tree) } else { tree }, columns })
             }
             LogicalPlan::Extension(extension)
                 if let Some(lateral) = extension.node.as_any().downcast_ref::<Lateral>() =>

@@ -9,6 +9,7 @@ use super::evaluate::rejects_nulls;
 use super::{Rewriter, computed, time, written_out};
 use crate::prune;
 use crate::rollups::hazards::{may_fail, may_overflow};
+use crate::tree::barrier::is_leakproof;
 use crate::tree::{Col, Join, Node, Op, Side, Tree};
 
 impl Rewriter<'_> {
@@ -73,6 +74,10 @@ impl Rewriter<'_> {
                     .keep(&output);
             }
             Op::Compute(_) => self.through_values(input, &mut conditions),
+            Op::Barrier => {
+                let early = conditions.extract_if(.., |it| is_leakproof(it, self.columns)).collect();
+                Node::new(Op::Barrier, vec![self.filtered(&input.inputs[0], early)])
+            }
             Op::Join(join) if input.op.is_repeatable(self.columns) => {
                 self.through_join(join, input, &mut conditions)
             }

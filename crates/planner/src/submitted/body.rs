@@ -20,7 +20,7 @@ use super::received::exchange;
 use super::{split, substrait};
 use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
-use crate::tree::Columns;
+use crate::tree::{Columns, Node, Op};
 use crate::{Options, Tables, distribute};
 
 pub struct Context<'a> {
@@ -40,6 +40,7 @@ pub struct Built {
     pub names: Vec<usize>,
     pub tables: Vec<Arc<Table>>,
     pub reusable: bool,
+    pub reads_actor: bool,
     /// Those of its columns.
     pub types: Vec<Type>,
 }
@@ -67,6 +68,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
     let environment = Environment {
         given: Some(&fragment),
         calls_kernels: true,
+        actor: context.options.actor.clone(),
+        rules: context.options.rules.clone(),
         zone: context.options.time_zone.clone(),
         times: context.options.times.unwrap_or_else(Times::now),
         ..Environment::new(context.tables)
@@ -74,7 +77,13 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
     let spec = &context.specs[position];
     let finish = |bound: Bound, types: Vec<Type>| {
         let (fragment, target) = assemble(spec, &bound, context)?;
-        Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable, types))
+        Ok((
+            fragment,
+            bound.tables.into_iter().chain(target).collect(),
+            bound.reusable,
+            bound.reads.has_actor,
+            types,
+        ))
     };
     let outcome = match (&spec.sql, &spec.substrait) {
         (Some(text), None) => berth_binder::parse::with_statement(text, |statement| {
@@ -95,8 +104,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         .into_iter()
         .map(|spec| context.id_of(spec).map(FragmentId::index).ok_or(Stop::Needs(spec)));
     let names = names.collect::<Result<_, _>>()?;
-    let (fragment, tables, reusable, types) = outcome.map_err(Stop::Refused)?;
-    Ok((fragment, Built { spec: position, names, tables, reusable, types }))
+    let (fragment, tables, reusable, reads_actor, types) = outcome.map_err(Stop::Refused)?;
+    Ok((fragment, Built { spec: position, names, tables, reusable, reads_actor, types }))
 }
 
 impl Context<'_> {
@@ -132,6 +141,13 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let mut columns = Columns::default();
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
     let Relation { tree, columns: result } = import(bound, &mut columns, &leaf, None).map_err(error)?;
+    // Each instance would see only the part of the policy's other tables that the client has chosen.
+    let has_join = |node: &Node| node.nodes().iter().any(|below| matches!(below.op, Op::Join(_)));
+    if tree.nodes().into_iter().any(|node| matches!(node.op, Op::Barrier) && has_join(node)) {
+        return Err(
+            Code::Unsupported.error("a table whose policy has a subquery cannot be read in a submitted plan")
+        );
+    }
     let mut root = distribute::in_place(&tree, &result, &mut columns);
     let zone = &context.options.time_zone;
     let by_input = spec

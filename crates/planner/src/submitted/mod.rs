@@ -18,10 +18,10 @@ use berth_types::{FragmentId, Graph, Input, Result};
 use self::body::{Built, Context, Stop};
 use self::document::{Spec, blame, refusal};
 pub use self::export::export;
-use crate::{Options, Plan, Tables};
+use crate::{Options, Plan, Reads, Tables};
 pub(crate) use export::expression::Printer;
 
-/// Of the options, only the time zone and the times apply.
+/// Of the options, only the time zone, the times, the actor and the rules apply.
 pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan> {
     let specs = &document::parse(json)?;
     let mut context = Context { specs, tables, options, fragments: Vec::new(), built: Vec::new() };
@@ -41,6 +41,8 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     Ok(Plan {
         named: tables.iter().map(|table| table.name.clone()).collect(),
         passed_over: Vec::new(),
+        // A split may read columns that no body does, so a plan takes its tables whole.
+        reads: Reads { columns: Vec::new(), has_actor: built.iter().any(|built| built.reads_actor) },
         outputs: Vec::new(),
         graph: without_unread(Graph {
             fragments,

@@ -3,6 +3,7 @@
 //! It holds DataFusion's expressions, but none of its names: there are no aliases and no projections,
 //! only columns that an operator adds and the list of those that it passes on.
 
+pub mod barrier;
 mod bucket_sets;
 mod columns;
 pub mod conditions;
@@ -51,6 +52,8 @@ pub enum Op {
     Scan(Scan),
     /// Keeps the rows for which all are true.
     Filter(Vec<Expr>),
+    /// Passes on all rows, and is gone once the tree is placed. See [`barrier`].
+    Barrier,
     /// Adds columns.
     Compute(Vec<(Col, Expr)>),
     Join(Join),
@@ -99,6 +102,8 @@ pub struct Scan {
     pub ranges: Vec<ColumnRange>,
     /// Conditions that the ranges enforce exactly, so that no filter has to.
     pub enforced: Vec<Expr>,
+    /// The conditions of policies, which the filter above it has too. See [`barrier`].
+    pub guard: Vec<Expr>,
     /// If it reads a view's rollup, which `state` then describes as if it were a table.
     pub view: Option<Rc<RollupScan>>,
 }
@@ -114,7 +119,15 @@ pub struct RollupScan {
 
 impl Scan {
     pub fn whole(state: Arc<TableState>, columns: Vec<(Col, usize)>) -> Scan {
-        Scan { state, columns, buckets: BucketSet::All, ranges: Vec::new(), enforced: Vec::new(), view: None }
+        Scan {
+            state,
+            columns,
+            buckets: BucketSet::All,
+            ranges: Vec::new(),
+            enforced: Vec::new(),
+            guard: Vec::new(),
+            view: None,
+        }
     }
 
     /// Whether rows that agree in `columns` are in one bucket.
@@ -272,9 +285,12 @@ impl Op {
         let named = |calls: &[(Col, Expr)]| calls.iter().map(|(column, _)| *column).collect::<Vec<_>>();
         match self {
             Op::Scan(scan) => scan.columns.iter().map(|(column, _)| *column).collect(),
-            Op::Filter(_) | Op::Sort { .. } | Op::Limit { .. } | Op::Union | Op::Exchange { .. } => {
-                first().collect()
-            }
+            Op::Filter(_)
+            | Op::Barrier
+            | Op::Sort { .. }
+            | Op::Limit { .. }
+            | Op::Union
+            | Op::Exchange { .. } => first().collect(),
             Op::Compute(calls) | Op::Window(Window { calls, .. }) => first().chain(named(calls)).collect(),
             Op::Join(join) => join.columns(&inputs[0].output, &inputs[1].output),
             Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial => aggregate.keys(),

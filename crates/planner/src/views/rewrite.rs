@@ -43,6 +43,7 @@ pub fn rewrite(
 ) -> Result<Rewritten, Lack> {
     // The rollup may use columns that the query does not.
     let mut scan = Scan::whole(region.scan.state.clone(), region.scan.columns.clone());
+    scan.guard.clone_from(&region.scan.guard);
     let rollup = derived.rollup.mapped(|column| {
         let position = column.number();
         scan.columns.iter().find(|(_, own)| *own == position).map(|(column, _)| *column).unwrap_or_else(
@@ -71,6 +72,9 @@ pub fn rewrite(
 
     let mut above = with_keys(region, &matcher)?;
     let selection = select(&matcher, &scan, &region.conditions)?;
+    if !scan.guard.iter().all(|condition| selection.stored.contains(condition)) {
+        return Err("a policy tests more than its keys".to_owned());
+    }
     let results = with_measures(&mut above.aggregate, &mut matcher)?;
     let mut used = Col::used_by(above.looked_at());
     used.extend(Col::used_by(above.aggregate.calls.iter().map(|(_, call)| call).chain(&selection.stored)));
@@ -82,6 +86,7 @@ pub fn rewrite(
     let arms = Arms { scan: &scan, rollup: &rollup, stored: &stored, used: &used, columns };
     let rows = arms.computed(selection.rows);
     let leaf = Scan {
+        guard: scan.guard.clone(),
         view: Some(Rc::new(RollupScan { id: derived.id, computed: rows, source: scan.state.clone() })),
         ..Scan::whole(arms.state(derived, name), arms.positions().collect())
     };

@@ -12,7 +12,6 @@
 //! | [`Draw`] | a value that is computed once for each row, however often it is written |
 //! | [`Fence`] | its input, unchanged |
 
-pub mod fence;
 mod inner_order;
 mod lateral;
 pub mod membership;
@@ -28,8 +27,8 @@ use datafusion::logical_expr::LogicalPlan;
 
 use crate::once;
 
+pub use crate::fence::Fence;
 pub use crate::once::{CorrelatedWith, Draw, SubqueryCall, has_call};
-pub use fence::Fence;
 pub use lateral::Lateral;
 pub use shared::SharedRef;
 pub use subquery::is_correlated;

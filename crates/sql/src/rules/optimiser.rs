@@ -105,13 +105,13 @@ impl OptimizerRule for Guarded {
     }
 }
 
-/// A condition that names no column would move below an aggregate that gives a row even for no input.
+/// A condition that names no column would move below an aggregate that gives a row even for no input, or below a barrier.
 fn stay_above_totals(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     fn filters_totals(plan: &LogicalPlan) -> bool {
         let LogicalPlan::Filter(filter) = plan else { return false };
         match filter.input.as_ref() {
             LogicalPlan::Aggregate(totals) => matches!(totals.group_expr[..], [] | [Expr::GroupingSet(_)]),
-            other => filters_totals(other),
+            other => crate::fence::is_barrier(other) || filters_totals(other),
         }
     }
     if filters_totals(&plan) { Ok(Transformed::no(plan)) } else { rewrite(plan) }

@@ -15,7 +15,7 @@ pub struct PlainView {
     pub sources: Vec<PlainSource>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlainSource {
     pub binding: Binding,
     /// All that were visible.
@@ -23,14 +23,14 @@ pub struct PlainSource {
 }
 
 /// Which table a view's SQL means by a name.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Binding {
     pub written: Name,
     /// The table's present one.
     pub key: String,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SeenColumn {
     pub position: usize,
     /// As it was then.
@@ -93,25 +93,28 @@ impl SeenColumn {
     pub fn may_be_read(&self, source: &Table) -> bool {
         self.read_as.is_some() || source.kind() != RelationKind::Table
     }
+
+    /// In words, the first of `columns` that is read and that the table with this key has lost, or that table itself.
+    pub(crate) fn lacked(columns: &[SeenColumn], key: &str, now: Option<&Table>) -> Option<String> {
+        let Some(now) = now else { return Some(format!("\"{key}\"")) };
+        let is_intact = |seen: &&SeenColumn| {
+            let now = now.columns.get(seen.position);
+            now.is_some_and(|now| seen.read_as.is_none_or(|kind| now.is_visible() && now.kind == kind))
+        };
+        columns
+            .iter()
+            .find(|seen| !is_intact(seen))
+            .map(|seen| format!("column \"{}\" of \"{key}\"", seen.name))
+    }
 }
 
 impl PlainSource {
     /// Fails unless `now` has all that the view called `view` reads.
     pub fn check(&self, view: &str, now: Option<&Table>) -> Result<()> {
-        let lacks = |what: String| {
+        SeenColumn::lacked(&self.columns, &self.binding.key, now).map_or(Ok(()), |what| {
             Err(Code::DependentObjects.error(format!(
-                "view \"{view}\" depends on {what}\"{}\", which cannot be dropped or changed: drop the view first",
-                self.binding.key
+                "view \"{view}\" depends on {what}, which cannot be dropped or changed: drop the view first"
             )))
-        };
-        let Some(now) = now else { return lacks(String::new()) };
-        let is_intact = |seen: &&SeenColumn| {
-            let now = now.columns.get(seen.position);
-            now.is_some_and(|now| seen.read_as.is_none_or(|kind| now.is_visible() && now.kind == kind))
-        };
-        match self.columns.iter().find(|seen| !is_intact(seen)) {
-            Some(seen) => lacks(format!("column \"{}\" of ", seen.name)),
-            None => Ok(()),
-        }
+        })
     }
 }

@@ -33,7 +33,7 @@ impl Rewriter<'_, '_> {
     }
 
     /// The columns that an INSERT of `width` values fills: those that it names, or else the first.
-    pub(super) fn filled(&self, names: &[ObjectName], width: usize) -> Result<Vec<usize>> {
+    pub(super) fn filled(&mut self, names: &[ObjectName], width: usize) -> Result<Vec<usize>> {
         let mut positions = Vec::new();
         for name in names {
             let position = self.position(name)?;
@@ -48,6 +48,7 @@ impl Rewriter<'_, '_> {
         if names.is_empty() {
             positions.extend(self.table.visible_columns().take(width).map(|(position, _)| position));
         }
+        self.needs.inserted.extend(&positions);
         match width.cmp(&positions.len()) {
             std::cmp::Ordering::Greater => Err(syntax("INSERT has more expressions than target columns")),
             std::cmp::Ordering::Less => Err(syntax("INSERT has more target columns than expressions")),
@@ -75,7 +76,7 @@ impl Rewriter<'_, '_> {
         let bind =
             |binder: &mut Binder| binder.at(Place::plain("the value of a column"), |it| it.expr(value));
         let value = self.binder.within(scope, bind)?;
-        self.stored(position, value)
+        self.stored(position, value).inspect(|value| self.note_read(scope, value))
     }
 
     /// Keys are compared, and rows returned, as they will be stored.
@@ -94,8 +95,10 @@ impl Rewriter<'_, '_> {
         let kept = old.into_iter().enumerate().filter_map(|(position, value)| Some((position, value?)));
         let mut given =
             kept.map(|(at, value)| Ok((at, self.stored(at, value.into())?))).collect::<Result<Vec<_>>>()?;
+        let mut named = Vec::<usize>::new();
         for (positions, value) in self.set_list(assignments)? {
             self.sets_key |= positions.iter().any(|position| self.table.primary_key.contains(position));
+            named.extend(&positions);
             match (&positions[..], value) {
                 (&[position], value) => {
                     given.push((position, self.assigned(position, value, &mut rows.scope)?))
@@ -110,12 +113,18 @@ impl Rewriter<'_, '_> {
                 _ => unreachable!("only a subquery sets several columns"),
             }
         }
+        // The error for a duplicate quotes the whole key.
+        let (set, kept): (Vec<usize>, Vec<_>) =
+            self.table.primary_key.iter().partition(|at| named.contains(at));
+        self.needs.read.extend(kept.into_iter().filter(|_| !set.is_empty()));
+        self.needs.updated.extend(named);
         self.with_defaults(given.into_iter())
     }
 
     /// The values of a subquery's one row, or NULLs. It is joined to `rows`, so that all are of one evaluation.
     fn only_row(&mut self, subquery: &ast::Query, width: usize, rows: &mut Rows) -> Result<Vec<Expr>> {
         let found = self.binder.within(&mut rows.scope, |binder| binder.query(subquery))?;
+        self.note_used(&rows.scope, &found.used_columns());
         if found.columns.len() != width {
             return Err(other_width());
         }

@@ -3,7 +3,7 @@
 
 use crate::ast::folded;
 use berth_sql::change::{Action, Change, Kind};
-use berth_types::{Code, Result};
+use berth_types::{Code, Command, Result};
 use datafusion::sql::sqlparser::ast::{
     self, ConflictTarget, DoUpdate, Insert, ObjectName, OnConflict, OnConflictAction, OnInsert, SetExpr,
     TableAlias, TableObject, Values,
@@ -12,8 +12,9 @@ use datafusion::sql::sqlparser::ast::{
 use super::assign::{has_row_subquery, written_type};
 use super::rows::{Rows, Slot, all, case, constant, derived, is, row_number, whole};
 use super::{Affected, Rewriter, Target, code, syntax};
+use crate::bind::policies::joined;
 use crate::bind::{Binder, Origin, Scope, unsupported};
-use crate::tree::{Body, Expr, Query, Test};
+use crate::tree::{self, Body, Expr, Query, Test};
 use crate::types::Type;
 
 const EXCLUDED: &str = "excluded";
@@ -43,11 +44,19 @@ pub(super) fn rewrite(binder: &mut Binder, insert: &Insert) -> Result<(Query, Ch
     let action = on_conflict.map(|clause| rewriter.on_conflict(clause)).transpose()?.flatten();
     rewriter.needs.insert = true;
     rewriter.needs.update = matches!(action, Some(OnConflictAction::DoUpdate(_)));
+    if let Some(OnConflictAction::DoUpdate(update)) = action {
+        let set = rewriter.set_list(&update.assignments)?;
+        rewriter.needs.updated.extend(set.into_iter().flat_map(|(positions, _)| positions));
+    }
+    if on_conflict.is_some_and(|clause| clause.conflict_target.is_some()) {
+        rewriter.needs.read.extend(&rewriter.table.primary_key);
+    }
     // Looking for conflicts reorders the rows. But the first of a key is the one to keep, and clients match what is
     // returned to what they sent by position.
-    let returns_reordered = action.is_some() && insert.returning.is_some();
+    let returns_reordered = (action.is_some() || rewriter.is_restricted) && insert.returning.is_some();
     let is_ordered = returns_reordered || action == Some(&OnConflictAction::DoNothing);
-    let proposed = rewriter.proposed(&insert.columns, insert.source.as_deref(), is_ordered)?;
+    let mut proposed = rewriter.proposed(&insert.columns, insert.source.as_deref(), is_ordered)?;
+    rewriter.check_new(&mut proposed.rows, None, &proposed.row, &rewriter.with_select(&[Command::Insert]))?;
     rewriter.order = proposed.place.filter(|_| returns_reordered);
     let mut affected = match action {
         None => {
@@ -222,6 +231,7 @@ impl Rewriter<'_, '_> {
         let is_set = |position| set.iter().any(|(own, _)| own.contains(&position));
         let mut columns = self.table.visible_columns();
         Ok(update.selection.is_none()
+            && !self.is_restricted
             // The writer's upsert would leave a newer row alone.
             && self.table.version_by.is_none()
             && set.iter().all(is_proposed)
@@ -244,10 +254,11 @@ impl Rewriter<'_, '_> {
         mut proposed: Rows,
         row: &[Slot],
         alias: Option<&TableAlias>,
+        commands: &[Command],
     ) -> Result<(Rows, Target, Slot)> {
         proposed.nest(self.binder);
         proposed.scope = self.scope_of(EXCLUDED.to_owned(), &proposed, row);
-        let (mut rows, target) = self.target(alias, true)?;
+        let (mut rows, target) = self.target(alias, true, commands)?;
         let source = rows.extend(proposed)?;
         let key = self.table.primary_key.clone().into_iter();
         let terms = key.map(|at| self.compare(rows.value(row[at]), "=", rows.value(target.column(at))));
@@ -257,13 +268,24 @@ impl Rewriter<'_, '_> {
         Ok((rows, target, is_matched))
     }
 
+    /// Also gives whether each row's key is taken, even by a row that policies hide. The client's names must not reach that row.
+    fn with_taken_keys(&mut self, proposed: Rows, row: &[Slot]) -> Result<(Rows, Slot)> {
+        let (mut rows, _, is_taken) =
+            self.beside_the_table(proposed, row, Some(&alias("present".into())), &[])?;
+        rows.scope = Scope::default();
+        Ok((rows, is_taken))
+    }
+
     /// A new row also deletes its own key, which is absent. So if another transaction inserts that key first, this one
     /// conflicts and is run again, where a plain insert would have failed for good.
     fn insert_or_skip(&mut self, Proposed { rows, row, place }: Proposed) -> Result<Affected> {
-        let (mut rows, _, is_matched) = self.beside_the_table(rows, &row, Some(&alias("present".into())))?;
-        rows.filter = Some(is(rows.value(is_matched), Test::False));
+        let (mut rows, is_taken) = self.with_taken_keys(rows, &row)?;
+        let is_free = is(rows.value(is_taken), Test::False);
+        rows.filter =
+            Some(joined(self.is_refused(&rows).into_iter().chain([is_free]).collect(), tree::Kind::Or));
         let old_key = self.key_of(&row);
-        let nth = row_number(rows.values(&old_key), place.map(|place| rows.value(place)));
+        let alike = rows.values(&old_key).into_iter().chain(self.is_refused(&rows)).collect();
+        let nth = row_number(alike, place.map(|place| rows.value(place)));
         self.keep_first(&mut rows, nth)?;
         Ok(Affected { rows, kind: Kind::Replace, action: code(Action::Replace), old_key, new_row: row })
     }
@@ -275,10 +297,21 @@ impl Rewriter<'_, '_> {
         update: &DoUpdate,
     ) -> Result<Affected> {
         let (Proposed { rows, row, .. }, DoUpdate { assignments, selection }) = (proposed, update);
-        let (mut rows, target, is_matched) = self.beside_the_table(rows, &row, alias)?;
+        let (rows, is_taken) = match self.is_restricted {
+            true => self.with_taken_keys(rows, &row).map(|(rows, is_taken)| (rows, Some(is_taken)))?,
+            false => (rows, None),
+        };
+        let commands = self.with_select(&[Command::Update]);
+        let (mut rows, target, is_matched) = self.beside_the_table(rows, &row, alias, &commands)?;
+        if let Some(is_taken) = is_taken {
+            let is_hidden = all(vec![rows.value(is_taken), is(rows.value(is_matched), Test::False)]);
+            self.violations.push((rows.add(self.binder, "hidden", is_hidden), Action::Protected));
+        }
         if let Some(condition) = selection {
             let condition = self.condition(&mut rows.scope, condition, "WHERE")?;
-            rows.filter = Some(case(vec![(rows.value(is_matched), condition)], constant(true, Type::BOOL)));
+            let refused = self.is_refused(&rows).map(|is_refused| (is_refused, constant(true, Type::BOOL)));
+            let arms = refused.into_iter().chain([(rows.value(is_matched), condition)]);
+            rows.filter = Some(case(arms.collect(), constant(true, Type::BOOL)));
         }
         if has_row_subquery(assignments) {
             rows.nest(self.binder);
@@ -290,6 +323,7 @@ impl Rewriter<'_, '_> {
             |(updated, &proposed)| case(vec![(rows.value(is_matched), updated)], rows.value(proposed));
         let new_row = updated.into_iter().zip(&row).map(either).collect();
         let (old_key, new_row) = (self.key_of(&row), self.add_row(&mut rows, new_row));
+        self.check_new(&mut rows, Some(is_matched), &new_row, &commands)?;
         let action = self.once_for_each(rows.values(&old_key), Action::Replace)?;
         Ok(Affected { rows, kind: Kind::Replace, action, old_key, new_row })
     }

@@ -9,7 +9,7 @@
 
 use crate::ast::folded;
 use berth_sql::change::{Action, Change, Kind};
-use berth_types::{Code, Result};
+use berth_types::{Code, Command, Result};
 use datafusion::sql::sqlparser::ast::{self, LockClause, LockType, NonBlock, SetExpr, TableWithJoins};
 
 use super::{Rewriter, as_stored, code};
@@ -30,6 +30,7 @@ pub(super) fn rewrite(binder: &mut Binder, written: &ast::Query) -> Result<(Quer
     };
     let (mut rewriter, _) = Rewriter::of(binder, relation)?;
     let mut query = rewriter.binder.query(&ast::Query { locks: Vec::new(), ..written.clone() })?;
+    rewriter.binder.note_columns_read(&query);
     let is_for_each_row = !query.expressions().iter().any(|value| value.any(&changes_rows));
     let Body::Select(select) = &mut query.body else { return Err(not_plain()) };
     let Select {
@@ -47,6 +48,7 @@ pub(super) fn rewrite(binder: &mut Binder, written: &ast::Query) -> Result<(Quer
         return Err(not_plain());
     }
     written.locks.iter().try_for_each(|clause| check_clause(clause, &read.alias))?;
+    rewriter.binder.restrict(read, &[Command::Update, Command::Select])?;
 
     let (table, mut hidden) = (rewriter.table.clone(), vec![("action", code(Action::Replace))]);
     for at in table.identity() {

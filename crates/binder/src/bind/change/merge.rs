@@ -4,7 +4,7 @@
 use crate::ast::folded;
 use crate::parse::{DEFAULT_VALUES, DO_NOTHING};
 use berth_sql::change::{Action, Change, Kind};
-use berth_types::Result;
+use berth_types::{Command, Result};
 use datafusion::sql::sqlparser::ast::{
     self, Merge, MergeAction, MergeClause, MergeClauseKind, MergeInsertExpr, MergeInsertKind,
     MergeUpdateExpr, TableWithJoins,
@@ -34,7 +34,7 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
         return Err(unsupported("RETURNING in MERGE"));
     }
     let (mut rewriter, alias) = Rewriter::of(binder, &merge.table)?;
-    let (mut rows, target) = rewriter.target(alias, true)?;
+    let (mut rows, target) = rewriter.target(alias, true, &rewriter.with_select(&[]))?;
     let source = rows
         .extend(rewriter.rows_of(&[TableWithJoins { relation: merge.source.clone(), joins: Vec::new() }])?)?;
     let on = rewriter.condition(&mut rows.scope, &merge.on, "JOIN conditions")?;
@@ -52,7 +52,7 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
             Action::Add => rewriter.needs.insert = true,
             Action::Replace => rewriter.needs.update = true,
             Action::Delete => rewriter.needs.delete = true,
-            Action::Repeated | Action::Overwritten => unreachable!("no clause asks for it"),
+            _ => unreachable!("no clause asks for it"),
         }
         arms.push(Arm {
             is_chosen: rewriter.compare(rows.value(chosen), "=", whole(number))?,
@@ -71,6 +71,9 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
     let actions = arms.iter().map(|arm| (arm.is_chosen.clone(), code(arm.action)));
     let action = rows.add(rewriter.binder, "action", case(actions.collect(), code(Action::Add)));
     rows.nest(rewriter.binder);
+    if rewriter.is_restricted {
+        rewriter.check_merged(&mut rows, action, &target, &new_row)?;
+    }
 
     // Rows that match nothing go by their new values, or they would all meet on one worker.
     let mut row = Vec::new();
@@ -87,6 +90,34 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
 }
 
 impl Rewriter<'_, '_> {
+    /// Unlike UPDATE and DELETE, a MERGE fails for a row that it may see and may not change.
+    fn check_merged(
+        &mut self,
+        rows: &mut Rows,
+        action: Slot,
+        target: &Target,
+        new_row: &[Slot],
+    ) -> Result<()> {
+        let commands = [
+            (self.needs.insert, Action::Add, Command::Insert),
+            (self.needs.update, Action::Replace, Command::Update),
+            (self.needs.delete, Action::Delete, Command::Delete),
+        ];
+        for (_, own, command) in commands.into_iter().filter(|(is_used, ..)| *is_used) {
+            let when = self.compare(rows.value(action), "=", code(own))?;
+            let when = rows.add(self.binder, "chosen", when);
+            if command == Command::Insert {
+                self.check_new(rows, Some(when), new_row, &[command])?;
+                continue;
+            }
+            self.check_old(rows, when, &target.columns, command)?;
+            if command == Command::Update {
+                self.check_new(rows, Some(when), new_row, &self.with_select(&[command]))?;
+            }
+        }
+        Ok(())
+    }
+
     /// After an outer join with the table.
     pub(super) fn is_matched(&mut self, rows: &mut Rows, target: &Target) -> Slot {
         let never_null =
@@ -159,10 +190,11 @@ impl Rewriter<'_, '_> {
     }
 }
 
-/// Without the table, which comes first.
+/// The table, which comes first, is left with no name and no columns.
 fn source_only(both: &Scope) -> Scope {
     let columns = both.columns[both.relations[0].columns.len()..].to_vec();
-    Scope { relations: both.relations[1..].to_vec(), columns }
+    let table = Scope::of(String::new(), Vec::new()).relations;
+    Scope { relations: [&table[..], &both.relations[1..]].concat(), columns }
 }
 
 fn does_nothing(clause: &MergeClause) -> bool {

@@ -19,16 +19,17 @@ mod insert;
 mod lock;
 mod merge;
 mod overwrite;
+mod policies;
 mod rows;
 mod update;
 
 use std::sync::Arc;
 
 use berth_sql::change::{Action, Batching, Change, Kind, Needs};
-use berth_types::{Code, Error, Layout, Result, Table, TableState};
+use berth_types::{Code, Command, Error, Layout, Result, Table, TableState};
 use datafusion::sql::sqlparser::ast::{self, SetExpr};
 
-use self::rows::{Rows, Slot, ascending, bare, constant};
+use self::rows::{Rows, Slot, ascending, bare, case, constant};
 use super::{Binder, Place, unsupported};
 use crate::functions::internal::STORED_TEXT;
 use crate::tree::{self, Expr, Query};
@@ -45,6 +46,10 @@ struct Rewriter<'a, 'b> {
     /// What the result is sorted by.
     order: Option<Slot>,
     batching: Option<Batching>,
+    /// Whether the table's policies bind the statement.
+    is_restricted: bool,
+    /// Whether a row has failed each of their checks, and the action that it then gets.
+    violations: Vec<(Slot, Action)>,
 }
 
 /// The table that a statement changes, as one of the relations that it reads.
@@ -92,14 +97,19 @@ impl Binder<'_> {
             other => (None, other),
         };
         let with = with.map(|with| self.with(with)).transpose()?.unwrap_or_default();
-        let (query, mut change) = self.in_level(|binder| match statement {
+        let rewrite = |binder: &mut Self| match statement {
             ast::Statement::Insert(insert) if insert.overwrite => overwrite::rewrite(binder, insert),
             ast::Statement::Insert(insert) => insert::rewrite(binder, insert),
             ast::Statement::Update(update) => update::rewrite_update(binder, update),
             ast::Statement::Delete(delete) => update::rewrite_delete(binder, delete),
             ast::Statement::Merge(merge) => merge::rewrite(binder, merge),
             other => Err(unsupported(other.to_string().split_whitespace().next().unwrap_or_default())),
-        })?;
+        };
+        let (mut query, mut change) = self.in_level(rewrite)?;
+        if !change.needs.read.is_empty() && self.policies(&change.table)?.is_some() {
+            self.rights.reads_target = true;
+            (query, change) = self.in_level(rewrite)?;
+        }
         let query = Query { with, ..query };
         change.batching.take_if(|_| !Rewriter::fits_batches(self, &query));
         Ok(Some((query, change)))
@@ -111,7 +121,14 @@ impl<'a, 'b> Rewriter<'a, 'b> {
         let state = binder.find_table(name)?;
         state.table.check_writable()?;
         let table = state.table.clone();
+        let is_restricted = binder.policies(&table)?.is_some();
+        // One run may change what the next is allowed.
+        if is_restricted && binder.environment.is_batch {
+            return Err(unsupported("a batch under row-level security"));
+        }
         Ok(Rewriter {
+            is_restricted,
+            violations: Vec::new(),
             binder,
             state,
             table,
@@ -137,10 +154,17 @@ impl<'a, 'b> Rewriter<'a, 'b> {
         }
     }
 
-    /// The table's rows. They are tagged if they have no key and `is_joined`, as a join may repeat them.
-    fn target(&mut self, alias: Option<&ast::TableAlias>, is_joined: bool) -> Result<(Rows, Target)> {
+    /// The table's rows that `commands` may use. They are tagged if they have no key and `is_joined`, as a join may
+    /// repeat them.
+    fn target(
+        &mut self,
+        alias: Option<&ast::TableAlias>,
+        is_joined: bool,
+        commands: &[Command],
+    ) -> Result<(Rows, Target)> {
         self.needs.select = true;
-        let (relation, scope) = self.binder.table_relation(self.state.clone(), alias)?;
+        let (mut relation, scope) = self.binder.table_relation(self.state.clone(), alias)?;
+        self.binder.restrict(&mut relation, commands)?;
         let read = relation.columns.clone();
         let mut rows = Rows::new(Some(tree::FromItem::of(relation)), scope);
         let mut columns = vec![None; read.len()];
@@ -175,8 +199,9 @@ impl<'a, 'b> Rewriter<'a, 'b> {
         condition: &ast::Expr,
         clause: &'static str,
     ) -> Result<Expr> {
-        self.binder
-            .within(scope, |binder| binder.at(Place::plain(clause), |it| it.condition(condition, clause)))
+        let bind =
+            |binder: &mut Binder| binder.at(Place::plain(clause), |it| it.condition(condition, clause));
+        self.binder.within(scope, bind).inspect(|condition| self.note_read(scope, condition))
     }
 
     fn compare(&mut self, left: Expr, symbol: &str, right: Expr) -> Result<Expr> {
@@ -209,6 +234,8 @@ impl<'a, 'b> Rewriter<'a, 'b> {
         returning: Option<&[ast::SelectItem]>,
     ) -> Result<(Query, Change)> {
         let Affected { mut rows, kind, action, old_key, new_row } = affected;
+        let refusals = self.violations.iter().map(|(fails, action)| (rows.value(*fails), code(*action)));
+        let action = case(refusals.collect(), action);
         let action = rows.add(self.binder, "action", action);
         if returning.is_some() && !new_row.is_empty() {
             // So that what is returned is what is stored, even if it is random.
@@ -229,7 +256,9 @@ impl<'a, 'b> Rewriter<'a, 'b> {
             (self.needs.select, self.batching) = (true, None);
             let bind = |binder: &mut Binder| binder.at(Place::plain("RETURNING"), |it| it.outputs(items));
             for (name, value) in self.binder.within(&mut rows.scope, bind)? {
-                outputs.push((name, self.binder.settled(value)?));
+                let value = self.binder.settled(value)?;
+                self.note_read(&rows.scope, &value);
+                outputs.push((name, value));
             }
         }
         let order = self.order.into_iter().map(|slot| ascending(rows.value(slot))).collect();

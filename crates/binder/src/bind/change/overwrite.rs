@@ -27,6 +27,10 @@ pub(super) fn rewrite(binder: &mut Binder, statement: &Insert) -> Result<(Query,
         ..statement.clone()
     };
     let (query, mut change) = insert::rewrite(binder, &plain)?;
+    if binder.policies(&change.table)?.is_some() {
+        return Err(Code::Unsupported
+            .error("INSERT OVERWRITE is not supported with row-level security: use DELETE and INSERT"));
+    }
     change.overwritten = change.table.partitions_named(&first_days)?;
     (change.needs.delete, change.batching) = (true, None);
     Ok((query, change))

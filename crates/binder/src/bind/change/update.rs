@@ -1,7 +1,7 @@
 //! UPDATE and DELETE: the rows of the table that a condition chooses, each of them once.
 
 use berth_sql::change::{Action, Change, Kind};
-use berth_types::Result;
+use berth_types::{Command, Result};
 use datafusion::sql::sqlparser::ast::{
     self, Delete, FromTable, TableAlias, TableWithJoins, Update, UpdateTableFromKind,
 };
@@ -24,7 +24,7 @@ pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Qu
     };
     let (mut rewriter, alias) = Rewriter::of(binder, &update.table.relation)?;
     rewriter.needs.update = true;
-    let (mut rows, target) = rewriter.chosen(alias, others, update.selection.as_ref())?;
+    let (mut rows, target) = rewriter.chosen(alias, others, update.selection.as_ref(), Command::Update)?;
     if has_row_subquery(&update.assignments) {
         rows.nest(rewriter.binder);
     }
@@ -38,6 +38,7 @@ pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Qu
         None => code(Action::Replace),
     };
     let (old_key, new_row) = (target.old_key, rewriter.add_row(&mut rows, new_row));
+    rewriter.check_new(&mut rows, None, &new_row, &rewriter.with_select(&[Command::Update]))?;
     let affected = Affected { rows, kind: Kind::Replace, action, old_key, new_row };
     rewriter.finish(affected, update.returning.as_deref())
 }
@@ -56,7 +57,7 @@ pub(super) fn rewrite_delete(binder: &mut Binder, delete: &Delete) -> Result<(Qu
     let (mut rewriter, alias) = Rewriter::of(binder, table)?;
     rewriter.needs.delete = true;
     let others = delete.using.as_deref().unwrap_or_default();
-    let (mut rows, target) = rewriter.chosen(alias, others, delete.selection.as_ref())?;
+    let (mut rows, target) = rewriter.chosen(alias, others, delete.selection.as_ref(), Command::Delete)?;
     if others.is_empty() {
         rewriter.allow_batches_by_key(&rows, &target, true);
     }
@@ -103,9 +104,10 @@ impl Rewriter<'_, '_> {
         alias: Option<&TableAlias>,
         others: &[TableWithJoins],
         condition: Option<&ast::Expr>,
+        command: Command,
     ) -> Result<(Rows, Target)> {
         let is_joined = !others.is_empty();
-        let (mut rows, target) = self.target(alias, is_joined)?;
+        let (mut rows, target) = self.target(alias, is_joined, &self.with_select(&[command]))?;
         let others = self.runs().map_or_else(|| self.rows_of(others), Ok)?;
         if let Some(others) = rows.extend(others)? {
             rows.cross_join(others);

@@ -339,7 +339,7 @@ fn boolean(kind: Kind) -> Expr {
     Expr { kind, of: Type::BOOL }
 }
 
-fn constant(value: impl Into<ScalarValue>, of: Type) -> Expr {
+pub(super) fn constant(value: impl Into<ScalarValue>, of: Type) -> Expr {
     Expr { kind: Kind::Constant(value.into()), of }
 }
 

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::{Bound, Unknown, constant, null};
 use crate::bind::{Binder, unsupported};
-use crate::functions::internal::STATEMENT_DELAY;
+use crate::functions::internal::{CURRENT_USER, SESSION_USER, STATEMENT_DELAY};
 use crate::tree::{Expr, Kind};
 use crate::types::Type;
 
@@ -48,6 +48,23 @@ impl Binder<'_> {
         self.operator("+", now.into(), Expr { kind: since, of: Type::INTERVAL }.into())
     }
 
+    /// The user, where the statement's own text does not show that its plan depends on that.
+    fn actor(&mut self, name: &str) -> Result<Expr> {
+        if self.earlier.is_materialized {
+            return Err(unsupported(format!("{name} in a materialized view")));
+        }
+        let actor = &self.environment.actor;
+        let (function, user) = match name {
+            "session_user" => (&SESSION_USER, &actor.session_user),
+            _ => (&CURRENT_USER, &actor.current_user),
+        };
+        self.uses.reads_actor = true;
+        Ok(Expr {
+            kind: Kind::Call(function, vec![self.read(user.to_string(), Type::NAME)?]),
+            of: Type::NAME,
+        })
+    }
+
     fn session_value(&mut self, name: &str, arguments: &[Bound]) -> Result<Expr> {
         let session = &self.environment.session;
         let is_stored = !self.open_views.is_empty() || !self.place.has_references;
@@ -63,7 +80,12 @@ impl Binder<'_> {
                 value
             }
             (_, Some(value), []) if name != "current_setting" => value.as_ref(),
-            _ => return Err(unsupported(format!("{name} in a view or a default, or with these arguments"))),
+            ("current_user" | "current_role" | "session_user" | "user", None, []) => return self.actor(name),
+            _ => {
+                return Err(unsupported(format!(
+                    "{name} in a view, a default or a policy, or with these arguments"
+                )));
+            }
         };
         let of = match name {
             "pg_backend_pid" => Type::INT4,

@@ -77,6 +77,7 @@ pub fn with_plan<T>(
             change: None,
             bindings: Vec::new(),
             passed_over: Vec::new(),
+            reads: Default::default(),
         })
     })
 }
@@ -116,6 +117,11 @@ fn find(name: &TableReference, environment: &Environment) -> Result<Arc<dyn Tabl
     }
     let state =
         environment.search_path.find(&written, environment.tables).ok_or_else(|| missing_table(name))?;
+    if environment.rules.policies(None, state.table.id).is_some() {
+        return Err(Code::Unsupported.error(format!(
+            "Substrait is not supported with row-level security: read \"{name}\" in a body of SQL"
+        )));
+    }
     Ok(Arc::new(Source::whole(state.clone())))
 }
 

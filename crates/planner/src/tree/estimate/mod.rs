@@ -75,6 +75,7 @@ impl Estimate {
         let estimate = match op {
             Op::Scan(scan) => Estimate::of_scan(scan),
             Op::Filter(conditions) => input().filtered(conditions),
+            Op::Barrier => input(),
             Op::Compute(values) => {
                 let mut estimate = input();
                 let added = values.iter().map(|(column, value)| (*column, inputs[0].estimate.value(value)));

@@ -120,6 +120,7 @@ impl<'a> Writer<'a> {
             Op::Opaque { plan, columns } => self.constant(plan, columns),
             Op::Unnest { .. } => Err(unsupported("unnest")),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
+            Op::Barrier => unreachable!("a placed tree has none"),
         }
     }
 

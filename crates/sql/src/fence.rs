@@ -3,6 +3,9 @@
 //! DataFusion moves a filter below a projection by putting each column's expression in its place. In a chain of
 //! queries that each use a column of the last twice, as `CASE WHEN x > 0 THEN x END AS x` does, the filter doubles at
 //! every step. A *fence* passes on all rows, and lets no filter on certain columns through.
+//!
+//! A *barrier* is a fence that lets no filter at all through. It stands above a table's policies, so that nothing of the
+//! user's is computed for a row that they hide.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fmt;
@@ -22,6 +25,16 @@ type Sizes = HashMap<String, usize>;
 pub struct Fence {
     pub input: LogicalPlan,
     columns: BTreeSet<String>,
+    pub is_barrier: bool,
+}
+
+pub fn barrier(input: LogicalPlan) -> LogicalPlan {
+    let columns = input.schema().fields().iter().map(|field| field.name().clone()).collect();
+    LogicalPlan::Extension(Extension { node: Arc::new(Fence { input, columns, is_barrier: true }) })
+}
+
+pub fn is_barrier(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Extension(it) if it.node.as_any().downcast_ref::<Fence>().is_some_and(|it| it.is_barrier))
 }
 
 pub fn add(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -61,7 +74,9 @@ fn fenced(plan: LogicalPlan, sizes: &mut Sizes) -> Result<LogicalPlan> {
     if columns.is_empty() {
         return Ok(plan);
     }
-    Ok(LogicalPlan::Extension(Extension { node: Arc::new(Fence { input: plan, columns }) }))
+    Ok(LogicalPlan::Extension(Extension {
+        node: Arc::new(Fence { input: plan, columns, is_barrier: false }),
+    }))
 }
 
 /// How many it has as it is, and with its columns written out.
@@ -113,6 +128,6 @@ impl UserDefinedLogicalNodeCore for Fence {
     }
 
     fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Fence> {
-        Ok(Fence { input: inputs.swap_remove(0), columns: self.columns.clone() })
+        Ok(Fence { input: inputs.swap_remove(0), columns: self.columns.clone(), is_barrier: self.is_barrier })
     }
 }

@@ -1,0 +1,119 @@
+//! What row-level security asks of the catalog.
+//!
+//! A policy names the tables that it reads by their keys, as a view does, and a rename is written into it. No edit may
+//! take from a policy what it reads. But a table may come back, from the recycle bin or a backup, with a policy that lacks
+//! something. Statements that need such a policy fail.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use berth_types::{
+    Code, PolicyCondition, RelationKind, RestrictedReader, Result, RowRules, RowSecurity, Table,
+};
+
+use crate::{AccessEdit, Edit, Object, Principal, Snapshot};
+
+impl Snapshot {
+    /// For a statement that may read these tables and views. Without a `principal`, only views' owners are bound.
+    pub fn row_rules<'a>(
+        &self,
+        principal: Option<&Principal>,
+        tables: impl Iterator<Item = &'a Arc<Table>>,
+    ) -> RowRules {
+        let (mut secured, mut owners, mut rules) = (Vec::new(), Vec::new(), RowRules::default());
+        for table in tables {
+            let acl = self.access.table(table.id);
+            secured.extend(acl.row_security.as_ref().map(|security| (table.id, security)));
+            let owner = acl.owner.as_deref().filter(|_| table.kind() == RelationKind::View);
+            owners.extend(owner.map(|owner| (Some(table.id), owner)));
+        }
+        if secured.is_empty() {
+            return rules;
+        }
+        for (through, name) in principal.map(|it| (None, &*it.name)).into_iter().chain(owners) {
+            let rights = self.access.rights_of(name);
+            let binding = secured.iter().filter(|(table, _)| rights.is_restricted(*table));
+            rules.tables.extend(binding.clone().map(|&(table, security)| (table, security.clone())));
+            let tables = BTreeSet::from_iter(binding.map(|(table, _)| *table));
+            if !tables.is_empty() {
+                let roles = rights.grantees().map(str::to_owned).collect();
+                rules.readers.insert(through, RestrictedReader { roles, tables });
+            }
+        }
+        rules
+    }
+
+    /// The visible ones.
+    pub(crate) fn tables_with_policies(&self) -> impl Iterator<Item = (&Table, &RowSecurity)> {
+        self.access.tables.iter().filter_map(|(id, acl)| {
+            let security = acl.row_security.as_deref()?;
+            Some((&*self.visible_table(*id)?.table, security))
+        })
+    }
+
+    fn policy_conditions(&self) -> impl Iterator<Item = (&Table, &str, &Arc<PolicyCondition>)> {
+        let tables = self.tables_with_policies();
+        tables.flat_map(|(table, security)| security.conditions().map(move |(name, it)| (table, name, it)))
+    }
+
+    pub(crate) fn follow_rename_in_policies(&mut self, before: &str, renamed: &Table) {
+        let reads_it = |security: &RowSecurity| security.sources().any(|key| key == before);
+        let readers =
+            self.access.tables.iter().filter(|(_, acl)| acl.row_security.as_deref().is_some_and(reads_it));
+        for table in Vec::from_iter(readers.map(|(id, _)| *id)) {
+            self.change_row_security(table, |security| {
+                let conditions =
+                    security.policies.values_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
+                let sources = conditions.flat_map(|condition| &mut Arc::make_mut(condition).sources);
+                for source in sources.filter(|source| source.binding.key == before) {
+                    source.binding.key.clone_from(&renamed.name);
+                }
+            });
+        }
+    }
+
+    /// Fails if `edits`, which lead to `after`, take from a policy what it reads. `dropped` has the keys of the tables
+    /// that they drop, which others may have taken.
+    pub(crate) fn check_policies(
+        &self,
+        edits: &[Edit],
+        dropped: &BTreeSet<&str>,
+        after: &Snapshot,
+    ) -> Result<()> {
+        let comes_back = |table: &Table| {
+            edits.iter().any(|edit| match edit {
+                Edit::Undrop(own) => own.id == table.id,
+                Edit::Access(AccessEdit::Restore { object, .. }) => *object == Object::Table(table.id),
+                _ => false,
+            })
+        };
+        for (table, name, condition) in after.policy_conditions().filter(|(table, ..)| !comes_back(table)) {
+            let earlier = || self.policy_conditions().find(|(.., other)| Arc::ptr_eq(other, condition));
+            if let Err(lack) = condition.check(name, table, &after.tables)
+                && earlier().is_none_or(|(then, ..)| condition.check(name, then, &self.tables).is_ok())
+            {
+                return Err(lack);
+            }
+            if let Some(key) = condition.source_keys().find(|key| dropped.contains(key))
+                && earlier().is_some()
+            {
+                return Err(Code::DependentObjects.error(format!(
+                    "cannot drop \"{key}\", because policy \"{name}\" of table \"{}\" depends on it",
+                    table.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// After a statement, so that it is the one to fail. The commit checks again.
+    pub fn check_policies_after(self: &Arc<Self>, edits: &[Edit]) -> Result<()> {
+        let makes_one = |edit: &Edit| matches!(edit, Edit::Access(AccessEdit::Policy { .. }));
+        match self.policy_conditions().next().is_some() || edits.iter().any(makes_one) {
+            true => {
+                self.as_edited(edits).map_or(Ok(()), |it| self.check_policies(edits, &BTreeSet::new(), &it))
+            }
+            false => Ok(()),
+        }
+    }
+}

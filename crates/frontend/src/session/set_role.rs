@@ -1,0 +1,74 @@
+//! SET ROLE. The role is a setting, so transactions and savepoints undo it like any other.
+//!
+//! Invariant: the setting gives no rights by itself. Before each statement the session's user is found to be a member still.
+
+use berth_catalog::{Principal, Snapshot};
+use berth_types::{Code, Result};
+
+use super::Session;
+use crate::settings::ROLE;
+use crate::users::{Login, Role};
+
+impl Session {
+    /// Takes the rights of the role that the settings name, or else those of the session's user.
+    pub fn assume_role(&mut self, snapshot: &Snapshot) -> Result<()> {
+        self.user = self.login_as(None, snapshot)?;
+        self.login = match self.settings.role() {
+            Some(role) => self.login_as(Some(role), snapshot)?,
+            None => self.user.clone(),
+        };
+        self.settings.follow(&self.login);
+        Ok(())
+    }
+
+    /// After the settings have changed, for what a protocol asks between two statements.
+    pub(super) fn follow_role(&mut self) {
+        if *self.settings.role().unwrap_or(&self.user.name) != *self.login.name {
+            // The next statement reports what is wrong.
+            _ = self.assume_role(&self.frontend.coordinator.catalog().cached());
+        }
+    }
+
+    pub(super) fn login_as(&self, role: Option<&str>, snapshot: &Snapshot) -> Result<Login> {
+        let rights = self.user.principal.as_ref().map(|it| snapshot.access.rights(it)).transpose()?;
+        let own = rights.as_ref().map_or(self.user.role, |rights| Role::of(rights.is_admin));
+        let Some(name) = role.filter(|name| !["none", &self.user.name].contains(name)) else {
+            return Ok(Login { role: own, ..self.user.clone() });
+        };
+        let denied = || Code::Forbidden.error(format!("permission denied to set role \"{name}\""));
+        if self.frontend.users.is_in_file(name) {
+            return Err(denied());
+        }
+        let missing =
+            || Code::InvalidSetting.error(format!("role \"{name}\" does not exist, or is not committed"));
+        let role = snapshot.access.roles.get(name).ok_or_else(missing)?;
+        // An admin's members are no admins, and do not become one in this way.
+        if own != Role::Admin && (role.is_admin || !rights.is_some_and(|rights| rights.is_in(name))) {
+            return Err(denied());
+        }
+        let principal = Principal { name: name.into(), id: role.id };
+        Ok(Login { name: principal.name.clone(), role: Role::of(role.is_admin), principal: Some(principal) })
+    }
+
+    /// Where a statement names a role.
+    pub(super) fn role_meant_by<'a>(&'a self, written: &'a str) -> &'a str {
+        match written {
+            "current_user" | "current_role" => &self.login.name,
+            "session_user" => &self.user.name,
+            other => other,
+        }
+    }
+
+    /// As in PostgreSQL, it leaves the role as it is.
+    pub(super) fn reset_all(&mut self) -> Result<()> {
+        let now = self.settings.get(ROLE)?;
+        let lasting = self.transaction.settings_after.as_ref().unwrap_or(&self.settings).get(ROLE)?;
+        self.reset_settings()?;
+        for (role, is_local) in [(lasting, false), (now, true)] {
+            if self.settings.get(ROLE)? != role {
+                self.set(ROLE, Some(&role), is_local)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! Row-level security: the policies that the catalog keeps, and what a planner is told of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, PlainSource, Result, SeenColumn, Table, TableId, Tables};
+
+/// One table's.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowSecurity {
+    pub is_enabled: bool,
+    /// Whether it binds the table's owner too.
+    pub is_forced: bool,
+    /// By name.
+    pub policies: BTreeMap<String, Policy>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Policy {
+    /// `None` is all of them.
+    pub command: Option<Command>,
+    /// A row must pass one permissive policy, and all the others.
+    pub is_permissive: bool,
+    pub roles: BTreeSet<String>,
+    pub using: Option<Arc<PolicyCondition>>,
+    pub check: Option<Arc<PolicyCondition>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    Select,
+    Insert,
+    Update,
+    Delete,
+}
+
+/// Like a [view](crate::PlainView), it is SQL whose names mean what they did when it was stored.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PolicyCondition {
+    pub sql: String,
+    /// What `sql` calls the policy's own table, and its columns.
+    pub alias: String,
+    pub columns: Vec<SeenColumn>,
+    /// What its subqueries read.
+    pub sources: Vec<PlainSource>,
+}
+
+/// The policies that bear on one statement. It is empty if none do.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowRules {
+    pub tables: BTreeMap<TableId, Arc<RowSecurity>>,
+    /// The statement's role, and by a view's id that view's owner.
+    pub readers: BTreeMap<Option<TableId>, RestrictedReader>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RestrictedReader {
+    /// All the names by which a policy can mean it.
+    pub roles: Vec<String>,
+    /// Those whose policies bind it.
+    pub tables: BTreeSet<TableId>,
+}
+
+/// Who runs a statement, as the views, defaults and policies in it may ask.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Actor {
+    pub current_user: Arc<str>,
+    pub session_user: Arc<str>,
+    /// `row_security = off`: it would rather have an error than some of the rows.
+    pub refuses_policies: bool,
+}
+
+/// One use of a table or a view in a statement.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ColumnsRead {
+    /// The view with whose owner's rights it is read, if any.
+    pub through: Option<TableId>,
+    pub table: TableId,
+    pub columns: BTreeSet<usize>,
+}
+
+impl RowSecurity {
+    /// Each with its policy's name.
+    pub fn conditions(&self) -> impl Iterator<Item = (&str, &Arc<PolicyCondition>)> {
+        let policies = self.policies.iter();
+        policies
+            .flat_map(|(name, policy)| policy.using.iter().chain(&policy.check).map(|it| (name.as_str(), it)))
+    }
+
+    /// The keys of the tables and views that its policies' subqueries read.
+    pub fn sources(&self) -> impl Iterator<Item = &str> {
+        self.conditions().flat_map(|(_, condition)| condition.source_keys())
+    }
+}
+
+impl PolicyCondition {
+    pub fn source_keys(&self) -> impl Iterator<Item = &str> {
+        self.sources.iter().map(|source| &*source.binding.key)
+    }
+
+    /// Fails unless its `table` and the other `tables` have all that it reads. `policy` is its policy's name.
+    pub fn check(&self, policy: &str, table: &Table, tables: &Tables) -> Result<()> {
+        let others = self.sources.iter().map(|source| {
+            let key = &source.binding.key;
+            (key, tables.get(key).map(|state| &*state.table), &source.columns)
+        });
+        for (key, now, columns) in [(&table.name, Some(table), &self.columns)].into_iter().chain(others) {
+            if let Some(what) = SeenColumn::lacked(columns, key, now) {
+                return Err(Code::DependentObjects.error(format!(
+                    "policy \"{policy}\" of table \"{}\" depends on {what}, which cannot be dropped or changed: drop the \
+                     policy first",
+                    table.name
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RowRules {
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    /// Those that bind whoever reads `table` through that view, by name. `None` if all of its rows are open.
+    pub fn policies(&self, through: Option<TableId>, table: TableId) -> Option<Vec<(&String, &Policy)>> {
+        let reader = self.readers.get(&through).filter(|reader| reader.tables.contains(&table))?;
+        let all = self.tables[&table].policies.iter();
+        Some(all.filter(|(_, policy)| reader.roles.iter().any(|role| policy.roles.contains(role))).collect())
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = &str> {
+        self.tables.values().flat_map(|security| security.sources())
+    }
+}
