@@ -14,6 +14,7 @@
 
 pub mod ast;
 pub mod bind;
+pub mod files;
 pub mod functions;
 pub mod lower;
 pub mod outputs;

@@ -40,6 +40,8 @@ pub struct Planned {
     pub change: Option<Change>,
     /// If the workers are to stage its rows.
     pub write: Option<WritePlan>,
+    /// If they are to write them to files.
+    pub export: Option<berth_protocol::writes::ExportOrders>,
     /// Each fragment's program, encoded once for all of its attempts.
     programs: Vec<Bytes>,
     /// The result fragment's plan, if a coordinator may run it.
@@ -155,7 +157,7 @@ impl Plans {
         &self,
         user: &str,
         source: &Source,
-        options: &Options,
+        (options, files): (&Options, Option<Arc<crate::StatementFiles>>),
         snapshot: Arc<Snapshot>,
         (principal, granting): (Option<&Principal>, Arc<Snapshot>),
     ) -> Result<Arc<Planned>> {
@@ -178,10 +180,11 @@ impl Plans {
         let (plan, awaited) = self.plan(user, &mut job, &tables, &snapshot).await?;
         let (shapes, made, from_shapes) = (self.shapes.clone(), self.made.clone(), self.from_shapes.clone());
         let decoding = self.compute.spawn(async move {
-            let plan: Plan = plan.decode()?;
+            let mut plan: Plan = plan.decode()?;
+            let export = files.map_or(Ok(None), |files| files.add_to(&mut plan))?;
             made.inc();
             from_shapes.inc_by(plan.is_from_shape.into());
-            Planned::new(plan, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, ..it })
+            Planned::new(plan, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, export, ..it })
         });
         let planned = AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??;
         let planned = Arc::new(Planned { rules: granting.row_rules(principal, planned.tables()), ..planned });
@@ -306,6 +309,7 @@ impl Planned {
             has_run: AtomicBool::new(false),
             change: plan.change,
             write: None,
+            export: None,
             graph: Arc::new(graph),
         })
     }

@@ -162,7 +162,11 @@ impl Coordinator {
                 let lines = explain::analysis(planned, graph, &live, snapshot, caller);
                 return Ok((explain::answer(lines, snapshot.version, &self.quota(&request.user))?, None));
             }
-            if planned.names_tables() && planned.change.is_none() && planned.write.is_none() {
+            if planned.names_tables()
+                && planned.change.is_none()
+                && planned.write.is_none()
+                && request.settings.files.is_none()
+            {
                 self.dashboards.count(request, planned, live.record().totals);
             }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
@@ -232,7 +236,7 @@ impl Coordinator {
         let (source, options) = (Source::Plan(json.into()), Settings::default().planner);
         let planned = self
             .with_fresh_names(edits, |snapshot| {
-                self.plans.get(user, &source, &options, snapshot.clone(), (None, snapshot))
+                self.plans.get(user, &source, (&options, None), snapshot.clone(), (None, snapshot))
             })
             .await?;
         Ok(Description {
@@ -302,8 +306,16 @@ impl Coordinator {
             Some(_) => self.catalog.cached().as_edited(edits)?.with_grants_for(&snapshot),
             None => snapshot.clone(),
         };
-        let planned =
-            self.plans.get(user, source, &settings.planner, snapshot, (request.principal(), granting)).await;
+        let planned = self
+            .plans
+            .get(
+                user,
+                source,
+                (&settings.planner, settings.files.clone()),
+                snapshot,
+                (request.principal(), granting),
+            )
+            .await;
         self.concealing(planned, caller.as_ref(), (source, settings), (edits, version.as_deref())).await
     }
 

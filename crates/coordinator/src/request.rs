@@ -52,7 +52,7 @@ impl Request {
             Mode::Explain | Mode::Export => "EXPLAIN ",
             Mode::Run | Mode::Analyze => self.write.as_deref().unwrap_or_default(),
         };
-        [lead, self.source.text()]
+        [lead, self.settings.files.as_ref().map_or(self.source.text(), |files| &files.shown)]
     }
 
     pub(crate) fn role(&self) -> Option<u32> {

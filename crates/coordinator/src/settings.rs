@@ -12,7 +12,7 @@ use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_types::{Code, DEFAULT_GROUP, Error, Result, SearchPath};
 
-use crate::Site;
+use crate::{Site, StatementFiles};
 
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
@@ -24,6 +24,7 @@ pub struct Settings {
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
     pub(crate) never_hedge: bool,
+    pub(crate) files: Option<Arc<StatementFiles>>,
     /// None goes by size.
     writes_on_workers: Option<bool>,
 }
@@ -195,6 +196,23 @@ const ALL: &[Setting] = &[
 ];
 
 impl Settings {
+    /// For one statement.
+    pub fn with_files(mut self, files: Option<Arc<StatementFiles>>) -> Settings {
+        if let Some(files) = &files {
+            self.planner.files =
+                files.read.iter().map(|(call, files)| Arc::new(files.table(call.clone()))).collect();
+            // A shape knows its scans only by their names.
+            (self.planner.result_reader, self.planner.uses_shapes) = (files.result_reader(), false);
+        }
+        Settings { files, ..self }
+    }
+
+    /// A load or an export has no time limit, unless its session has set one.
+    pub fn for_copy(self, files: Arc<StatementFiles>) -> Settings {
+        Settings { statement_timeout: self.statement_timeout.or(Some(Duration::ZERO)), ..self }
+            .with_files(Some(files))
+    }
+
     pub fn names() -> impl Iterator<Item = &'static str> {
         ALL.iter().map(|setting| setting.name)
     }
@@ -216,8 +234,10 @@ impl Settings {
             placement,
             supervisor,
             never_hedge,
+            ref files,
         } = *self;
         self.planner.query_cache
+            && files.is_none()
             && !never_hedge
             && self.resource_group.is_none()
             && self.planner.memory_bytes.is_none()

@@ -88,6 +88,7 @@ impl Coordinator {
         let partition_rows =
             last.program.inputs.iter().filter(|it| it.is_partitioned()).map(|input| match input {
                 Input::Scan(scan) => sizes.tables[&scan.table].rows as f64,
+                Input::Files(scan) => scan.files.rows() as f64,
                 Input::Exchange { from, .. } => query.graph.fragment(*from).estimated_rows,
             });
         let yield_of_last = (last.estimated_rows / partition_rows.sum::<f64>().max(1.0)).min(1e3);

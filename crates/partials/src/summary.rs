@@ -134,7 +134,7 @@ impl Summary {
     pub fn described(&self, index: usize) -> Key {
         match self.input(index) {
             Input::Scan(scan) => Key::of(scan),
-            Input::Exchange { .. } => Key::of(&(self.key, index)),
+            Input::Exchange { .. } | Input::Files(_) => Key::of(&(self.key, index)),
         }
     }
 

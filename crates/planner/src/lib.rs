@@ -40,7 +40,7 @@ use import::{Relation, import};
 use tree::{Col, Columns};
 use views::{Candidate, Note};
 
-pub use options::{JoinStrategy, Options};
+pub use options::{JoinStrategy, Options, ResultReader};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {

@@ -47,6 +47,9 @@ pub struct Options {
     pub parameters: Vec<Option<Type>>,
     /// No plan that is reusable depends on them.
     pub times: Option<Times>,
+    /// See [`Environment::files`].
+    pub files: Vec<std::sync::Arc<berth_types::FileTable>>,
+    pub result_reader: ResultReader,
 }
 
 impl Default for Options {
@@ -70,8 +73,18 @@ impl Default for Options {
             rules: Arc::default(),
             parameters: Vec::new(),
             times: None,
+            files: Vec::new(),
+            result_reader: ResultReader::Client,
         }
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ResultReader {
+    Client,
+    Files,
+    /// So one run must have all the rows.
+    OneFile,
 }
 
 /// Which aggregates may have a summary.
@@ -100,6 +113,7 @@ impl Options {
             zone: self.time_zone.clone(),
             times: self.times.unwrap_or_else(Times::now),
             parameters: self.parameters.clone(),
+            files: self.files.clone(),
             has_stored_text: self.stored_text,
             ..Environment::new(tables)
         }

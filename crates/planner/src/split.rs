@@ -106,6 +106,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Candidate> {
             let nulls: f64 = by.iter().map(|column| node.estimate.column(*column).null_fraction).product();
             of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_FRACTION))
         }
+        Op::Files(_) => vec![],
         Op::Filter(_) | Op::Barrier => input(),
         Op::Compute(values) => {
             let mut candidates = input();
@@ -235,7 +236,7 @@ fn of_union(node: &Node, columns: &Columns) -> Vec<Candidate> {
 
 fn leaves(node: &Node) -> usize {
     match node.op {
-        Op::Scan(_) | Op::Exchange { .. } => 1,
+        Op::Scan(_) | Op::Files(_) | Op::Exchange { .. } => 1,
         _ => node.inputs.iter().map(|input| leaves(input)).sum(),
     }
 }

@@ -10,7 +10,7 @@ use berth_types::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::writes::WriteOrders;
+use crate::writes::{ExportOrders, WriteOrders};
 
 /// A plan means the same only to one build, so none of these is portable.
 macro_rules! call {
@@ -40,6 +40,8 @@ pub struct Run {
     pub limits: AttemptLimits,
     /// If its rows are for a table.
     pub write: Option<Box<WriteOrders>>,
+    /// If they are for files.
+    pub export: Option<ExportOrders>,
 }
 call!(1, Control, Run => Report);
 
@@ -93,6 +95,8 @@ pub enum InputSource {
     Heads(Vec<(Bucket, Head)>),
     /// Rows that the coordinator forwards, and the producers of the rest.
     Rows { inline: Vec<Bytes>, materialized: Vec<Source> },
+    /// Those of the assignment.
+    Files(berth_types::DealtFiles),
 }
 
 /// An attempt whose output is materialized on a worker.

@@ -22,6 +22,23 @@ pub struct WriteOrders {
     pub staging: Option<StagingOrders>,
 }
 
+/// Likewise, for an attempt whose rows go to files. Its output is then their receipts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ExportOrders {
+    /// Of a `berth_lake::export::Export`. It may hold keys.
+    pub destination: Bytes,
+    #[serde(with = "berth_types::encoded_schema")]
+    pub columns: arrow::datatypes::SchemaRef,
+    /// As in [`berth_types::Assembly`].
+    pub is_sorted: bool,
+}
+
+impl std::fmt::Debug for ExportOrders {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.debug_struct("ExportOrders").finish_non_exhaustive()
+    }
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum WriteStep {
     /// Its plan gives the query's rows.

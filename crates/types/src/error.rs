@@ -105,6 +105,9 @@ pub enum Code {
     NullValue,
     InvalidObjectDefinition,
     TooManyConnections,
+    UndefinedFile,
+    DuplicateFile,
+    FileError,
 }
 
 impl Code {
@@ -178,6 +181,9 @@ impl Code {
             Code::InvalidLimit => "2201W",
             Code::InvalidOffset => "2201X",
             Code::InvalidFrameOffset => "22013",
+            Code::UndefinedFile => "58P01",
+            Code::DuplicateFile => "58P02",
+            Code::FileError => "58030",
             Code::NullValue => "22004",
         }
     }

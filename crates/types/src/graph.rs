@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Column, ColumnType, Error, FragmentId, GroupId, Result, RollupId, TableId};
+use crate::{Bucket, Column, ColumnType, DealtFiles, Error, FragmentId, GroupId, Result, RollupId, TableId};
 
 /// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
 /// after its bytes are known. It divides evenly by most widths up to 600.
@@ -167,6 +167,7 @@ pub enum Input {
         from: FragmentId,
         partitioned: bool,
     },
+    Files(FileScan),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -188,6 +189,19 @@ pub struct Scan {
     pub definitions: BTreeMap<usize, Column>,
     /// If the plan wants a materialized view's rollup of these rows, and not the rows themselves.
     pub view: Option<Box<ViewScan>>,
+}
+
+/// An input whose rows are in hash partitions by where they lie in the files, and by no value.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct FileScan {
+    /// Among the statement's [`FileTable`](crate::FileTable)s.
+    pub table: usize,
+    pub columns: Vec<usize>,
+    /// A row is wanted only if it is in some range of each list. The scan may give others too.
+    pub ranges: Vec<Vec<ColumnRange>>,
+    /// The coordinator adds them to the plan. A worker is told those of its own assignment.
+    #[serde(skip)]
+    pub files: Arc<DealtFiles>,
 }
 
 /// Makes a [`Scan`] give a rollup's rows in place of its table's.
@@ -304,6 +318,7 @@ impl Graph {
             let fits = match (input, &fragment.partitioning) {
                 (Input::Scan(_), Partitioning::Buckets { .. }) => true,
                 (Input::Scan(scan), _) => scan.replicated || scan.buckets == BucketSet::Only(Vec::new()),
+                (Input::Files(_), partitioning) => *partitioning == Partitioning::Hash,
                 (Input::Exchange { from, partitioned }, partitioning) => {
                     require(from.index() < index, "reads a later fragment")?;
                     match (&self.fragment(*from).program.output, partitioning) {
@@ -375,7 +390,7 @@ impl Fragment {
     pub fn sources(&self) -> impl Iterator<Item = FragmentId> {
         self.program.inputs.iter().filter_map(|input| match input {
             Input::Exchange { from, .. } => Some(*from),
-            Input::Scan(_) => None,
+            Input::Scan(_) | Input::Files(_) => None,
         })
     }
 }
@@ -406,10 +421,14 @@ impl Program {
         kinds.next().flatten().is_some_and(|first| kinds.all(|other| other.as_ref() == Some(&first)))
     }
 
+    pub fn file_scans(&self) -> impl Iterator<Item = &FileScan> {
+        self.inputs.iter().filter_map(|input| if let Input::Files(scan) = input { Some(scan) } else { None })
+    }
+
     pub fn scans(&self) -> impl Iterator<Item = &Scan> {
         self.inputs.iter().filter_map(|input| match input {
             Input::Scan(scan) => Some(scan),
-            Input::Exchange { .. } => None,
+            Input::Exchange { .. } | Input::Files(_) => None,
         })
     }
 }
@@ -419,6 +438,7 @@ impl Input {
         match self {
             Input::Scan(scan) => !scan.replicated,
             Input::Exchange { partitioned, .. } => *partitioned,
+            Input::Files(_) => true,
         }
     }
 }
@@ -453,7 +473,7 @@ mod with_buckets {
     pub fn serialize<S: Serializer>(program: &Program, serializer: S) -> Result<S::Ok, S::Error> {
         let buckets = program.inputs.iter().filter_map(|input| match input {
             Input::Scan(scan) => Some(&scan.buckets),
-            Input::Exchange { .. } => None,
+            Input::Exchange { .. } | Input::Files(_) => None,
         });
         (program, buckets.collect::<Vec<_>>()).serialize(serializer)
     }

@@ -10,6 +10,7 @@ mod effect;
 pub mod encoded_schema;
 mod error;
 mod fair_queue;
+mod files;
 mod graph;
 pub mod hash;
 mod ids;
@@ -39,9 +40,11 @@ pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use error::{Code, Error, Position, Result};
 pub use fair_queue::{FairQueue, Fairness};
+pub use files::{DealtFiles, FileCall, FileFormat, FileShare, FileTable};
 pub use graph::{
-    Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, JoinLink,
-    Output, Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant, ViewScan,
+    Assembly, BucketSet, ColumnRange, Decomposable, FileScan, Fragment, Graph, HASH_PARTITIONS, Input,
+    JoinLink, Output, Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant,
+    ViewScan,
 };
 pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,

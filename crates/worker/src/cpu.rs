@@ -21,6 +21,8 @@
 //!
 //! Invariant: a job has at most one quantum queued. A job that is dropped goes to the front, to free its memory at once.
 
+mod other_threads;
+
 use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

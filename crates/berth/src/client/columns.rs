@@ -2,18 +2,17 @@
 //! of the load must fit them as they are: a value is never cut to fit a guess.
 
 use std::collections::HashMap;
-use std::path::Path;
 
 use ::arrow::datatypes::DataType;
 use anyhow::{Result, bail, ensure};
+use berth_lake::formats::columns::{of_csv, of_json, sql_name};
+use berth_lake::formats::guess::{Guesser, Kind};
+use berth_lake::formats::options::Options;
+use berth_lake::formats::{csv, json_lines};
 use berth_sql::literals::excerpt;
-use berth_sql::values::{pg_type, type_modifier, type_name};
 
-use super::guess::{Guesser, Kind};
-use super::options::Options;
 use super::sources::{Format, Plain};
-use super::spelling::{DecimalMark, number};
-use super::{csv, json_lines, parquet, quote_identifier};
+use super::{parquet, quote_identifier};
 
 const ADVICE: &str = "create the table yourself";
 
@@ -24,8 +23,12 @@ impl Columns {
         let typed = |(name, kind): (String, Option<Kind>)| (name, kind.unwrap_or(Kind::Text).data_type());
         let columns = match file.format {
             Format::Parquet => parquet::columns(&file.path, options)?,
-            Format::Csv => of_csv(&file.path, options)?.into_iter().map(typed).collect(),
-            Format::JsonLines => of_json(&file.path, options)?.into_iter().map(typed).collect(),
+            Format::Csv if options.header == Some(false) => bail!("only a header can name the columns"),
+            Format::Csv => of_csv(file, options, usize::MAX)?.into_iter().map(typed).collect(),
+            Format::JsonLines => of_json(json_lines::objects(file, options)?.map(|it| Ok(it?.1)))?
+                .into_iter()
+                .map(typed)
+                .collect(),
         };
         ensure!(!columns.is_empty(), "it has no columns");
         Ok(Columns(columns))
@@ -67,17 +70,17 @@ impl Columns {
                 Ok(())
             }
             Format::Csv => {
-                let layout = csv::Layout::of(&file.path, options, Some(&self.names()))?;
+                let layout = csv::Layout::of(file, options, Some(&self.names()))?;
                 let names = layout.names.clone().unwrap_or_else(|| self.names());
                 let guesser = Guesser::new(options, layout.dialect.delimiter);
-                csv::each_value(&file.path, &layout, |line, position, text| {
+                csv::each_value(file, &layout, |line, position, text| {
                     match names.get(position).zip(guesser.read(text)) {
                         Some((name, (kind, text))) => check(line, name, &text, kind).map(|()| true),
                         None => Ok(true),
                     }
                 })
             }
-            Format::JsonLines => json_lines::objects(&file.path, options)?.try_for_each(|object| {
+            Format::JsonLines => json_lines::objects(file, options)?.try_for_each(|object| {
                 let (line, object) = object?;
                 let mut values = object.iter().filter(|(_, value)| value.get() != "null");
                 values
@@ -85,15 +88,6 @@ impl Columns {
             }),
         }
     }
-}
-
-fn sql_name(kind: &DataType) -> String {
-    let kind = match kind {
-        DataType::Null => &DataType::Utf8View,
-        DataType::List(item) if item.data_type().is_null() => &DataType::new_list(DataType::Utf8View, true),
-        kind => kind,
-    };
-    type_name(&pg_type(kind), Some(type_modifier(kind)))
 }
 
 /// Whether the column holds each value of that type as it is, or refuses it.
@@ -134,75 +128,4 @@ fn places(text: &str) -> Option<i64> {
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let zeros = whole.bytes().chain(fraction.bytes()).rev().position(|digit| matches!(digit, b'1'..=b'9'))?;
     Some((fraction.len() as i64 - zeros as i64).saturating_sub(exponent.parse().ok()?))
-}
-
-fn of_csv(path: &Path, options: &Options) -> Result<Vec<(String, Option<Kind>)>> {
-    ensure!(options.header != Some(false), "only a header can name the columns");
-    let layout = csv::Layout::of(path, options, None)?;
-    let guesser = Guesser::new(options, layout.dialect.delimiter);
-    let mut guesses = Vec::from_iter(layout.names.iter().flatten().map(|name| (name.clone(), None)));
-    // Semicolons divide fields where the comma is the decimal mark. Tabs and bars do so everywhere.
-    let doubts_commas = options.decimal_mark.is_none() && !b",;".contains(&layout.dialect.delimiter);
-    let mut pairs = vec![None; guesses.len()];
-    csv::each_value(path, &layout, |line, position, text| {
-        let (_, guess) = &mut guesses[position];
-        if *guess != Some(Kind::Text)
-            && let Some(kind) = guesser.kind(text)
-        {
-            widen(guess, || kind);
-            if doubts_commas && pairs[position].is_none() && may_be_pair(text) {
-                pairs[position] = Some((line, text.to_owned()));
-            }
-        }
-        Ok(true)
-    })?;
-    for ((name, guess), pair) in guesses.iter().zip(pairs) {
-        if let (Some(Kind::Double), Some((line, text))) = (guess, pair) {
-            bail!(
-                "line {line}, column {name}: {} may be a fraction or a list: give --decimal-mark comma, or point to \
-                 keep it as text",
-                excerpt(&text)
-            );
-        }
-    }
-    let is_value = |(name, guess): &&(String, Option<Kind>)| {
-        guess.zip(guesser.kind(name)).is_some_and(|(kind, own)| kind.with(own) != Kind::Text)
-    };
-    if let (None, Some((name, _))) = (options.header, guesses.iter().find(is_value)) {
-        let line = layout.header.map_or(1, |header| header.line);
-        bail!(
-            "{name} in line {line} looks like a value, and only a header can name the columns: if it is one, give --header"
-        );
-    }
-    Ok(guesses)
-}
-
-/// As `1,2` may. The load itself asks about `1,234`.
-fn may_be_pair(text: &str) -> bool {
-    let text = text.trim();
-    text.split_once(',')
-        .is_some_and(|(first, second)| [first, second].iter().all(|it| it.parse::<i128>().is_ok()))
-        && number(text, DecimalMark::Point).is_none()
-}
-
-fn of_json(path: &Path, options: &Options) -> Result<Vec<(String, Option<Kind>)>> {
-    let mut guesses: Vec<(String, Option<Kind>)> = Vec::new();
-    for object in json_lines::objects(path, options)? {
-        for (name, value) in object?.1 {
-            let position = guesses.iter().position(|(known, _)| *known == name).unwrap_or(guesses.len());
-            guesses.extend((position == guesses.len()).then_some((name, None)));
-            if value.get() != "null" {
-                widen(&mut guesses[position].1, || Kind::of_json(value.get()));
-            }
-        }
-    }
-    Ok(guesses)
-}
-
-fn widen(guess: &mut Option<Kind>, kind: impl FnOnce() -> Kind) {
-    *guess = Some(match *guess {
-        None => kind(),
-        Some(Kind::Text) => Kind::Text,
-        Some(held) => held.with(kind()),
-    });
 }

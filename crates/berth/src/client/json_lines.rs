@@ -1,44 +1,22 @@
 //! Loading a file with one JSON object on each line. Its values are sent as text, so that they are read as literals are.
 
 use std::collections::BTreeMap;
-use std::io::BufRead;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use berth_lake::formats::json_lines::{Values, objects};
+use berth_lake::formats::options::Options;
 use indicatif::ProgressBar;
-use serde_json::value::RawValue;
-use tokio_postgres::types::Kind;
 use tokio_postgres::types::Type;
 
-use super::options::Options;
-use super::spelling::{Class, Speller};
+use super::sources::Plain;
 use super::{Destination, Session, column_list, quote_identifier, quote_literal, text};
-
-/// Numbers keep all their digits.
-pub type Object = BTreeMap<String, Box<RawValue>>;
 
 /// A column that is sent.
 struct Given {
     name: String,
-    kind: Type,
-    /// If it is a column of dates.
-    speller: Option<Speller>,
+    values: Values,
     /// For the lines that lack it, in turn.
     defaults: Box<dyn Iterator<Item = Option<String>> + Send>,
-}
-
-/// Each with the number of its line.
-pub fn objects(path: &Path, options: &Options) -> Result<impl Iterator<Item = Result<(u64, Object)>>> {
-    let lines = text::open(path, options.encoding, &ProgressBar::hidden())?.split(b'\n').zip(1..);
-    let lines = lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim_ascii().is_empty()));
-    Ok(lines.map(|(line, number): (std::io::Result<Vec<u8>>, u64)| {
-        let line = line?;
-        let line = text::checked(&line, options.encoding).with_context(|| format!("line {number}"))?;
-        let mut object: Object =
-            serde_json::from_str(line).with_context(|| format!("line {number} is no JSON object"))?;
-        object.retain(|key, _| !options.ignores(key));
-        Ok((number, object))
-    }))
 }
 
 /// How many lines a file has, and how many of them have each key.
@@ -49,9 +27,9 @@ pub struct Keys {
 
 impl Keys {
     /// One that the table lacks is an error.
-    pub fn of(path: &Path, columns: &[String], options: &Options) -> Result<Keys> {
+    pub fn of(file: &Plain, columns: &[String], options: &Options) -> Result<Keys> {
         let (mut lines, mut counts) = (0, BTreeMap::new());
-        for object in objects(path, options)? {
+        for object in objects(file, options)? {
             let (line, object) = object?;
             lines += 1;
             for key in object.into_keys() {
@@ -77,7 +55,7 @@ impl Keys {
 pub async fn copy(
     session: &Session,
     destination: Destination<'_>,
-    path: &Path,
+    file: &Plain,
     keys: &Keys,
     options: &Options,
     progress: &ProgressBar,
@@ -96,33 +74,28 @@ pub async fn copy(
         };
         given.push(Given {
             name: name.clone(),
-            kind: column.map_or(Type::TEXT, |column| column.type_().clone()),
-            speller: column
-                .filter(|column| Class::of(column.type_()) == Class::Dated)
-                .map(|_| Speller::of_dates(options.dates)),
+            values: Values::new(column.map_or(Type::TEXT, |column| column.type_().clone()), options),
             defaults: Box::new(
                 values.into_iter().flat_map(|(value, times)| std::iter::repeat_n(value, times)),
             ),
         });
     }
-    let mut lines = objects(path, options)?;
+    let mut lines = objects(file, options)?;
     let next_row = |row: &mut Vec<u8>| {
         let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
         for column in &mut given {
             let value = match object.get(&column.name) {
-                Some(json) => {
-                    column.read(json.get()).with_context(|| format!("line {line}, column {}", column.name))?
-                }
+                Some(json) => column.values.read(json.get(), line, &column.name)?,
                 None => column.defaults.next().flatten(),
             };
             text::push_field(row, value.as_deref());
         }
         Ok(true)
     };
-    let line_of = |rows_before| Some(objects(path, options).ok()?.nth(rows_before)?.ok()?.0);
+    let line_of = |rows_before| Some(objects(file, options).ok()?.nth(rows_before)?.ok()?.0);
     let statement = destination.statement(&column_list(&keys.names()), "FORMAT text");
     let rows = text::copy(session, &statement, next_row, line_of).await?;
-    progress.inc(path.metadata()?.len());
+    progress.inc(file.path.metadata()?.len());
     Ok(rows)
 }
 
@@ -157,35 +130,4 @@ async fn evaluate(session: &Session, expression: &str, rows: u64) -> Result<Vec<
         Ok((row.pop().flatten(), times))
     };
     session.query(&query).await?.rows.into_iter().map(counted).collect()
-}
-
-impl Given {
-    fn read(&mut self, json: &str) -> Result<Option<String>> {
-        Ok(match (value(json, &self.kind)?, &mut self.speller) {
-            (Some(text), Some(speller)) => Some(speller.date(&text)?.into_owned()),
-            (value, _) => value,
-        })
-    }
-}
-
-fn value(json: &str, kind: &Type) -> Result<Option<String>> {
-    let text = match kind.kind() {
-        _ if json == "null" => return Ok(None),
-        _ if [Type::JSON, Type::JSONB].contains(kind) => json.to_owned(),
-        Kind::Array(_) if json.starts_with('[') => {
-            let item = |item: &RawValue| match item.get() {
-                "null" => Ok("NULL".to_owned()),
-                item => unquoted(item)
-                    .map(|text| format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""))),
-            };
-            let items: Vec<&RawValue> = serde_json::from_str(json)?;
-            format!("{{{}}}", items.into_iter().map(item).collect::<Result<Vec<_>>>()?.join(","))
-        }
-        _ => unquoted(json)?,
-    };
-    Ok(Some(text))
-}
-
-fn unquoted(json: &str) -> Result<String> {
-    Ok(if json.starts_with('"') { serde_json::from_str(json)? } else { json.to_owned() })
 }

@@ -3,13 +3,14 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
+use berth_lake::formats::csv::Layout;
+use berth_lake::formats::options::Options;
+use berth_lake::formats::spelling::Class;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use tokio_postgres::types::Type;
 
 use super::columns::Columns;
-use super::options::Options;
 use super::sources::{self, Format, Source};
-use super::spelling::Class;
 use super::{Destination, Refusal, Session, Target, csv, json_lines, parquet, quote_literal, readable};
 
 #[derive(clap::Args)]
@@ -157,12 +158,12 @@ async fn stage(
             .await?;
         }
         let copied = async {
-            let (path, options) = (&file.path, &args.options);
+            let (file, options) = (&file, &args.options);
             let names = Vec::from_iter(columns.iter().map(|(name, _)| name.clone()));
             match file.format {
                 Format::Parquet => Ok(0),
                 Format::Csv => {
-                    let layout = csv::Layout::of(path, options, Some(&names))?;
+                    let layout = Layout::of(file, options, Some(&names))?;
                     for notice in layout.notices.iter().filter(|_| !keeps_order) {
                         progress.suspend(|| eprintln!("notice: {}: {notice}", input.name));
                     }
@@ -170,12 +171,12 @@ async fn stage(
                     let key = key_of_deletes(session, destination, &names).await?;
                     parts.add(input, &layout, &names, key.as_deref())?;
                     let fields = fields(&layout, columns, key.as_deref());
-                    csv::copy(session, destination, path, &layout, &fields, options, progress).await
+                    csv::copy(session, destination, file, &layout, &fields, progress).await
                 }
                 Format::JsonLines => {
-                    let keys = json_lines::Keys::of(path, &names, options)?;
+                    let keys = json_lines::Keys::of(file, &names, options)?;
                     input.check_partitions(&names, &keys.names())?;
-                    json_lines::copy(session, destination, path, &keys, options, progress).await
+                    json_lines::copy(session, destination, file, &keys, options, progress).await
                 }
             }
         };
@@ -193,7 +194,7 @@ async fn table_columns(session: &Session, destination: Destination<'_>) -> Resul
 
 /// The column of each field of a CSV file. `key` is that of a load that only deletes.
 fn fields<'a>(
-    layout: &'a csv::Layout,
+    layout: &'a Layout,
     columns: &'a [(String, Type)],
     key: Option<&'a [String]>,
 ) -> Vec<(&'a str, Class)> {

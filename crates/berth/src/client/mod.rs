@@ -4,15 +4,11 @@ pub mod arrow;
 pub mod backup;
 mod columns;
 mod csv;
-mod guess;
 mod json_lines;
-mod lakes;
 pub mod load;
-mod options;
 pub mod output;
 mod parquet;
 mod sources;
-mod spelling;
 pub mod submit;
 mod text;
 

@@ -31,7 +31,7 @@ pub struct Args {
     // Set it where they must be kept apart, or for longer. See journal/roles.md.
     /// Also append a coordinator's logins, refusals, DDL and grants to this file, whatever --log says
     #[arg(long)]
-    audit_file: Option<PathBuf>,
+    pub audit_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -74,6 +74,8 @@ impl Node {
         (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
             .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))?;
         self.logging.start()?;
+        let named = [&self.config, &self.credentials, &self.logging.log_file, &self.logging.audit_file];
+        berth_lake::declare_own_files(named.into_iter().flatten().chain([&self.data_dir]).cloned());
         tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
         Ok(())
     }

@@ -178,9 +178,12 @@ impl Binder<'_> {
                 with_ordinality,
                 ..
             }
-            | Is::Function { name, args, alias, with_ordinality, .. } => {
-                self.function_relation(name, args, *with_ordinality, alias.as_ref())?
-            }
+            | Is::Function { name, args, alias, with_ordinality, .. } => match &words(name)[..] {
+                [name] if let Some(format) = berth_types::FileFormat::read_by(name) => {
+                    self.file_relation((name, format), args, *with_ordinality, alias.as_ref())?
+                }
+                _ => self.function_relation(name, args, *with_ordinality, alias.as_ref())?,
+            },
             Is::UNNEST { array_exprs, alias, with_offset: false, with_ordinality, .. } => {
                 let arguments =
                     array_exprs.iter().map(|array| ast::FunctionArg::Unnamed(array.clone().into()));

@@ -4,6 +4,7 @@ mod calls;
 mod change;
 pub mod definitions;
 mod expr;
+mod files;
 mod from;
 mod grouping;
 mod kernels;
@@ -44,6 +45,8 @@ pub struct Environment<'a> {
     pub tables: &'a Tables,
     /// Is asked for each name before `tables` is.
     pub given: Option<FindGiven<'a>>,
+    /// What has been found for the statement's [calls that read files](crate::files).
+    pub files: Vec<Arc<berth_types::FileTable>>,
     /// Whether a call that fits no line of the table may be of a kernel, as in an exported plan.
     pub calls_kernels: bool,
     pub search_path: SearchPath,
@@ -107,6 +110,7 @@ impl<'a> Environment<'a> {
         Environment {
             tables,
             given: None,
+            files: Vec::new(),
             calls_kernels: false,
             search_path: SearchPath::default(),
             session: SessionValues::default(),

@@ -92,7 +92,16 @@ impl<'a> Lowerer<'a> {
             }
             Source::Given(source) => {
                 let name = self.unique_name(&relation.alias);
-                return self.scan(&relation.columns, name, source.0.clone());
+                let plan = self.scan(&relation.columns, name, source.0.clone())?;
+                let stored = source
+                    .0
+                    .downcast_ref::<crate::files::FileSource>()
+                    .into_iter()
+                    .flat_map(|it| &it.table.columns);
+                for (column, stored) in relation.columns.iter().zip(stored) {
+                    self.columns.entry(column.id).and_modify(|held| held.stored = Some(stored));
+                }
+                return Ok(plan);
             }
             // All its uses have the same names, so that one can stand for another.
             Source::View(state, query) => with_alias(

@@ -43,6 +43,7 @@ use crate::records::Live;
 use crate::repeats::Fingerprint;
 use crate::workers::Workers;
 use crate::writing::WriteRun;
+use crate::writing::graph::exporting;
 use crate::{Charge, Quota, explain};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -232,6 +233,11 @@ impl QueryExecution {
         };
         let run = Run {
             write,
+            export: self
+                .planned
+                .export
+                .clone()
+                .filter(|_| task.role == Role::Fragment && task.fragment == exporting(graph)),
             query: self.live.id,
             fragment: task.fragment,
             attempt,
@@ -287,6 +293,7 @@ impl QueryExecution {
         }
         let input_source = |(index, input): (usize, &Input)| match (input, &task.input_sources[index]) {
             (Input::Scan(scan), _) => Ok(self.heads_input_source(scan, &task.assignment)),
+            (Input::Files(scan), _) => Ok(InputSource::Files(scan.files.only(&task.assignment))),
             (Input::Exchange { partitioned, .. }, sources) => {
                 let sources = sources.as_ref().expect("an exchange has sources");
                 self.rows_input_source(

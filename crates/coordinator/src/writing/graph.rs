@@ -38,15 +38,7 @@ pub fn collecting(graph: &Graph) -> FragmentId {
 
 /// `yield_of_result` is about how many rows the query's last fragment gives for each row of its partitions.
 pub fn of_write(query: &Graph, table: &Table, relayed: &Relayed, yield_of_result: f64) -> Result<Graph> {
-    let mut fragments = query.fragments.clone();
-    let Assembly { skip, fetch, .. } = query.assembly;
-    if skip > 0 || fetch.is_some() {
-        let schema = query.result().schema.clone();
-        let limited =
-            Plan::input(0, &schema).and_then(|it| it.limit(skip as usize, fetch.map(|it| it as usize)));
-        add_reader(&mut fragments, Output::Gather, &schema, limited.map_err(error)?, "limit");
-    }
-
+    let mut fragments = limited(query)?;
     let (schema, values) = (relayed.schema(), relayed.schema().fields().len() as f64);
     each_variant(fragments.last_mut().expect("a graph has a fragment"), |converting| {
         converting.cost_ns_per_row += yield_of_result * values * CONVERT_NS;
@@ -64,6 +56,42 @@ pub fn of_write(query: &Graph, table: &Table, relayed: &Relayed, yield_of_result
     let result = add_reader(&mut fragments, Output::Gather, schema, passing_on()?, "receipts");
     (result.merges_only, result.estimated_rows) = (true, 1.0);
     Ok(plain(fragments))
+}
+
+/// The last but one of an export's graph writes the files.
+pub fn exporting(graph: &Graph) -> FragmentId {
+    FragmentId(graph.fragments.len() as u16 - 2)
+}
+
+/// Its result is the `receipts` of the files that accepted attempts have written.
+pub fn of_export(query: &Graph, receipts: &SchemaRef) -> Result<Graph> {
+    let mut fragments = limited(query)?;
+    each_variant(fragments.last_mut().expect("a graph has a fragment"), |writing| {
+        writing.cost_ns_per_row += writing.schema.fields().len() as f64 * ENCODE_NS;
+        writing.is_repeatable = false;
+    });
+    let result = add_reader(
+        &mut fragments,
+        Output::Gather,
+        receipts,
+        Plan::input(0, receipts).map_err(error)?,
+        "receipts",
+    );
+    (result.merges_only, result.estimated_rows) = (true, 1.0);
+    Ok(plain(fragments))
+}
+
+/// Its fragments, and one more if it leaves a LIMIT or an OFFSET to whoever reads its result.
+fn limited(query: &Graph) -> Result<Vec<Fragment>> {
+    let mut fragments = query.fragments.clone();
+    let Assembly { skip, fetch, .. } = query.assembly;
+    if skip > 0 || fetch.is_some() {
+        let schema = query.result().schema.clone();
+        let limited =
+            Plan::input(0, &schema).and_then(|it| it.limit(skip as usize, fetch.map(|it| it as usize)));
+        add_reader(&mut fragments, Output::Gather, &schema, limited.map_err(error)?, "limit");
+    }
+    Ok(fragments)
 }
 
 /// Gives every row of a table as it is stored.

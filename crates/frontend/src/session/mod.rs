@@ -14,6 +14,8 @@ mod copy_in;
 mod cursors;
 mod defaults;
 mod execute;
+mod file_load;
+mod files;
 mod indexes;
 mod layout;
 mod listed_writes;
@@ -242,6 +244,10 @@ impl Session {
             Statement::CopyFrom { table, columns, format, load } => {
                 Outcome::CopyIn(self.copy_in(table, columns, format, load, cancel).await?)
             }
+            Statement::LoadFiles(load) => Box::pin(self.load_files(load, interrupt)).await?,
+            Statement::ExportFiles { query, to } => {
+                Box::pin(self.export(query, to, parameters, cancel)).await?
+            }
             Statement::Vacuum(names) => self.vacuum(names).await?,
             Statement::Control(control) => self.control(control, interrupt).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
@@ -343,6 +349,7 @@ impl Session {
             Reads::Tables | Reads::TablesAndSession | Reads::StoredDefaults => {
                 let (settings, version) =
                     (self.settings_for(sql, reads).await?.with_parameters(declared), self.pinned_version());
+                let settings = settings.with_files(self.files_of(sql).await?.map(Arc::new));
                 let version = version.as_deref();
                 let outcome =
                     coordinator.describe(&self.login.name, sql, &settings, self.edits(), version).await;
@@ -371,7 +378,7 @@ impl Session {
             Statement::AlterTable { .. } => "ALTER TABLE",
             Statement::Truncate(_) => "TRUNCATE TABLE",
             Statement::Lock { excludes_writes: true, .. } => "LOCK TABLE",
-            Statement::CopyFrom { .. } => "COPY FROM",
+            Statement::CopyFrom { .. } | Statement::LoadFiles(_) => "COPY FROM",
             Statement::CreateTable { .. } => "CREATE TABLE",
             Statement::DropTables { .. } => "DROP TABLE",
             Statement::Index(statement) => statement.tag(),
@@ -478,6 +485,10 @@ impl Session {
             session_user: self.user.name.clone(),
             refuses_policies: self.settings.refuses_policies(),
         });
+        let settings = match &parameters.files {
+            Some(files) => settings.for_copy(files.clone()),
+            None => settings.with_files(self.files_of(&query.text).await?.map(Arc::new)),
+        };
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();

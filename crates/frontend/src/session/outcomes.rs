@@ -8,7 +8,7 @@ use berth_coordinator::{STATEMENT_BYTES_SHOWN, Sender, WriteRecord};
 use berth_types::{Code, Error, Result};
 
 use super::{Block, Outcome, Session};
-use crate::sql::{Query, Statement};
+use crate::sql::{Query, Statement, as_shown};
 
 impl Session {
     /// Before a statement is run.
@@ -24,6 +24,7 @@ impl Session {
                 (format!("CREATE TABLE {} AS ", spec.name), shown(query))
             }
             Statement::CopyFrom { table, .. } => (String::new(), format!("COPY {table} FROM STDIN")),
+            Statement::LoadFiles(load) => (String::new(), load.to_string()),
             _ => return writes.lead = None,
         };
         (writes.unlisted, writes.lead) = (Some(format!("{lead}{text}")), Some(lead));
@@ -87,6 +88,6 @@ impl Session {
             resource_group,
             application: self.settings.application_name(),
         };
-        self.frontend.coordinator.begin_write(sender, text)
+        self.frontend.coordinator.begin_write(sender, as_shown(text))
     }
 }

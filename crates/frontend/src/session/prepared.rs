@@ -42,11 +42,13 @@ pub struct Parameters {
     pub declared: Vec<Option<types::Type>>,
     /// If they are lists, for the runs of a [batch](super::Batch): what it has relied on.
     pub(super) batching: Option<Batching>,
+    /// If it runs for a COPY, which has settled its files.
+    pub(super) files: Option<std::sync::Arc<berth_coordinator::StatementFiles>>,
 }
 
 impl Parameters {
     pub fn new(values: Vec<ScalarValue>, declared: Vec<Option<types::Type>>) -> Parameters {
-        Parameters { values, declared, batching: None }
+        Parameters { values, declared, batching: None, files: None }
     }
 }
 

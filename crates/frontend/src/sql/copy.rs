@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use berth_types::{Code, Result};
+use berth_types::{Code, Name, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::Statement;
 use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
+use super::{Query, Statement, files};
 use crate::copy::{Dialect, Format, Header, Load, Mode, Quoting};
 
 type Options = BTreeMap<String, String>;
@@ -16,21 +16,29 @@ pub fn statement(reader: &mut Reader) -> Result<Statement> {
     if *reader.peek() == Token::LParen {
         let query = query(reader.parenthesised()?)?;
         reader.expect("to")?;
-        return Ok(Statement::CopyTo { query, format: format(options(reader, "stdout")?)? });
+        return copy_to(query, reader);
     }
     let table = reader.table_name()?;
     let columns = reader.optional_list(Reader::name)?;
     if reader.eat("from") {
-        let mut options = options(reader, "stdin")?;
+        let (place, mut options) = (place(reader, "stdin")?, options(reader)?);
+        if let Some(place) = place {
+            return files::load(table, columns, place, options);
+        }
         let load = load(&mut options)?;
         return Ok(Statement::CopyFrom { table, columns, format: format(options)?, load });
     }
     reader.expect("to")?;
     let columns = columns.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ");
     let columns = if columns.is_empty() { "*" } else { &columns };
-    let schema = table.schema.as_ref().map_or(String::new(), |schema| quote(schema) + ".");
-    let query = query(&format!("SELECT {columns} FROM {schema}{}", quote(&table.table)))?;
-    Ok(Statement::CopyTo { query, format: format(options(reader, "stdout")?)? })
+    copy_to(query(&format!("SELECT {columns} FROM {}", quote_table(&table)))?, reader)
+}
+
+fn copy_to(query: Query, reader: &mut Reader) -> Result<Statement> {
+    match (place(reader, "stdout")?, options(reader)?) {
+        (Some(place), options) => files::export(query, place, options),
+        (None, options) => Ok(Statement::CopyTo { query, format: format(options)? }),
+    }
 }
 
 /// Takes its options out of `options`.
@@ -90,14 +98,21 @@ fn format(mut options: Options) -> Result<Format> {
     Ok(Format::Delimited(dialect))
 }
 
-/// They follow the name of `stream`.
-fn options(reader: &mut Reader, stream: &str) -> Result<Options> {
-    if !reader.eat(stream) {
-        return Err(Code::Unsupported.error(format!(
-            "COPY cannot reach the server's files or programs: use {}, psql's \\copy or berth load",
+/// None for the client's `stream`.
+fn place(reader: &mut Reader, stream: &str) -> Result<Option<String>> {
+    match reader.peek() {
+        Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_) => {
+            reader.value().map(Some)
+        }
+        _ if reader.sees(stream) => reader.expect(stream).map(|()| None),
+        _ => Err(Code::Unsupported.error(format!(
+            "COPY takes {} or a place in quotes, and runs no program",
             stream.to_uppercase()
-        )));
+        ))),
     }
+}
+
+fn options(reader: &mut Reader) -> Result<Options> {
     reader.eat("with");
     let mut options = reader.optional_list(|reader| {
         let name = reader.name()?;
@@ -131,6 +146,10 @@ fn byte(option: &str, value: &str) -> Result<u8> {
     }
 }
 
-fn quote(name: &str) -> String {
+pub fn quote_table(name: &Name) -> String {
+    name.schema.as_ref().map_or(String::new(), |schema| quote(schema) + ".") + &quote(&name.table)
+}
+
+pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }

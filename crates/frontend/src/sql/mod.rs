@@ -6,6 +6,7 @@ mod backups;
 mod change;
 mod copy;
 mod create;
+mod files;
 mod indexes;
 mod parse;
 mod plain_insert;
@@ -32,11 +33,12 @@ use tokio::time::timeout;
 
 use crate::copy::{Format, Load};
 pub use access::{AccessStatement, RoleOptions, Target};
+pub use copy::{quote, quote_table};
 pub use create::set_option as set_table_option;
-use parse::parse;
+pub use files::{FileLoad, declared_types};
 pub use plain_insert::{Cell, PlainInsert};
 pub use policies::{Clauses, PolicyChange, PolicyStatement};
-pub use secrets::as_shown;
+pub use secrets::{as_shown, has_secret};
 
 /// A statement that is longer takes too long to parse on an I/O thread.
 const SHORT_BYTES_MAX: usize = 16 << 10;
@@ -92,6 +94,11 @@ pub enum Statement {
     CopyTo {
         query: Query,
         format: Format,
+    },
+    LoadFiles(Box<FileLoad>),
+    ExportFiles {
+        query: Query,
+        to: berth_types::FileCall,
     },
     Control(Control),
     /// With no value, back to the default.
@@ -290,11 +297,16 @@ impl Statement {
             Statement::Query(query)
             | Statement::Change(Change { query, .. })
             | Statement::CopyTo { query, .. }
+            | Statement::ExportFiles { query, .. }
             | Statement::Declare { query, .. } => Some(query),
             Statement::CreateTable { rows_from, .. } => rows_from.as_ref(),
             _ => None,
         }
     }
+}
+
+fn parse(sql: &str) -> Result<Statement> {
+    parse::parse(sql).map_err(|error| secrets::without_keys(error, sql))
 }
 
 /// Parses a long statement on a blocking thread, where it delays no other client.

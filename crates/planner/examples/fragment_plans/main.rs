@@ -164,6 +164,7 @@ fn input_sources(fragment: &Fragment, tables: &[Loaded], outputs: &[Vec<RecordBa
     assignments.sort_unstable();
     assignments.dedup();
     let input = |input: &Input, assignment: usize| match input {
+        Input::Files(_) => unreachable!("no query here reads files"),
         Input::Scan(scan) => tables[scan.table.0 as usize].scan(scan, assignment),
         Input::Exchange { from, partitioned } => {
             data::in_batches(&outputs[from.index()][if *partitioned { assignment } else { 0 }])

@@ -24,6 +24,7 @@ mod cost;
 mod costly_distinct;
 mod distinct;
 mod eager;
+mod files;
 mod hot_side;
 mod join;
 mod join_filter;
@@ -200,6 +201,8 @@ impl Distributor<'_> {
             Op::Scan(scan) if scan.guard.is_empty() => self.scan(scan, needed),
             Op::Scan(scan) => self.filtered_scan(scan, &scan.guard, needed),
             Op::Barrier => self.place_loosely(&tree.inputs[0], needed, wanted),
+            Op::Files(files) => self.files(files, &[], needed),
+            Op::Filter(all) if let Op::Files(files) = &tree.inputs[0].op => self.files(files, all, needed),
             _ if let Some(rewritten) = self.percentiles_first(tree) => {
                 self.place_loosely(&rewritten, needed, wanted)
             }

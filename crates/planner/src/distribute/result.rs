@@ -9,7 +9,7 @@ use crate::tree::{ColSet, Distribution, Op, Tree};
 impl Distributor<'_> {
     pub(super) fn result(&mut self, tree: &Tree, needed: &ColSet) -> (Placed, Assembly) {
         let (placed, assembly) = match &tree.op {
-            _ if self.options.for_export => {
+            _ if self.options.for_export || self.options.result_reader == crate::ResultReader::OneFile => {
                 let placed = self.place_loosely(tree, needed, &[]);
                 (self.gather(placed), Assembly::default())
             }

@@ -85,7 +85,7 @@ impl<'a> Lowering<'a> {
     fn operator(&mut self, node: &Node, wanted: &[Col]) -> Result<Lowered> {
         self.next_line += 1;
         let (plan, columns) = match &node.op {
-            Op::Scan(_) | Op::Exchange { .. } => return self.leaf(node),
+            Op::Scan(_) | Op::Files(_) | Op::Exchange { .. } => return self.leaf(node),
             Op::Compute(values) => return self.compute(&node.inputs[0], values, wanted),
             Op::Filter(conditions) => {
                 let input = self.lower(&node.inputs[0])?;
@@ -137,7 +137,7 @@ impl<'a> Lowering<'a> {
         let plan = match self.inputs.get(index) {
             Some(Input::Exchange { from, .. }) => Plan::input(index, &self.fragments[from.index()].schema)?,
             // A query that runs in one process lists no inputs.
-            Some(Input::Scan(_)) | None => Plan::input(index, &self.schema(&columns))?,
+            Some(Input::Scan(_) | Input::Files(_)) | None => Plan::input(index, &self.schema(&columns))?,
         };
         Ok(Lowered { plan, columns })
     }

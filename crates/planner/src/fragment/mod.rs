@@ -212,6 +212,7 @@ impl Fragmenter<'_> {
                 rollup_input(scan, rollup, partitioning, self.columns)
             }
             Op::Scan(scan) => Ok(scan_input(scan, partitioning)),
+            Op::Files(files) => Ok(Input::Files(files.scan())),
             Op::Exchange { from: distribution, route } => {
                 let source = &leaf.inputs[0];
                 let from = match self.done.iter().find(|done| Rc::ptr_eq(&done.0, source) && done.1 == *route)
@@ -366,7 +367,7 @@ fn with_names(schema: &Schema, named: Option<&[(Col, String)]>) -> SchemaRef {
 
 fn merges_only(op: &Op) -> bool {
     match op {
-        Op::Scan(_) | Op::Join(_) | Op::Unnest { .. } => false,
+        Op::Scan(_) | Op::Files(_) | Op::Join(_) | Op::Unnest { .. } => false,
         Op::Opaque { plan, .. } => crate::tree::is_literal(plan),
         _ => true,
     }
@@ -391,6 +392,10 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
             Op::Exchange { route, .. } => {
                 partition_rows += if route.is_partitioned() { node.inputs[0].rows() } else { 0.0 };
                 node.inputs[0].rows() * 10.0
+            }
+            Op::Files(files) => {
+                partition_rows += node.rows();
+                node.rows() * files.row_ns()
             }
             // A filter sees only the rows that its scan could not skip.
             Op::Filter(_) => node.rows() * 5.0,

@@ -39,6 +39,7 @@ impl Outline<'_> {
     fn line(&mut self, node: &Node) -> String {
         match &node.op {
             Op::Scan(scan) => self.scan(scan),
+            Op::Files(files) => self.inputs.next().map(|_| files.outline()).expect("each leaf has an input"),
             Op::Exchange { .. } => match self.inputs.next() {
                 Some(Input::Exchange { from, .. }) => format!("read {}", self.earlier[from.index()].name),
                 _ => unreachable!("inputs are in the order of the leaves"),

@@ -11,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use self::domain::Outer;
 use self::repeated::Repeated;
 use arrow::compute::SortOptions;
+use berth_binder::files::FileSource;
 use berth_binder::plan::Bound;
 use berth_sql::Tables;
 use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
@@ -30,7 +31,7 @@ use datafusion::logical_expr::{
 use crate::prune;
 use crate::tree::barrier::behind_barrier;
 use crate::tree::{
-    Aggregate, Col, Columns, GroupingSets, InputNode, Join, Node, Op, Scan, SortKey, Tree, Window,
+    Aggregate, Col, Columns, Files, GroupingSets, InputNode, Join, Node, Op, Scan, SortKey, Tree, Window,
 };
 
 /// A tree, and its columns in the order of the plan's schema.
@@ -255,6 +256,16 @@ impl Importer<'_> {
     }
 
     fn scan(&mut self, plan: &LogicalPlan, scan: &logical::TableScan) -> Result<Relation> {
+        if let Some(FileSource { number, table, .. }) = scan.source.downcast_ref() {
+            let columns = self.number(&scan.projected_schema);
+            let read = columns
+                .iter()
+                .zip(0..)
+                .map(|(column, at)| (*column, scan.projection.as_ref().map_or(at, |it| it[at])));
+            let files =
+                Files { number: *number, table: table.clone(), columns: read.collect(), ranges: Vec::new() };
+            return Ok(Relation { tree: Node::new(Op::Files(files), vec![]), columns });
+        }
         let Some(Source { state, positions, .. }) = scan.source.downcast_ref::<Source>() else {
             return (self.other_leaf)(scan, self.columns).map_or_else(|| self.opaque(plan), Ok);
         };

@@ -8,7 +8,7 @@ mod ranges;
 use datafusion::logical_expr::Expr;
 
 pub use across::join;
-pub use ranges::enforce;
+pub use ranges::{alternatives, enforce};
 
 use crate::tree::{Col, Columns, Node, Op, Tree, intersect, substitute};
 

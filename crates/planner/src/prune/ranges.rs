@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use crate::tree::conditions::{NANOSECONDS_IN_DAY, comparison, membership, nanoseconds};
-use crate::tree::{Col, Columns, Scan};
+use crate::tree::{Col, Columns, Files, Scan};
 
 type Range = (Bound<Value>, Bound<Value>);
 
@@ -31,6 +31,26 @@ pub fn enforce(scan: &Scan, conditions: &[Expr], columns: &Columns) -> (Scan, Ve
     let is_exact = |condition: &Expr| scan.columns.iter().any(|column| finder(column).is_exact(condition));
     let (enforced, rest) = conditions.iter().cloned().partition(is_exact);
     (Scan { ranges: matching(scan, conditions, columns), enforced, ..scan.clone() }, rest)
+}
+
+/// Ranges, one of which has each row that passes `condition`. Folders are skipped by these, so a list stays its points.
+pub fn alternatives(files: &Files, condition: &Expr, columns: &Columns) -> Option<Vec<ColumnRange>> {
+    /// Each is tried on every file.
+    const POINTS_MAX: usize = 100;
+    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) = condition {
+        return Some([alternatives(files, left, columns)?, alternatives(files, right, columns)?].concat());
+    }
+    files.columns.iter().find_map(|&(column, position)| {
+        let finder = Finder { column, kind: files.table.columns[position].kind, columns };
+        let ranges = match membership(condition).filter(|(_, values)| values.len() <= POINTS_MAX) {
+            Some((subject, values)) => values
+                .into_iter()
+                .map(|it| finder.compared(subject, Operator::Eq, it))
+                .collect::<Option<_>>()?,
+            None => vec![finder.range(condition)?],
+        };
+        Some(ranges.into_iter().map(|(low, high)| ColumnRange { column: position, low, high }).collect())
+    })
 }
 
 /// A comparison with a constant, or a boolean column as one.

@@ -9,6 +9,7 @@ mod columns;
 pub mod conditions;
 pub mod distribution;
 pub mod estimate;
+mod files;
 mod inexact;
 mod input_node;
 mod order;
@@ -33,6 +34,7 @@ pub use berth_exec::Phase;
 pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
 pub use distribution::{Distribution, Route, Space};
+pub use files::Files;
 pub use input_node::InputNode;
 
 pub type Tree = Rc<Node>;
@@ -50,6 +52,7 @@ pub struct Node {
 #[derive(Debug, Clone)]
 pub enum Op {
     Scan(Scan),
+    Files(Files),
     /// Keeps the rows for which all are true.
     Filter(Vec<Expr>),
     /// Passes on all rows, and is gone once the tree is placed. See [`barrier`].
@@ -230,7 +233,7 @@ impl Node {
     /// The scans and exchanges among those.
     pub fn leaves(&self) -> Vec<&Node> {
         let mut operators = self.operators();
-        operators.retain(|node| matches!(node.op, Op::Scan(_) | Op::Exchange { .. }));
+        operators.retain(|node| matches!(node.op, Op::Scan(_) | Op::Files(_) | Op::Exchange { .. }));
         operators
     }
 
@@ -258,6 +261,7 @@ impl Node {
     pub fn largest_scan_rows(&self) -> f64 {
         let scans = self.nodes().into_iter().filter_map(|node| match &node.op {
             Op::Scan(scan) => Some(scan.rows()),
+            Op::Files(files) => Some(files.table.rows as f64),
             _ => None,
         });
         scans.fold(0.0, f64::max)
@@ -284,7 +288,9 @@ impl Op {
         let first = || inputs[0].output.iter().copied();
         let named = |calls: &[(Col, Expr)]| calls.iter().map(|(column, _)| *column).collect::<Vec<_>>();
         match self {
-            Op::Scan(scan) => scan.columns.iter().map(|(column, _)| *column).collect(),
+            Op::Scan(Scan { columns, .. }) | Op::Files(Files { columns, .. }) => {
+                columns.iter().map(|(column, _)| *column).collect()
+            }
             Op::Filter(_)
             | Op::Barrier
             | Op::Sort { .. }

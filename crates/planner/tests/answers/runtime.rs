@@ -34,6 +34,7 @@ pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut Std
         let variant = planned.variants.get(rng.random_range(0..=planned.variants.len()));
         let fragment = variant.map_or(planned, |variant| &variant.fragment);
         let read = |input: &Input| match input {
+            Input::Files(_) => unreachable!("no query here reads files"),
             Input::Scan(scan) => scanned(scan, data),
             Input::Exchange { from, .. } => outputs[from.index()].clone(),
         };

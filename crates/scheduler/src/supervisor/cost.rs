@@ -63,6 +63,7 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
             .filter(|(read, _)| read.contains(partition))
             .map(|(_, all)| &all[partition as usize]);
         let (rows, bytes) = scanned.fold((0, 0), |sum, bucket| (sum.0 + bucket.rows, sum.1 + bucket.bytes));
+        let rows = rows + fragment.program.file_scans().map(|it| it.files.rows_of(partition)).sum::<u64>();
         let rows = rows + shuffled.heavy.get(&partition).unwrap_or(&0);
         (rows > 0 || shuffled.rows > 0).then_some(Work {
             partition,

@@ -28,7 +28,7 @@ pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<P
                 }
                 _ => Vec::new(),
             },
-            Input::Scan(_) => Vec::new(),
+            Input::Scan(_) | Input::Files(_) => Vec::new(),
         };
         let widest: Vec<WorkerId> =
             fragment.program.inputs.iter().map(workers_of).max_by_key(Vec::len).unwrap_or_default();
@@ -55,6 +55,7 @@ pub fn estimate_us(graph: &Graph, sizes: &Sizes, fixed_cost_us: f64, workers: us
             // A busy cluster runs a scan in one zone of three.
             instances = instances.max(buckets.min(workers / 3));
         }
+        rows += fragment.program.file_scans().map(|scan| scan.files.rows()).sum::<u64>();
         rows as f64 * ns_per_row / 1000.0 + instances as f64 * fixed_cost_us
     };
     graph

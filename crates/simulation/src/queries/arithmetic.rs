@@ -67,6 +67,7 @@ pub fn reference(query: &Query, tables: &[Vec<Vec<Row>>], random: &mut StdRng) -
     for (id, fragment) in (0..).map(FragmentId).zip(&query.graph.fragments) {
         let read = |input: &Input| {
             let mut rows = match input {
+                Input::Files(_) => unreachable!("no simulated query reads files"),
                 Input::Scan(scan) => tables[scan.table.0 as usize].concat(),
                 Input::Exchange { from, .. } => outputs[from.index()].clone(),
             };

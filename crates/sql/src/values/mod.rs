@@ -3,6 +3,7 @@
 mod encode;
 mod numeric;
 mod parameter;
+mod portable;
 mod stored;
 mod type_names;
 mod types;
@@ -11,6 +12,7 @@ use berth_types::{Code, Result};
 
 pub use encode::Encoder;
 pub use parameter::{from_binary, list, parameter, reading_bytes};
+pub use portable::{portable, portable_type};
 pub use stored::{check_unrounded, fitted, stored_text};
 pub use type_names::type_name;
 pub use types::{

@@ -169,6 +169,7 @@ impl Drivers {
                 partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
             });
         let sink = sink.map(|sink| (sink, assignment.clone()));
+        let export = self.attempt.run.export.as_ref().map(|orders| (orders, assignment.clone()));
         let states = self.state_source(&assignment);
         let (drivers, counter) = (self.clone(), read_bytes.clone());
         let open = move |Request { index, morsel, runtime_filters, grains }| {
@@ -193,6 +194,9 @@ impl Drivers {
         });
         if let Some((sink, assignment)) = sink {
             return Box::pin(sink.drain(batches, &assignment, &|batch| self.write(batch))).await;
+        }
+        if let Some((orders, assignment)) = export {
+            return self.write(&Box::pin(self.attempt.write_files(orders, &assignment, batches)).await?);
         }
         let rows_max = self.attempt.run.limits.rows_max.unwrap_or(u64::MAX);
         while self.output_rows.load(Relaxed) < rows_max
@@ -287,7 +291,10 @@ impl Drivers {
             (LocalInput::Rows(rows), _) => {
                 stream::iter(rows.clone().read_within(None, self.attempt.hold())).map_ok(Chunk::from).boxed()
             }
-            (LocalInput::Buckets(..) | LocalInput::View(_), _) => {
+            (LocalInput::Files(files), Input::Files(scan)) => {
+                self.attempt.read_files(scan, files.only(assignment))
+            }
+            (LocalInput::Buckets(..) | LocalInput::View(_) | LocalInput::Files(_), _) => {
                 unreachable!("buckets are read for scans alone")
             }
         }

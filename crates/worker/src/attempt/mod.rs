@@ -2,6 +2,7 @@
 
 mod division;
 mod drivers;
+mod files;
 mod partials;
 mod view;
 mod write;
@@ -87,6 +88,7 @@ enum LocalInput {
     Buckets(Vec<Bucket>, Arc<[Contents]>),
     View(ViewInput),
     Rows(Arc<Buffer>),
+    Files(berth_types::DealtFiles),
 }
 
 /// Reserves for a message that has arrived. If its plan must wait for memory, the message may wait only in memory that
@@ -102,6 +104,7 @@ pub fn admit(run: &Run, memory: &QueryMemory) -> Result<Transit> {
 fn orders_bytes(run: &Run, plan_copies: usize) -> usize {
     let input_bytes = run.input_sources.iter().map(|source| match source {
         InputSource::Heads(heads) => size_of_val(&heads[..]),
+        InputSource::Files(files) => files.partitions.values().map(|share| share.pieces.len()).sum(),
         InputSource::Rows { inline, .. } => inline.iter().map(Bytes::len).sum(),
     });
     let plan_bytes = if let Job::Fragment(program) = &run.job { program.len() } else { 0 };
@@ -171,6 +174,7 @@ impl Attempt {
         for (index, (input, input_source)) in program.inputs.iter().zip(&self.run.input_sources).enumerate() {
             inputs.push(match (input, input_source) {
                 (Input::Scan(scan), InputSource::Heads(heads)) => self.read(index, scan, heads).await?,
+                (_, InputSource::Files(files)) => LocalInput::Files(files.clone()),
                 _ => LocalInput::Rows(Arc::new(
                     self.collect(input_source, input.is_partitioned().then(|| program.split_by(index)))
                         .await?,
@@ -179,6 +183,8 @@ impl Attempt {
         }
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
         let assignments = self.divide(&program.inputs, &inputs, self.teams(program).await?);
+        let is_in_ranges = self.run.export.as_ref().is_some_and(|orders| orders.is_sorted);
+        let assignments = if is_in_ranges { files::consecutive(&assignments) } else { assignments };
         let inputs: Arc<[LocalInput]> = inputs.into();
         let lost = || {
             inputs.iter().filter(|it| matches!(it, LocalInput::View(view) if view.has_lost_rollup())).count()
@@ -364,7 +370,10 @@ impl LocalInput {
                 view.rows() * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
             }
             (LocalInput::Rows(rows), _) => rows.bytes(),
-            (LocalInput::Buckets(..) | LocalInput::View(_), Input::Exchange { .. }) => {
+            (LocalInput::Files(files), Input::Files(scan)) => {
+                files.rows() * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
+            }
+            (LocalInput::Buckets(..) | LocalInput::View(_) | LocalInput::Files(_), _) => {
                 unreachable!("buckets are read for scans alone")
             }
         }
@@ -381,6 +390,7 @@ impl LocalInput {
                 Some(contents[buckets.binary_search(&partition).ok()?].rows())
             }
             LocalInput::View(view) => view.rows_of(partition),
+            LocalInput::Files(files) => Some(files.rows_of(partition)),
             LocalInput::Rows(_) => None,
         }
     }

@@ -74,6 +74,7 @@ impl Estimate {
         let input = || inputs[0].estimate.clone();
         let estimate = match op {
             Op::Scan(scan) => Estimate::of_scan(scan),
+            Op::Files(files) => Estimate { uneven: vec![], rows: files.table.rows as f64, columns: vec![] },
             Op::Filter(conditions) => input().filtered(conditions),
             Op::Barrier => input(),
             Op::Compute(values) => {

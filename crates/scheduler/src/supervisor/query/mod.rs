@@ -142,7 +142,7 @@ impl Supervisor {
     /// None until every input is complete.
     fn input_sources(&self, id: FragmentId) -> Option<InputSources> {
         let input_source = |input: &Input| match input {
-            Input::Scan(_) => Some(None),
+            Input::Scan(_) | Input::Files(_) => Some(None),
             Input::Exchange { from, .. } => match &self.stages[from.index()].phase {
                 Phase::Complete(sources) => Some(Some(sources.clone())),
                 _ => None,

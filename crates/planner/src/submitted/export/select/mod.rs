@@ -118,6 +118,7 @@ impl<'a> Writer<'a> {
                 Ok(self.named(&format!("({})", arms.join(" UNION ALL ")), names))
             }
             Op::Opaque { plan, columns } => self.constant(plan, columns),
+            Op::Files(_) => Err(unsupported("reading files")),
             Op::Unnest { .. } => Err(unsupported("unnest")),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
             Op::Barrier => unreachable!("a placed tree has none"),

@@ -1,14 +1,12 @@
 //! What the first lines of a CSV file show: its delimiter, its titles, and whether it has a header.
 
-use std::path::Path;
-
 use anyhow::{Result, bail};
-use indicatif::ProgressBar;
 
 use super::records::{Dialect, Record, Records};
-use crate::client::guess::{Guesser, Kind};
-use crate::client::options::Options;
-use crate::client::spelling::{DecimalMark, number};
+use crate::formats::Readable;
+use crate::formats::guess::{Guesser, Kind};
+use crate::formats::options::Options;
+use crate::formats::spelling::{DecimalMark, number};
 
 /// In the order of preference.
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -29,9 +27,9 @@ pub struct Sample<'a> {
 }
 
 impl<'a> Sample<'a> {
-    pub fn of(path: &Path, options: &Options, columns: Option<&'a [String]>) -> Result<Sample<'a>> {
+    pub fn of(file: &dyn Readable, options: &Options, columns: Option<&'a [String]>) -> Result<Sample<'a>> {
         let delimiters = options.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
-        let samples = delimiters.iter().map(|&delimiter| Sample::with(delimiter, path, options, columns));
+        let samples = delimiters.iter().map(|&delimiter| Sample::with(delimiter, file, options, columns));
         let mut samples = samples.collect::<Result<Vec<_>>>()?;
         let mut sample = samples.swap_remove(if samples.len() == 1 { 0 } else { choose(&samples, columns)? });
         sample.error.take().map_or(Ok(sample), Err)
@@ -39,7 +37,7 @@ impl<'a> Sample<'a> {
 
     fn with(
         delimiter: u8,
-        path: &Path,
+        file: &dyn Readable,
         options: &Options,
         columns: Option<&'a [String]>,
     ) -> Result<Sample<'a>> {
@@ -55,7 +53,7 @@ impl<'a> Sample<'a> {
         let guesser = Guesser::new(options, delimiter);
         let mut sample =
             Sample { dialect, records: Vec::new(), titles_end: None, columns, guesser, error: None };
-        sample.read(path)?;
+        sample.read(file)?;
         if options.header == Some(false) {
             return Ok(sample);
         }
@@ -66,13 +64,13 @@ impl<'a> Sample<'a> {
         }
         if sample.has_spaced_header() {
             sample.dialect.is_spaced = true;
-            sample.read(path)?;
+            sample.read(file)?;
         }
         Ok(sample)
     }
 
-    fn read(&mut self, path: &Path) -> Result<()> {
-        let mut records = Records::open(path, self.dialect, &ProgressBar::hidden())?;
+    fn read(&mut self, file: &dyn Readable) -> Result<()> {
+        let mut records = Records::open(file, self.dialect)?;
         let (mut record, mut bytes) = (Record::default(), 0);
         (self.records, self.error) = (Vec::new(), None);
         while self.records.len() < RECORDS_MAX && bytes < BYTES_MAX {

@@ -1,9 +1,9 @@
-//! Tables of Delta Lake, Iceberg and Hudi. Their folders keep files that were replaced or deleted, and only a log, which
-//! is not read, tells those from the rest. So no file below such a table is loaded.
+//! Tables of Delta Lake, Iceberg and Hudi. Their folders keep files that were replaced or deleted, and only a log tells
+//! those from the rest. So no file below such a table is read as a plain one.
 
 use std::path::Path;
 
-use anyhow::{Result, bail};
+use berth_types::{Code, Result};
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::ObjectStore;
 
@@ -14,10 +14,13 @@ const FORMATS: [(&str, &str, &str); 3] =
 const NAMES_LOOKED_AT_MAX: usize = 10_000;
 
 fn refuse(format: &str, folder: impl std::fmt::Display) -> Result<()> {
-    bail!(
-        "{folder} is a table of {format}, whose files include rows that were replaced or deleted: export the table to \
-         plain Parquet files in another folder, and load those"
-    )
+    let advice = match format {
+        "Iceberg" => "use read_iceberg, or COPY with FORMAT iceberg",
+        _ => "export the table to plain Parquet files in another folder, and load those",
+    };
+    Err(Code::Unsupported.error(format!(
+        "{folder} is a table of {format}, whose files include rows that were replaced or deleted: {advice}"
+    )))
 }
 
 /// Fails if this very folder is such a table.

@@ -1,14 +1,12 @@
 //! Where a CSV file's rows begin, and which column each field is for.
 
-use std::path::Path;
-
 use anyhow::{Result, bail, ensure};
 use berth_sql::literals::excerpt;
-use indicatif::ProgressBar;
 
 use super::records::{Dialect, Record, Records};
 use super::sample::{Sample, column_named};
-use crate::client::options::{Options, RowAction};
+use crate::formats::options::{Options, RowAction};
+use crate::formats::{BadRow, Readable};
 
 /// What a spreadsheet has in the first field of its row of sums.
 const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
@@ -23,7 +21,7 @@ pub struct Layout {
     /// The file is likely to be from where `1.234` is over a thousand.
     pub doubts_points: bool,
     uses: Vec<Use>,
-    options: Options,
+    pub(super) options: Options,
 }
 
 /// Of a field.
@@ -46,8 +44,8 @@ pub struct Rows<'a> {
 
 impl Layout {
     /// `columns` are the table's, which a header may name in any order. Without them, the header is to give them.
-    pub fn of(path: &Path, options: &Options, columns: Option<&[String]>) -> Result<Layout> {
-        let sample = Sample::of(path, options, columns)?;
+    pub fn of(file: &dyn Readable, options: &Options, columns: Option<&[String]>) -> Result<Layout> {
+        let sample = Sample::of(file, options, columns)?;
         let has_header = match (options.header, columns) {
             (Some(told), _) => told,
             (None, Some(columns)) => has_header(&sample, options, columns)?,
@@ -99,8 +97,14 @@ impl Layout {
         })
     }
 
-    pub fn rows(&self, path: &Path, progress: &ProgressBar) -> Result<Rows<'_>> {
-        let (mut records, mut record) = (Records::open(path, self.dialect, progress)?, Record::default());
+    /// Of the fields that are loaded. Without a header they are `column1`, `column2` and so on.
+    pub fn names_or_numbers(&self) -> Vec<String> {
+        let numbers = 1..=self.uses.iter().filter(|usage| **usage == Use::Loaded).count();
+        self.names.clone().unwrap_or_else(|| numbers.map(|number| format!("column{number}")).collect())
+    }
+
+    pub fn rows(&self, file: &dyn Readable) -> Result<Rows<'_>> {
+        let (mut records, mut record) = (Records::open(file, self.dialect)?, Record::default());
         while self.header.as_ref().is_some_and(|header| record.line < header.line)
             && records.read(&mut record)?
         {}
@@ -173,11 +177,16 @@ impl Rows<'_> {
     /// False at the end of the file.
     pub fn advance(&mut self) -> Result<bool> {
         while self.records.read(&mut self.record)? {
-            if self.layout.takes(&self.record, self.records.is_at_end()?)? {
+            if self.layout.takes(&self.record, self.records.is_at_end()?).map_err(BadRow::of)? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// All the fields, loaded or not.
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        self.record.texts()
     }
 
     pub fn line(&self) -> u64 {

@@ -1,6 +1,10 @@
-//! What `berth load` can be told about its files, where they do not say it themselves.
+//! What a statement or `berth load` can be told about its files, where they do not say it themselves.
+
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
+use berth_types::Code;
+use clap::{Args, Command, FromArgMatches};
 use encoding_rs::Encoding;
 
 use super::spelling::{DateOrder, DecimalMark};
@@ -19,6 +23,7 @@ pub struct Options {
     pub dates: Option<DateOrder>,
     /// Whether the first line names the columns [default: if most of its fields are columns of the table]
     #[arg(long, help_heading = "CSV", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
     pub header: Option<bool>,
     /// Lines to pass over at the start of each file [default: titles above the header]
     #[arg(long, help_heading = "CSV", value_name = "LINES")]
@@ -57,6 +62,36 @@ pub enum RowAction {
 }
 
 impl Options {
+    /// From a statement's, which are named as the flags are, with `_` for `-`.
+    pub fn of_sql(given: &BTreeMap<String, String>) -> berth_types::Result<Options> {
+        let command = Options::command();
+        let names = Vec::from_iter(command.get_arguments().map(|option| option.get_id().as_str()));
+        if let Some(name) = given.keys().find(|name| !names.contains(&name.as_str())) {
+            return Err(Code::InvalidSetting
+                .error(format!("files have no option {name}: there are {}", names.join(", "))));
+        }
+        let flags = given.iter().map(|(name, value)| format!("--{}={value}", name.replace('_', "-")));
+        command.try_get_matches_from(flags).and_then(|flags| Options::from_arg_matches(&flags)).map_err(
+            |usage| {
+                let usage = usage.to_string();
+                let problem = usage.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+                Code::InvalidSetting.error(Options::in_sql(&problem.replace("\n ", "")))
+            },
+        )
+    }
+
+    /// A message, with the flags that it advises named as a statement's options.
+    pub fn in_sql(message: &str) -> String {
+        Options::command().get_arguments().fold(message.to_owned(), |message, option| {
+            let name = option.get_id().as_str();
+            message.replace(&format!("--{}", name.replace('_', "-")), &name.to_uppercase())
+        })
+    }
+
+    fn command() -> Command {
+        Options::augment_args(Command::new("options").no_binary_name(true))
+    }
+
     pub fn ignores(&self, name: &str) -> bool {
         self.ignore.iter().any(|ignored| ignored.trim() == name.trim())
     }

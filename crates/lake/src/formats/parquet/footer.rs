@@ -1,7 +1,5 @@
 //! A Parquet file's footer, with the Arrow types in which its values are read whole.
 
-use std::fs::File;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -9,6 +7,7 @@ use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{ConvertedType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::file::reader::ChunkReader;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 pub const INTERVAL_BYTES: i32 = 12;
@@ -23,9 +22,9 @@ pub struct Footer {
 }
 
 impl Footer {
-    pub fn of(path: &Path) -> Result<Footer> {
+    pub fn of(file: &impl ChunkReader) -> Result<Footer> {
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let mut reader = ArrowReaderMetadata::load(&File::open(path)?, options.clone())?;
+        let mut reader = ArrowReaderMetadata::load(file, options.clone())?;
         let declared: Arc<[TypePtr]> = reader.parquet_schema().root_schema().get_fields().into();
         let written = ArrowReaderMetadata::try_new(reader.metadata().clone(), ArrowReaderOptions::new());
         let written = written.ok().map(|written| written.schema().clone());
@@ -51,6 +50,17 @@ impl Footer {
             reader = ArrowReaderMetadata::try_new(reader.metadata().clone(), options)?;
         }
         Ok(Footer { reader, declared, written })
+    }
+
+    /// A `reader` whose texts share their pages, so that a long one in a dictionary is not copied for each row.
+    pub fn reader_of_views(&self) -> Result<ArrowReaderMetadata> {
+        let field = |field: &FieldRef| match field.data_type() {
+            DataType::Utf8 => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View)),
+            _ => field.clone(),
+        };
+        let schema = Schema::new(Vec::from_iter(self.reader.schema().fields().iter().map(field)));
+        let options = ArrowReaderOptions::new().with_schema(schema.into());
+        Ok(ArrowReaderMetadata::try_new(self.reader.metadata().clone(), options)?)
     }
 
     /// One of the writer's own keys.

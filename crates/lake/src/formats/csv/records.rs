@@ -5,17 +5,13 @@
 
 use std::io::BufRead;
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv_core::ReadFieldResult;
 use encoding_rs::Encoding;
-use indicatif::ProgressBar;
 
-use crate::client::text;
-
-/// As for COPY.
-const RECORD_BYTES_MAX: usize = 64 << 20;
+use crate::formats::Readable;
+use crate::formats::text;
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
@@ -97,14 +93,14 @@ impl Record {
 }
 
 impl Records {
-    pub fn open(path: &Path, dialect: Dialect, progress: &ProgressBar) -> Result<Records> {
+    pub fn open(file: &dyn Readable, dialect: Dialect) -> Result<Records> {
         let parser = csv_core::ReaderBuilder::new()
             .delimiter(dialect.delimiter)
             .quoting(dialect.quote.is_some())
             .quote(dialect.quote.unwrap_or(b'"'))
             .escape(dialect.escape)
             .build();
-        let input = text::open(path, dialect.encoding, progress)?;
+        let input = text::open(file, dialect.encoding)?;
         let (parsed, written) = (vec![0; 1024], Vec::new());
         let mut records = Records { input, dialect, parser, line: 1, ends_in_return: None, parsed, written };
         while records.line <= dialect.skipped_lines
@@ -160,7 +156,7 @@ impl Records {
         self.written.clear();
         let terminator = loop {
             if len + 1 >= self.parsed.len() {
-                ensure!(len < RECORD_BYTES_MAX, "the row is longer than 64 MiB: is a quote not closed?");
+                ensure!(len < text::ROW_BYTES_MAX, "the row is longer than 64 MiB: is a quote not closed?");
                 self.parsed.resize(2 * self.parsed.len() + 1, 0);
             }
             let (input, room) = (self.input.fill_buf()?, self.parsed.len() - 1);

@@ -1,10 +1,5 @@
 //! Loading Parquet files, a row group at a time.
 
-mod calendar;
-mod conversion;
-mod footer;
-mod nested;
-
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,15 +7,14 @@ use std::sync::Arc;
 use ::arrow::array::RecordBatch;
 use ::arrow::datatypes::{DataType, Schema, SchemaRef};
 use anyhow::{Context, Result, ensure};
+use berth_lake::formats::options::Options;
+use berth_lake::formats::parquet::{Conversion, Footer};
 use indicatif::ProgressBar;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
 use tokio_postgres::types::Type;
 
-use self::conversion::Conversion;
-use self::footer::Footer;
 use super::arrow::{self, Emit};
-use super::options::Options;
 use super::{Destination, Session};
 
 const BATCH_ROWS: usize = 32_768;
@@ -40,7 +34,7 @@ struct Source {
 
 /// Those of a table that is made from the file.
 pub fn columns(path: &Path, options: &Options) -> Result<Vec<(String, DataType)>> {
-    let conversions = Conversion::all(&Footer::of(path)?, None, options)?;
+    let conversions = Conversion::all(&Footer::of(&File::open(path)?)?, None, options)?;
     conversions.iter().map(|it| Ok((it.field.name().clone(), it.column_type()?))).collect()
 }
 
@@ -54,8 +48,8 @@ pub async fn copy(
     progress: &ProgressBar,
 ) -> Result<u64> {
     let open = |(name, path): &(&str, PathBuf)| {
-        let footer =
-            Footer::of(path).with_context(|| format!("{name} is truncated, or is no Parquet file"))?;
+        let footer = Footer::of(&File::open(path)?)
+            .with_context(|| format!("{name} is truncated, or is no Parquet file"))?;
         Source::new(name, path, footer, columns, options).with_context(|| format!("cannot load {name}"))
     };
     let sources = files.iter().map(open).collect::<Result<Vec<_>>>()?;

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use berth_sql::literals::excerpt;
-use tokio_postgres::types::Type;
+use postgres_types::Type;
 
 /// What programs write for a missing number or date.
 const NULL_WORDS: [&str; 7] = ["NA", "N/A", "#N/A", "NULL", "None", "NaT", r"\N"];
@@ -81,6 +81,14 @@ impl std::fmt::Display for Doubt {
 }
 
 impl std::error::Error for Doubt {}
+
+impl Doubt {
+    /// One that is open is about the whole column, and no fault of this row.
+    pub fn at(self, line: u64, column: &str) -> anyhow::Error {
+        let error = anyhow::anyhow!("line {line}, column {column}: {self}");
+        if self.is_open { error } else { super::BadRow::of(error) }
+    }
+}
 
 impl Class {
     pub fn of(kind: &Type) -> Class {

@@ -1,4 +1,4 @@
-//! What becomes of each column of a Parquet file on its way to COPY, which knows nothing of the file's footer.
+//! What becomes of each column of a Parquet file on its way to a table or a query, which knows nothing of the file's footer.
 
 use std::sync::Arc;
 
@@ -10,13 +10,13 @@ use berth_sql::values::{column_for, foreign};
 use berth_types::Textual;
 use chrono::NaiveDate;
 use parquet::basic::{ConvertedType, Type as Physical};
-use tokio_postgres::types::Type;
+use postgres_types::Type;
 
 use super::calendar::LegacyCalendar;
 use super::footer::{self, Footer};
 use super::nested;
-use crate::client::options::Options;
-use crate::client::spelling::{Class, Speller};
+use crate::formats::options::Options;
+use crate::formats::spelling::{Class, Speller};
 
 pub struct Conversion {
     /// In the file.
@@ -70,7 +70,12 @@ impl Conversion {
         Ok(all)
     }
 
-    fn of(footer: &Footer, position: usize, target: Option<&Type>, options: &Options) -> Result<Conversion> {
+    pub fn of(
+        footer: &Footer,
+        position: usize,
+        target: Option<&Type>,
+        options: &Options,
+    ) -> Result<Conversion> {
         let (field, declared) = (footer.reader.schema().field(position), &footer.declared[position]);
         let (kind, class) = (field.data_type(), target.map(Class::of));
         let is_held = column_for(field.name(), &foreign(kind)).is_some();
@@ -134,6 +139,11 @@ impl Conversion {
         })
     }
 
+    /// Whether the file's statistics speak of the values that it gives.
+    pub fn keeps_values(&self) -> bool {
+        matches!(self.step, Step::Keep) && (self.calendar.is_none() || !self.field.data_type().is_temporal())
+    }
+
     pub fn apply(&self, values: &ArrayRef) -> Result<ArrayRef> {
         let values = &self.calendar.map_or(Ok(values.clone()), |calendar| calendar.rebase(values))?;
         let counts = || values.as_primitive_opt::<Int64Type>().context("its periods are no numbers");
@@ -150,6 +160,7 @@ impl Conversion {
             })?),
             Step::Dates(speller) => {
                 let mut speller = speller.clone();
+                let values = cast(values, &DataType::Utf8)?;
                 let dates = values
                     .as_string::<i32>()
                     .iter()

@@ -1,0 +1,223 @@
+//! The *fields* of an Iceberg table. Files know each by its id, whatever it has been named since.
+
+use std::sync::Arc;
+
+use anyhow::{bail, ensure};
+use arrow::array::{Array, ArrayRef, AsArray, NullArray, StructArray, make_array};
+use arrow::datatypes::{self, DataType};
+use berth_sql::values::column_for;
+use berth_types::{Code, Column, ColumnType, JSONB, Result, Textual};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// As the table's metadata has it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Field {
+    pub id: i32,
+    pub name: String,
+    #[serde(rename = "type")]
+    kind: Kind,
+    /// What the rows that are older than the field have in it.
+    initial_default: Option<Value>,
+    /// Its names in files without ids, which were there before the table.
+    #[serde(default)]
+    mapped_names: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Kind {
+    Primitive(String),
+    Struct { fields: Vec<Field> },
+    List { element: Box<Kind> },
+    Map { value: Box<Kind> },
+}
+
+/// An entry of the table's name mapping.
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct Mapping {
+    field_id: Option<i32>,
+    names: Vec<String>,
+    #[serde(default)]
+    fields: Vec<Mapping>,
+}
+
+impl Field {
+    pub fn new(id: i32, name: &str, kind: &str) -> Field {
+        Field {
+            id,
+            name: name.into(),
+            kind: Kind::Primitive(kind.into()),
+            initial_default: None,
+            mapped_names: vec![name.into()],
+        }
+    }
+
+    pub fn primitive(&self) -> Option<&str> {
+        if let Kind::Primitive(name) = &self.kind { Some(name) } else { None }
+    }
+
+    pub fn column(&self) -> Result<Column> {
+        berth_sql::suffix::check_name(&self.name)?;
+        let kind = self.kind.data_type().map_err(|name| {
+            Code::Unsupported.error(format!(
+                "column {} has Iceberg's type {name}, which is not supported: give IGNORE",
+                self.name
+            ))
+        })?;
+        Ok(column_for(&self.name, &kind)
+            .or_else(|| column_for(&self.name, &JSONB))
+            .expect("a column holds JSON"))
+    }
+
+    /// One of its values, from how JSON has it to how SQL does.
+    pub fn literal(&self, text: &str) -> String {
+        let is_bytes = self.kind.data_type() == Ok(DataType::Binary);
+        format!("{}{text}", if is_bytes { "\\x" } else { "" })
+    }
+
+    pub fn initial_default(&self) -> Option<String> {
+        self.initial_default
+            .as_ref()
+            .map(|json| json.as_str().map_or_else(|| json.to_string(), |text| self.literal(text)))
+    }
+
+    pub fn map_names(&mut self, all: &[Mapping]) {
+        let mut pending = Vec::from_iter(all);
+        while let Some(mapping) = pending.pop() {
+            pending.extend(&mapping.fields);
+            self.mapped_names
+                .extend(mapping.names.iter().filter(|_| mapping.field_id == Some(self.id)).cloned());
+        }
+        let mut kind = &mut self.kind;
+        while let Kind::List { element: inner } | Kind::Map { value: inner } = kind {
+            kind = inner;
+        }
+        if let Kind::Struct { fields } = kind {
+            fields.iter_mut().for_each(|field| field.map_names(all));
+        }
+    }
+
+    /// Its values, with the fields that its structs have today, under today's names.
+    pub fn as_today(&self, values: &ArrayRef) -> anyhow::Result<ArrayRef> {
+        self.kind.as_today(values)
+    }
+}
+
+/// For each of `fields`, its position among those of a file.
+pub fn positions(fields: &[Field], own: &datatypes::Fields) -> anyhow::Result<Vec<Option<usize>>> {
+    let ids = Vec::from_iter(
+        own.iter().map(|it| it.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse::<i32>().ok()),
+    );
+    ensure!(
+        ids.iter().any(Option::is_some) || fields.iter().any(|field| !field.mapped_names.is_empty()),
+        "its columns have no field ids, and the table has no name mapping"
+    );
+    let position = |field: &Field| {
+        ids.iter().zip(own).position(|(id, own)| {
+            id.map_or_else(|| field.mapped_names.contains(own.name()), |id| id == field.id)
+        })
+    };
+    Ok(fields.iter().map(position).collect())
+}
+
+impl Kind {
+    /// Fails with the name of a type that is not read.
+    fn data_type(&self) -> Result<DataType, &str> {
+        let name = match self {
+            Kind::Primitive(name) => name.as_str(),
+            Kind::List { element } => return Ok(DataType::new_list(element.data_type()?, true)),
+            Kind::Map { value } => return value.data_type().and(Ok(JSONB)),
+            Kind::Struct { fields } => {
+                return fields.iter().try_fold(JSONB, |all, it| it.kind.data_type().and(Ok(all)));
+            }
+        };
+        let decimal = || {
+            let (precision, scale) = name.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
+            let (precision, scale) = (precision.trim().parse().ok()?, scale.trim().parse().ok()?);
+            ((1..=38).contains(&precision) && (0..=precision as i8).contains(&scale))
+                .then_some(DataType::Decimal128(precision, scale))
+        };
+        Ok(match name {
+            "boolean" => DataType::Boolean,
+            "int" => DataType::Int32,
+            "long" => DataType::Int64,
+            "float" => DataType::Float32,
+            "double" => DataType::Float64,
+            "date" => DataType::Date32,
+            "time" => Textual::Time.arrow(),
+            "timestamp" | "timestamp_ns" => ColumnType::Timestamp.arrow(),
+            "timestamptz" | "timestamptz_ns" => ColumnType::TimestampTz.arrow(),
+            "string" | "unknown" => ColumnType::Text.arrow(),
+            "uuid" => Textual::Uuid.arrow(),
+            _ if name == "binary" || name.starts_with("fixed[") => DataType::Binary,
+            _ => decimal().ok_or(name)?,
+        })
+    }
+
+    fn as_today(&self, values: &ArrayRef) -> anyhow::Result<ArrayRef> {
+        let field = |name: &str, values: &ArrayRef, nullable| {
+            Arc::new(datatypes::Field::new(name, values.data_type().clone(), nullable))
+        };
+        let around = |kind: DataType, items: ArrayRef| {
+            Ok(make_array(
+                values.to_data().into_builder().data_type(kind).child_data(vec![items.to_data()]).build()?,
+            ))
+        };
+        match (self, values.data_type()) {
+            (Kind::Primitive(_), _) => Ok(values.clone()),
+            (Kind::Struct { fields }, DataType::Struct(own)) => {
+                let part = |(today, position): (&Field, Option<usize>)| {
+                    let part = match position {
+                        Some(at) => today.as_today(values.as_struct().column(at))?,
+                        None if today.initial_default.is_some() => {
+                            bail!("the default of a struct's field {} is not supported", today.name)
+                        }
+                        None => Arc::new(NullArray::new(values.len())),
+                    };
+                    Ok((field(&today.name, &part, true), part))
+                };
+                let (names, parts): (Vec<_>, _) =
+                    fields.iter().zip(positions(fields, own)?).map(part).collect::<anyhow::Result<_>>()?;
+                Ok(Arc::new(StructArray::try_new_with_length(
+                    names.into(),
+                    parts,
+                    values.nulls().cloned(),
+                    values.len(),
+                )?))
+            }
+            (Kind::List { element }, DataType::List(_)) => {
+                let items = element.as_today(values.as_list::<i32>().values())?;
+                around(DataType::List(field("item", &items, true)), items)
+            }
+            (Kind::Map { value }, DataType::Map(..)) => {
+                let (keys, items) =
+                    (values.as_map().keys().clone(), value.as_today(values.as_map().values())?);
+                let entries: ArrayRef = Arc::new(StructArray::from(vec![
+                    (field("key", &keys, false), keys),
+                    (field("value", &items, true), items),
+                ]));
+                around(DataType::Map(field("entries", &entries, false), false), entries)
+            }
+            (_, own) => bail!("it is a {own}, which the table's schema does not say"),
+        }
+    }
+}
+
+/// For messages between nodes, whose encoding has no untagged forms.
+pub mod in_json {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::Field;
+
+    pub fn serialize<S: Serializer>(fields: &[Field], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&serde_json::to_string(fields).map_err(serde::ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<Field>, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

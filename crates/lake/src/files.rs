@@ -1,0 +1,199 @@
+//! The files of one call or one load, as a coordinator holds them for the statement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use berth_sql::literals::Zone;
+use berth_sql::suffix::NAME_SUFFIX;
+use berth_types::{
+    Code, Column, ColumnRange, ColumnType, DealtFiles, FileCall, FileFormat, FileTable, Result,
+};
+
+use crate::deal;
+use crate::file::{File, Reach};
+use crate::formats::csv::Layout;
+use crate::formats::options::Options;
+use crate::iceberg::{self, Snapshot};
+use crate::listing::list;
+use crate::place::Place;
+use crate::reading::{BadRows, Piece, Purpose, REJECTS, Reading};
+use crate::scan::check_text;
+use crate::survey::{Survey, survey};
+use crate::threads::apart;
+
+/// Guesses at what a value takes in a file, where its rows have not been counted.
+const PACKED_VALUE_BYTES: u64 = 3;
+const TEXT_VALUE_BYTES: u64 = 8;
+const FILES_OF_PART_MAX: usize = 10_000;
+
+#[derive(Clone)]
+pub struct Files {
+    reading: Reading,
+    /// Each file whole, with about how many rows it has.
+    pieces: Arc<[(Piece, u64)]>,
+}
+
+impl Files {
+    /// For a query. `declared` are the columns whose types it gives.
+    pub async fn to_query(
+        place: Place,
+        format: FileFormat,
+        options: BTreeMap<String, String>,
+        declared: Vec<Column>,
+        zone: Zone,
+    ) -> Result<Files> {
+        let purpose = Purpose::QUERY;
+        Files::new(Reading {
+            place,
+            format,
+            options,
+            columns: declared,
+            fields: Vec::new(),
+            zone,
+            purpose,
+            bad_rows: BadRows::Fail,
+        })
+        .await
+    }
+
+    /// For these `columns` of a table, which are all that it has unless they `are_listed`.
+    pub async fn to_load(
+        place: Place,
+        format: FileFormat,
+        options: BTreeMap<String, String>,
+        (columns, are_listed): (Vec<Column>, bool),
+        zone: Zone,
+    ) -> Result<Files> {
+        let purpose = Purpose::Load { are_listed, needs_header: false };
+        Files::new(Reading {
+            place,
+            format,
+            options,
+            columns,
+            fields: Vec::new(),
+            zone,
+            purpose,
+            bad_rows: BadRows::Fail,
+        })
+        .await
+    }
+
+    async fn new(reading: Reading) -> Result<Files> {
+        apart(move |io| Files::listed(&io.reach(&reading.place), reading)).await
+    }
+
+    fn listed(reach: &Reach, mut reading: Reading) -> Result<Files> {
+        let options = Options::of_sql(&reading.options)?;
+        if reading.format == FileFormat::Iceberg {
+            return Files::of_snapshot(iceberg::snapshot(reach)?, reading, &options);
+        }
+        let (files, mut counted) = (list(reach)?, Vec::new());
+        match &mut reading.purpose {
+            Purpose::Query { .. } => {
+                let Survey { columns, guessed, of_folders, rows } =
+                    survey(reach, &reading, &files, &reading.columns)?;
+                (reading.columns, reading.purpose, counted) =
+                    (columns, Purpose::Query { guessed, of_folders }, rows);
+            }
+            Purpose::Load { needs_header, .. } if reading.format == FileFormat::Csv && files.len() > 1 => {
+                let (first, names) = (
+                    reach.open(files[0].clone())?,
+                    Vec::from_iter(reading.columns.iter().map(|it| it.name.clone())),
+                );
+                // What is wrong with it is told when it is read.
+                let layout = check_text(&first).and_then(|()| Layout::of(&first, &options, Some(&names)));
+                *needs_header =
+                    !layout.is_ok_and(|layout| layout.names.is_none_or(|own| names.starts_with(&own)));
+            }
+            Purpose::Load { .. } => {}
+        }
+        let piece = |(at, file): (usize, File)| {
+            let is_plain =
+                reading.format.is_text() && !file.address.ends_with(".gz") && !file.address.ends_with(".zst");
+            let row_bytes = reading.columns.len().max(1) as u64
+                * if is_plain { TEXT_VALUE_BYTES } else { PACKED_VALUE_BYTES };
+            let rows = counted.get(at).copied().flatten().unwrap_or(file.bytes / row_bytes);
+            (Piece::whole(file), rows.min(u32::MAX.into()))
+        };
+        Ok(Files { pieces: files.into_iter().enumerate().map(piece).collect(), reading })
+    }
+
+    fn of_snapshot(
+        Snapshot { fields, pieces }: Snapshot,
+        mut reading: Reading,
+        options: &Options,
+    ) -> Result<Files> {
+        let columns = fields
+            .iter()
+            .filter(|field| !options.ignores(&field.name))
+            .map(|field| field.column())
+            .collect::<Result<Vec<_>>>()?;
+        if let Purpose::Query { .. } = reading.purpose {
+            if !reading.columns.is_empty() || columns.is_empty() {
+                return Err(Code::InvalidSetting
+                    .error("a table of Iceberg takes no TYPES, and IGNORE must leave it a column"));
+            }
+            reading.columns = columns;
+        }
+        let pieces = pieces.into_iter().map(|(piece, rows)| (piece, rows.min(u32::MAX.into()))).collect();
+        Ok(Files { reading: Reading { fields, ..reading }, pieces })
+    }
+
+    /// What the planner is told of them, for this `call`.
+    pub fn table(&self, call: FileCall) -> FileTable {
+        let (files, rows) = (self.pieces.len() as u64, self.pieces.iter().map(|(_, rows)| rows).sum());
+        let mut columns = match self.reading.bad_rows {
+            BadRows::Give => REJECTS.map(|(name, kind)| Column::new(name, kind)).into(),
+            _ => self.reading.columns.clone(),
+        };
+        let shown = columns.len();
+        let defaults = columns.iter().filter(|column| column.default.is_some()).count();
+        columns.extend(
+            (0..defaults).map(|at| Column::new(format!("given{NAME_SUFFIX}{at}"), ColumnType::Boolean)),
+        );
+        FileTable { call, columns, shown, files, rows }
+    }
+
+    /// Those that may have a row in the `ranges`, in hash partitions.
+    pub fn deal(&self, ranges: &[Vec<ColumnRange>]) -> Result<DealtFiles> {
+        deal::deal(&self.reading, &self.pieces, ranges)
+    }
+
+    pub fn files(&self) -> impl ExactSizeIterator<Item = &File> {
+        self.pieces.iter().map(|(piece, _)| &piece.file)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files().map(|file| file.bytes).sum()
+    }
+
+    /// Of the list, and of its copy in a plan.
+    pub fn memory_bytes(&self) -> usize {
+        let bytes = |file: &File| 2 * (file.address.len() + file.version.len());
+        let of_deletes = |piece: &Piece| piece.deletes.iter().map(|it| bytes(&it.file)).sum::<usize>();
+        self.pieces.iter().map(|(piece, _)| size_of::<Piece>() + bytes(&piece.file) + of_deletes(piece)).sum()
+    }
+
+    pub fn only(&self, is_kept: impl Fn(&File) -> bool) -> Files {
+        Files {
+            pieces: self.pieces.iter().filter(|(piece, _)| is_kept(&piece.file)).cloned().collect(),
+            ..self.clone()
+        }
+    }
+
+    pub fn with_bad_rows(&self, bad_rows: BadRows) -> Files {
+        Files { reading: Reading { bad_rows, ..self.reading.clone() }, ..self.clone() }
+    }
+
+    /// In runs of about so many `bytes`. A file of text keeps only one of the `cores` busy, so a run has one for each.
+    pub fn parts(&self, bytes: u64, cores: usize) -> impl Iterator<Item = Files> {
+        let (mut rest, files_min) = (&self.pieces[..], if self.reading.format.is_text() { cores } else { 1 });
+        std::iter::from_fn(move || {
+            let before =
+                rest.iter().scan(0, |sum, (piece, _)| Some(std::mem::replace(sum, *sum + piece.file.bytes)));
+            let files = before.take(FILES_OF_PART_MAX).take_while(|before| *before < bytes).count();
+            let part = rest.split_off(..files.max(files_min).max(1).min(rest.len()))?;
+            (!part.is_empty()).then(|| Files { reading: self.reading.clone(), pieces: part.into() })
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! A file with one JSON object on each line. Its values become text, so that they are read as literals are.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, Result, ensure};
+use postgres_types::{Kind, Type};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::options::Options;
+use super::spelling::{Class, Speller};
+use super::{BadRow, Readable, text};
+
+/// Numbers keep all their digits.
+pub type Object = BTreeMap<String, Box<RawValue>>;
+
+/// For the values of one column.
+pub struct Values {
+    kind: Type,
+    /// If it is a column of dates.
+    speller: Option<Speller>,
+}
+
+/// Those that are not blank, each with its number.
+pub fn lines(file: &dyn Readable, options: &Options) -> Result<impl Iterator<Item = Result<(u64, String)>>> {
+    let (mut input, mut number) = (text::open(file, options.encoding)?, 0);
+    let mut line = Vec::new();
+    let mut next = move || loop {
+        line.clear();
+        number += 1;
+        if input.by_ref().take(text::ROW_BYTES_MAX as u64).read_until(b'\n', &mut line)? == 0 {
+            return Ok(None);
+        }
+        ensure!(
+            line.len() < text::ROW_BYTES_MAX,
+            "line {number} is longer than 64 MiB: each object needs a line of its own"
+        );
+        if !line.trim_ascii().is_empty() {
+            let line = text::checked(&line, options.encoding).with_context(|| format!("line {number}"))?;
+            return Ok(Some((number, line.trim_ascii_end().to_owned())));
+        }
+    };
+    Ok(std::iter::from_fn(move || next().transpose()))
+}
+
+pub fn object<'a, T: Deserialize<'a>>(number: u64, line: &'a str) -> Result<T> {
+    serde_json::from_str(line).with_context(|| format!("line {number} is no JSON object")).map_err(BadRow::of)
+}
+
+/// Each with the number of its line.
+pub fn objects(
+    file: &dyn Readable,
+    options: &Options,
+) -> Result<impl Iterator<Item = Result<(u64, Object)>>> {
+    Ok(lines(file, options)?.map(|line| {
+        let (number, line) = line?;
+        let mut object: Object = object(number, &line)?;
+        object.retain(|key, _| !options.ignores(key));
+        Ok((number, object))
+    }))
+}
+
+impl Values {
+    pub fn new(kind: Type, options: &Options) -> Values {
+        Values { speller: (Class::of(&kind) == Class::Dated).then(|| Speller::of_dates(options.dates)), kind }
+    }
+
+    /// None is NULL. `line` and `column` are for errors.
+    pub fn read(&mut self, json: &str, line: u64, column: &str) -> Result<Option<String>> {
+        let value = value(json, &self.kind).with_context(|| format!("line {line}, column {column}"));
+        Ok(match (value.map_err(BadRow::of)?, &mut self.speller) {
+            (Some(text), Some(speller)) => {
+                Some(speller.date(&text).map_err(|doubt| doubt.at(line, column))?.into_owned())
+            }
+            (value, _) => value,
+        })
+    }
+}
+
+fn value(json: &str, kind: &Type) -> Result<Option<String>> {
+    let text = match kind.kind() {
+        _ if json == "null" => return Ok(None),
+        _ if [Type::JSON, Type::JSONB].contains(kind) => json.to_owned(),
+        Kind::Array(_) if json.starts_with('[') => {
+            let item = |item: &RawValue| match item.get() {
+                "null" => Ok("NULL".to_owned()),
+                item => unquoted(item)
+                    .map(|text| format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""))),
+            };
+            let items: Vec<&RawValue> = serde_json::from_str(json)?;
+            format!("{{{}}}", items.into_iter().map(item).collect::<Result<Vec<_>>>()?.join(","))
+        }
+        _ => unquoted(json)?,
+    };
+    Ok(Some(text))
+}
+
+pub fn unquoted(json: &str) -> Result<String> {
+    Ok(if json.starts_with('"') { serde_json::from_str(json)? } else { json.to_owned() })
+}

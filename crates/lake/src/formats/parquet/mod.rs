@@ -1,0 +1,10 @@
+//! Parquet, with what pandas and Spark leave unsaid in its types.
+
+mod calendar;
+mod conversion;
+mod footer;
+mod nested;
+
+pub use self::conversion::Conversion;
+pub use self::footer::Footer;
+pub use self::nested::as_json;

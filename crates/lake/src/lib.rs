@@ -1,0 +1,38 @@
+//! Files in a folder or in S3, which workers read and write. `docs/lake.md` says what users see of it.
+//!
+//! ```text
+//!  coordinator   place ─ listing ─► files ─ survey ─► columns ─ (planner) ─► scans ─ deal ─► pieces
+//!  worker        pieces ─ scan ─► rows in the form that a table stores
+//! ```
+//!
+//! Invariant: a statement lists its files once. Every read of one, by whatever attempt, checks that it is still the
+//! version that was listed, so a retry gives the same rows or an error.
+
+mod deal;
+pub mod export;
+mod fields;
+mod file;
+mod files;
+pub mod folders;
+pub mod formats;
+mod iceberg;
+mod listing;
+mod logged;
+mod own_files;
+mod place;
+mod reading;
+mod scan;
+mod survey;
+mod threads;
+
+pub use file::File;
+pub use files::Files;
+pub use listing::list;
+pub use own_files::declare_own_files;
+pub use place::{Bounds, Place};
+pub use reading::{BadRows, REJECTS};
+pub use scan::{Consumer, scan};
+pub use threads::{Io, apart};
+
+/// It is in an export's folder until all the rest is. It is no Parquet, so readers that know nothing of it fail on it.
+const UNFINISHED: &str = "UNFINISHED.parquet";

@@ -1,0 +1,197 @@
+//! What a coordinator tells a worker about the files to read.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use anyhow::ensure;
+use arrow::array::{ArrayRef, StringViewArray};
+use berth_sql::literals::Zone;
+use berth_sql::storing::convert;
+use berth_types::{Column, ColumnRange, ColumnType, Constant, FileFormat, Result, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::fields::{Field, in_json};
+use crate::file::File;
+use crate::folders;
+use crate::place::Place;
+
+/// The columns of a bad row that is set aside.
+pub const REJECTS: [(&str, ColumnType); 4] = [
+    ("file", ColumnType::Text),
+    ("line", ColumnType::BigInt),
+    ("error", ColumnType::Text),
+    ("content", ColumnType::Text),
+];
+
+/// What is the same for all the files of a call.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reading {
+    pub place: Place,
+    pub format: FileFormat,
+    /// See [`Options::of_sql`](crate::formats::options::Options::of_sql).
+    pub options: BTreeMap<String, String>,
+    pub columns: Vec<Column>,
+    /// Those of a table of Iceberg.
+    #[serde(with = "in_json")]
+    pub fields: Vec<Field>,
+    pub zone: Zone,
+    pub purpose: Purpose,
+    pub bad_rows: BadRows,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The columns are the files' own.
+    Query {
+        /// These have a type that nobody declared, which must change no value.
+        guessed: Vec<usize>,
+        /// These are in the names of folders alone, so that files can be skipped by them.
+        of_folders: Vec<usize>,
+    },
+    /// They are a table's.
+    Load {
+        /// The statement has listed them, and wants no others of the files.
+        are_listed: bool,
+        /// The first file of CSV has them in another order, so one without a header may too.
+        needs_header: bool,
+    },
+}
+
+/// What a scan does about a row that does not fit.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BadRows {
+    Fail,
+    Skip,
+    /// It gives only those, as [`REJECTS`].
+    Give,
+}
+
+/// A file, or the row groups of one that have their middles in `bytes`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    pub file: File,
+    pub bytes: Range<u64>,
+    /// The rest is of Iceberg. These are its partition's values, by their columns' names.
+    pub constants: BTreeMap<String, Option<String>>,
+    #[serde(skip)]
+    pub bounds: Vec<Bounded>,
+    pub deletes: Vec<Arc<Delete>>,
+    /// As files of deletes name it.
+    pub path: String,
+}
+
+/// What a manifest says of a file's column.
+#[derive(Clone)]
+pub struct Bounded {
+    pub name: String,
+    pub kind: ColumnType,
+    pub least: Value,
+    pub greatest: Value,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Delete {
+    pub file: File,
+    pub deleted: Deleted,
+}
+
+/// How a file of deletes names rows.
+#[derive(Serialize, Deserialize)]
+pub enum Deleted {
+    Positions,
+    /// By a bitmap, in these of its bytes.
+    Vector(Range<u64>),
+    Equal(#[serde(with = "in_json")] Vec<Field>),
+}
+
+impl Piece {
+    pub fn whole(file: File) -> Piece {
+        let (constants, bounds, deletes, path) = Default::default();
+        Piece { bytes: 0..file.bytes, file, constants, bounds, deletes, path }
+    }
+}
+
+impl Purpose {
+    pub const QUERY: Purpose = Purpose::Query { guessed: Vec::new(), of_folders: Vec::new() };
+}
+
+impl Reading {
+    pub fn is_guessed(&self, column: usize) -> bool {
+        matches!(&self.purpose, Purpose::Query { guessed, .. } if guessed.binary_search(&column).is_ok())
+    }
+
+    pub fn is_of_folders(&self, column: usize) -> bool {
+        matches!(&self.purpose, Purpose::Query { of_folders, .. } if of_folders.contains(&column))
+    }
+
+    /// By column, what its rows have if the file lacks that: by its folders, or by its table's metadata.
+    pub fn folder_values(&self, piece: &Piece) -> BTreeMap<usize, Option<String>> {
+        let value = |it: &Field| {
+            (it.name.clone(), piece.constants.get(&it.name).cloned().unwrap_or_else(|| it.initial_default()))
+        };
+        let values = match self.format {
+            FileFormat::Iceberg => self.fields.iter().map(value).collect(),
+            _ => folders::values(&piece.file.address),
+        };
+        let columns = matched(values.iter().map(|(name, _)| &**name), &self.columns).unwrap_or_default();
+        columns.into_iter().zip(values).filter_map(|(column, (_, value))| Some((column?, value))).collect()
+    }
+
+    /// One of those, as a row of its column.
+    pub fn folder_value(&self, column: usize, text: Option<&str>) -> Result<ArrayRef> {
+        let column = Column { nullable: true, ..self.columns[column].clone() };
+        let text = text.filter(|text| !text.is_empty() || column.kind == ColumnType::Text);
+        convert(&(Arc::new(StringViewArray::from(vec![text])) as _), &column, &self.zone)
+            .map_err(|misfit| misfit.error)
+    }
+}
+
+/// For each of a file's names, its position among `columns`. Case counts only where it must.
+pub fn matched<'a>(
+    names: impl Iterator<Item = &'a str> + Clone,
+    columns: &[Column],
+) -> anyhow::Result<Vec<Option<usize>>> {
+    let mut own = HashMap::new();
+    for (at, name) in names.clone().enumerate() {
+        ensure!(own.insert(name, at).is_none(), "it has two columns named {name}");
+    }
+    let (mut found, mut free) = (vec![None; own.len()], Vec::new());
+    for (position, column) in columns.iter().enumerate() {
+        match own.get(&*column.name) {
+            Some(&at) => found[at] = Some(position),
+            None => free.push(position),
+        }
+    }
+    for (found, name) in found.iter_mut().zip(names).filter(|(found, _)| found.is_none()) {
+        *found =
+            free.iter().position(|&it| columns[it].name.eq_ignore_ascii_case(name)).map(|at| free.remove(at));
+    }
+    Ok(found)
+}
+
+/// That of one stored row.
+pub fn value_of(row: &ArrayRef) -> Option<Value> {
+    match Constant::first_of(row).ok()?? {
+        Constant::Boolean(truth) => Some(Value::Number(truth.into())),
+        Constant::Integer(number) => Some(Value::Number(number.into())),
+        Constant::Decimal(bytes) => Some(Value::Number(i128::from_le_bytes(bytes))),
+        Constant::Text(text) => Some(Value::Text(text)),
+        Constant::Float(_) => None,
+    }
+}
+
+/// Whether `range` may have a value between these two, as far as they are known.
+pub fn may_meet(range: &ColumnRange, least: Option<Value>, greatest: Option<Value>) -> bool {
+    let is_below = greatest.is_some_and(|greatest| match &range.low {
+        Bound::Included(low) => greatest < *low,
+        Bound::Excluded(low) => greatest <= *low,
+        Bound::Unbounded => false,
+    });
+    let is_above = least.is_some_and(|least| match &range.high {
+        Bound::Included(high) => least > *high,
+        Bound::Excluded(high) => least >= *high,
+        Bound::Unbounded => false,
+    });
+    !is_below && !is_above
+}

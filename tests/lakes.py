@@ -1,0 +1,115 @@
+"""What the tests of the lake share: a cluster beside an S3 server, and a proxy that makes that server misbehave."""
+
+import contextlib
+import http.client
+import http.server
+import socket
+import threading
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.catalog.sql import SqlCatalog
+
+from cluster import Cluster
+from s3 import S3
+
+
+class Proxy(http.server.ThreadingHTTPServer):
+    """`fault(method, path)` may give "throttle" or "cut". `requests` has each method and path, with the bytes sent."""
+
+    request_queue_size = 256
+
+    def __init__(self, store):
+        super().__init__(("127.0.0.1", 0), _Forwarder)
+        self.store = store
+        self.environment = store.environment | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}"}
+        self.reset()
+
+    def reset(self):
+        self.fault, self.requests = lambda method, path: None, []
+
+    def handle_error(self, *_):
+        """A node that gives a request up closes its connection."""
+
+
+class _Forwarder(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def forward(self):
+        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        fault = self.server.fault(self.command, self.path)
+        status, headers, body = 503, {}, b"<Error><Code>SlowDown</Code><Message>Reduce your rate</Message></Error>"
+        if fault != "throttle":
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.store.port)) as store:
+                store.request(self.command, self.path, sent or None, dict(self.headers))
+                reply = store.getresponse()
+                status, body = reply.status, reply.read()
+                headers = {name.lower(): value for name, value in reply.getheaders()}
+        self.server.requests.append((self.command, self.path, len(body)))
+        self.send_response_only(status)
+        for name, value in ({"content-length": len(body)} | headers).items():
+            if name != "transfer-encoding":
+                self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else body[: len(body) // 2] if fault == "cut" else body)
+        if fault == "cut":
+            self.connection.shutdown(socket.SHUT_RDWR)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
+
+    def log_message(self, *_):
+        pass
+
+
+@contextlib.contextmanager
+def cluster_with_s3(folder, **options):
+    """Its `store` is an S3 server, which its nodes reach through its `proxy`."""
+    with S3(folder / "s3") as store, Proxy(store) as proxy, pytest.MonkeyPatch.context() as patch:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        for name, value in proxy.environment.items():
+            patch.setenv(name, value)
+        try:
+            with Cluster(folder / "cluster", **options) as cluster:
+                cluster.store, cluster.proxy = store, proxy
+                yield cluster
+        finally:
+            proxy.shutdown()
+        assert not cluster.panics()
+
+
+@contextlib.contextmanager
+def iceberg_catalog(folder):
+    """With one namespace, `n`."""
+    with SqlCatalog("lake", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}") as catalog:
+        catalog.create_namespace("n")
+        yield catalog
+
+
+def parquet(path, columns, **options):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(columns), path, **options)
+    return path
+
+
+def text(path, content):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content if isinstance(content, bytes) else content.encode())
+    return path
+
+
+def numbered(folder, files, rows, **options):
+    """Files whose `n` counts from 0. Returns the count and the sum of that."""
+    for file in range(files):
+        numbers = pa.arange(file * rows, (file + 1) * rows)
+        parquet(folder / f"{file:04}.parquet", {"n": numbers, "word": numbers.cast(pa.string())}, **options)
+    return [(files * rows, sum(range(files * rows)))]
+
+
+def failure(db, sql):
+    """The SQLSTATE and the message, as one text."""
+    with pytest.raises(psycopg.Error) as caught:
+        db.execute(sql)
+    return f"{caught.value.sqlstate} {caught.value.diag.message_primary}"
