@@ -13,7 +13,6 @@ from adbc_driver_flightsql import dbapi as flight
 from psycopg import errors
 
 from cluster import Cluster, ask, wait_until
-from known_bugs import expect, known_bug
 
 NAMES = (f"t{number}" for number in itertools.count())
 
@@ -404,7 +403,14 @@ def test_an_update_by_key_reads_one_bucket(db, keyed):
     assert "1 of 4 buckets" in plan, plan
 
 
-@known_bug("a row that ON CONFLICT skips is not checked for NULLs")
 def test_a_skipped_row_is_refused_for_a_null(db):
     db.execute("CREATE TABLE skipping (k INT PRIMARY KEY, n INT NOT NULL); INSERT INTO skipping VALUES (1, 1)")
-    expect(ask(db, "INSERT INTO skipping VALUES (1, NULL) ON CONFLICT DO NOTHING") == "23502")
+    for rest in [
+        "(1, NULL) ON CONFLICT DO NOTHING",
+        "(2, 2), (2, NULL) ON CONFLICT DO NOTHING",
+        "(1, NULL) ON CONFLICT (k) DO UPDATE SET n = 5",
+        "(1, NULL) ON CONFLICT (k) DO UPDATE SET n = excluded.n WHERE false",
+    ]:
+        assert ask(db, f"INSERT INTO skipping VALUES {rest}") == "23502", rest
+    db.execute("INSERT INTO skipping VALUES (1, 7), (2, 8), (2, 9) ON CONFLICT DO NOTHING")
+    assert ask(db, "SELECT * FROM skipping ORDER BY k") == [(1, 1), (2, 8)]

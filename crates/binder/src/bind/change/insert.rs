@@ -264,7 +264,11 @@ impl Rewriter<'_, '_> {
         let terms = key.map(|at| self.compare(rows.value(row[at]), "=", rows.value(target.column(at))));
         let on = all(terms.collect::<Result<_>>()?);
         rows.join_to(source, on, true);
+        // A row that lacks a value counts as new, so that it is refused as it is stored.
         let is_matched = self.is_matched(&mut rows, &target);
+        let is_matched =
+            all([rows.value(is_matched)].into_iter().chain(self.is_complete(&rows, row)).collect());
+        let is_matched = rows.add(self.binder, "is_matched", is_matched);
         Ok((rows, target, is_matched))
     }
 
@@ -276,6 +280,15 @@ impl Rewriter<'_, '_> {
         Ok((rows, is_taken))
     }
 
+    /// Whether it has all the values that NOT NULL asks for outside the key. None if it asks for none.
+    fn is_complete(&self, rows: &Rows, row: &[Slot]) -> Option<Expr> {
+        let table = &self.table;
+        let required =
+            table.visible_columns().filter(|(at, it)| !it.nullable && !table.primary_key.contains(at));
+        let terms = Vec::from_iter(required.map(|(at, _)| is(rows.value(row[at]), Test::NotNull)));
+        (!terms.is_empty()).then(|| all(terms))
+    }
+
     /// A new row also deletes its own key, which is absent. So if another transaction inserts that key first, this one
     /// conflicts and is run again, where a plain insert would have failed for good.
     fn insert_or_skip(&mut self, Proposed { rows, row, place }: Proposed) -> Result<Affected> {
@@ -284,7 +297,8 @@ impl Rewriter<'_, '_> {
         rows.filter =
             Some(joined(self.is_refused(&rows).into_iter().chain([is_free]).collect(), tree::Kind::Or));
         let old_key = self.key_of(&row);
-        let alike = rows.values(&old_key).into_iter().chain(self.is_refused(&rows)).collect();
+        let faults = self.is_refused(&rows).into_iter().chain(self.is_complete(&rows, &row));
+        let alike = rows.values(&old_key).into_iter().chain(faults).collect();
         let nth = row_number(alike, place.map(|place| rows.value(place)));
         self.keep_first(&mut rows, nth)?;
         Ok(Affected { rows, kind: Kind::Replace, action: code(Action::Replace), old_key, new_row: row })
