@@ -175,7 +175,8 @@ def test_a_colocated_table_leaves_its_group_only_when_told_to(db):
     for table in "t", "u":
         numbers(db, table, ", colocate_with = 'pair'")
     db.execute("ALTER TABLE t SET (sort_by = 'n')")
-    assert [ask(db, f"ALTER TABLE t SET ({it})") for it in ["buckets = 8", "replicas = 1"]] == ["42P16"] * 2
+    for change in "SET (bucket_by = 'id, n')", "SET (buckets = 8); SELECT 1", "SET (replicas = 1), ADD m INT":
+        assert ask(db, f"ALTER TABLE t {change}") == "42P16"
     db.execute("""
         ALTER TABLE t SET (buckets = 8, colocate_with = 'larger'); ALTER TABLE u SET (colocate_with = 'larger')""")
     assert [(options(db, it)["buckets"], options(db, it)["colocate_with"]) for it in "tu"] == [("8", "larger")] * 2
@@ -215,12 +216,13 @@ WRITES = [
 
 
 @pytest.mark.parametrize("write", WRITES, ids=["insert", "delete", "staged"])
-def test_of_a_writer_and_the_change_the_later_to_commit_fails(db, connect, write):
+def test_of_a_writer_and_the_change_the_later_fails_unless_it_can_be_carried_over(db, connect, write):
     numbers(db)
     writer, summary = connect(), "SELECT count(*), sum(id) FROM t"
     writer.execute(f"BEGIN; {write}")
     db.execute("ALTER TABLE t SET (buckets = 8)")
-    assert ask(writer, "COMMIT") == "40001" and ask(db, summary) == [(100, 5050)]
+    expected = (None, [(101, 5151)]) if "VALUES" in write else ("40001", [(100, 5050)])
+    assert (ask(writer, "COMMIT"), ask(db, summary)) == expected
 
     db.execute("BEGIN; ALTER TABLE t SET (buckets = 16)")
     writer.execute(write)

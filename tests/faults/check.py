@@ -13,6 +13,7 @@ import bank
 import hauling
 import history
 import lapsing
+import reshaping
 import versions
 from clients import STATEMENT_TIMEOUT_S
 
@@ -112,6 +113,12 @@ def exact_large_writes(record):
     return hauling.breaches(record.events["hauling"])
 
 
+def exact_through_layouts(record):
+    yield from reshaping.breaches(events := record.events["reshaping"])
+    if events and not reshaping.outcomes(events, "change")["confirmed"]:
+        yield "harness", "the record has no confirmed change of layout", None
+
+
 def clear_errors(record):
     for request in record.requests:
         error = request.get("error")
@@ -192,6 +199,7 @@ CHECKS = [
     changing_rows,
     exact_expiry,
     exact_large_writes,
+    exact_through_layouts,
     clear_errors,
     no_hang,
     availability,
@@ -232,6 +240,8 @@ def summary(record):
     )
     yield f"{seals} seals installed, and {batches} batches of old rows expired"
     yield f"writes on workers: {dict(Counter(it['outcome'] for it in record.events['hauling'] if 'outcome' in it))}"
+    for what in ("change", "write") if record.events["reshaping"] else ():
+        yield f"{what}s of tables that change their layouts: {dict(reshaping.outcomes(record.events['reshaping'], what))}"
     for (what, when), requests in sorted(record.successes().items()):
         seconds = sorted(request["ended"] - request["at"] for request in requests)
         errors = dict(Counter(request["error"] for request in requests if "error" in request))

@@ -22,6 +22,7 @@ import dashboards
 import hauling
 import lapsing
 import machines
+import reshaping
 import schedule
 import views
 from cluster import Cluster, wait_until
@@ -49,6 +50,8 @@ class Options:
     seal_after: str = "2s"
     # 1 for materialized views that answer many of the queries.
     views: int = 0
+    # 1 for tables whose layouts keep changing under their writers.
+    layouts: int = 0
     # Ways to abandon a query afterwards, on the idle cluster.
     abandon: str = ",".join(abandon.WAYS)
 
@@ -106,6 +109,8 @@ def _take_census(cluster, recorder, name, options):
             teller.close()
     lapsing.take_census(cluster, recorder)
     hauling.take_census(cluster, recorder)
+    if options.layouts:
+        reshaping.take_census(cluster, recorder)
 
 
 def _count_seals(cluster, recorder):
@@ -129,7 +134,8 @@ def _exercise(cluster, folder, recorder, options, disturb):
     counts = {clients.read: options.clients, clients.write: options.writers, bank.serve: options.tellers}
     with clients.running(folder, cluster.coordinators, reference, counts, options.seed):
         time.sleep(2)
-        with lapsing.running(cluster, recorder), hauling.running(cluster, recorder):
+        layouts = reshaping.running(cluster, recorder) if options.layouts else contextlib.nullcontext()
+        with lapsing.running(cluster, recorder), hauling.running(cluster, recorder), layouts:
             disturb(cluster, recorder, options)
     seconds, left = abandon.seconds_until_free(cluster.workers, now())
     recorder.write("idle", seconds=seconds, left=left)

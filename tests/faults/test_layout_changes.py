@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from cluster import ask, wait_until
+import history
+import reshaping
+from cluster import ask, settings, wait_until
 
 ROWS = 1_500_000
 SUMMARY = "SELECT count(*), count(DISTINCT id), sum(id), sum(length(body)) FROM t"
@@ -158,3 +160,27 @@ def test_feeds_and_readers_beside_it_lose_nothing_while_nodes_are_killed(start_c
     print(
         f"{len(changes)} changes, {sum(len(it.live) for it in feeds)} rows, {sum(it.conflicts for it in feeds)} conflicts"
     )
+
+
+def test_it_goes_on_beside_writers_that_never_rest_and_fails_none_of_them(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4, coordinators=2, flags=settings(coordinator="seal-after=1s purge-after=1s"))
+    recorder = history.Recorder(tmp_path, "clients")
+
+    def await_changes():
+        def count():
+            return (tmp_path / "clients.jsonl").read_text().count('"change":')
+
+        goal = count() + 8
+        wait_until(lambda: count() >= goal, "changes", 300)
+
+    with reshaping.running(cluster, recorder, pause_s=0):
+        first, second = cluster.workers[:2]
+        for step in first.kill, first.start, second.pause, second.resume:
+            await_changes()
+            step()
+        await_changes()
+    reshaping.take_census(cluster, recorder)
+    events = history.read(tmp_path)["reshaping"]
+    print(reshaping.outcomes(events, "change"), reshaping.outcomes(events, "write"))
+    assert not list(reshaping.breaches(events))[:3]
+    assert not [event for event in events if event.get("outcome", "confirmed") != "confirmed"][:3]

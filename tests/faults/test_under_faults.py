@@ -17,6 +17,7 @@ SMALL = {"workers": 9, "buckets": 48, "clients": 8, "writers": 3, "abandon": ""}
         run.Options(seed=2, pattern="coordinator,catalog", faults=2 * len(KINDS["catalog"]), **SMALL),
         run.Options(seed=3, pattern="storm", faults=36, **SMALL),
         run.Options(seed=4, pattern="catalogs,worker", faults=4 * len(KINDS["catalogs"]), **SMALL),
+        run.Options(seed=5, pattern="worker,coordinator,catalog,storm", faults=18, layouts=1, **SMALL),
     ],
     ids=lambda options: options.pattern,
 )

@@ -82,7 +82,10 @@ impl Snapshot {
                     tables.iter().for_each(|table| _ = unsettled.remove(table));
                 }
             }
-            Change::BeginPurge(table) => self.begin_purge(*table)?,
+            Change::BeginPurge(table) => {
+                self.begin_purge(*table)?;
+                self.pass_purge_to_drafts(*table);
+            }
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
             Change::RaiseFeatureVersion(version) => self.raise_feature_version(*version)?,
             Change::Purge(tables) => tables.iter().for_each(|&table| self.purge(table)),

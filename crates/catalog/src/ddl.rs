@@ -146,6 +146,7 @@ impl Snapshot {
             Edit::Replace { ref old, new } => {
                 self.check_definition(old)?;
                 self.copy_acl(old.id, new);
+                self.dismiss_waiters(old.id);
                 let earlier = [old.id].into_iter().chain(self.retained[&old.id].replaces.clone());
                 self.retained.get_mut(&new).map(Arc::make_mut).ok_or_else(draft_is_gone)?.replaces =
                     earlier.take(REPLACED_IDS_MAX).collect();
@@ -187,7 +188,7 @@ impl Snapshot {
     }
 
     /// Checks what a commit's edits ask of the version before it.
-    pub(crate) fn check_unchanged(&self, edits: &[Edit]) -> Result<()> {
+    pub fn check_unchanged(&self, edits: &[Edit]) -> Result<()> {
         for edit in edits {
             if let Edit::Unchanged { table, since } = *edit {
                 let retained = self.retained.get(&table).filter(|retained| retained.dropped.is_none());

@@ -67,6 +67,7 @@ mod sharing;
 mod site;
 mod snapshot;
 mod store;
+mod successors;
 mod summary;
 mod survivors;
 mod system_schema;

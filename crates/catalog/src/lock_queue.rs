@@ -39,7 +39,10 @@ impl LockWaiter {
 
     /// The change that joins the queue. `round` is how long the caller's last try took, which sets the timeout.
     pub fn request(&self, round: Duration) -> Change {
-        let timeout = (round * 4).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+        self.request_for((round * 4).clamp(TIMEOUT_MIN, TIMEOUT_MAX))
+    }
+
+    pub fn request_for(&self, timeout: Duration) -> Change {
         Change::RequestLock(LockRequest { waiter_id: self.waiter_id, tables: self.tables.clone(), timeout })
     }
 

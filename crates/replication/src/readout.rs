@@ -2,10 +2,11 @@
 //! were at the first page, whatever is merged or sealed meanwhile.
 
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use berth_protocol::readout::{BeginReadout, LEASE, NextPage, Page, ReadoutId, RenewReadout};
+use berth_protocol::readout::{BeginReadout, Kind, LEASE, NextPage, Page, ReadoutId, RenewReadout};
 use berth_rpc::Router;
-use berth_storage::{Part, Store};
+use berth_storage::{Difference, Excerpt, Store};
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,6 +17,8 @@ use crate::Replicas;
 /// A page passes it by less than one row group.
 const PAGE_BYTES: usize = 4 << 20;
 const READOUTS_MAX: usize = 64;
+/// While it compares the heads, it answers with an empty page this often.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(2);
 
 enum Request {
     Page(oneshot::Sender<Result<Page>>),
@@ -78,18 +81,19 @@ fn serve(store: &Store, call: &BeginReadout, requests: mpsc::Receiver<Request>) 
         Request::Page(reply) => Some(reply),
         Request::Renew => None,
     });
-    let parts = match parts_of(store, call) {
-        Ok(parts) => parts,
+    let Difference { removed, markers, added } = match compare(store, call, &mut replies) {
+        Ok(difference) => difference,
         Err(error) => return drop(replies.next().map(|reply| reply.send(Err(error)))),
     };
-    let mut rows_left = parts.iter().map(Part::live_rows).sum();
-    let mut batches = parts.iter().flat_map(|part| store.read_live_rows(part, &call.columns)).map(|batch| {
-        let batch = batch?;
-        let mut bytes = Vec::new();
-        for (at, column) in call.columns.iter().enumerate() {
-            berth_packing::write(&*column.conform(batch.columns().get(at), batch.num_rows())?, &mut bytes);
-        }
-        Ok((batch.num_rows() as u32, bytes))
+    let kinds = [(Kind::Removed, removed), (Kind::Marker, markers), (Kind::Added, added)];
+    let mut rows_left = kinds.iter().flat_map(|(_, excerpts)| excerpts).map(Excerpt::rows).sum();
+    let mut batches = kinds.iter().flat_map(|(kind, excerpts)| {
+        let columns = if *kind == Kind::Marker { &call.marker_columns } else { &call.row_columns };
+        excerpts.iter().flat_map(|excerpt| store.read_excerpt(excerpt, columns)).map(|columns| {
+            let (columns, mut bytes) = (columns?, Vec::new());
+            columns.iter().for_each(|values| berth_packing::write(&**values, &mut bytes));
+            Ok((*kind, columns[0].len() as u32, bytes))
+        })
     });
     for reply in replies {
         let page = fill_page(&mut batches, &mut rows_left);
@@ -100,23 +104,35 @@ fn serve(store: &Store, call: &BeginReadout, requests: mpsc::Receiver<Request>) 
     }
 }
 
-fn parts_of(store: &Store, BeginReadout { key, head, .. }: &BeginReadout) -> Result<Vec<Part>> {
+fn compare(
+    store: &Store,
+    BeginReadout { key, since, head, row_columns, marker_columns, .. }: &BeginReadout,
+    replies: &mut impl Iterator<Item = oneshot::Sender<Result<Page>>>,
+) -> Result<Difference> {
     let lacking = |_| Code::Unavailable.error("it lacks the bucket at this version");
-    let contents = store.read(key.table, &[(key.bucket, *head)]).map_err(lacking)?.remove(0);
-    Ok(contents.markers())
+    let both = store.read(key.table, &[(key.bucket, *since), (key.bucket, *head)]).map_err(lacking)?;
+    let mut answered_at = Instant::now();
+    store.difference([&both[0], &both[1]], row_columns, marker_columns, &mut || {
+        if answered_at.elapsed() > SIGN_OF_LIFE_EVERY {
+            let sent = replies.next().and_then(|reply| reply.send(Ok(Page::default())).ok());
+            sent.ok_or_else(|| Code::Unavailable.error("nobody has asked for the readout lately"))?;
+            answered_at = Instant::now();
+        }
+        Ok(())
+    })
 }
 
 fn fill_page(
-    batches: &mut impl Iterator<Item = Result<(u32, Vec<u8>)>>,
+    batches: &mut impl Iterator<Item = Result<(Kind, u32, Vec<u8>)>>,
     rows_left: &mut u64,
 ) -> Result<Page> {
     let miscounted = || Error::internal("a readout would not keep its bucket's rows");
     let (mut filled, mut page_bytes) = (Vec::new(), 0);
     while *rows_left > 0 && page_bytes < PAGE_BYTES {
-        let (rows, bytes) = batches.next().ok_or_else(miscounted)??;
+        let (kind, rows, bytes) = batches.next().ok_or_else(miscounted)??;
         *rows_left = rows_left.checked_sub(rows.into()).ok_or_else(miscounted)?;
         page_bytes += bytes.len();
-        filled.push((rows, bytes.into()));
+        filled.push((kind, rows, bytes.into()));
     }
-    Ok(Page { batches: filled, rows_left: *rows_left })
+    Ok(Page { batches: filled, rows_left: Some(*rows_left) })
 }

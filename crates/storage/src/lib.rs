@@ -70,7 +70,7 @@ mod upkeep_memory;
 mod written;
 mod zone;
 
-pub use changes::{CheckedLink, Verdict};
+pub use changes::{CheckedLink, Difference, Excerpt, Verdict};
 pub use collect::{Intent, Versions, Vote};
 pub use contents::{Contents, Part};
 pub use copy_out::PartFile;

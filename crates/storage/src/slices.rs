@@ -32,11 +32,15 @@ impl Part {
 
     /// What each row gains, as Arrow, from those of `columns` that are newer than it.
     pub(crate) fn added_bytes(&self, columns: &[Column]) -> u64 {
-        let bytes = |column: &Column| match &column.missing {
-            Some(Constant::Text(text)) => size_of::<u128>() + text.len(),
-            _ => column.kind.arrow().primitive_width().unwrap_or(size_of::<u128>()),
-        };
-        columns.iter().skip(self.segment.shape.kinds.len()).map(bytes).sum::<usize>() as u64
+        columns.iter().skip(self.segment.shape.kinds.len()).map(missing_bytes).sum::<usize>() as u64
+    }
+}
+
+/// Of its value in a row that is older than it, as Arrow.
+pub(crate) fn missing_bytes(column: &Column) -> usize {
+    match &column.missing {
+        Some(Constant::Text(text)) => size_of::<u128>() + text.len(),
+        _ => column.kind.arrow().primitive_width().unwrap_or(size_of::<u128>()),
     }
 }
 

@@ -13,11 +13,26 @@ use crate::definition::{Definition, Placement, REPLICAS_DEFAULT, key_types};
 pub struct LayoutChange {
     pub spec: TableSpec,
     pub named: BTreeSet<String>,
+    /// The table's new group takes the name of its present one, whose other tables follow.
+    pub(crate) takes_group: bool,
 }
 
 impl LayoutChange {
     pub const OPTIONS: [&str; 6] =
         ["bucket_by", "buckets", "colocate_with", "replicas", "replicated", "sort_by"];
+
+    /// The same change. It is of the whole group if the table stays in that, with other buckets or replicas.
+    pub(crate) fn with_group_if_needed(&self, old: &Table, snapshot: &Snapshot) -> Result<LayoutChange> {
+        snapshot.check_definition(old)?;
+        let (spec, group) = (self.complete(old, snapshot), &snapshot.groups[&old.group]);
+        spec.check_options()?;
+        let (buckets, replicas) = (Some(old.buckets()), Some(group.replicas_wanted as u32));
+        let is_resized = (spec.buckets.or(buckets), spec.replicas) != (buckets, replicas);
+        let (key, unresized) = (spec.bucket_key()?, TableSpec { buckets, replicas, ..spec });
+        // A group that a temporary table founds is its session's own.
+        let stays = !old.is_temporary() && fits_its_group(&unresized, &key, old, snapshot);
+        Ok(LayoutChange { takes_group: group.name.is_some() && is_resized && stays, ..self.clone() })
+    }
 
     /// Whether the table has this layout already.
     pub(crate) fn keeps(&self, old: &Table, snapshot: &Snapshot) -> Result<bool> {
@@ -44,7 +59,11 @@ impl LayoutChange {
                 false => {
                     // So that the last table of a group takes the group's name along.
                     let mut others = snapshot.clone();
-                    others.tables.remove(&old.name);
+                    for state in snapshot.tables_in(old.group) {
+                        if self.takes_group || state.table.id == old.id {
+                            others.tables.remove(&state.table.name);
+                        }
+                    }
                     spec.place(&others, &key)?
                 }
             };
@@ -104,6 +123,17 @@ impl LayoutChange {
         }
         spec
     }
+}
+
+/// What takes the place of `old`, whose group follows the draft `first`.
+pub(crate) fn define_beside(first: &Table, old: &Table, snapshot: &Snapshot) -> Result<Definition> {
+    snapshot.check_definition(old)?;
+    let mut table = Table { id: snapshot.next_table, group: first.group, ..old.clone() };
+    if let Layout::Bucketed { buckets, .. } = &mut table.layout {
+        *buckets = first.buckets();
+    }
+    let creator = snapshot.charged_for(old).map(str::to_owned);
+    Ok(Definition { table, group: None, creator, notices: Vec::new() })
 }
 
 /// Then its rows stay on the workers that have them now.

@@ -30,12 +30,14 @@ mod readable;
 mod readout;
 mod receipt;
 mod relayed;
+mod relayout;
 mod rewrite;
 mod rows;
 mod runner;
 mod segments;
 mod sizing;
 mod staging;
+mod successor;
 mod transaction;
 mod view;
 
@@ -43,7 +45,7 @@ use std::sync::Arc;
 
 use berth_catalog::Catalog;
 use berth_rpc::Network;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 pub use additions::Imported;
@@ -56,11 +58,12 @@ pub use layout::LayoutChange;
 pub use load::SMALL_BYTES_MAX;
 pub use receipt::Receipt;
 pub use relayed::Relayed;
+pub use relayout::{NextStep, Relayout};
 pub use rewrite::Rewrite;
 pub use runner::Committed;
 pub use sizing::{better_buckets, better_key};
 pub use staging::{Peers, Staging};
-pub use transaction::{Savepoint, StatementStart, Transaction};
+pub use transaction::{CopyCheck, Savepoint, StatementStart, Transaction};
 pub use view::View;
 
 #[derive(Debug, Clone)]
@@ -103,6 +106,8 @@ struct Context {
     clock: Arc<Clock>,
     ids: Arc<ids::Ids>,
     memory: memory::MemoryPool,
+    /// In bytes, for the rows that loads keep in case their table gets another layout.
+    spare_room: Arc<Semaphore>,
     /// Separate thread pools, so that a small commit never waits behind a load.
     small_encoder: segments::Encoder,
     load_encoder: segments::Encoder,
@@ -116,6 +121,7 @@ impl Writer {
             catalog,
             network,
             memory: memory::MemoryPool::new(config.memory_bytes),
+            spare_room: Arc::new(Semaphore::new(config.memory_bytes / 8)),
             small_encoder: segments::Encoder::new(config.threads.min(4)),
             load_encoder: segments::Encoder::new(config.threads),
         });

@@ -1,37 +1,43 @@
-//! Reads the markers of a table's buckets from their replicas. See [`berth_protocol::readout`].
+//! Reads a table's markers, or all that has changed in it, from its replicas. See [`berth_protocol::readout`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{RecordBatch, new_null_array};
 use berth_protocol::data::Addressee;
-use berth_protocol::readout::{BeginReadout, LEASE, NextPage, Page, ReadoutId, RenewReadout};
+use berth_protocol::readout::{BeginReadout, Kind, LEASE, NextPage, Page, ReadoutId, RenewReadout};
 use berth_rpc::{Call, Peer};
-use berth_types::{Bucket, Code, Column, Error, Head, ReplicaKey, Result, TableState, WorkerId};
+use berth_types::{Bucket, Code, Column, Error, Head, Key, ReplicaKey, Result, TableState, WorkerId};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Context;
 use crate::commit::TIMEOUT;
 
-const BUCKETS_AT_ONCE: usize = 4;
+const BUCKETS_AT_ONCE: usize = 12;
 /// For a worker that answers probes and nothing else.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(60);
 /// Time for a worker to restart and catch up.
 const STUCK_MAX: Duration = Duration::from_secs(30);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
+/// The workers whose last call failed, each with the time that this took. Those that cost most are asked last.
+pub(crate) type Suspects = Mutex<FxHashMap<WorkerId, Duration>>;
+
+/// The caller keeps the versions of both states pinned.
 pub(crate) struct Readout<'a> {
     pub context: &'a Context,
-    /// At a version that the caller keeps pinned.
+    /// Without one, it reads all the markers and no rows.
+    pub since: Option<&'a Arc<TableState>>,
     pub state: &'a Arc<TableState>,
-    pub columns: Vec<Column>,
-    /// The workers that have failed a call. They are asked last.
-    pub suspects: &'a Mutex<FxHashSet<WorkerId>>,
+    pub suspects: &'a Suspects,
 }
+
+/// Each has all of the table's columns, with NULLs in those that were not read.
+type Batches = mpsc::Sender<(Kind, RecordBatch)>;
 
 pub(crate) enum Failure {
     /// A worker was lost in the middle of a bucket. No other can tell which rows are missing.
@@ -45,28 +51,52 @@ impl From<Error> for Failure {
     }
 }
 
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        match failure {
+            Failure::Final(error) => error,
+            Failure::Midway(error) => Code::Unavailable.error(format!(
+                "a worker was lost while a table was copied ({error}); nothing was committed"
+            )),
+        }
+    }
+}
+
 impl Readout<'_> {
-    /// Sends every row once, in no order.
-    pub async fn send_to(self, batches: mpsc::Sender<RecordBatch>) -> Result<(), Failure> {
-        let heads = (0..).zip(&self.state.buckets).map(|(bucket, state)| (bucket, state.head));
-        let written = Vec::from_iter(heads.filter(|(_, head)| *head != Head::EMPTY).map(Ok));
-        let read = |(bucket, head)| self.read_bucket(bucket, head, &batches);
-        stream::iter(written).try_for_each_concurrent(BUCKETS_AT_ONCE, read).await
+    /// Sends every row once, and those of one bucket in the order of their kinds.
+    pub async fn send_to(self, batches: Batches) -> Result<(), Failure> {
+        let has_changed = |bucket: &Bucket| self.heads(*bucket).0 != self.heads(*bucket).1;
+        let changed = Vec::from_iter((0..self.state.table.buckets()).filter(has_changed).map(Ok));
+        let read = |bucket| self.read_bucket(bucket, &batches);
+        stream::iter(changed).try_for_each_concurrent(BUCKETS_AT_ONCE, read).await
     }
 
-    async fn read_bucket(
-        &self,
-        bucket: Bucket,
-        head: Head,
-        batches: &mpsc::Sender<RecordBatch>,
-    ) -> Result<(), Failure> {
-        let (worker, peer, id, mut page) = self.begin(bucket, head).await?;
+    fn heads(&self, bucket: Bucket) -> (Head, Head) {
+        let head = |state: &Arc<TableState>| state.buckets[bucket as usize].head;
+        (self.since.map_or(Head::EMPTY, head), head(self.state))
+    }
+
+    /// Those that it reads of such a row, with their positions in the table.
+    fn columns(&self, kind: Kind) -> Vec<(usize, Column)> {
+        let table = &self.state.table;
+        let positions = match kind {
+            Kind::Marker if table.version_by.is_some() => Key::versioned(table).positions().collect(),
+            Kind::Removed | Kind::Added if self.since.is_some() => {
+                table.visible_columns().map(|(at, _)| at).collect()
+            }
+            _ => Vec::new(),
+        };
+        positions.into_iter().flat_map(|at| table.definitions([at])).collect()
+    }
+
+    async fn read_bucket(&self, bucket: Bucket, batches: &Batches) -> Result<(), Failure> {
+        let (worker, peer, id, mut page) = self.begin(bucket).await?;
         loop {
             tokio::select! {
                 sent = self.unpack(&page, batches) => sent?,
                 () = keep_renewing(&peer, id) => {}
             }
-            if page.rows_left == 0 {
+            if page.rows_left == Some(0) {
                 return Ok(());
             }
             page =
@@ -78,14 +108,14 @@ impl Readout<'_> {
     }
 
     /// With the first voter that gives a page. The newest voters hold every pinned version.
-    async fn begin(&self, bucket: Bucket, head: Head) -> Result<(WorkerId, Peer, ReadoutId, Page)> {
+    async fn begin(&self, bucket: Bucket) -> Result<(WorkerId, Peer, ReadoutId, Page)> {
         let (table, give_up_at) = (&self.state.table, Instant::now() + STUCK_MAX);
-        let key = ReplicaKey { table: table.id, bucket };
+        let (key, (since, head)) = (ReplicaKey { table: table.id, bucket }, self.heads(bucket));
         loop {
             let snapshot = self.context.catalog.cached();
             let group = snapshot.groups.get(&table.group).ok_or_else(crate::commit::fenced)?;
             let mut voters = group.map.voters(bucket).to_vec();
-            voters.sort_by_cached_key(|worker| self.suspects.lock().contains(worker));
+            voters.sort_by_cached_key(|worker| self.suspects.lock().get(worker).copied());
             let mut reasons = Vec::new();
             for worker in voters {
                 let (member, id) = (&snapshot.workers[worker.index()], ReadoutId(rand::random()));
@@ -93,7 +123,10 @@ impl Readout<'_> {
                     Addressee { cluster: snapshot.cluster, worker },
                     self.context.network.peer(member.address),
                 );
-                let call = BeginReadout { to, id, key, head, columns: self.columns.clone() };
+                let marker_columns =
+                    self.columns(Kind::Marker).into_iter().map(|it| it.1).enumerate().collect();
+                let row_columns = self.columns(Kind::Added);
+                let call = BeginReadout { to, id, key, since, head, row_columns, marker_columns };
                 match self.ask(worker, &peer, call).await {
                     Ok(page) => return Ok((worker, peer, id, page)),
                     Err(error) if is_transient(&error) => reasons.push(format!("{}: {error}", member.name)),
@@ -117,22 +150,30 @@ impl Readout<'_> {
         peer: &Peer,
         call: impl Call<Reply = Result<Page>>,
     ) -> Result<Page> {
+        let began = Instant::now();
         let page = match timeout(PAGE_TIME_MAX, peer.call(&call, TIMEOUT)).await {
             Ok(reply) => reply.map_err(Error::from).flatten(),
             Err(_) => Err(Code::Unavailable.error(format!("it gave no rows in {PAGE_TIME_MAX:?}"))),
         };
-        page.inspect_err(|_| _ = self.suspects.lock().insert(worker))
+        match page {
+            Ok(_) => self.suspects.lock().remove(&worker),
+            Err(_) => self.suspects.lock().insert(worker, began.elapsed()),
+        };
+        page
     }
 
-    async fn unpack(&self, page: &Page, batches: &mpsc::Sender<RecordBatch>) -> Result<()> {
-        for (rows, bytes) in &page.batches {
-            let mut rest = &bytes[..];
-            let read = |column: &Column| {
-                Ok(("", berth_packing::read(&mut rest, column.kind.arrow(), *rows as usize)?))
-            };
-            let columns: Vec<(_, ArrayRef)> = self.columns.iter().map(read).collect::<Result<_>>()?;
+    async fn unpack(&self, page: &Page, batches: &Batches) -> Result<()> {
+        let all = &self.state.table.columns;
+        for &(kind, rows, ref bytes) in &page.batches {
+            let (mut rest, mut read) = (&bytes[..], vec![None; all.len()]);
+            for (at, column) in self.columns(kind) {
+                read[at] = Some(berth_packing::read(&mut rest, column.kind.arrow(), rows as usize)?);
+            }
+            let columns = all.iter().zip(read).map(|(column, values)| {
+                ("", values.unwrap_or_else(|| new_null_array(&column.kind.arrow(), rows as usize)))
+            });
             let batch = RecordBatch::try_from_iter(columns).map_err(Error::internal)?;
-            batches.send(batch).await.map_err(Error::internal)?;
+            batches.send((kind, batch)).await.map_err(Error::internal)?;
         }
         Ok(())
     }

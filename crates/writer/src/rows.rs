@@ -142,6 +142,12 @@ impl Rows {
         self.extend(other);
     }
 
+    /// The same rows for another table, which has the same columns as theirs.
+    pub fn for_table(mut self, table: &Arc<Table>) -> Rows {
+        self.runs.iter_mut().for_each(|run| run.table = table.clone());
+        self
+    }
+
     /// Leaves out the rows of this statement, and of later ones.
     pub fn retract(&mut self, statement: u32) {
         self.runs.retain(|run| run.statement < statement);

@@ -96,10 +96,10 @@ impl Session {
                 }
                 failed => failed,
             };
+            // A change of layout would lose its copy, and knows itself when to give up.
+            let has_time = Instant::now() < give_up_at || self.transaction.relayout.is_some();
             match committed {
-                Err(error) if error.code == Code::Conflict && Instant::now() < give_up_at => {
-                    self.start_again(notices)
-                }
+                Err(error) if error.code == Code::Conflict && has_time => self.start_again(notices),
                 outcome => {
                     self.has_committed_early = outcome.is_ok();
                     return outcome;

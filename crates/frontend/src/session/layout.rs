@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_coordinator::{Mode, Request, Site, Writing, lost_the_rest};
+use berth_catalog::Pinned;
+use berth_coordinator::{Mode, Request, Site, WriteRecord, Writing, lost_the_rest};
 use berth_types::{ChangeKind, Code, Error, Result, Table};
 use berth_writer::{
-    Delegation, Effects, LayoutChange, Receipt, Rewrite, TableSpec, better_buckets, better_key,
+    CopyCheck, Delegation, Effects, LayoutChange, Receipt, Rewrite, TableSpec, better_buckets, better_key,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -14,7 +15,24 @@ use super::change::{Handed, RERUNS_AFTER_LOSS_MAX, Written};
 use super::{Session, check_new_name};
 use crate::sql::{Query, Reads, set_table_option};
 
-const CHECK_LOCK_EVERY: Duration = Duration::from_millis(100);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Copying<'a> {
+    pub from: &'a Arc<Table>,
+    pub into: &'a Arc<Table>,
+    /// In place of what the transaction would read. It must have both tables.
+    pub version: Option<Arc<Pinned>>,
+    /// The copy's query is listed as running until its caller ends [`Copied::record`].
+    pub is_kept_listed: bool,
+}
+
+/// Rows that the workers have copied, and that the transaction is yet to accept.
+pub(super) struct Copied {
+    effects: Effects,
+    delegation: Delegation,
+    handed: Handed,
+    pub record: Option<WriteRecord>,
+}
 
 impl Session {
     pub(super) async fn change_layout(
@@ -32,7 +50,11 @@ impl Session {
             value.map(|value| set_table_option(&mut change.spec, &name, value)).transpose()?;
         }
         change.spec.colocate_with.iter().try_for_each(|name| check_new_name(name))?;
-        self.rewrite(table, &change, cancel).await.map(drop)
+        // Its steps are commits of their own, and could not see anything else that the transaction has done.
+        match self.transaction.is_one_statement && self.transaction.writes.is_none() {
+            true => Box::pin(self.change_layout_online(table, &change, cancel)).await,
+            false => self.rewrite(table, &change, cancel).await.map(drop),
+        }
     }
 
     /// Copies a table that has just been made of a query's rows, if what `spec` leaves open was guessed badly.
@@ -79,55 +101,73 @@ impl Session {
         let Some(rewrite) = self.writes().begin_rewrite(table, change, version).await? else {
             return Ok(None);
         };
-        let effects = Effects { table: rewrite.new.clone(), kind: ChangeKind::Insert, is_checked: false };
-        let (mut copied, mut losses) = (None, 0);
+        let (Rewrite { old: from, new: into, lock, .. }, mut copied, mut losses) = (&rewrite, None, 0);
         while copied.is_none() && !self.writes().is_repeat() {
-            match self.copy(&rewrite, &effects, cancel).await {
+            let copying = Copying { from, into, version: None, is_kept_listed: false };
+            match self.copy_rows(copying, &|now| lock.check(now), cancel).await {
                 Err(error) if losses < RERUNS_AFTER_LOSS_MAX && lost_the_rest(&error) => losses += 1,
                 outcome => copied = Some(outcome?),
             }
         }
         self.writes().switch(&rewrite).await?;
         self.notices.extend(rewrite.notices);
-        let Some((delegation, handed)) = copied else { return Ok(None) };
-        for changes in handed.changes {
-            self.writes().change(&effects, changes, None).await?;
-        }
-        self.writes().accept((&delegation, &handed.receipt), &effects, None).await?;
-        Ok(Some((rewrite.new, handed.receipt)))
+        let Some(copied) = copied else { return Ok(None) };
+        Ok(Some((rewrite.new, self.accept_copy(copied).await?)))
     }
 
-    async fn copy(
+    pub(super) async fn copy_rows(
         &mut self,
-        Rewrite { old, new, lock, .. }: &Rewrite,
-        effects: &Effects,
+        Copying { from, into, version, is_kept_listed }: Copying<'_>,
+        check: &CopyCheck<'_>,
         cancel: &CancellationToken,
-    ) -> Result<(Delegation, Handed)> {
+    ) -> Result<Copied> {
         let query = Query {
-            text: format!("ALTER TABLE {} SET (...)", old.name),
+            text: format!("ALTER TABLE {} SET (...)", from.name),
             reads: Reads::Tables,
             mode: Mode::Run,
         };
-        let site = Site::Copy { from: old.clone(), into: new.clone() };
-        let request =
-            Request { write: None, ..self.request(&query, &Default::default(), site, cancel).await? };
+        let site = Site::Copy { from: from.clone(), into: into.clone() };
+        let mut request = self.request(&query, &Default::default(), site, cancel).await?;
+        // The coordinator's default is for queries. A copy takes as long as its table is large.
+        request.settings.statement_timeout.get_or_insert(Duration::ZERO);
+        let (write, version) = (is_kept_listed.then(String::new), version.or(request.version));
+        let request = Request { write, version, ..request };
+        let effects = Effects { table: into.clone(), kind: ChangeKind::Insert, is_checked: false };
         let coordinator = self.frontend.coordinator.clone();
         let copying = async {
             let mut answer = coordinator.query(request, Some(self.writes())).await?;
             let Writing::OnWorkers(delegation) = std::mem::take(&mut answer.writing) else {
                 return Err(Error::internal("a copy was planned as a query"));
             };
-            Ok((delegation, self.handed(answer, effects).await?))
+            let record = answer.record.take();
+            Ok(Copied { handed: self.handed(answer, &effects).await?, effects, delegation, record })
         };
-        let lock_is_broken = async {
-            loop {
-                tokio::time::sleep(CHECK_LOCK_EVERY).await;
-                lock.check(&coordinator.catalog().cached())?;
-            }
-        };
-        tokio::select! {
-            copied = copying => copied,
-            failed = lock_is_broken => failed,
+        while_holds(|| check(&coordinator.catalog().cached()), copying).await
+    }
+
+    pub(super) async fn accept_copy(&mut self, copied: Copied) -> Result<Receipt> {
+        let Copied { effects, delegation, handed, .. } = copied;
+        for changes in handed.changes {
+            self.writes().change(&effects, changes, None).await?;
         }
+        self.writes().accept((&delegation, &handed.receipt), &effects, None).await?;
+        Ok(handed.receipt)
+    }
+}
+
+/// Drops `work` once `check` fails.
+pub(super) async fn while_holds<T>(
+    check: impl Fn() -> Result<()>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let failure = async {
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            check()?;
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        failed = failure => failed,
     }
 }

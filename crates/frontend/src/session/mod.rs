@@ -25,6 +25,7 @@ mod policies;
 mod premises;
 mod prepared;
 mod recycle_bin;
+mod relayout;
 mod role_settings;
 mod schemas;
 mod set;

@@ -71,6 +71,8 @@ pub struct Transaction {
     /// Under REPEATABLE READ, what it reads and since when.
     version: Option<(Arc<Pinned>, Instant)>,
     pub writes: Option<berth_writer::Transaction>,
+    /// The change of layout whose switch is among those, or has just conflicted.
+    pub relayout: Option<Box<berth_writer::Relayout>>,
     pub listed_writes: Writes,
     /// For the edits among those.
     pub edits_charge: Option<Charge>,

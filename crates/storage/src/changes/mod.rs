@@ -22,6 +22,7 @@
 //! | `markers` | the tombstones that outlive their rows, so that a late upsert is ignored |
 //! | `merge` | the newest segments of a tail as one of tombstones and one of rows |
 //! | `join` | the keys that many commits wrote as one segment, for the checks of old transactions |
+//! | `difference` | the rows and markers that turn one head into another, for a change of layout |
 //!
 //! Invariant: bitmaps are a function of the links and segments, and are kept only in memory, beside the very segments
 //! that they index. So no restart, repair or merge can leave a bitmap with rows that it was not made for, and a head is
@@ -30,6 +31,7 @@
 mod apply;
 mod check;
 mod derive;
+mod difference;
 mod expire;
 mod indexed;
 mod join;
@@ -40,4 +42,5 @@ mod merge;
 #[cfg(doc)]
 use berth_types::Effect;
 pub use check::{CheckedLink, Verdict};
+pub use difference::{Difference, Excerpt};
 pub(crate) use merge::MergedTail;

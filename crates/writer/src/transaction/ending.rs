@@ -1,6 +1,7 @@
 //! The ways in which a transaction is committed: as a load, in a group, or by itself.
 
 use std::future::{pending, ready};
+use std::mem::{replace, take};
 
 use berth_types::{Error, Result};
 
@@ -9,18 +10,17 @@ use crate::group_commit;
 use crate::runner::{self, Committed, Contents, Terms};
 
 impl Transaction {
-    /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error but
-    /// [`OutcomeUnknown`](berth_types::Code::OutcomeUnknown), nothing was committed. If the future is dropped, the commit may go on.
-    pub async fn commit(self, interrupt: impl Future<Output = Error>) -> Result<Committed> {
-        self.end(true, interrupt).await
-    }
-
     /// For background work, whose buckets no client's commit should wait for.
-    pub async fn commit_apart(self) -> Result<Committed> {
+    pub async fn commit_apart(mut self) -> Result<Committed> {
         self.end(false, pending()).await
     }
 
-    async fn end(mut self, may_join: bool, interrupt: impl Future<Output = Error>) -> Result<Committed> {
+    /// It leaves only the rows that the transaction keeps in memory.
+    pub(super) async fn end(
+        &mut self,
+        may_join: bool,
+        interrupt: impl Future<Output = Error>,
+    ) -> Result<Committed> {
         if let Some(label) = &mut self.label {
             let snapshot = self.writer.context.catalog.cached();
             *label = snapshot.label_for(*label, &self.labelled);
@@ -31,13 +31,14 @@ impl Transaction {
         }
         self.settle_drafts();
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
-        let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };
+        let terms =
+            Terms { edits: take(&mut self.edits), label: self.label, conditions: take(&mut self.conditions) };
         let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
         let made = |version| Committed { version, is_repeat: false, notices: Vec::new() };
-        match self.state {
+        match replace(&mut self.state, State::Small) {
             State::Failed(error) => Err(error),
             State::Loading(tended) if !is_small => {
-                tended.into_load().await.commit(self.undone, terms, interrupt).await
+                tended.into_load().await.commit(take(&mut self.undone), terms, interrupt).await
             }
             _ if is_plain && rest.is_empty() => Ok(made(context.catalog.cached().version)),
             _ if is_plain && may_join => {

@@ -7,8 +7,10 @@
 //! rows is a delete of their keys, and perhaps an append. It names the [`View`] that it read, and the commit fails if
 //! another has written one of those keys since. All else that it relies on is a [`Premise`].
 
+mod blind;
 mod ending;
 mod partitions;
+mod readouts;
 mod statement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +20,7 @@ use arrow::array::{BooleanArray, RecordBatch};
 use berth_catalog::{AccessEdit, Change, Edit, Label, Object, Pinned, Premise, SchemaEdit, Snapshot};
 use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
+pub use self::readouts::CopyCheck;
 pub use self::statement::StatementStart;
 use crate::commit::Conditions;
 use crate::definition::Definition;
@@ -45,6 +48,7 @@ pub struct Transaction {
     /// the transaction can roll back to a savepoint among them.
     first_rows: Vec<(Arc<Table>, Rows)>,
     first_bytes: usize,
+    spare_rows: blind::SpareRows,
     state: State,
     appends: usize,
     /// Each table, with the value of `appends` just after its last append.
@@ -88,6 +92,7 @@ impl Transaction {
             owner: None,
             first_rows: Vec::new(),
             first_bytes: 0,
+            spare_rows: Vec::new(),
             state: State::Small,
             appends: 0,
             written: BTreeMap::new(),
@@ -448,14 +453,15 @@ impl Transaction {
         let is_among_first = self.is_small() && self.first_bytes + rows.bytes() <= SMALL_BYTES_MAX;
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));
-        if !(is_among_first && matches!(self.state, State::Small)) {
+        if !is_among_first {
+            return self.load_rows(table, rows).await;
+        }
+        if !matches!(self.state, State::Small) {
             let rows = rows.clone();
             self.with_load(async |load| load.append(rows).await).await?;
         }
-        if is_among_first {
-            self.first_bytes += rows.bytes();
-            self.first_rows.push((table.clone(), rows));
-        }
+        self.first_bytes += rows.bytes();
+        self.first_rows.push((table.clone(), rows));
         Ok(())
     }
 
@@ -529,6 +535,7 @@ impl Transaction {
             self.undone.extend(drafts.map(|(id, _)| id));
         }
         self.appends = savepoint.appends;
+        self.spare_rows.clear();
         self.edits.truncate(savepoint.edits);
         self.conditions.premises.truncate(savepoint.premises);
         self.labelled.truncate(savepoint.labelled);

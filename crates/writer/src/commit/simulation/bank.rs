@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use berth_catalog::{BucketDelta, Change, Commit, Snapshot, TableDelta};
+use berth_catalog::{BucketDelta, Change, Commit, Edit, Snapshot, TableDelta};
 use berth_protocol::data::{Link, Linked, StagedSegment};
 use berth_storage::segment;
 use berth_types::{
-    BucketSet, Column, ColumnType, CommitId, Effect, Head, Key, Operation, ReplicaKey, Result, Scan, TableId,
-    Version, WorkerId,
+    BucketSet, Column, ColumnType, CommitId, Effect, Head, Key, Operation, ReplicaKey, Result, Scan, Table,
+    TableId, Version, WorkerId,
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -25,7 +25,7 @@ use super::world::{BUCKETS, GROUP, WORKERS, Workload, heads};
 use crate::commit::{BucketWrite, OrderedSegment, Proposal};
 use crate::definition::TableSpec;
 
-const TABLE: TableId = TableId(0);
+pub const TABLE: &str = "bank";
 /// Ids. An account or a counter that has no row is at zero.
 const ACCOUNTS: Range<i64> = 0..12;
 const COUNTERS: Range<i64> = 12..14;
@@ -44,13 +44,13 @@ enum Meaning {
 
 #[derive(Default)]
 pub struct Bank {
-    workers: Workers,
+    pub workers: Workers,
     /// What each commit means for each id.
     meanings: BTreeMap<CommitId, BTreeMap<i64, Meaning>>,
     /// The versions that running transactions have read.
-    pins: BTreeMap<CommitId, Version>,
+    pub pins: BTreeMap<CommitId, Version>,
     books: Rows,
-    books_by_head: BTreeMap<(u32, Head), Rows>,
+    books_by_head: BTreeMap<(ReplicaKey, Head), Rows>,
     /// From the watermark on.
     versions: Vec<Arc<Snapshot>>,
 }
@@ -69,32 +69,33 @@ impl Bank {
 
     /// None if the worker refuses.
     fn read(&self, worker: WorkerId, catalog: &Snapshot, bucket: u32) -> Option<Rows> {
-        let (store, (_, head)) = (self.workers.store(worker), heads(catalog, bucket)[0]);
+        let (store, (key, head)) = (self.workers.store(worker), heads(catalog, bucket)[0]);
         let scan = Scan {
-            table: TABLE,
+            table: key.table,
             replicated: false,
             bucket_key: None,
             columns: vec![0, 1],
             buckets: BucketSet::All,
             ranges: Vec::new(),
-            definitions: catalog.table(TABLE)?.table.definitions(0..2),
+            definitions: catalog.table(key.table)?.table.definitions(0..2),
             view: None,
         };
         let mut rows = Rows::new();
-        for batch in store.scan(store.read(TABLE, &[(bucket, head)]).ok()?, &scan).map(Result::unwrap) {
+        for batch in store.scan(store.read(key.table, &[(bucket, head)]).ok()?, &scan).map(Result::unwrap) {
             let [ids, values] =
                 [0, 1].map(|column| batch.column(column).as_primitive::<Int64Type>().values());
             for (id, value) in ids.iter().zip(values) {
                 assert_eq!(rows.insert(*id, *value), None, "{worker} has key {id} twice");
             }
         }
-        let books = self.books_by_head.get(&(bucket, head)).cloned().unwrap_or_default();
+        let books = self.books_by_head.get(&(key, head)).cloned().unwrap_or_default();
         assert_eq!(rows, books, "{worker} differs from the books");
         Some(rows)
     }
 
     fn balance(&self, catalog: &Snapshot, id: i64, random: &mut StdRng) -> i64 {
-        let (bucket, worker) = (bucket_of(id), WorkerId(random.random_range(0..WORKERS)));
+        let (bucket, worker) =
+            (bucket_of(catalog.tables[TABLE].table.id, id), WorkerId(random.random_range(0..WORKERS)));
         let (key, head) = heads(catalog, bucket)[0];
         self.workers.pull(worker, key, head);
         let rows = self.read(worker, catalog, bucket).expect("some worker holds the newest head");
@@ -102,8 +103,33 @@ impl Bank {
     }
 }
 
-fn bucket_of(id: i64) -> u32 {
-    id as u32 % BUCKETS
+/// Each table that takes the bank's place spreads the ids in another way.
+fn bucket_of(table: TableId, id: i64) -> u32 {
+    id as u32 / (table.0 % 3 + 1) % BUCKETS
+}
+
+/// One segment: what it does, its one row, and the head that it was computed from.
+pub type Step = (Operation, Vec<i64>, Option<Head>);
+
+pub fn proposal(commit: CommitId, table: &Table, steps: Vec<Step>, edits: Vec<Edit>) -> Proposal {
+    let mut writes = BTreeMap::new();
+    for (operation, row, read) in steps {
+        let key = ReplicaKey { table: table.id, bucket: bucket_of(table.id, row[0]) };
+        let (segments, unstaged) = Default::default();
+        let new = BucketWrite { key, segments, needs_steps: true, unstaged, private: None };
+        let write = writes.entry(key.bucket).or_insert(new);
+        let column = |value: i64| ("", Arc::new(Int64Array::from(vec![value])) as ArrayRef);
+        let row = RecordBatch::try_from_iter(row.into_iter().map(column)).unwrap();
+        let bytes = segment::encode_change(table, Effect { operation, key: Key::of(table) }, &row);
+        let ordinal = write.segments.len() as u64;
+        write.segments.push(OrderedSegment { ordinal, read });
+        write.unstaged.push(StagedSegment { key, ordinal, bytes: bytes.unwrap() });
+    }
+    let buckets = writes.keys().map(|&bucket| BucketDelta { bucket, rows: 4, bytes: 64 }).collect();
+    let delta = TableDelta { table: table.id, buckets, columns: Vec::new(), deletes_at_s: None };
+    let tables = Vec::from_iter((!writes.is_empty()).then_some(delta));
+    let commit = Commit { id: commit, lowest_open: commit.sequence + 1, tables, edits, label: None };
+    Proposal { commit: Arc::new(commit), writes: writes.into_values().collect() }
 }
 
 fn draw(random: &mut StdRng) -> BTreeMap<i64, Meaning> {
@@ -123,7 +149,7 @@ fn draw(random: &mut StdRng) -> BTreeMap<i64, Meaning> {
 impl Workload for Bank {
     fn tables() -> Vec<TableSpec> {
         vec![TableSpec {
-            name: "bank".into(),
+            name: TABLE.into(),
             columns: ["id", "value"].map(|name| Column::new(name, ColumnType::BigInt)).into(),
             primary_key: vec!["id".into()],
             buckets: Some(BUCKETS),
@@ -132,11 +158,10 @@ impl Workload for Bank {
     }
 
     fn propose(&mut self, commit: CommitId, catalog: &Arc<Snapshot>, random: &mut StdRng) -> Proposal {
-        let (table, meanings) = (&catalog.table(TABLE).unwrap().table, draw(random));
-        let mut writes = BTreeMap::new();
+        let (table, meanings, mut steps) = (&catalog.tables[TABLE].table, draw(random), Vec::new());
         for (&id, meaning) in &meanings {
-            let (key, head) = heads(catalog, bucket_of(id))[0];
-            let steps = match *meaning {
+            let (_, head) = heads(catalog, bucket_of(table.id, id))[0];
+            steps.extend(match *meaning {
                 Meaning::Add(more) => {
                     let row = vec![id, self.balance(catalog, id, random) + more];
                     vec![(Operation::Delete, vec![id], Some(head)), (Operation::Insert, row, None)]
@@ -144,26 +169,11 @@ impl Workload for Bank {
                 Meaning::Insert(value) => vec![(Operation::Insert, vec![id, value], None)],
                 Meaning::Upsert(value) => vec![(Operation::Upsert, vec![id, value], None)],
                 Meaning::Delete => vec![(Operation::Delete, vec![id], None)],
-            };
-            let (segments, unstaged) = Default::default();
-            let new = BucketWrite { key, segments, needs_steps: true, unstaged, private: None };
-            let write = writes.entry(key.bucket).or_insert(new);
-            for (operation, row, read) in steps {
-                let column = |value: i64| ("", Arc::new(Int64Array::from(vec![value])) as ArrayRef);
-                let row = RecordBatch::try_from_iter(row.into_iter().map(column)).unwrap();
-                let bytes = segment::encode_change(table, Effect { operation, key: Key::of(table) }, &row);
-                let ordinal = write.segments.len() as u64;
-                write.segments.push(OrderedSegment { ordinal, read });
-                write.unstaged.push(StagedSegment { key, ordinal, bytes: bytes.unwrap() });
-            }
+            });
         }
         self.meanings.insert(commit, meanings);
         self.pins.insert(commit, catalog.version);
-        let buckets = writes.keys().map(|&bucket| BucketDelta { bucket, rows: 4, bytes: 64 }).collect();
-        let tables = vec![TableDelta { table: TABLE, buckets, columns: Vec::new(), deletes_at_s: None }];
-        let commit =
-            Commit { id: commit, lowest_open: commit.sequence + 1, tables, edits: Vec::new(), label: None };
-        Proposal { commit: Arc::new(commit), writes: writes.into_values().collect() }
+        proposal(commit, table, steps, Vec::new())
     }
 
     fn link(&mut self, worker: WorkerId, message: Link, random: &mut StdRng) -> Linked {
@@ -178,7 +188,7 @@ impl Workload for Bank {
         self.versions.retain(|older| older.version >= catalog.watermark);
         self.versions.push(catalog.clone());
         let Change::Commit(commit) = change else { return };
-        for (&id, meaning) in &self.meanings[&commit.id] {
+        for (&id, meaning) in self.meanings.get(&commit.id).into_iter().flatten() {
             match *meaning {
                 Meaning::Add(more) => *self.books.entry(id).or_default() += more,
                 Meaning::Insert(value) => assert_eq!(self.books.insert(id, value), None, "key {id} is live"),
@@ -187,9 +197,9 @@ impl Workload for Bank {
             }
         }
         for bucket in 0..BUCKETS {
-            let own = self.books.iter().filter(|(id, _)| bucket_of(**id) == bucket);
-            let own = own.map(|(id, value)| (*id, *value)).collect();
-            self.books_by_head.insert((bucket, heads(catalog, bucket)[0].1), own);
+            let (key, head) = heads(catalog, bucket)[0];
+            let own = self.books.iter().filter(|(id, _)| bucket_of(key.table, **id) == bucket);
+            self.books_by_head.insert((key, head), own.map(|(id, value)| (*id, *value)).collect());
         }
     }
 
@@ -199,14 +209,14 @@ impl Workload for Bank {
         match random.random_range(0..20) {
             0..6 => self.workers.tidy(worker, catalog),
             6..12 => {
-                let key = ReplicaKey { table: TABLE, bucket };
+                let (key, _) = heads(catalog, bucket)[0];
                 return self.workers.seal(catalog, key, random.random_range(0..3));
             }
             12..15 => {
                 let oldest = self.pins.values().copied().min().unwrap_or(catalog.version);
                 return (oldest > catalog.watermark).then_some(Change::Watermark(oldest));
             }
-            15 => return Some(Change::BeginPurge(TABLE)),
+            15 => return Some(Change::BeginPurge(catalog.tables[TABLE].table.id)),
             16 => self.workers.back_up(worker),
             17 => self.workers.restart(worker),
             _ => self.workers.lose_disk(worker, catalog, random.random()),

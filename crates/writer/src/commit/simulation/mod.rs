@@ -2,6 +2,7 @@
 
 mod appends;
 mod bank;
+mod relayouts;
 mod workers;
 mod world;
 
@@ -12,6 +13,7 @@ use berth_types::{Code, Error, WorkerId};
 
 use self::appends::Appends;
 use self::bank::Bank;
+use self::relayouts::{Relayouts, Tally};
 use self::world::{Scenario, Workload, World};
 
 /// `BERTH_SEEDS=10000` runs more.
@@ -106,4 +108,19 @@ fn rows_that_change_lose_nothing_through_seals_moves_and_lost_disks() {
     }
     assert!(codes.contains(&Code::Conflict) && codes.contains(&Code::UniqueViolation));
     assert!(committed > codes.len(), "{committed} committed, and {} did not", codes.len());
+}
+
+#[test]
+fn rows_that_change_lose_nothing_while_their_table_changes_its_layout() {
+    let mut all = Tally::default();
+    let stormy = worlds::<Relayouts>(Scenario { faults: 0.02, moves: true, ..CALM });
+    for world in stormy.chain(worlds(Scenario { new_disks: true, ..CALM }).take(10)) {
+        let Relayouts { bank, tally, .. } = &world.workload;
+        bank.audit();
+        all.switches_won += tally.switches_won;
+        all.switches_refused += tally.switches_refused;
+        all.steps_in_doubt += tally.steps_in_doubt;
+    }
+    println!("{all:?}");
+    assert!(all.switches_won.min(all.switches_refused).min(all.steps_in_doubt) > 10);
 }

@@ -42,9 +42,9 @@ pub trait Workload: Default {
     fn answered(&mut self, _: CommitId, _: &Result<Version>) {}
 }
 
-/// Of all the tables.
+/// Of all the tables, and then of the drafts.
 pub fn heads(catalog: &Snapshot, bucket: u32) -> Vec<(ReplicaKey, Head)> {
-    let tables = catalog.tables_in(GROUP);
+    let tables = catalog.kept_in(GROUP);
     tables.map(|it| (ReplicaKey { table: it.table.id, bucket }, it.buckets[bucket as usize].head)).collect()
 }
 
