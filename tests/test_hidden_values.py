@@ -41,6 +41,14 @@ READS = """TABLE {t} ORDER BY 1 | SELECT max(x), min(n), count(*) FROM {t} | SEL
 | SELECT count(*) FROM {t} WHERE EXISTS (SELECT FROM open WHERE k = x::int LIMIT 1)
 | SELECT count(*) FROM open, LATERAL (SELECT FROM {t} WHERE n = 0 AND 1 / (k - k) = 1) l
 | SELECT count(*) FROM {t}, generate_series(1, x::int)
+| SELECT count(*) FROM {t} WHERE CASE WHEN n = 0 THEN 1 / 0 END = 1 | SELECT count(*) FROM {t} WHERE x LIKE 'zeb\\'
+| SELECT count(*) FROM {t} WHERE 1 / n > 0 AND 1 / n < 5 AND lower(who) = 'viewer'
+| SELECT count(*) FROM {t} WHERE id = (SELECT k FROM open WHERE k = 1 OR n = 0)
+| SELECT count(*) FILTER (WHERE x::int > 0), sum(n) FILTER (WHERE x::int > 0) FROM {t}
+| SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x::int), count(DISTINCT x::int) FROM {t}
+| SELECT count(*) FROM {t} a WHERE n > (SELECT max(x::int) FROM {t} b WHERE b.id = a.id + 1)
+| SELECT count(*) FROM (SELECT x::int AS v FROM {t} INTERSECT SELECT k FROM open) s WHERE v > 0
+| SELECT count(*) FROM {t} JOIN open ON id = k WHERE 1 / (id - 2) > 0 AND n = 0
 | WITH a AS (TABLE {t}) SELECT count(*) FROM a, a b WHERE a.x::int = b.x::int
 | WITH deputies AS (SELECT 'viewer' AS deputy, 'other' AS stands_for) SELECT max(x) FROM {t}
 | SELECT (SELECT max(x) FROM {t}) FROM (SELECT 'viewer' AS who) {t}

@@ -78,6 +78,8 @@ def test_a_view_that_asks_for_the_user_is_planned_for_each(db, etl, ann):
         for role, rows in [("bob", OF_BOB), ("ann", OF_ANN), ("NONE", [])]:
             db.execute(f"SET ROLE {role}")
             assert ask(db, "TABLE mine ORDER BY 1") == rows
+    db.execute("CREATE TEMP VIEW me AS SELECT current_user AS who")
+    assert ask(db, "TABLE me") == [("admin",)]
     assert ask(etl, "CREATE MATERIALIZED VIEW m AS SELECT count(*) FROM notes WHERE who = current_user") == "0A000"
 
 
@@ -136,6 +138,24 @@ def test_a_policy_and_a_drop_of_its_table_do_not_both_commit(db, etl):
     db.execute("BEGIN; DROP TABLE deputies; CREATE TABLE deputies (other TEXT)")
     etl.execute("ALTER POLICY own ON notes USING (who IN (SELECT deputy FROM deputies))")
     assert ask(db, "COMMIT") == "2BP01"
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_no_uncommitted_table_stands_in_for_that_of_a_policy(db, etl, ann, is_replaced):
+    create, use = BY_DEPUTY.split("\n")
+    if is_replaced:
+        ann.execute(create)
+    ann.execute("BEGIN; DROP TABLE IF EXISTS deputies")
+    ann.execute("CREATE TABLE deputies AS SELECT 'ann' AS deputy, 'ann' AS stands_for")
+    db.execute(use if is_replaced else BY_DEPUTY)
+    assert ask(ann, IDS) == ("2BP01" if is_replaced else "40001")
+
+
+def test_ddl_in_another_role_needs_the_membership_at_its_commit(db, etl, ann):
+    db.execute("GRANT etl TO ann")
+    ann.execute("BEGIN; SET ROLE etl; ALTER TABLE notes DISABLE ROW LEVEL SECURITY; RESET ROLE")
+    db.execute("REVOKE etl FROM ann")
+    assert [ask(ann, "COMMIT"), ask(ann, IDS)] == ["40001", OF_ANN]
 
 
 def test_batches_and_writes_on_workers_are_checked(db, ann):

@@ -45,6 +45,22 @@ def test_old_data_means_the_same_before_and_after_the_upgrade_is_finished(record
     assert not cluster.panics()
 
 
+def test_rights_that_the_release_would_pass_over_wait_for_the_end_of_the_upgrade(recorded, tmp_path):
+    later = [
+        "GRANT SELECT (k) ON secured TO ann",
+        "ALTER TABLE secured ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY few ON secured USING (k > 1)",
+        "CREATE VIEW asking AS SELECT current_user AS who FROM secured",
+        "ALTER TABLE secured ADD author TEXT DEFAULT current_user",
+        *(f"ALTER ROLE ann {option}" for option in ["BYPASSRLS", "VALID UNTIL '2030-01-01'", "CONNECTION LIMIT 5"]),
+    ]
+    with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE secured (k INTEGER)")
+        assert [ask(db, sql) for sql in later] == ["0A000"] * len(later)
+        db.execute("FINISH UPGRADE")
+        assert [ask(db, sql) for sql in later] == [None] * len(later)
+
+
 def test_an_old_backup_gives_the_same_answers(recorded, start_cluster, tmp_path):
     """It also has names that are now too long, and a view that stands on a column of another type."""
     target = start_cluster(workers=1)

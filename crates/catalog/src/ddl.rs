@@ -86,10 +86,12 @@ impl Snapshot {
         Ok(view)
     }
 
-    /// Fails if a view reads another table that has the key of `own`. It would read `own`, with its owner's rights.
+    /// Fails if a view or a policy reads another table that has the key of `own`. It would read `own`.
     fn check_not_read(&self, own: &Table) -> Result<()> {
         let is_taken = self.tables.get(&own.name).is_some_and(|it| it.table.id != own.id);
-        match is_taken && self.dependents(&own.name).next().is_some() {
+        let is_in_a_policy =
+            || self.tables_with_policies().any(|(_, it)| it.sources().any(|key| key == own.name));
+        match is_taken && (self.dependents(&own.name).next().is_some() || is_in_a_policy()) {
             true => Err(overtaken(format_args!("taken the name \"{}\"", own.name))),
             false => Ok(()),
         }

@@ -103,6 +103,10 @@ impl Coordinator {
         if !planned.rules.is_empty() {
             check_under_policies(request, planned, read, &newest)?;
         }
+        // Its transaction may have replaced a table before a policy came to read that.
+        if !request.edits.is_empty() && planned.rules.sources().next().is_some() {
+            self.catalog.cached().check_views(&request.edits)?;
+        }
         Ok(true)
     }
 

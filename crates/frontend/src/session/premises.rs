@@ -66,7 +66,11 @@ impl Session {
         }
         newest.check_policies_after(self.edits())?;
         seen.push(newest);
-        let premises = Premise::of_statement(self.edits(), first, self.login.principal.as_ref(), &seen)?;
+        let mut premises = Premise::of_statement(self.edits(), first, self.login.principal.as_ref(), &seen)?;
+        if let Some(principal) = self.user.principal.clone().filter(|_| self.user.name != self.login.name) {
+            let (is_admin, groups) = (self.login.role == Role::Admin, vec![self.login.name.to_string()]);
+            premises.push(Premise::Author { principal, is_admin, groups });
+        }
         self.writes().rely_on(premises);
         self.merge_comments();
         Ok(())

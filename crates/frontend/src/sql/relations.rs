@@ -41,6 +41,14 @@ pub fn reads(sql: &str) -> Result<Reads> {
     }
 }
 
+/// Whether all that it asks of the system is who the user is, which a query on tables can ask too.
+pub fn asks_only_for_the_user(sql: &str) -> bool {
+    let is_user = |word: &str| ["current_user", "current_role", "session_user", "user"].contains(&word);
+    skim::lexemes(sql)
+        .filter_map(|(lexeme, _)| lexeme.name())
+        .all(|word| is_user(&word) || !introspection::knows_word(&word))
+}
+
 /// For a statement that names no system table.
 pub fn of_users_tables(sql: &str) -> Reads {
     let is_of_session = |(lexeme, _): (Lexeme, _)| SESSION_FUNCTIONS.iter().any(|name| lexeme.is_word(name));

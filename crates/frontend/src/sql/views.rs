@@ -30,7 +30,7 @@ pub fn create_plain(reader: &mut Reader, or_replace: bool, is_temporary: bool) -
     }
     reader.expect("as")?;
     let query = query(reader.rest()?)?;
-    if query.reads == Reads::SystemTables {
+    if query.reads == Reads::SystemTables && !super::relations::asks_only_for_the_user(&query.text) {
         return Err(unsupported("a view of system tables or of functions of the session"));
     }
     Ok(Statement::View(ViewStatement::CreatePlain { name, columns, or_replace, sql: query.text }))

@@ -75,6 +75,9 @@ impl Rewriter<'_> {
             }
             Op::Compute(_) => self.through_values(input, &mut conditions),
             Op::Barrier => {
+                if let [ranges] = &mut time::as_ranges(conditions.clone(), self.columns)[..] {
+                    conditions = std::mem::take(ranges);
+                }
                 let early = conditions.extract_if(.., |it| is_leakproof(it, self.columns)).collect();
                 Node::new(Op::Barrier, vec![self.filtered(&input.inputs[0], early)])
             }

@@ -31,7 +31,7 @@ impl Node {
                     && aggregate.sets.is_none()
                     && aggregate.groups.iter().all(is_known)
             }
-            Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } => below(ColSet::new()),
+            Op::Barrier | Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } => below(ColSet::new()),
             Op::Shared(pairs) => {
                 let there = pairs.iter().filter(|(here, _)| known.contains(here)).map(|(_, there)| *there);
                 self.inputs[0].is_unique_by(&there.collect(), columns)
