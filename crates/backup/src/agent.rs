@@ -56,12 +56,23 @@ impl Agent {
         router.on(move |call: Restore| agent.clone().restore(call));
     }
 
-    async fn back_up(self: Arc<Self>, BackUp { job, heads }: BackUp) -> Result<Vec<Progress<BackedUp>>> {
+    async fn back_up(
+        self: Arc<Self>,
+        BackUp { job, heads, verifies }: BackUp,
+    ) -> Result<Vec<Progress<BackedUp>>> {
         let work = move |agent: Arc<Agent>, job, repository, until| async move {
             let (store, findings) = (agent.replicas.store().clone(), agent.findings.clone());
             let pace = Pace::new(UPLOAD_BYTES_PER_SECOND * agent.threads);
-            let upload =
-                Upload { allowance: Allowance::of(&store), findings, store, repository, job, until, pace };
+            let upload = Upload {
+                allowance: Allowance::of(&store),
+                findings,
+                store,
+                repository,
+                job,
+                until,
+                pace,
+                verifies,
+            };
             let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
             buckets.buffered(UPLOADS_AT_ONCE).try_collect().await
         };

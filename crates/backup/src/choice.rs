@@ -2,24 +2,48 @@
 
 use std::collections::BTreeMap;
 
-use berth_types::{Code, Result};
+use berth_types::{Code, Name, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::Deserialize;
 
-use crate::format::{FORMAT_MAX, Manifest, hash_of};
+use crate::format::{FORMAT_MAX, Manifest, PARTIAL, hash_of};
 use crate::repository::Repository;
 
 const REQUESTS_AT_ONCE: usize = 16;
+
+/// The names of all backups, oldest first.
+pub(crate) async fn by_version(repository: &Repository) -> Result<Vec<String>> {
+    let mut names = repository.folders("backups").await?;
+    names.sort_by_key(|name| name.rsplit_once("-v").and_then(|(_, version)| version.parse::<u64>().ok()));
+    Ok(names)
+}
+
+/// Without those of some tables that lack `table`. To restore everything, they count only if there is no other.
+async fn candidates(repository: &Repository, table: Option<&Name>) -> Result<Vec<String>> {
+    let (all, mut names) = (by_version(repository).await?, Vec::new());
+    for name in &all {
+        let is_fit = match table {
+            _ if !name.contains(PARTIAL) => true,
+            // What is wrong with it is told if it is chosen.
+            Some(table) => {
+                read_manifest(repository, name).await.ok().is_none_or(|it| it.position(table).is_some())
+            }
+            None => false,
+        };
+        names.extend(is_fit.then(|| name.clone()));
+    }
+    Ok(if names.is_empty() { all } else { names })
+}
 
 /// The finished backup of the highest version, since the times in the names are those of any coordinator's clock.
 /// Versions of different clusters say nothing about each other, and so the caller must choose among those.
 pub(crate) async fn newest(
     repository: &Repository,
     address: &str,
+    table: Option<&Name>,
     notices: &mut Vec<String>,
 ) -> Result<String> {
-    let mut names = repository.folders("backups").await?;
-    names.sort_by_key(|name| name.rsplit_once("-v").and_then(|(_, version)| version.parse::<u64>().ok()));
+    let names = candidates(repository, table).await?;
     let origins = stream::iter(names.clone()).map(|name| origin(repository, name));
     let origins: Vec<_> = origins.buffered(REQUESTS_AT_ONCE).try_collect().await?;
     let by_cluster = names.iter().zip(&origins).filter_map(|(name, origin)| match origin {

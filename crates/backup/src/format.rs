@@ -3,23 +3,29 @@
 use std::collections::BTreeMap;
 
 use berth_catalog::{Acl, ColumnSummary, Label, Role};
-use berth_types::{Bucket, Head, Key, Table, Version};
+use berth_types::{Bucket, Head, Key, Name, PUBLIC, Table, Version};
 use serde::{Deserialize, Serialize};
 
 /// Format 1 had neither labels nor markers.
 pub(crate) const FORMAT: u32 = 2;
-/// For a manifest that an earlier build must refuse: it would restore the grants without what limits them.
+/// For a manifest that an earlier build must refuse: it would restore the grants without what limits them, or take
+/// some tables for all.
 pub(crate) const FORMAT_MAX: u32 = 3;
+/// In the name of a backup that is limited to some tables.
+pub(crate) const PARTIAL: &str = "-part";
 /// Of a BLAKE3 hash, in a name.
 const HASH_BYTES: usize = 14;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub format: u32,
     pub cluster: String,
     pub version: Version,
     /// Views too.
     pub tables: Vec<SavedTable>,
+    /// It has only the tables that were named, and their schemas.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
     /// `public` too.
     #[serde(default)]
     pub schemas: Vec<SavedSchema>,
@@ -110,6 +116,26 @@ impl Content {
     }
 }
 
+impl Manifest {
+    /// Their names, if it is limited to some tables.
+    pub fn only_tables(&self) -> Option<Vec<String>> {
+        self.is_partial.then(|| self.tables.iter().map(|table| table.definition.name.clone()).collect())
+    }
+
+    /// Each bucket's folder, with the name of its listing.
+    pub fn listings(&self) -> impl Iterator<Item = (String, &String)> {
+        self.tables.iter().flat_map(|table| {
+            table.listings.iter().map(|(bucket, name)| (format!("{}/{bucket}", table.folder), name))
+        })
+    }
+
+    /// A bare name is in `public`.
+    pub fn position(&self, name: &Name) -> Option<usize> {
+        let wanted = (name.schema.as_deref().unwrap_or(PUBLIC), &*name.table);
+        self.tables.iter().position(|it| (it.definition.schema_name(), it.definition.local_name()) == wanted)
+    }
+}
+
 impl Listing {
     pub fn all_files(&self) -> impl Iterator<Item = &File> {
         self.files.iter().chain(&self.markers).map(|data| &data.file).chain(&self.deletes)
@@ -145,6 +171,12 @@ pub(crate) fn listing_prefix(table: &Table, head: Head) -> String {
     let columns =
         Vec::from_iter(table.columns.iter().map(|it| (it.kind, it.textual, &it.missing, it.is_dropped)));
     format!("{head}{}-", &hash_of(&json(&(FORMAT, columns)))[..16])
+}
+
+/// Whether a backup may have written a file of this name.
+pub(crate) fn is_hashed_name(name: &str) -> bool {
+    let is_hash = |word: &str| word.len() == 2 * HASH_BYTES && word.bytes().all(|it| it.is_ascii_hexdigit());
+    (name.ends_with(".parquet") || name.ends_with(".json")) && name.split(['-', '.']).any(is_hash)
 }
 
 pub(crate) fn is_named_by(name: &str, hash: &str) -> bool {

@@ -17,6 +17,8 @@
 //! | `s3` | which store an address and its options name |
 //! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
+//! | `list`, `prune`, `under_way` | which backups there are, and removing some beside one that is being taken |
+//! | `notes` | which files need not be read again, and which a prune is deleting |
 //! | `agent`, `upload`, `download`, `cut` | a worker's side: the bytes, which pass through no coordinator |
 //!
 //! Invariant: a file is written only after all that it names has been written or checked, and is checked against
@@ -29,16 +31,22 @@ mod cut;
 mod dispatch;
 mod download;
 mod format;
+mod list;
+mod notes;
+mod prune;
 mod repository;
 mod restore;
 pub mod s3;
 mod take;
+mod under_way;
 mod upload;
 
 pub use agent::Agent;
 pub use berth_protocol::backups::Location;
+pub use list::{Listed, list};
+pub use prune::{PRUNES_SINCE_FEATURE_VERSION, Pruned, Pruning, prune};
 pub use restore::{Selection, restore};
-pub use take::take;
+pub use take::{Scope, take};
 
 /// What a backup or a restore has done.
 #[derive(Debug, Default)]

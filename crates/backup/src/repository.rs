@@ -17,6 +17,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::format::{hash_of, hex, is_named_by};
 use crate::s3;
@@ -31,6 +32,14 @@ const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
 pub(crate) struct Repository {
     store: Arc<dyn ObjectStore>,
     address: String,
+}
+
+/// What the store tells of a file. It changes whenever the file is written.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stat {
+    pub bytes: u64,
+    pub modified_ns: i64,
+    tag: Option<String>,
 }
 
 impl Repository {
@@ -51,18 +60,30 @@ impl Repository {
             Arc::new(PrefixStore::new(s3, prefix))
         } else if address.starts_with('/') && options.is_empty() {
             let folder = LocalFileSystem::new_with_prefix(address);
-            Arc::new(folder.map_err(|error| unusable(location, error))?.with_fsync(true))
+            Arc::new(
+                folder
+                    .map_err(|error| unusable(location, error))?
+                    .with_fsync(true)
+                    .with_automatic_cleanup(true),
+            )
         } else {
             return Err(unusable(location, "give an absolute path and no options, or s3://BUCKET/PREFIX"));
         };
         Ok(Repository { store, address: address.trim_end_matches('/').to_owned() })
     }
 
-    /// The files that are directly in `folder`, with their sizes.
-    pub async fn files(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+    /// The files that are directly in `folder`.
+    pub async fn files(&self, folder: &str) -> Result<BTreeMap<String, Stat>> {
         let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
         let files = listed.map_err(|error| self.failure(folder, error))?.objects.into_iter();
-        Ok(files.filter_map(|file| Some((file.location.filename()?.to_owned(), file.size))).collect())
+        let stat = |file: object_store::ObjectMeta| {
+            let modified_ns = file.last_modified.timestamp_nanos_opt().unwrap_or_default();
+            Some((
+                file.location.filename()?.to_owned(),
+                Stat { bytes: file.size, modified_ns, tag: file.e_tag },
+            ))
+        };
+        Ok(files.filter_map(stat).collect())
     }
 
     /// Ascending.
@@ -129,6 +150,20 @@ impl Repository {
     /// It appears whole and durable, or not at all.
     pub async fn put(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
         self.store.put(&path.into(), bytes.into()).await.map(drop).map_err(|error| self.failure(path, error))
+    }
+
+    /// One that is missing is no error.
+    pub async fn delete(&self, paths: impl Into<Vec<String>>) -> Result<()> {
+        let paths = paths.into();
+        let mut outcomes =
+            self.store.delete_stream(futures::stream::iter(paths.clone()).map(|it| Ok(it.into())).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure(&paths[0], error)),
+            }
+        }
+        Ok(())
     }
 
     /// The file appears when the writer is shut down.

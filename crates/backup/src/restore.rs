@@ -45,7 +45,10 @@ pub async fn restore(
     let (repository, mut report) = (Repository::open(location)?, Report::default());
     let backup = match &selection.backup {
         Some(name) => name.clone(),
-        None => newest(&repository, &location.address, &mut report.notices).await?,
+        None => {
+            let table = selection.table.as_ref().map(|(name, _)| name);
+            newest(&repository, &location.address, table, &mut report.notices).await?
+        }
     };
     let restoration =
         Restoration { catalog, network, location, backup: &backup, stragglers: Stragglers::default() };
@@ -253,8 +256,7 @@ fn retype_views_sources(tables: &mut [SavedTable]) {
 fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -> Result<Vec<SavedTable>> {
     let Some((name, new_name)) = &selection.table else { return Ok(manifest.tables) };
     let schema = name.schema.as_deref().unwrap_or(PUBLIC);
-    let is_named = |it: &Table| (it.schema_name(), it.local_name()) == (schema, &name.table);
-    let found = manifest.tables.iter().position(|saved| is_named(&saved.definition));
+    let found = manifest.position(name);
     let found = found.ok_or_else(|| Code::UndefinedTable.error(format!("it has no table \"{name}\"")))?;
     let mut saved = manifest.tables.remove(found);
     saved.definition.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);

@@ -1,33 +1,84 @@
 //! Takes a backup: pins a version, has the workers copy its buckets, and then writes the manifest.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
 use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
-use berth_types::{Bucket, Head, PUBLIC, Result, TableState};
+use berth_types::{Bucket, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
 
-use crate::Report;
 use crate::dispatch::{Dispatch, Need, Stragglers};
-use crate::format::{FORMAT, FORMAT_MAX, Manifest, SavedSchema, SavedTable, hash_of, json};
+use crate::format::{FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTable, hash_of, json};
 use crate::repository::Repository;
+use crate::{Report, under_way};
+
+/// What a backup is to do.
+pub struct Scope<'a> {
+    /// Everything, if there are none.
+    pub tables: &'a [Name],
+    pub search_path: &'a SearchPath,
+    /// Whether it reads the files again that earlier backups have verified.
+    pub verifies: bool,
+}
+
+impl Scope<'_> {
+    /// In the order of their names.
+    fn tables_in<'a>(&self, snapshot: &'a Snapshot) -> Result<Vec<&'a Arc<TableState>>> {
+        let is_lasting = |state: &&Arc<TableState>| !state.table.is_temporary() && !state.table.is_system();
+        if self.tables.is_empty() {
+            return Ok(snapshot.tables.values().filter(is_lasting).collect());
+        }
+        let find = |name: &Name| {
+            let state = self.search_path.find(name, &snapshot.tables).filter(is_lasting);
+            state.map(|state| (&state.table.name, state)).ok_or_else(|| name.missing(RelationKind::Table))
+        };
+        Ok(self.tables.iter().map(find).collect::<Result<BTreeMap<_, _>>>()?.into_values().collect())
+    }
+}
 
 /// Dropping the future leaves an unfinished backup, whose files the next one need not copy.
-pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> Result<Report> {
+pub async fn take(
+    catalog: &Catalog,
+    network: &Network,
+    location: &Location,
+    scope: Scope<'_>,
+) -> Result<Report> {
     let repository = Repository::create(location)?;
     catalog.latest().await?;
     let snapshot = catalog.pin().await?;
-    let name = format!("{}-v{}", chrono::Utc::now().format("%Y%m%dT%H%M%S%.3fZ"), snapshot.version);
+    scope.tables_in(&snapshot)?;
+    let (time, part) = (
+        chrono::Utc::now().format("%Y%m%dT%H%M%S%.3fZ").to_string(),
+        scope.tables.first().map_or("", |_| PARTIAL),
+    );
+    let name = format!("{time}{part}-v{}", snapshot.version);
+    under_way::sign(&repository, &name).await?;
     repository.put(&format!("backups/{name}/begun"), snapshot.cluster.to_string().into()).await?;
     tracing::info!(backup = name, to = location.address, "began a backup");
+    tokio::select! {
+        report = copy((catalog, network), &snapshot, (&repository, location), name.clone(), scope) => report,
+        never = under_way::keep_signing(&repository, &name) => match never {},
+    }
+}
 
+async fn copy(
+    (catalog, network): (&Catalog, &Network),
+    snapshot: &Snapshot,
+    (repository, location): (&Repository, &Location),
+    name: String,
+    scope: Scope<'_>,
+) -> Result<Report> {
     let (mut tables, mut report) = (Vec::new(), Report::default());
     let stragglers = &Stragglers::default();
-    for state in snapshot.users_tables().filter(|state| !state.table.is_temporary()) {
-        let (table, mut saved) = (&*state.table, described(&snapshot, state));
+    for state in scope.tables_in(snapshot)? {
+        let (table, mut saved) = (&*state.table, described(snapshot, state));
         let head = |bucket: Bucket| state.buckets[bucket as usize].head;
         let call = |to, buckets: &[Bucket]| {
             let (location, backup, folder) = (location.clone(), name.clone(), saved.folder.clone());
             let job = Job { to, location, backup, table: table.clone(), folder };
-            BackUp { job, heads: buckets.iter().map(|&bucket| (bucket, head(bucket))).collect() }
+            let heads = buckets.iter().map(|&bucket| (bucket, head(bucket))).collect();
+            BackUp { job, heads, verifies: scope.verifies }
         };
         let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter, stragglers };
         let copied = dispatch.run((0..table.buckets()).filter(|&bucket| head(bucket) != Head::EMPTY), call);
@@ -43,10 +94,11 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
         tables.push(saved);
     }
 
-    let manifest = json(&manifest(&snapshot, tables));
+    let manifest = manifest(snapshot, tables);
+    let manifest = json(&if scope.tables.is_empty() { manifest } else { partial(manifest) });
     let hash = hash_of(&manifest);
     repository.put(&format!("backups/{name}/manifest.json"), manifest).await?;
-    repository.put(&format!("backups/{name}/finished"), hash.into()).await?;
+    under_way::finish(repository, &name, hash).await?;
     tracing::info!(backup = name, report.copied_bytes, "finished a backup");
     Ok(Report { backup: name, ..report })
 }
@@ -67,6 +119,7 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         places: snapshot.access.places.clone(),
         cluster: snapshot.cluster.to_string(),
         version: snapshot.version,
+        is_partial: false,
         tables,
         schemas: schemas.map(saved).collect(),
         roles: snapshot.access.roles.clone(),
@@ -74,6 +127,20 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         role_settings: snapshot.access.settings.clone(),
         database_acl: snapshot.access.acl(&Object::Database).clone(),
         labels: snapshot.labels(),
+    }
+}
+
+/// An earlier build must refuse it, or that would take it for a backup of everything.
+fn partial(Manifest { cluster, version, tables, mut schemas, .. }: Manifest) -> Manifest {
+    schemas.retain(|schema| tables.iter().any(|table| table.definition.schema_name() == schema.name));
+    Manifest {
+        format: FORMAT_MAX,
+        is_partial: true,
+        cluster,
+        version,
+        tables,
+        schemas,
+        ..Manifest::default()
     }
 }
 

@@ -4,7 +4,7 @@
 //! tail's and those of files too small for Parquet, are written as new files, and so are its markers. The listing comes
 //! last.
 //!
-//! A file counts as there only once this backup has read it, and found that it matches its name.
+//! A file counts as there only once a backup has written it or found that it matches its name, and it has not changed since.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -26,7 +26,8 @@ use tokio::task::spawn_blocking;
 
 use crate::allowance::Allowance;
 use crate::format::{Content, DataFile, File, Listing, hash_of, hex, json, listing_prefix, parquet_name};
-use crate::repository::Repository;
+use crate::notes::{Notes, verified_path};
+use crate::repository::{Repository, Stat};
 
 const READ_BYTES: u64 = 1 << 20;
 /// As Arrow. A new file is held in memory until it is whole, since its name is its hash.
@@ -43,6 +44,7 @@ pub(crate) struct Upload {
     pub job: Job,
     pub until: Instant,
     pub pace: Pace,
+    pub verifies: bool,
 }
 
 /// Spreads the bytes of all of a worker's uploads over time. A low priority alone leaves a backup every idle moment, and
@@ -92,7 +94,8 @@ impl Findings {
 struct Folder<'a> {
     repository: &'a Repository,
     path: String,
-    present: BTreeMap<String, u64>,
+    present: BTreeMap<String, Stat>,
+    notes: Notes,
     found: Soundness,
     until: Instant,
     copied_bytes: u64,
@@ -114,12 +117,18 @@ impl Upload {
             return Ok(Progress { copied_bytes, checked_bytes, done: None });
         }
         let path = format!("{}/{bucket}", self.job.folder);
-        let (present, key) = (repository.files(&path).await?, (self.job.backup.clone(), path.clone()));
+        let mut notes = Notes::read(repository, &path).await?;
+        let (mut present, key) = (repository.files(&path).await?, (self.job.backup.clone(), path.clone()));
+        present.retain(|name, _| !notes.doomed.contains(name));
+        notes.verified.retain(|_, _| !self.verifies);
+        notes.forget_outdated(&present);
         let found = self.findings.take(&key);
-        let mut folder = Folder { repository, path, present, found, until, copied_bytes, checked_bytes };
+        let mut folder =
+            Folder { repository, path, present, notes, found, until, copied_bytes, checked_bytes };
         let listed = self.listing(bucket, head, &mut folder).await;
-        if !matches!(listed, Ok(Some(_))) {
-            self.findings.keep(key, folder.found);
+        match listed {
+            Ok(Some(_)) => folder.note_findings().await?,
+            _ => self.findings.keep(key, folder.found),
         }
         let done = listed?.map(|(name, listing)| BackedUp {
             listing: name,
@@ -158,7 +167,7 @@ impl Upload {
         }
         let Some(listing) = self.copy(bucket, head, folder).await? else { return Ok(None) };
         let bytes = json(&listing);
-        let name = format!("{prefix}{}.json", hash_of(&bytes));
+        let name = folder.notes.free_name(format!("{prefix}{}.json", hash_of(&bytes)));
         folder.copied_bytes += bytes.len() as u64;
         self.repository.put(&folder.path_of(&name), bytes).await?;
         Ok(Some((name, listing)))
@@ -178,8 +187,8 @@ impl Upload {
                 others.push(part.clone());
                 continue;
             };
-            let file =
-                File { name: parquet_name(&hex(&sealed.hash), sealed.twin.into()), bytes: sealed.length };
+            let name = folder.notes.free_name(parquet_name(&hex(&sealed.hash), sealed.twin.into()));
+            let file = File { name, bytes: sealed.length };
             if folder.must_pause_before(&file) {
                 return Ok(None);
             }
@@ -275,12 +284,17 @@ impl Folder<'_> {
     /// Whether the call's time is up, and `file` would take more. Every call does something.
     fn must_pause_before(&self, file: &File) -> bool {
         let has_worked = self.copied_bytes + self.checked_bytes > 0;
-        has_worked && Instant::now() > self.until && self.found.get(&file.name) != Some(&true)
+        let is_known =
+            self.found.get(&file.name) == Some(&true) || self.notes.verified.contains_key(&file.name);
+        has_worked && Instant::now() > self.until && !is_known
     }
 
     async fn has(&mut self, file: &File) -> Result<bool> {
-        if self.present.get(&file.name) != Some(&file.bytes) {
+        if self.present.get(&file.name).is_none_or(|stat| stat.bytes != file.bytes) {
             return Ok(false);
+        }
+        if self.notes.verified.contains_key(&file.name) {
+            return Ok(true);
         }
         if !self.found.contains_key(&file.name) {
             let path = self.path_of(&file.name);
@@ -294,6 +308,19 @@ impl Folder<'_> {
         Ok(self.found[&file.name])
     }
 
+    /// So that the next backup need not read them.
+    async fn note_findings(&mut self) -> Result<()> {
+        if self.found.is_empty() {
+            return Ok(());
+        }
+        for (name, stat) in self.repository.files(&self.path).await? {
+            if self.found.get(&name) == Some(&true) {
+                self.notes.vouch_for(name, stat);
+            }
+        }
+        self.repository.put(&verified_path(&self.path), json(&self.notes.verified)).await
+    }
+
     fn note_copy(&mut self, file: &File) {
         self.found.insert(file.name.clone(), true);
         self.copied_bytes += file.bytes;
@@ -302,7 +329,7 @@ impl Folder<'_> {
     async fn add(&mut self, bytes: Vec<u8>, listing: &Listing) -> Result<File> {
         let hash = hash_of(&bytes);
         let twin = listing.all_files().filter(|file| file.name.starts_with(&hash)).count();
-        let file = File { name: parquet_name(&hash, twin), bytes: bytes.len() as u64 };
+        let file = File { name: self.notes.free_name(parquet_name(&hash, twin)), bytes: bytes.len() as u64 };
         if !self.has(&file).await? {
             self.repository.put(&self.path_of(&file.name), bytes).await?;
             self.note_copy(&file);

@@ -38,12 +38,16 @@ enum Command {
     Load(client::load::Args),
     /// Copy one version of everything to a folder or to S3, while the cluster runs
     Backup(client::backup::BackupArgs),
+    /// List the backups in a folder or on S3
+    Backups(client::backup::ListArgs),
+    /// Remove old backups, and the files that no other backup has
+    Prune(client::backup::PruneArgs),
     /// Fill a running cluster from a backup, or bring one table back
     Restore(client::backup::RestoreArgs),
     /// Run a fragmented plan
     Submit(client::submit::Args),
     /// Run one coordinator
-    Coordinator(node::coordinator::Args),
+    Coordinator(Box<node::coordinator::Args>),
     /// Run one worker
     Worker(node::worker::Args),
     /// Run one etcd member, keeping it from voting with an old or empty disk
@@ -75,9 +79,11 @@ fn run() -> Result<()> {
         Command::Status(args) => block_on(status::run(args)),
         Command::Load(args) => block_on(client::load::run(args)),
         Command::Backup(args) => block_on(client::backup::backup(args)),
+        Command::Backups(args) => block_on(client::backup::list(args)),
+        Command::Prune(args) => block_on(client::backup::prune(args)),
         Command::Restore(args) => block_on(client::backup::restore(args)),
         Command::Submit(args) => block_on(client::submit::run(args)),
-        Command::Coordinator(args) => node::coordinator::run(args),
+        Command::Coordinator(args) => node::coordinator::run(*args),
         Command::Worker(args) => block_on(node::worker::run(args)),
         Command::Catalog(args) => block_on(etcd::run(args)),
         Command::Credentials(args) => credentials::run(args),

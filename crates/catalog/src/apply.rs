@@ -32,6 +32,7 @@ impl Snapshot {
 
     pub(crate) fn into_next(mut self, change: &Change) -> Result<Snapshot> {
         self.version.0 += 1;
+        let before = self.prepare_images(change);
         match change {
             Change::Batch(changes) => {
                 self.version.0 -= 1;
@@ -89,9 +90,11 @@ impl Snapshot {
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
             Change::RaiseFeatureVersion(version) => self.raise_feature_version(*version)?,
             Change::Purge(tables) => tables.iter().for_each(|&table| self.purge(table)),
+            Change::Saved(change) => self.change_saved(change)?,
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
         self.drop_abandoned_drafts();
+        before.iter().for_each(|before| self.make_images(before, change));
         Ok(self)
     }
 

@@ -172,6 +172,12 @@ impl Catalog {
         Ok(Pinned { snapshot, guard: Arc::new(guard) })
     }
 
+    /// The cached version, with the tables of a saved one.
+    pub fn pin_as_of(&self, saved: &crate::SavedVersion, reader: crate::Reader) -> Result<Pinned> {
+        let (newest, guard) = self.shared.pins.take(&self.shared.log);
+        Ok(Pinned { snapshot: Arc::new(newest.as_of(saved, reader)?), guard: Arc::new(guard) })
+    }
+
     /// The same version, with the drafts that were made since. A transaction that reads an old version still sees the
     /// tables that it creates.
     pub fn with_new_drafts(&self, pinned: &Pinned) -> Pinned {
@@ -412,6 +418,14 @@ impl Shared {
 }
 
 impl Pinned {
+    /// In which one of its tables is read by a later definition.
+    pub fn redefining(mut self, table: &Arc<berth_types::Table>) -> Pinned {
+        let state = Arc::make_mut(&mut Arc::make_mut(&mut self.snapshot).tables[&table.name]);
+        state.table = table.clone();
+        state.columns.resize(table.columns.len(), Default::default());
+        self
+    }
+
     /// Keeps the version pinned, without the memory of its snapshot.
     pub fn guard(&self) -> Arc<VersionGuard> {
         self.guard.clone()

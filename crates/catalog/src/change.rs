@@ -99,6 +99,7 @@ pub enum Change {
     Settle(Vec<TableId>),
     /// Changes that make one version together. Each follows the one before it.
     Batch(Vec<Change>),
+    Saved(crate::SavedChange),
 }
 
 /// One bucket of a table that a loss had created.
@@ -156,6 +157,11 @@ pub enum Edit {
     },
     /// From a backup. They count as this commit's.
     Labels(Vec<Label>),
+    /// Saves the version before its commit.
+    Save {
+        cause: crate::Cause,
+        unix_us: i64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ impl Snapshot {
     /// of that name which another has committed meanwhile, but [not from views](Self::check_not_read).
     pub fn as_edited(self: &Arc<Self>, edits: &[Edit]) -> Result<Arc<Snapshot>> {
         let mut view = self.clone();
+        // They come after any saved version.
+        let edits = if self.refusals.is_some() { &[] } else { edits };
         for edit in edits {
             match *edit {
                 Edit::Publish(id) => {
@@ -63,7 +65,7 @@ impl Snapshot {
                     view.check_definition(old)?;
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
                 }
-                Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) => {}
+                Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) | Edit::Save { .. } => {}
                 Edit::Undrop(ref table) => {
                     // Or newer rows would be read by an older definition.
                     if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
@@ -168,7 +170,7 @@ impl Snapshot {
                 self.restore_labels(labels);
                 Ok(())
             }
-            Edit::Unchanged { .. } => Ok(()),
+            Edit::Unchanged { .. } | Edit::Save { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
             Edit::Schema { ref name, ref edit } => self.edit_schema(name, edit),
         }
@@ -239,6 +241,9 @@ impl Snapshot {
     /// This version, to check a query of the `older` one by. GRANT and REVOKE reach a table that has been truncated
     /// since only under its newest id, so that one's grants count.
     pub fn with_grants_for(mut self: Arc<Self>, older: &Snapshot) -> Arc<Snapshot> {
+        if older.refusals.is_some() {
+            return Arc::new(self.with_grants_as_of(older));
+        }
         let newest = self.clone();
         let changed = newest.tables_changed_since(older).into_iter().filter_map(|id| older.visible_table(id));
         for Table { id, group, name, .. } in changed.map(|state| &*state.table) {
@@ -331,6 +336,8 @@ impl Snapshot {
             replaces: Vec::new(),
             deleted_since_s: None,
             purges: 0,
+            purging_since_s: None,
+            late_purges: 0,
             history: History::new(vec![Head::EMPTY; buckets as usize]),
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
             seals: Arc::default(),

@@ -10,12 +10,13 @@ use crate::Snapshot;
 
 impl Snapshot {
     /// Ascending: the tables that only one of the two retains, and those whose definitions, rows, seals, purges, watermark
-    /// heads or bucket maps may differ. It compares pointers, so after a checkpoint has been loaded that is all of them.
+    /// heads, images or bucket maps may differ. It compares pointers, so after a checkpoint has been loaded that is all of them.
     pub fn tables_changed_since(&self, other: &Snapshot) -> Vec<TableId> {
         let mut tables = differing(&self.retained, &other.retained);
         tables.extend(
             differing(&self.groups, &other.groups).into_iter().flat_map(|group| self.retained_in(group)),
         );
+        tables.extend(differing(&self.saved.pasts, &other.saved.pasts));
         tables.sort_unstable();
         tables.dedup();
         tables

@@ -24,6 +24,7 @@ impl Snapshot {
             Change::Adopt { .. } | Change::EnterFound { .. } | Change::Settle(_) => {
                 self.check_feature_version(crate::survivors::SINCE_FEATURE_VERSION)
             }
+            Change::Saved(_) => self.check_feature_version(crate::SNAPSHOTS_SINCE_FEATURE_VERSION),
             _ => Ok(()),
         }
     }
@@ -70,6 +71,7 @@ fn needed_by_edit(edit: &Edit) -> u32 {
     match edit {
         Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
+        Edit::Save { .. } => crate::SNAPSHOTS_SINCE_FEATURE_VERSION,
         Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
         Edit::Labels(labels) if labels.iter().any(|label| label.3.is_some()) => {
             crate::labelled::TABLES_SINCE_FEATURE_VERSION

@@ -16,6 +16,7 @@
 //! | `premises`, `features` | what a commit asks of the version that it follows |
 //! | `names` | the names that tables and indexes share |
 //! | `recycle_bin` | dropped tables that can be brought back |
+//! | `saved`, `images`, `as_of` | saved versions, which SQL calls snapshots |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
 //! | `eras`, `survivors`, `lost_and_found` | going on after an operator has accepted a loss |
@@ -29,6 +30,7 @@
 mod access;
 mod appender;
 mod apply;
+mod as_of;
 mod audit;
 mod batch;
 mod catalog;
@@ -41,6 +43,7 @@ mod features;
 mod format;
 mod grants;
 mod history;
+mod images;
 mod inquiry;
 mod labelled;
 mod labels;
@@ -60,6 +63,7 @@ mod resource_groups;
 mod rights;
 mod room;
 mod sample;
+mod saved;
 mod schemas;
 mod seals;
 mod sessions;
@@ -79,6 +83,7 @@ pub use access::{
     RoleChange, RoleSettings,
 };
 pub use appender::Condition;
+pub use as_of::Reader;
 pub use audit::whole_version;
 pub use batch::Batch;
 pub use catalog::{Catalog, Pinned, coordinators_in};
@@ -97,6 +102,7 @@ pub use publisher::CasOutcome;
 pub use resource_groups::RESOURCE_GROUP;
 pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
+pub use saved::{Cause, Image, SNAPSHOTS_SINCE_FEATURE_VERSION, SavedChange, SavedVersion};
 pub use sessions::{Presence, Reach, SessionId, SessionList};
 pub use site::KeepersConfig;
 pub use snapshot::{

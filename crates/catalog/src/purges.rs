@@ -47,7 +47,10 @@ impl Snapshot {
         }
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
         let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
-        retained.deleted_since_s = None;
+        let since_s = retained.deleted_since_s.take();
+        if self.feature_version >= crate::SNAPSHOTS_SINCE_FEATURE_VERSION {
+            retained.purging_since_s = retained.purging_since_s.or(since_s);
+        }
         let seals = Arc::make_mut(&mut retained.seals);
         seals.resize(state.buckets.len(), SealState::default());
         for (seal, bucket) in seals.iter_mut().zip(&state.buckets) {

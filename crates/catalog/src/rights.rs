@@ -285,6 +285,8 @@ impl Rights<'_> {
             // CREATE TABLE AS may copy its new table into a better layout.
             Edit::Replace { old, .. } if statement.contains(&Edit::Publish(old.id)) => Ok(()),
             Edit::Replace { old, .. } => self.check_table(old, Privileges::TRUNCATE),
+            // It comes with the edit that it guards against.
+            Edit::Save { .. } => Ok(()),
             // Only an admin's RESTORE makes one.
             Edit::Labels(_) => Ok(()),
             // A session can name no temporary schema but its own.

@@ -70,7 +70,8 @@ impl Snapshot {
         state.rows = state.buckets.iter().map(|bucket| bucket.rows).sum();
         state.bytes = state.buckets.iter().map(|bucket| bucket.bytes).sum();
         if was_purging && self.buckets_to_purge(table) == 0 {
-            self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained").purges += 1;
+            let retained = Arc::make_mut(&mut self.retained[&table]);
+            (retained.purges, retained.purging_since_s) = (retained.purges + 1, None);
         }
         Ok(())
     }

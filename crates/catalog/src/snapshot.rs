@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::History;
 use crate::labels::{Labels, WeakLabels};
 use crate::lineage::Lineage;
+use crate::saved::{Image, Refusals, Saved};
 use crate::{ColumnSummary, Find, LockRequest, PendingMove, SessionId};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -66,6 +67,10 @@ pub struct Snapshot {
     pub(crate) era_follows: Option<Version>,
     #[serde(default, skip_serializing_if = "Lineage::is_empty")]
     pub(crate) lineage: Lineage,
+    #[serde(default, skip_serializing_if = "Saved::is_unused")]
+    pub(crate) saved: Saved,
+    #[serde(skip)]
+    pub(crate) refusals: Option<Refusals>,
 }
 
 /// Versions that an operator gave up.
@@ -140,6 +145,12 @@ pub(crate) struct Retained {
     pub deleted_since_s: Option<u64>,
     #[serde(default)]
     pub purges: u32,
+    /// What `deleted_since_s` was when the purge under way began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purging_since_s: Option<u64>,
+    /// See [`Snapshot::late_purges`].
+    #[serde(default)]
+    pub late_purges: u32,
     pub history: History,
     /// By bucket. Empty until its first seal.
     #[serde(default)]
@@ -290,7 +301,13 @@ impl Snapshot {
 
     /// The dropped tables that are retained only for queries, each with the versions that have it.
     pub fn dropped_tables(&self) -> impl Iterator<Item = (TableId, Range<Version>)> {
-        self.retained.iter().filter_map(|(&id, table)| Some((id, table.since..table.discarded_at()?)))
+        let all =
+            self.retained.iter().filter_map(|(&id, table)| Some((id, table.since..table.discarded_at()?)));
+        all.filter(|(id, _)| !self.has_saved_rows(*id))
+    }
+
+    pub(crate) fn has_saved_rows(&self, id: TableId) -> bool {
+        self.saved.pasts.get(&id).is_some_and(|past| past.images.iter().any(Image::has_rows))
     }
 
     /// All that is known of a table's columns.
@@ -303,9 +320,10 @@ impl Snapshot {
         self.retained_in(group).filter_map(|id| self.visible_table(id))
     }
 
-    /// Those whose rows must move with the group's buckets: visible ones, drafts and recycled ones.
+    /// Those whose rows must move with the group's buckets: visible ones, drafts, recycled ones and those of saved versions.
     pub fn kept_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
-        let recycled = |id| self.retained_table(id).filter(|_| self.is_recycled(id));
+        let recycled =
+            |id| self.retained_table(id).filter(|_| self.is_recycled(id) || self.has_saved_rows(id));
         self.retained_in(group).filter_map(move |id| self.table(id).or_else(|| recycled(id)))
     }
 

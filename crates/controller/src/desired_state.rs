@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use berth_catalog::{Catalog, Snapshot};
+use berth_catalog::{Catalog, Image, Snapshot};
 use berth_protocol::members::{
     Definitions, DesiredReplica, DesiredState, DesiredTable, Fences, Losses, Rest,
 };
-use berth_types::{Bucket, Code, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
+use berth_protocol::snapshots::DesiredImage;
+use berth_types::{Bucket, Code, Head, Incarnation, Layout, ReplicaKey, Result, Table, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -52,7 +53,12 @@ impl Changes {
     fn follow(&mut self, snapshot: Arc<Snapshot>) {
         for id in snapshot.tables_changed_since(&self.snapshot) {
             self.number += 1;
-            let definition = |at: &Snapshot| at.retained_table(id).map(|state| Arc::as_ptr(&state.table));
+            let definition = |at: &Snapshot| {
+                let (table, images) = (&at.retained_table(id)?.table, at.images_of(id));
+                // A worker is sent the heads of its own buckets alone.
+                let images = images.first().map(|_| (images.as_ptr(), Arc::as_ptr(&at.groups[&table.group])));
+                Some((Arc::as_ptr(table), images))
+            };
             let changed = self.tables.entry(id).or_default();
             if definition(&snapshot) != definition(&self.snapshot) {
                 changed.definition = self.number;
@@ -85,16 +91,28 @@ fn desired_table(
         watermark: watermark_heads[bucket as usize],
         seals: snapshot.seal_state(id, bucket).seals(),
     };
+    let buckets = Vec::from_iter(snapshot.groups[&state.table.group].buckets_of(worker));
+    let image = |image: &Image| {
+        let head = |&bucket: &Bucket| {
+            let generation = image.generations.get(bucket as usize).copied().unwrap_or(0);
+            (bucket, image.state.buckets[bucket as usize].head, generation)
+        };
+        let read = if state.table.layout == Layout::Replicated { &[0][..] } else { &buckets };
+        let heads = read.iter().map(head).filter(|(_, head, _)| *head != Head::EMPTY).collect();
+        DesiredImage { numbers: image.numbers.clone(), heads }
+    };
+    let is_only_saved = snapshot.is_only_saved(id);
     // Workers sweep the last of a dropped table's rows only if it has had a purge.
     let owed_purges = snapshot.is_truncated_unpurged(id).into();
     Some(DesiredTable {
         table: if is_left_out { Table { id, ..Table::default() } } else { Table::clone(&state.table) },
-        images: Arc::default(),
-        is_only_saved: false,
-        late_purges: 0,
+        images: snapshot.images_of(id).iter().filter(|it| it.has_rows() && !is_left_out).map(image).collect(),
+        is_only_saved,
+        late_purges: snapshot.late_purges(id),
         is_left_out,
-        purges: snapshot.purges(id).max(owed_purges),
-        replicas: snapshot.groups[&state.table.group].buckets_of(worker).map(replica).collect(),
+        // All that was made from a table goes when only snapshots are left with it, and the rest when they let go.
+        purges: (snapshot.purges(id) + u32::from(is_only_saved)).max(owed_purges),
+        replicas: buckets.iter().copied().map(replica).collect(),
     })
 }
 
@@ -181,7 +199,7 @@ pub(crate) async fn locate(catalog: &Catalog, keys: &[ReplicaKey]) -> Result<Vec
 #[cfg(test)]
 mod tests {
     use berth_catalog::{Change, Commit, Edit, PendingMove, SessionId, WaiterId};
-    use berth_types::{CommitId, Head};
+    use berth_types::CommitId;
 
     use super::*;
     use crate::fixture::{GROUP, cluster, create_table, join};

@@ -21,6 +21,7 @@ mod sealing;
 mod setbacks;
 #[cfg(test)]
 mod simulation;
+mod snapshots;
 mod survivors;
 
 use std::sync::Arc;
@@ -53,6 +54,10 @@ pub struct Config {
     pub purge_after: Duration,
     /// How long a dropped table can be brought back.
     pub keep_dropped: Duration,
+    /// Zero for no periodic snapshots.
+    pub snapshot_every: Duration,
+    /// How long a snapshot stays that nobody has named.
+    pub keep_snapshots: Duration,
 }
 
 impl Default for Config {
@@ -65,6 +70,8 @@ impl Default for Config {
             seal_after: Duration::from_secs(3600),
             purge_after: Duration::from_secs(7 * 24 * 3600),
             keep_dropped: Duration::from_secs(24 * 3600),
+            snapshot_every: Duration::from_secs(3600),
+            keep_snapshots: Duration::from_secs(24 * 3600),
         }
     }
 }
@@ -135,6 +142,7 @@ impl Controller {
             self.clock.clone().keep_setting(),
             self.collect_garbage(),
             self.tend_keepers(),
+            self.tend_snapshots(),
             self.watch_workers(),
             self.adopt_survivors(),
             self.search_after_losses(),

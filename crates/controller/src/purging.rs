@@ -1,8 +1,8 @@
 //! Begins the purges that are due, and those that VACUUM asks for. Sealing carries them out.
 
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use berth_catalog::{Change, Snapshot};
+use berth_catalog::{Change, SNAPSHOTS_SINCE_FEATURE_VERSION, SavedChange, Snapshot};
 use berth_types::{Code, Result, TableId};
 use tokio::time::sleep;
 
@@ -14,15 +14,23 @@ const STALL_MAX: Duration = Duration::from_secs(1800);
 /// A delete that is dated further ahead was dated by a wrong clock.
 const SKEW_MAX: Duration = Duration::from_secs(60);
 
+/// Whether a delete is that old.
+pub(crate) fn has_passed(wait: Duration, since_s: u64, now: SystemTime) -> bool {
+    let since = UNIX_EPOCH + Duration::from_secs(since_s);
+    since > now + SKEW_MAX || now.duration_since(since).is_ok_and(|age| age >= wait)
+}
+
 impl Controller {
     /// Deletes whose age is not known are purged at once, since an early purge does no harm.
     pub(crate) async fn begin_due_purges(&self) -> Result<()> {
         let Some(now) = self.clock.earliest() else { return Ok(()) };
         for table in self.catalog.cached().tables.values().map(|state| state.table.id) {
             let beginning = |snapshot: &Snapshot| {
-                let since = UNIX_EPOCH + Duration::from_secs(snapshot.deleted_since_s(table)?);
-                let is_old = since > now + SKEW_MAX
-                    || now.duration_since(since).is_ok_and(|age| age >= self.config.purge_after);
+                // Sooner, so that the snapshots from before it have had their time when the rows must be gone.
+                let lead = self.config.keep_snapshots.min(self.config.purge_after / 2);
+                let lead = if snapshot.saved_versions().is_empty() { Duration::ZERO } else { lead };
+                let is_old =
+                    has_passed(self.config.purge_after - lead, snapshot.deleted_since_s(table)?, now);
                 let is_due = is_old && snapshot.buckets_to_purge(table) == 0;
                 (is_due && snapshot.visible_table(table).is_some()).then_some(Change::BeginPurge(table))
             };
@@ -35,8 +43,12 @@ impl Controller {
     /// the purges go on.
     pub async fn vacuum(&self, tables: &[TableId]) -> Result<()> {
         for &table in tables {
-            let beginning =
-                |snapshot: &Snapshot| Ok(snapshot.visible_table(table).map(|_| Change::BeginPurge(table)));
+            let beginning = |snapshot: &Snapshot| {
+                Ok(snapshot.visible_table(table).map(|_| match snapshot.feature_version {
+                    SNAPSHOTS_SINCE_FEATURE_VERSION.. => Change::Saved(SavedChange::Vacuum(table)),
+                    _ => Change::BeginPurge(table),
+                }))
+            };
             self.catalog.change(beginning).await?;
         }
         let (mut least, mut progressed_at) = (usize::MAX, Instant::now());

@@ -3,6 +3,7 @@
 
 mod admission;
 mod advice;
+mod as_of;
 mod callers;
 mod client_memory;
 mod coalescing;
@@ -43,6 +44,7 @@ mod shape;
 mod shares;
 mod site;
 mod siting;
+mod snapshots;
 mod statistics;
 mod summaries;
 mod system;
@@ -52,6 +54,7 @@ mod workers;
 mod writing;
 
 pub use advice::Advice;
+pub use as_of::{AS_OF, AsOf};
 pub use berth_planner::Description;
 pub use berth_scheduler::admission::{AdmissionLimits, ResourceGroup};
 pub use client_memory::{Charge, Quota};

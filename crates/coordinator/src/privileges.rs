@@ -159,6 +159,11 @@ fn check_under_policies(
     read: &Snapshot,
     newest: &Snapshot,
 ) -> Result<()> {
+    // Its old rows would give rights that have been taken away.
+    if let Some(key) = planned.rules.sources().next().filter(|_| request.settings.as_of.is_some()) {
+        return Err(Code::Forbidden
+            .error(format!("permission denied to read a snapshot under a policy that reads \"{key}\"")));
+    }
     // Today's policy names its tables by today's keys.
     let is_another =
         |key: &&str| read.tables.get(*key).is_some_and(|then| !newest.has_unchanged(&then.table));

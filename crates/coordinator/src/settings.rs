@@ -1,4 +1,4 @@
-//! What a session can set. All but the timeout, the resource group, the memory limit and the cache's switch are baselines and overrides for tests.
+//! What a session can set. All but the timeout, the resource group, the snapshot, the memory limit and the cache's switch are baselines and overrides for tests.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_types::{Code, DEFAULT_GROUP, Error, Result, SearchPath};
 
-use crate::{Site, StatementFiles};
+use crate::{AS_OF, AsOf, Site, StatementFiles};
 
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
@@ -20,6 +20,8 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     /// None means that of the session's role.
     pub resource_group: Option<Arc<str>>,
+    /// The snapshot that the session reads.
+    pub as_of: Option<AsOf>,
     pub(crate) planner: berth_planner::Options,
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
@@ -66,6 +68,14 @@ const ALL: &[Setting] = &[
             berth_catalog::check_name_size(value).map(|()| all.resource_group = Some(value.into()))
         },
         show: |all| all.resource_group.as_deref().unwrap_or(DEFAULT_GROUP).into(),
+    },
+    Setting {
+        name: AS_OF,
+        set: |all, value| {
+            berth_catalog::check_name_size(value)
+                .map(|()| all.as_of = (!value.is_empty()).then(|| AsOf::new(value)))
+        },
+        show: |all| all.as_of.as_ref().map_or("", |as_of| &as_of.text).into(),
     },
     Setting {
         name: "berth.query_memory",
@@ -219,7 +229,7 @@ impl Settings {
 
     /// An override can make a query cost forty times as much, so only admins may set one.
     pub fn is_override(name: &str) -> bool {
-        !["berth.query_memory", "berth.query_cache", "berth.view_rewrite"].contains(&name)
+        ![AS_OF, "berth.query_memory", "berth.query_cache", "berth.view_rewrite"].contains(&name)
             && name.starts_with("berth.")
     }
 
@@ -229,6 +239,7 @@ impl Settings {
         let Settings {
             statement_timeout: _,
             resource_group: _,
+            as_of: _,
             planner: _,
             writes_on_workers: _,
             placement,
@@ -289,8 +300,14 @@ impl Settings {
         self
     }
 
+    /// For one statement.
     pub fn at(mut self, times: Option<Times>) -> Settings {
         self.planner.times = times;
+        // Summaries, rollups and read replicas follow the newest rows.
+        if self.as_of.is_some() {
+            (self.planner.query_cache, self.planner.view_rewrite) = (false, false);
+            self.placement.uses_read_replicas = false;
+        }
         self
     }
 

@@ -49,12 +49,13 @@ impl Coordinator {
     pub(crate) async fn planned(&self, request: &Request, snapshot: Arc<Snapshot>) -> Result<Arc<Planned>> {
         let planned = match &request.site {
             Site::Copy { from, .. } => {
-                snapshot.check_definition(from)?;
+                snapshot.check_readable(from).and(snapshot.check_definition(from))?;
                 let graph = graph::of_stored_rows(&snapshot.tables[&from.name])?;
                 Arc::new(self.plans.of_graph(graph, vec![from.clone()], request.source.text(), &snapshot)?)
             }
             _ => self.planned_query(request, snapshot.clone()).await?,
         };
+        planned.tables().try_for_each(|table| snapshot.check_readable(table))?;
         let form = match (&request.site, &planned.change) {
             (Site::Copy { into, .. }, _) => Form::Stored(into.clone()),
             (Site::NewTable { table, columns }, None) if *columns == planned.schema => {

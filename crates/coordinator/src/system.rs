@@ -15,6 +15,7 @@ use berth_types::{
 use crate::columns::{counts, milliseconds, table, texts};
 use crate::fleet::WorkerStatus;
 use crate::shares::{GroupRow, role_setting_sql};
+use crate::snapshots::{SnapshotRow, snapshot_rows};
 use crate::views::ViewRow;
 use crate::{Advice, Coordinator, Summaries, Viewer, explain};
 
@@ -29,6 +30,7 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "views" => views(&[]),
         "summaries" => summaries(&[]),
         "dropped_tables" => dropped_tables(&[]),
+        "snapshots" => snapshots(&[]),
         "dashboards" => dashboards(&[]),
         "advice" => advice(&Advice::default()),
         "keepers" => keepers(&[]),
@@ -89,6 +91,10 @@ impl Coordinator {
             "resource_groups" => Ok(resource_groups(&self.group_rows(&self.catalog.latest().await?.access))),
             "role_settings" => Ok(role_settings(&*self.catalog.latest().await?)),
             "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
+            "snapshots" => {
+                let snapshot = self.catalog.latest().await?;
+                Ok(snapshots(&snapshot_rows(&snapshot, &self.controller.room_of_snapshots().await)))
+            }
             "views" => {
                 let statuses = self.view_statuses(&*self.catalog.latest().await?).await;
                 Ok(views(&self.view_rows(&self.catalog.cached(), &statuses)))
@@ -341,6 +347,19 @@ fn dropped_tables(rows: &[(&Arc<TableState>, u64)]) -> RecordBatch {
         ("dropped_at", Arc::new(TimestampMicrosecondArray::from_iter_values(dropped).with_timezone(UTC))),
         ("rows", counts(rows, |(state, _)| Some(state.rows))),
         ("bytes", counts(rows, |(state, _)| Some(state.bytes))),
+    ])
+}
+
+fn snapshots(rows: &[SnapshotRow]) -> RecordBatch {
+    let taken = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.saved.unix_us));
+    table([
+        ("name", texts(rows, |row| Some(&row.saved.name))),
+        ("kind", texts(rows, |row| Some(format!("{:?}", row.saved.cause).to_lowercase()))),
+        ("taken_at", Arc::new(taken.with_timezone(UTC))),
+        ("version", counts(rows, |row| Some(row.saved.version.0))),
+        ("bytes", counts(rows, |row| Some(row.bytes))),
+        ("own_bytes", counts(rows, |row| Some(row.own_bytes))),
+        ("erased_tables", counts(rows, |row| Some(row.erased_tables))),
     ])
 }
 

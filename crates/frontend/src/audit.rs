@@ -74,6 +74,7 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             Edit::Schema { name, .. } => format!("alter schema {name}"),
             Edit::Labels(labels) => format!("restore {} labels", labels.len()),
             Edit::Access(edit) => describe_access(edit, table)?,
+            Edit::Save { .. } => "create an automatic snapshot".to_owned(),
             Edit::Recycle { .. } | Edit::Expire { .. } | Edit::Unchanged { .. } => return None,
         })
     };

@@ -37,6 +37,9 @@ pub struct Job {
 pub struct BackUp {
     pub job: Job,
     pub heads: Vec<(Bucket, Head)>,
+    /// Also reads the files that an earlier backup has verified. Earlier builds always do.
+    #[serde(default)]
+    pub verifies: bool,
 }
 call!(74, Bulk, BackUp => Result<Vec<Progress<BackedUp>>>);
 

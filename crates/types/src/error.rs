@@ -103,6 +103,7 @@ pub enum Code {
     InvalidOffset,
     InvalidFrameOffset,
     NullValue,
+    SnapshotTooOld,
     InvalidObjectDefinition,
     TooManyConnections,
     UndefinedFile,
@@ -185,6 +186,7 @@ impl Code {
             Code::DuplicateFile => "58P02",
             Code::FileError => "58030",
             Code::NullValue => "22004",
+            Code::SnapshotTooOld => "72000",
         }
     }
 

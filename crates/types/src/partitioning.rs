@@ -69,6 +69,15 @@ impl TimePartitions {
     }
 }
 
+impl Retention {
+    /// On any day of the year.
+    pub fn covers(self, other: Retention) -> bool {
+        let (months, days) =
+            (i64::from(self.months) - i64::from(other.months), i64::from(self.days) - i64::from(other.days));
+        (28 * months).min(31 * months) + days >= 0
+    }
+}
+
 pub(crate) fn per_day(kind: ColumnType) -> i64 {
     if kind == ColumnType::Date { 1 } else { MICROSECONDS_PER_DAY }
 }

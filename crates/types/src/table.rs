@@ -159,6 +159,12 @@ impl Table {
         RecordBatch::try_new(self.schema(), values.collect::<Result<_>>()?).map_err(Error::internal)
     }
 
+    /// Whether its retention may be shorter than that of `earlier`, another definition of the same table.
+    pub fn expires_sooner_than(&self, earlier: &Table) -> bool {
+        let [own, earlier] = [self, earlier].map(|table| table.partitioning?.retention);
+        own.is_some_and(|own| earlier.is_none_or(|earlier| !own.covers(earlier)))
+    }
+
     pub fn is_laid_out_as(&self, other: &Table) -> bool {
         (self.group, &self.layout, &self.sort_by) == (other.group, &other.layout, &other.sort_by)
     }

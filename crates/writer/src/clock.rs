@@ -52,6 +52,12 @@ impl Clock {
         self.now().map(|now| now.earliest)
     }
 
+    /// In microseconds since 1970, and until then by this machine's clock.
+    pub fn earliest_us(&self) -> i64 {
+        chrono::DateTime::<chrono::Utc>::from(self.earliest().unwrap_or_else(SystemTime::now))
+            .timestamp_micros()
+    }
+
     /// In seconds since 1970, and until then by this machine's clock.
     pub(crate) fn earliest_s(&self) -> u64 {
         unix_s(self.earliest())

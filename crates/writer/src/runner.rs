@@ -70,8 +70,10 @@ pub(crate) async fn commit(
         let pinned = context.catalog.pin().await?;
         let Terms { mut edits, label, conditions } = terms;
         for edit in &mut edits {
-            if let Edit::Recycle { unix_s, .. } = edit {
-                *unix_s = context.clock.latest_s().await;
+            match edit {
+                Edit::Recycle { unix_s, .. } => *unix_s = context.clock.latest_s().await,
+                Edit::Save { unix_us, .. } => *unix_us = context.clock.earliest_us(),
+                _ => {}
             }
         }
         let tables = staged.deltas(&pinned, context.clock.earliest_s());

@@ -1,11 +1,11 @@
-//! `berth backup` and `berth restore`. Each sends one statement: the workers copy the bytes.
+//! `berth backup`, `backups`, `prune` and `restore`. Each sends one statement: the workers copy the bytes.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
-use super::output::Rows;
+use super::output::{Rows, print};
 use super::{Session, Target, quote_literal};
 
 /// A backup is begun again if its coordinator goes away, and then copies only what is missing.
@@ -21,6 +21,35 @@ pub struct BackupArgs {
     /// an earlier backup left there are not copied again
     #[arg(long)]
     to: String,
+    /// Only this table, as it would be written in SQL. It may be given several times
+    #[arg(long = "table")]
+    tables: Vec<String>,
+    /// Read every file back, even those that earlier backups have verified, and repair the damaged ones
+    #[arg(long)]
+    verify: bool,
+}
+
+#[derive(clap::Args)]
+#[group(id = "backups")]
+pub struct ListArgs {
+    #[command(flatten)]
+    target: Target,
+    /// What `berth backup` was given as --to
+    #[arg(long)]
+    from: String,
+}
+
+#[derive(clap::Args)]
+#[group(id = "prune")]
+pub struct PruneArgs {
+    #[command(flatten)]
+    place: ListArgs,
+    /// How many of the newest stay, of each cluster and each choice of tables
+    #[arg(long, required_unless_present = "name")]
+    keep: Option<std::num::NonZeroUsize>,
+    /// Remove only the backup of this name
+    #[arg(long = "backup", conflicts_with = "keep")]
+    name: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -44,7 +73,10 @@ pub struct RestoreArgs {
 
 pub async fn backup(args: BackupArgs) -> Result<()> {
     let (address, options) = location(&args.to)?;
-    let (statement, began) = (format!("BACKUP TO {address}{options}"), Instant::now());
+    let tables =
+        if args.tables.is_empty() { String::new() } else { format!(" TABLE {}", args.tables.join(", ")) };
+    let verify = if args.verify { " VERIFY" } else { "" };
+    let (statement, began) = (format!("BACKUP{tables} TO {address}{verify}{options}"), Instant::now());
     let mut session = Session::open(&args.target.url).await?;
     let mut tries = 1;
     let report = loop {
@@ -59,6 +91,25 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
         }
     };
     println!("Took backup {} in {:.1?}.", describe(&report)?, began.elapsed());
+    Ok(())
+}
+
+pub async fn list(args: ListArgs) -> Result<()> {
+    let ((address, options), session) = (location(&args.from)?, Session::open(&args.target.url).await?);
+    print(&run(&session, &format!("SHOW BACKUPS FROM {address}{options}"), "listing").await?.table())
+}
+
+pub async fn prune(PruneArgs { place, keep, name }: PruneArgs) -> Result<()> {
+    let ((address, options), session) = (location(&place.from)?, Session::open(&place.target.url).await?);
+    let statement = match keep {
+        Some(count) => format!("PRUNE BACKUPS FROM {address} KEEP {count}{options}"),
+        None => format!("PRUNE BACKUP {} FROM {address}{options}", quote_literal(&name.unwrap_or_default())),
+    };
+    let report = run(&session, &statement, "pruning").await?;
+    let [removed, kept, freed, ..] = Vec::from_iter(report.rows.iter().flatten().flatten())[..] else {
+        anyhow::bail!("the coordinator sent no report")
+    };
+    println!("Removed {removed} backups and kept {kept}, which freed {}.", HumanBytes(freed.parse()?));
     Ok(())
 }
 

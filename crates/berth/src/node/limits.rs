@@ -64,6 +64,12 @@ pub struct Args {
     /// How long UNDROP TABLE can bring a table back. Until then its rows stay on the workers
     #[arg(long, default_value_t = berth_controller::Config::default().keep_dropped.into())]
     keep_dropped: Span,
+    /// How often a snapshot of all tables is taken. 0s takes none
+    #[arg(long, default_value_t = berth_controller::Config::default().snapshot_every.into())]
+    snapshot_every: Span,
+    /// How long an automatic snapshot is kept
+    #[arg(long, default_value_t = berth_controller::Config::default().keep_snapshots.into())]
+    keep_snapshots: Span,
     // Keeps a cluster whose disks were all emptied from passing for a new one, which is no gain that could be
     // measured. Off, since a new cluster could not start with it. `berth up` turns it on by itself. See
     // journal/etcd-members.md.
@@ -106,6 +112,8 @@ impl Args {
             seal_after: Duration::from(self.seal_after),
             purge_after: Duration::from(self.purge_after),
             keep_dropped: Duration::from(self.keep_dropped),
+            snapshot_every: Duration::from(self.snapshot_every),
+            keep_snapshots: Duration::from(self.keep_snapshots),
         }
     }
 }

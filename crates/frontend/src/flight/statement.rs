@@ -66,6 +66,7 @@ impl Handle {
                 | Statement::DropTables { .. }
                 | Statement::Vacuum(_) | Statement::View(_) | Statement::Schema(_)
                 | Statement::Access(_)
+                | Statement::Snapshot(_)
                 | Statement::DrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),

@@ -38,6 +38,7 @@ const SYSTEM_TABLES: &[&str] = &[
     "views",
     "summaries",
     "dropped_tables",
+    "snapshots",
     "dashboards",
     "advice",
     "grants",

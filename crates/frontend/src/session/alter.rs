@@ -116,6 +116,9 @@ impl Session {
             view.snapshot().check_definition(&before)?;
             self.drop_partitions(&before, &times, &view).await?;
         }
+        if after.expires_sooner_than(&before) && !before.is_temporary() && !before.is_system() {
+            self.save_before_commit(berth_catalog::Cause::Retention);
+        }
         if after != before {
             self.writes().alter_table(before, after.clone());
             // So that it is this statement that fails, if a view needs what it has taken away.

@@ -41,6 +41,7 @@ impl Session {
     pub fn would_commit(&self, statement: &Statement) -> bool {
         match statement {
             Statement::Control(Control::Commit) => self.transaction.writes.is_some(),
+            Statement::Snapshot(_) => !statement.edits_catalog(),
             _ => matches!(statement, Statement::DrainWorker(_) | Statement::FinishUpgrade),
         }
     }

@@ -30,6 +30,8 @@ mod role_settings;
 mod schemas;
 mod set;
 mod set_role;
+mod snapshot_restore;
+mod snapshots;
 mod tables;
 mod transaction;
 mod values;
@@ -158,6 +160,7 @@ impl Session {
         let outcome = match statement {
             // An error says that nothing was committed, which a change that is dropped midway could not promise.
             Statement::Control(_) | Statement::DrainWorker(_) | Statement::FinishUpgrade => running.await,
+            Statement::Snapshot(_) if !statement.edits_catalog() => running.await,
             _ => interrupt.guard(running).await,
         };
         self.note_outcome(&outcome);
@@ -251,6 +254,10 @@ impl Session {
             }
             Statement::Vacuum(names) => self.vacuum(names).await?,
             Statement::Control(control) => self.control(control, interrupt).await?,
+            Statement::Set { name, value, local } if name == berth_coordinator::AS_OF => {
+                let outcome = self.set(name, value.as_deref(), *local)?;
+                self.saved_version().await.map(|_| outcome)?
+            }
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
             Statement::SetDefaultModes(modes) => self.set_default_modes(*modes)?,
             Statement::ResetAll => {
@@ -288,7 +295,8 @@ impl Session {
             Statement::Undrop { name, new_name } => self.undrop(name, new_name.as_ref()).await?,
             Statement::Purge(name) => self.purge(name).await?,
             Statement::Access(statement) => self.access_statement(statement).await?,
-            Statement::Backup(location) => self.back_up(location).await?,
+            Statement::Snapshot(statement) => self.snapshot_statement(statement, cancel).await?,
+            Statement::Backup(location, statement) => self.backup_statement(location, statement).await?,
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => {
                 self.notices.extend(self.frontend.coordinator.controller().drain(name).await?);
@@ -331,9 +339,8 @@ impl Session {
                 Box::pin(self.columns(&statement, &[])).await?
             }
             Statement::Show(name) => Some(self.show(name)?.schema()),
-            Statement::Backup(_) | Statement::Restore(..) => {
-                Some(backups::row_of(Default::default()).schema())
-            }
+            Statement::Backup(_, statement) => Some(backups::columns_of(statement)),
+            Statement::Restore(..) => Some(backups::row_of(Default::default()).schema()),
             Statement::Fetch { cursor, .. } => self.cursor_schema(cursor),
             _ => None,
         })
@@ -345,6 +352,7 @@ impl Session {
         if reads != Reads::SystemTables {
             // Rows and parameters are decoded by these types, and a table may just have been replaced.
             coordinator.catalog().sync().await?;
+            self.cached_saved_version()?;
         }
         let description = match reads {
             Reads::Tables | Reads::TablesAndSession | Reads::StoredDefaults => {
@@ -388,7 +396,8 @@ impl Session {
             Statement::Undrop { .. } => "UNDROP TABLE",
             Statement::Purge(_) => "PURGE TABLE",
             Statement::Access(statement) => statement.tag(),
-            Statement::Backup(_) => "BACKUP",
+            Statement::Snapshot(statement) => statement.tag(),
+            Statement::Backup(..) => "BACKUP",
             Statement::Restore(..) => "RESTORE",
             Statement::FinishUpgrade => "FINISH UPGRADE",
             Statement::Schema(statement) => statement.tag(),
@@ -403,6 +412,7 @@ impl Session {
             return Err(Code::Forbidden
                 .error(format!("permission denied: {name} is read-only, and {change} needs an admin")));
         }
+        self.check_not_as_of(change)?;
         if self.is_read_only() {
             return Err(Code::ReadOnlyTransaction
                 .error(format!("cannot execute {change} in a read-only transaction")));
@@ -429,7 +439,9 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Rows> {
         if query.reads == Reads::SystemTables {
-            if self.settings.is_repeatable() && lists_tables(&query.text) {
+            if (self.settings.is_repeatable() || self.settings.query.as_of.is_some())
+                && lists_tables(&query.text)
+            {
                 self.repeatable_version().await?;
             }
             if concerns_cluster(&query.text) {

@@ -148,8 +148,9 @@ impl Session {
             names.iter().map(|name| Ok(self.table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
         if names.is_empty() {
             // One that has no rows left may still have their bytes on the disks.
-            let written =
-                snapshot.tables.values().filter(|it| it.buckets.iter().any(|it| it.head != Head::EMPTY));
+            let written = snapshot.tables.values().filter(|it| {
+                it.buckets.iter().any(|it| it.head != Head::EMPTY) || snapshot.has_images(it.table.id)
+            });
             tables.extend(written.map(|state| state.table.id));
         }
         drop(snapshot);

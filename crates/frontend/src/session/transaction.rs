@@ -184,6 +184,9 @@ impl Session {
 
     /// The version of all the transaction's statements, if it has just one.
     pub(super) async fn repeatable_version(&mut self) -> Result<Option<Arc<Pinned>>> {
+        if let saved @ Some(_) = self.saved_version().await? {
+            return Ok(saved);
+        }
         let catalog = self.frontend.coordinator.catalog();
         if !self.transaction.has_read && self.settings.is_repeatable() {
             self.transaction.version = Some((Arc::new(catalog.pin().await?), Instant::now()));
@@ -201,6 +204,9 @@ impl Session {
 
     /// The same, if a statement has pinned it already.
     pub(super) fn pinned_version(&self) -> Option<Arc<Pinned>> {
+        if let Ok(saved @ Some(_)) = self.cached_saved_version() {
+            return saved;
+        }
         let (version, _) = self.transaction.version.as_ref()?;
         Some(match self.edits().is_empty() {
             true => version.clone(),

@@ -18,9 +18,10 @@ mod resource_groups;
 mod schemas;
 mod secrets;
 mod settings;
+mod snapshots;
 mod views;
 
-use berth_backup::{Location, Selection};
+use berth_backup::{Location, Pruning, Selection};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -132,7 +133,8 @@ pub enum Statement {
     /// Of all tables, if none is named.
     Vacuum(Vec<Name>),
     Access(AccessStatement),
-    Backup(Location),
+    Snapshot(SnapshotStatement),
+    Backup(Location, BackupStatement),
     Restore(Location, Selection),
     FinishUpgrade,
     /// It has nothing to do here, and gets this tag.
@@ -157,6 +159,35 @@ pub enum Statement {
 pub enum IndexStatement {
     Create { name: Option<String>, if_not_exists: bool, table: Name, columns: Vec<String> },
     Drop { names: Vec<Name>, if_exists: bool },
+}
+
+#[derive(Debug, Clone)]
+pub enum SnapshotStatement {
+    Create {
+        name: String,
+        if_not_exists: bool,
+    },
+    Drop {
+        name: String,
+        if_exists: bool,
+    },
+    /// `snapshot` is a name or a time.
+    Restore {
+        table: Name,
+        new_name: Option<Name>,
+        snapshot: String,
+    },
+}
+
+#[derive(Debug, Clone)]
+pub enum BackupStatement {
+    /// Of everything, if no table is named.
+    Take {
+        tables: Vec<Name>,
+        verifies: bool,
+    },
+    List,
+    Prune(Pruning),
 }
 
 #[derive(Debug, Clone)]
@@ -239,7 +270,16 @@ impl Statement {
     /// What the audit log says of it, if it is about the cluster as a whole. Only an admin may then run it.
     pub fn operation(&self) -> Option<String> {
         Some(match self {
-            Statement::Backup(location) => format!("back up to {}", location.address),
+            Statement::Backup(Location { address, .. }, statement) => match statement {
+                BackupStatement::Take { .. } => format!("back up to {address}"),
+                BackupStatement::List => format!("list the backups in {address}"),
+                BackupStatement::Prune(_) => format!("prune the backups in {address}"),
+            },
+            Statement::Snapshot(SnapshotStatement::Create { name, .. }) => format!("create snapshot {name}"),
+            Statement::Snapshot(SnapshotStatement::Drop { name, .. }) => format!("drop snapshot {name}"),
+            Statement::Snapshot(SnapshotStatement::Restore { table, snapshot, .. }) => {
+                format!("read table {table} from snapshot {snapshot}")
+            }
             Statement::Restore(location, _) => format!("read a backup from {}", location.address),
             Statement::DrainWorker(name) => format!("drain worker {name}"),
             Statement::FinishUpgrade => "finish the upgrade".to_owned(),
@@ -262,6 +302,7 @@ impl Statement {
                 | Truncate(_)
                 | DropTables { .. }
                 | Undrop { .. }
+                | Statement::Snapshot(SnapshotStatement::Restore { .. })
                 | Purge(_)
                 | Index(_)
                 | Schema(_)

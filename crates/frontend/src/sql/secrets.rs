@@ -60,7 +60,7 @@ fn before_secret(sql: &str) -> &str {
         }
         has_files |= position == 0 && lexeme.is_word("copy")
             || matches!(lexeme, Lexeme::Word(name) | Lexeme::Quoted(name) if FileFormat::read_by(name).is_some());
-        has_location |= position == 0 && is_among(lexeme, &["backup", "restore"]);
+        has_location |= position == 0 && is_among(lexeme, &["backup", "restore", "prune", "show"]);
         has_role |= position == 1
             && is_among(lexeme, &["user", "role", "group"])
             && !skim::starts_with(sql, "select");

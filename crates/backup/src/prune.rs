@@ -1,0 +1,160 @@
+//! Removes old backups, and the files that no other has.
+//!
+//! ```text
+//! list the backups ─► abandon those that were interrupted ─► check those that stay ─► remove the others
+//!   ─► for each folder: note its garbage as doomed ─► has a backup begun? ── no ─► delete it ─► take the note away
+//! ```
+//!
+//! Invariant: a backup that began after the listing either is seen before a file is deleted, or sees that file's
+//! [note](crate::notes) and does without it. So a prune takes no lock, and may be paused or killed at any point.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use berth_protocol::backups::Location;
+use berth_types::{Code, Result};
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use crate::choice::by_version;
+use crate::format::{Listing, is_hashed_name, json};
+use crate::list::{State, state_of};
+use crate::notes::{doomed_path, verified_path};
+use crate::repository::Repository;
+use crate::under_way;
+
+/// An earlier build's backups take no notice of a prune.
+pub const PRUNES_SINCE_FEATURE_VERSION: u32 = 6;
+const FOLDERS_AT_ONCE: usize = 16;
+
+#[derive(Debug, Clone)]
+pub enum Pruning {
+    /// So many of the newest, of each cluster and each choice of tables.
+    Keep(std::num::NonZeroUsize),
+    /// Only this one goes.
+    Backup(String),
+}
+
+#[derive(Debug, Default)]
+pub struct Pruned {
+    pub removed: u64,
+    pub kept: u64,
+    pub freed_bytes: u64,
+    pub notices: Vec<String>,
+}
+
+/// By folder, the listings that must stay whole.
+type Needed = BTreeMap<String, BTreeSet<String>>;
+
+/// Of one bucket's folder.
+struct Garbage {
+    folder: String,
+    names: Vec<String>,
+    bytes: u64,
+    is_all: bool,
+}
+
+pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
+    let (repository, mut pruned) = (Repository::open(location)?, Pruned::default());
+    let known = by_version(&repository).await?;
+    let is_named = |backup: &String| matches!(pruning, Pruning::Backup(name) if name == backup);
+    if known.is_empty() || matches!(pruning, Pruning::Backup(_)) && !known.iter().any(is_named) {
+        return Err(Code::UndefinedObject.error(format!("there is no such backup in {}", location.address)));
+    }
+    let (mut going, mut needed, mut newer) = (Vec::new(), Ok(Needed::new()), BTreeMap::new());
+    for backup in known.iter().rev() {
+        match state_of(&repository, backup).await? {
+            State::Unfinished => under_way::abandon(&repository, backup, is_named(backup)).await?,
+            _ if is_named(backup) => {}
+            State::Unreadable(error) => {
+                (needed, pruned.kept) = (Err(error), pruned.kept + 1);
+                continue;
+            }
+            State::Finished(manifest) => {
+                let count = newer.entry((manifest.cluster.clone(), manifest.only_tables())).or_insert(0);
+                if !matches!(pruning, Pruning::Keep(most) if *count >= most.get()) {
+                    (*count, pruned.kept) = (*count + 1, pruned.kept + 1);
+                    for (folder, listing) in manifest.listings() {
+                        needed.iter_mut().for_each(|all| {
+                            _ = all.entry(folder.clone()).or_default().insert(listing.clone())
+                        });
+                    }
+                    continue;
+                }
+            }
+        }
+        going.push(backup);
+    }
+    let garbage = match async { find_garbage(&repository, needed?).await }.await {
+        Err(error) if matches!(error.code, Code::DataCorrupted | Code::Unsupported) => match pruning {
+            Pruning::Keep(_) => {
+                return Err(error.at("nothing was pruned, since a backup that would stay is not sound"));
+            }
+            Pruning::Backup(_) => {
+                pruned.notices.push(format!("its files stay, since another backup is not sound: {error}"));
+                Vec::new()
+            }
+        },
+        found => found?,
+    };
+    for backup in going.into_iter().rev() {
+        under_way::remove(&repository, backup).await?;
+        tracing::info!(backup, from = location.address, "removed a backup");
+        pruned.removed += 1;
+    }
+    pruned.freed_bytes = garbage.iter().map(|garbage| garbage.bytes).sum();
+    let id = rand::random();
+    // Not one is dropped midway because another has failed, which would leave its note behind.
+    for garbage in garbage.chunks(FOLDERS_AT_ONCE) {
+        let deletes = Vec::from_iter(garbage.iter().map(|garbage| garbage.delete(&repository, &known, id)));
+        futures::future::join_all(deletes).await.into_iter().collect::<Result<()>>()?;
+    }
+    Ok(pruned)
+}
+
+/// Fails if something that is `needed` is missing.
+async fn find_garbage(repository: &Repository, mut needed: Needed) -> Result<Vec<Garbage>> {
+    for table in repository.folders("tables").await? {
+        for bucket in repository.folders(&format!("tables/{table}")).await? {
+            needed.entry(format!("tables/{table}/{bucket}")).or_default();
+        }
+    }
+    let found = stream::iter(needed).map(|(folder, listings)| Garbage::find(repository, folder, listings));
+    let found = found.buffer_unordered(FOLDERS_AT_ONCE);
+    found.try_filter(|garbage| std::future::ready(!garbage.names.is_empty())).try_collect().await
+}
+
+impl Garbage {
+    async fn find(repository: &Repository, folder: String, listings: BTreeSet<String>) -> Result<Garbage> {
+        let (mut files, mut needed) = (repository.files(&folder).await?, listings.clone());
+        for name in listings {
+            for file in repository.get_json::<Listing>(&format!("{folder}/{name}")).await?.all_files() {
+                if files.get(&file.name).is_none_or(|stat| stat.bytes != file.bytes) {
+                    return Err(
+                        repository.damage(&format!("{folder}/{}", file.name), "it is missing, or cut short")
+                    );
+                }
+                needed.insert(file.name.clone());
+            }
+        }
+        files.retain(|name, _| is_hashed_name(name) && !needed.contains(name));
+        let bytes = files.values().map(|stat| stat.bytes).sum();
+        Ok(Garbage { folder, bytes, names: files.into_keys().collect(), is_all: needed.is_empty() })
+    }
+
+    /// `known` are the backups that it was found for.
+    async fn delete(&self, repository: &Repository, known: &[String], prune: u64) -> Result<()> {
+        let note = doomed_path(&self.folder, prune);
+        repository.put(&note, json(&self.names)).await?;
+        let new = repository.folders("backups").await?.into_iter().find(|backup| !known.contains(backup));
+        if new.is_none() {
+            let paths = self.names.iter().map(|name| format!("{}/{name}", self.folder));
+            let paths = Vec::from_iter(paths.chain(self.is_all.then(|| verified_path(&self.folder))));
+            repository.delete(paths).await?;
+        }
+        repository.delete([note]).await?;
+        new.map_or(Ok(()), |backup| {
+            Err(Code::Busy.error(format!(
+                "backup {backup} has begun, so some files stay: prune again when it has ended"
+            )))
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! How a prune tells a backup that is under way from one that was interrupted.
+//!
+//! ```text
+//! backup:  rewrites `alive` ... writes `finished` ─► looks for `abandoned`
+//! prune:   finds `alive` old ─► writes `abandoned` ─► looks for `finished`
+//! ```
+//!
+//! Invariant: at least one of the two sees the other's file, and gives up. So no clock decides whether a backup that was
+//! reported keeps its files.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use berth_types::{Code, Error, Result};
+use tokio::time::sleep;
+
+use crate::repository::Repository;
+
+const SIGN_EVERY: Duration = Duration::from_secs(2);
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// A backup of an earlier build gives no sign of life.
+const UNSIGNED_SILENCE_MAX: Duration = Duration::from_secs(7 * 86_400);
+/// Written only to learn the store's time.
+const CLOCK: &str = "notes/clock";
+
+pub(crate) async fn sign(repository: &Repository, backup: &str) -> Result<()> {
+    repository.put(&format!("backups/{backup}/alive"), Vec::new()).await
+}
+
+pub(crate) async fn keep_signing(repository: &Repository, backup: &str) -> Infallible {
+    loop {
+        sleep(SIGN_EVERY).await;
+        _ = sign(repository, backup).await;
+    }
+}
+
+/// `hash` is that of its manifest.
+pub(crate) async fn finish(repository: &Repository, backup: &str, hash: String) -> Result<()> {
+    let path_of = |name| format!("backups/{backup}/{name}");
+    // In this order, since a prune deletes `abandoned` last.
+    let is_abandoned = async || {
+        Ok::<_, Error>(
+            repository.has(&path_of("abandoned")).await? || !repository.has(&path_of("begun")).await?,
+        )
+    };
+    if !is_abandoned().await? {
+        repository.put(&path_of("finished"), hash.into()).await?;
+        if !is_abandoned().await? {
+            return Ok(());
+        }
+        repository.delete([path_of("finished")]).await?;
+    }
+    Err(Code::Unavailable
+        .error(format!("backup {backup} was silent for so long that a prune has given it up: take it again")))
+}
+
+/// Makes sure that an unfinished backup will never finish, or fails because it is under way.
+/// If an operator has `named` it, that is taken as word that an earlier build is not at work on it.
+pub(crate) async fn abandon(repository: &Repository, backup: &str, is_named: bool) -> Result<()> {
+    let (folder, mut first_sign) = (format!("backups/{backup}"), None);
+    let under_way = || Code::Busy.error(format!("backup {backup} is under way: prune when it has ended"));
+    loop {
+        repository.put(CLOCK, Vec::new()).await?;
+        let now = repository.files("notes").await?.remove("clock").ok_or_else(under_way)?;
+        let mut files = repository.files(&folder).await?;
+        let Some(last_ns) = files.values().map(|stat| stat.modified_ns).max() else { break };
+        let silence = Duration::from_nanos((now.modified_ns - last_ns).max(0) as u64);
+        match files.remove("alive") {
+            _ if files.contains_key("abandoned") => break,
+            _ if files.contains_key("finished") => return Err(under_way()),
+            None if is_named || silence > UNSIGNED_SILENCE_MAX => break,
+            None => {
+                return Err(Code::Busy.error(format!(
+                    "an earlier build may still be at work on backup {backup}: if it is not, prune that one by its name"
+                )));
+            }
+            Some(_) if silence > SILENCE_MAX => break,
+            Some(sign) if *first_sign.get_or_insert_with(|| sign.clone()) != sign => return Err(under_way()),
+            Some(_) => sleep(SIGN_EVERY).await,
+        }
+    }
+    repository.put(&format!("{folder}/abandoned"), Vec::new()).await?;
+    if repository.has(&format!("{folder}/finished")).await? { Err(under_way()) } else { Ok(()) }
+}
+
+/// Of one that is finished or abandoned. If this is interrupted, the next prune ends it.
+pub(crate) async fn remove(repository: &Repository, backup: &str) -> Result<()> {
+    let path_of = |name: &str| format!("backups/{backup}/{name}");
+    repository.put(&path_of("abandoned"), Vec::new()).await?;
+    repository.delete([path_of("finished")]).await?;
+    repository.delete(["manifest.json", "begun", "alive"].map(path_of)).await?;
+    repository.delete([path_of("abandoned")]).await
+}

@@ -1,0 +1,275 @@
+//! How versions are [saved](crate::saved) and dropped, and how images are made and erased.
+//!
+//! Invariant: a dropped table stays, and is repaired and moved, for as long as an image has its rows.
+
+use std::sync::Arc;
+
+use berth_types::{Code, RelationKind, Result, TableId, TableState};
+
+use crate::room::encoded_bytes;
+use crate::saved::{Cause, Image, Past, SavedChange, SavedVersion};
+use crate::{Change, Edit, Snapshot};
+
+/// Of each cause. A further named one is refused, and any other takes the place of the oldest.
+const VERSIONS_MAX: usize = 200;
+/// With its number, it is the name of one that nobody has named.
+const AUTOMATIC: &str = "auto_";
+/// What VACUUM puts for the time of its deletes, so that no image outlasts it.
+const AT_ONCE: Option<u64> = Some(0);
+
+impl Snapshot {
+    /// Oldest first.
+    pub fn saved_versions(&self) -> &[SavedVersion] {
+        &self.saved.versions
+    }
+
+    pub fn saved_with(&self, image: &Image) -> &[SavedVersion] {
+        self.saved.among(&image.numbers)
+    }
+
+    /// By table, and then oldest first.
+    pub fn images(&self) -> impl Iterator<Item = &Image> {
+        self.saved.pasts.values().flat_map(|past| &past.images)
+    }
+
+    /// It stays at its address for as long as it stays as it is.
+    pub fn images_of(&self, table: TableId) -> &[Image] {
+        self.saved.pasts.get(&table).map_or(&[], |past| &past.images)
+    }
+
+    /// Whether the table would be gone but for its images.
+    pub fn is_only_saved(&self, table: TableId) -> bool {
+        self.has_saved_rows(table) && self.is_discarded(table)
+    }
+
+    /// How many times the last of the images has gone that outlasted a purge. Workers then sweep again.
+    pub fn late_purges(&self, table: TableId) -> u32 {
+        self.retained.get(&table).map_or(0, |retained| retained.late_purges)
+    }
+
+    /// Whether an image has the table, under this id or an earlier one.
+    pub fn has_images(&self, table: TableId) -> bool {
+        self.ids_of(table).into_iter().any(|id| self.has_saved_rows(id))
+    }
+
+    pub(crate) fn change_saved(&mut self, change: &SavedChange) -> Result<()> {
+        match change {
+            SavedChange::Save { name: None, unix_us } => self.save(None, Cause::Periodic, *unix_us),
+            SavedChange::Save { name: Some(name), unix_us } => {
+                self.check_may_save(name)?;
+                self.save(Some(name), Cause::Named, *unix_us)
+            }
+            SavedChange::Drop(numbers) => self.drop_saved(numbers),
+            SavedChange::Erase(images) => {
+                images.iter().for_each(|&(id, start)| self.erase(id, |image| image.numbers.start == start))
+            }
+            &SavedChange::Vacuum(table) => {
+                for id in self.ids_of(table) {
+                    self.erase(id, |image| id != table || image.deleted_since_s.is_some());
+                }
+                self.begin_purge(table)?;
+                self.pass_purge_to_drafts(table);
+                if let Some(retained) = self.retained.get_mut(&table).map(Arc::make_mut) {
+                    retained.purging_since_s = retained.purging_since_s.and(AT_ONCE);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_may_save(&self, name: &str) -> Result<()> {
+        if name.strip_prefix(AUTOMATIC).is_some_and(|rest| rest.parse::<u64>().is_ok()) {
+            Err(Code::ReservedName
+                .error(format!("names like \"{name}\" are reserved for automatic snapshots")))
+        } else if self.saved.versions.iter().any(|it| it.name == name) {
+            Err(Code::DuplicateObject.error(format!("snapshot \"{name}\" already exists")))
+        } else if self.saved.versions.iter().filter(|it| it.cause == Cause::Named).count() >= VERSIONS_MAX {
+            Err(Code::TooComplex.error(format!("there may be {VERSIONS_MAX} named snapshots: drop some")))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn save(&mut self, name: Option<&str>, cause: Cause, unix_us: i64) {
+        let number = self.saved.next_number.max(self.version.0);
+        let name = name.map_or_else(|| format!("{AUTOMATIC}{number}"), str::to_owned);
+        let versions = Arc::make_mut(&mut self.saved.versions);
+        versions.push(SavedVersion { number, name, cause, unix_us, version: self.version });
+        self.saved.next_number = number + 1;
+        if let Some(oldest) = versions.iter().rev().filter(|it| it.cause == cause).nth(VERSIONS_MAX) {
+            let number = oldest.number;
+            self.drop_saved(&[number]);
+        }
+    }
+
+    fn drop_saved(&mut self, numbers: &[u64]) {
+        Arc::make_mut(&mut self.saved.versions).retain(|it| !numbers.contains(&it.number));
+        let saved = self.saved.clone();
+        let is_needed = |image: &Image| !saved.among(&image.numbers).is_empty();
+        for (&id, past) in &saved.pasts {
+            if !past.images.iter().all(is_needed) {
+                self.change_images(id, |images| images.retain(is_needed));
+            }
+            self.forget_needless_past(id);
+        }
+    }
+
+    fn forget_needless_past(&mut self, id: TableId) {
+        let past = &self.saved.pasts[&id];
+        let is_new =
+            self.visible_table(id).is_some() && !self.saved.among(&(0..past.unchanged_from)).is_empty();
+        if past.images.is_empty() && !is_new {
+            self.saved.pasts.remove(&id);
+        }
+    }
+
+    fn erase(&mut self, id: TableId, is_chosen: impl Fn(&Image) -> bool) {
+        let goes = |image: &Image| !image.is_erased() && is_chosen(image);
+        if self.images_of(id).iter().any(goes) {
+            self.change_images(id, |images| images.iter_mut().filter(|it| goes(it)).for_each(erase));
+        }
+    }
+
+    fn change_images(&mut self, id: TableId, change: impl FnOnce(&mut Vec<Image>)) {
+        let outlasted_a_purge = self.outlasts_a_purge(id);
+        change(&mut self.past_mut(id).images);
+        let Some(group) = self.retained_table(id).map(|state| state.table.group) else { return };
+        let is_purged = outlasted_a_purge && !self.outlasts_a_purge(id);
+        Arc::make_mut(&mut self.retained[&id]).late_purges += u32::from(is_purged);
+        self.release_group(group);
+    }
+
+    fn outlasts_a_purge(&self, id: TableId) -> bool {
+        let Some(table) = self.retained.get(&id) else { return false };
+        let unpurged = [None, table.purging_since_s, table.deleted_since_s];
+        self.images_of(id).iter().any(|image| image.has_rows() && !unpurged.contains(&image.deleted_since_s))
+    }
+
+    /// Before a change is applied. Returns this version, if [`Snapshot::make_images`] will need it.
+    pub(crate) fn prepare_images(&mut self, change: &Change) -> Option<Snapshot> {
+        let may_need_images = match change {
+            Change::Commit(commit) => {
+                let asked = commit.edits.iter().find_map(|edit| match *edit {
+                    Edit::Save { cause, unix_us } => Some((cause, unix_us)),
+                    _ => None,
+                });
+                asked.into_iter().for_each(|(cause, unix_us)| self.save(None, cause, unix_us));
+                !commit.edits.is_empty()
+                    || commit.tables.iter().any(|delta| {
+                        self.unchanged_from(delta.table) < self.saved.next_number
+                            || delta.deletes_at_s.is_some() && self.deleted_since_s(delta.table).is_none()
+                    })
+            }
+            // They change no table's rows or definition.
+            Change::Batch(_) | Change::Saved(_) | Change::Fence { .. } | Change::RequestLock(_) => false,
+            Change::Watermark(_) | Change::BeginSeals { .. } | Change::PublishSeals { .. } => false,
+            Change::Draft { .. } | Change::PlanMoves { .. } | Change::FinishMoves { .. } => false,
+            _ => true,
+        };
+        (may_need_images && !self.saved.versions.is_empty()).then(|| self.clone())
+    }
+
+    /// After `change` has made this version of the one `before`.
+    pub(crate) fn make_images(&mut self, before: &Snapshot, change: &Change) {
+        let (changed, edits) = match change {
+            Change::Commit(commit) if commit.edits.is_empty() => {
+                (commit.tables.iter().map(|delta| delta.table).collect(), &[][..])
+            }
+            Change::Commit(commit) => (self.tables_changed_since(before), &commit.edits[..]),
+            _ => (self.tables_changed_since(before), &[][..]),
+        };
+        for &id in &changed {
+            if before.visible_table(id).map(Arc::as_ptr) != self.visible_table(id).map(Arc::as_ptr) {
+                self.make_image(before, id);
+            }
+        }
+        for &id in &changed {
+            if before.drafts.contains_key(&id) && !self.drafts.contains_key(&id) {
+                self.inherit_images(id);
+            }
+        }
+        for &id in &changed {
+            let is_table = self.retained_table(id).is_some_and(|it| it.table.kind() == RelationKind::Table);
+            let was_purged = before.table(id).is_some() || edits.contains(&Edit::Purge(id));
+            if is_table && self.is_discarded(id) && was_purged {
+                self.ids_of(id).into_iter().for_each(|id| self.erase(id, |_| true));
+            } else if let Some(since_s) = self.unpurged_since_s(id) {
+                self.ids_of(id).into_iter().for_each(|id| self.note_deletes(id, since_s));
+            }
+        }
+    }
+
+    fn make_image(&mut self, before: &Snapshot, id: TableId) {
+        // Every saved version shows it as it is.
+        if self.visible_table(id).is_some_and(|state| state.table.is_system()) {
+            return;
+        }
+        let numbers = self.unchanged_from(id)..self.saved.next_number;
+        if let Some(state) = before.visible_table(id).filter(|_| !self.saved.among(&numbers).is_empty()) {
+            let generations = Vec::from_iter(before.retained[&id].seals.iter().map(|seal| seal.generation));
+            let mut image = Image {
+                numbers: numbers.clone(),
+                bytes: (encoded_bytes(state) + encoded_bytes(&generations)) as u64,
+                state: state.clone(),
+                generations: Arc::new(generations),
+                deleted_since_s: before.unpurged_since_s(id),
+            };
+            if image.deleted_since_s == AT_ONCE || state.table.is_temporary() {
+                erase(&mut image);
+            }
+            self.past_mut(id).images.push(image);
+        }
+        if !numbers.is_empty() {
+            self.past_mut(id).unchanged_from = numbers.end;
+        }
+        self.forget_needless_past(id);
+    }
+
+    fn inherit_images(&mut self, successor: TableId) {
+        let replaced = self.retained[&successor].replaces.clone();
+        if replaced.is_empty() {
+            return;
+        }
+        let pasts =
+            self.saved.pasts.iter().filter(|(id, it)| replaced.contains(&it.successor.unwrap_or(**id)));
+        for id in Vec::from_iter(pasts.map(|(id, _)| *id)) {
+            self.past_mut(id).successor = Some(successor);
+        }
+    }
+
+    fn note_deletes(&mut self, id: TableId, since_s: u64) {
+        if self.images_of(id).iter().any(|image| image.deleted_since_s.is_none()) {
+            self.past_mut(id).images.iter_mut().for_each(|it| _ = it.deleted_since_s.get_or_insert(since_s));
+        }
+    }
+
+    /// Those that have a past, of the ids that the table has had. None if it lives on under a later one.
+    fn ids_of(&self, table: TableId) -> Vec<TableId> {
+        let has_earlier = self.retained.get(&table).is_some_and(|it| !it.replaces.is_empty());
+        let pasts = self.saved.pasts.range(if has_earlier { TableId(0) } else { table }..=table);
+        pasts.filter(|(id, past)| past.successor.unwrap_or(**id) == table).map(|(id, _)| *id).collect()
+    }
+
+    fn unpurged_since_s(&self, id: TableId) -> Option<u64> {
+        self.retained.get(&id).and_then(|table| table.purging_since_s.or(table.deleted_since_s))
+    }
+
+    fn is_discarded(&self, id: TableId) -> bool {
+        self.retained.get(&id).is_some_and(|table| table.discarded_at().is_some())
+    }
+
+    fn unchanged_from(&self, id: TableId) -> u64 {
+        self.saved.pasts.get(&id).map_or(0, |past| past.unchanged_from)
+    }
+
+    fn past_mut(&mut self, id: TableId) -> &mut Past {
+        Arc::make_mut(self.saved.pasts.entry(id).or_default())
+    }
+}
+
+/// Its definition stays, so that a query of it gets a true error, and finds no other table on its search path.
+fn erase(image: &mut Image) {
+    image.state =
+        Arc::new(TableState { buckets: Vec::new(), ..TableState::empty(image.state.table.clone()) });
+    (image.generations, image.bytes) = (Arc::default(), encoded_bytes(&image.state) as u64);
+}

@@ -1,0 +1,173 @@
+//! Takes the periodic snapshots, drops the old ones, and erases the images that must go: for a purge, or for room.
+//!
+//! Room is made table by table, so that one large change leaves the other tables their way back.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use berth_catalog::{Cause, Change, Image, SNAPSHOTS_SINCE_FEATURE_VERSION, SavedChange, Snapshot};
+use berth_protocol::data::Addressee;
+use berth_protocol::snapshots::{MeasureSnapshots, Room, SnapshotRoom, Taken};
+use berth_types::{Code, Result, TableId};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::Controller;
+
+const EVERY: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// Of all images together. They are in every checkpoint.
+const CATALOG_BYTES_MAX: u64 = 64 << 20;
+/// A table that takes less than this fraction of the excess is a trifle.
+const TRIFLE_DIVISOR: u64 = 16;
+
+impl Controller {
+    pub async fn create_snapshot(&self, name: &str) -> Result<()> {
+        self.catalog.latest().await?;
+        let save = || SavedChange::Save { name: Some(name.to_owned()), unix_us: self.clock.earliest_us() };
+        self.catalog.change(|_| Ok(Some(Change::Saved(save())))).await.map(drop)
+    }
+
+    pub async fn drop_snapshot(&self, name: &str) -> Result<()> {
+        self.catalog.latest().await?;
+        let dropping = |snapshot: &Snapshot| match snapshot.saved_versions().iter().find(|it| it.name == name)
+        {
+            Some(saved) => Ok(Some(Change::Saved(SavedChange::Drop(vec![saved.number])))),
+            None => Err(Code::UndefinedObject.error(format!("snapshot \"{name}\" does not exist"))),
+        };
+        self.catalog.change(dropping).await.map(drop)
+    }
+
+    /// What only snapshots keep on the disks of the workers that answer.
+    pub async fn room_of_snapshots(&self) -> Vec<Taken> {
+        self.measure_snapshots(false).await.into_iter().flat_map(|room| room.disk.taken).collect()
+    }
+
+    async fn measure_snapshots(&self, only_if_crowded: bool) -> Vec<SnapshotRoom> {
+        let (snapshot, away) = (self.catalog.cached(), self.away.lock().clone());
+        if !snapshot.images().any(Image::has_rows) {
+            return Vec::new();
+        }
+        let calls = snapshot.active_members().filter(|(id, _)| !away.contains(id)).map(|(worker, member)| {
+            let call =
+                MeasureSnapshots { to: Addressee { cluster: snapshot.cluster, worker }, only_if_crowded };
+            timeout(2 * TIMEOUT, self.network.peer(member.address).call(&call, TIMEOUT))
+        });
+        join_all(calls).await.into_iter().flatten().flatten().flatten().collect()
+    }
+
+    pub(crate) async fn tend_snapshots(&self) {
+        let started = Instant::now();
+        loop {
+            sleep(EVERY).await;
+            if self.is_leader()
+                && let Err(error) = self.follow_the_clock(started).await.and(self.make_room().await)
+            {
+                tracing::debug!(%error, "snapshots must wait");
+            }
+        }
+    }
+
+    async fn follow_the_clock(&self, started: Instant) -> Result<()> {
+        let Some(now) = self.clock.earliest() else { return Ok(()) };
+        let (unix_us, every) = (self.clock.earliest_us(), self.config.snapshot_every);
+        // One that a wrong clock has dated ahead must not hold up the next.
+        let age = |then_us: i64| Duration::from_micros(unix_us.abs_diff(then_us));
+        self.change_if_due(|snapshot| {
+            let last = snapshot.saved_versions().iter().rfind(|saved| saved.cause == Cause::Periodic);
+            let is_due = !every.is_zero() && last.map_or(started.elapsed(), |it| age(it.unix_us)) >= every;
+            (is_due && snapshot.feature_version >= SNAPSHOTS_SINCE_FEATURE_VERSION)
+                .then_some(Change::Saved(SavedChange::Save { name: None, unix_us }))
+        })
+        .await?;
+        self.change_if_due(|snapshot| {
+            let automatic = snapshot.saved_versions().iter().filter(|saved| saved.cause != Cause::Named);
+            let old = automatic
+                .filter(|saved| saved.unix_us < unix_us && age(saved.unix_us) >= self.config.keep_snapshots);
+            unless_empty(old.map(|saved| saved.number).collect(), SavedChange::Drop)
+        })
+        .await?;
+        self.change_if_due(|snapshot| {
+            let is_due = |since_s| crate::purging::has_passed(self.config.purge_after, since_s, now);
+            let due = snapshot.images().filter(|it| it.has_rows() && it.deleted_since_s.is_some_and(is_due));
+            unless_empty(due.map(name_of).collect(), SavedChange::Erase)
+        })
+        .await
+    }
+
+    async fn make_room(&self) -> Result<()> {
+        let rooms = self.measure_snapshots(true).await.into_iter().flat_map(|it| [it.disk, it.memory]);
+        for room in rooms.chain([room_in_catalog(&self.catalog.cached())]).filter(Room::is_exceeded) {
+            let snapshot = self.catalog.cached();
+            let images = giving_way(&snapshot, &room);
+            let Some(change) =
+                unless_empty(images.iter().copied().map(name_of).collect(), SavedChange::Erase)
+            else {
+                continue;
+            };
+            self.catalog.change(|_| Ok(Some(change.clone()))).await?;
+            let mut tables = Vec::from_iter(images.iter().map(|image| &image.state.table.name));
+            tables.dedup();
+            tracing::warn!(?tables, "snapshots are short of room, and have given up old rows");
+        }
+        // Even an erased image has its definition.
+        self.change_if_due(|snapshot| {
+            let erased_bytes: u64 = snapshot.images().filter(|it| it.is_erased()).map(|it| it.bytes).sum();
+            let oldest = snapshot.saved_versions().iter().min_by_key(|saved| saved.cause == Cause::Named)?;
+            (erased_bytes > CATALOG_BYTES_MAX).then(|| Change::Saved(SavedChange::Drop(vec![oldest.number])))
+        })
+        .await
+    }
+}
+
+fn unless_empty<T>(items: Vec<T>, change: fn(Vec<T>) -> SavedChange) -> Option<Change> {
+    (!items.is_empty()).then(|| Change::Saved(change(items)))
+}
+
+fn name_of(image: &Image) -> (TableId, u64) {
+    (image.state.table.id, image.numbers.start)
+}
+
+fn room_in_catalog(snapshot: &Snapshot) -> Room {
+    let taken = |it: &Image| Taken { table: it.state.table.id, numbers: it.numbers.clone(), bytes: it.bytes };
+    let whole = snapshot.images().filter(|image| !image.is_erased());
+    Room { taken: whole.map(taken).collect(), allowed_bytes: CATALOG_BYTES_MAX }
+}
+
+/// The images to erase: those of automatic snapshots before named ones', of the table that takes most, and the oldest first.
+/// A worker may still count what has just been erased.
+fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room) -> Vec<&'a Image> {
+    let keeps = |image: &Image, taken: &Taken| {
+        image.numbers.start < taken.numbers.end && taken.numbers.start < image.numbers.end
+    };
+    let bytes = |(taken, images): &(Vec<&Taken>, Vec<&Image>)| -> u64 {
+        taken.iter().filter(|it| images.iter().any(|image| keeps(image, it))).map(|it| it.bytes).sum()
+    };
+    let mut tables = BTreeMap::<TableId, (Vec<&Taken>, Vec<&Image>)>::new();
+    room.taken.iter().for_each(|taken| tables.entry(taken.table).or_default().0.push(taken));
+    let mut candidates = Vec::new();
+    for (&id, own) in &mut tables {
+        let whole = snapshot.images_of(id).iter().filter(|image| !image.is_erased());
+        own.1 = whole.filter(|image| own.0.iter().any(|taken| keeps(image, taken))).collect();
+        let own_bytes = bytes(own);
+        candidates.extend(own.1.iter().map(|&image| (own_bytes, image)));
+    }
+    let is_named = |image| snapshot.saved_with(image).iter().any(|saved| saved.cause == Cause::Named);
+    let mut total_bytes: u64 = tables.values().map(bytes).sum();
+    // What would hardly help goes last, whoever asked for it.
+    let trifle_bytes = total_bytes.saturating_sub(room.allowed_bytes) / TRIFLE_DIVISOR;
+    candidates.sort_by_key(|&(bytes, image)| (bytes < trifle_bytes, is_named(image), Reverse(bytes)));
+    let mut chosen = Vec::new();
+    for (_, image) in candidates {
+        if total_bytes <= room.allowed_bytes {
+            break;
+        }
+        let own = tables.get_mut(&image.state.table.id).expect("its table takes room");
+        total_bytes -= bytes(own);
+        own.1.retain(|other| other.numbers != image.numbers);
+        total_bytes += bytes(own);
+        chosen.push(image);
+    }
+    chosen
+}

@@ -1,0 +1,131 @@
+//! `RESTORE TABLE ... FROM SNAPSHOT`: the workers copy a table's old rows to a new one, which may take its place.
+
+use std::sync::Arc;
+
+use berth_catalog::{AccessEdit, Cause, Edit, Object, Pinned, Snapshot};
+use berth_coordinator::{AsOf, lost_the_rest};
+use berth_types::{Code, Modifier, Name, RelationKind, Result, Table};
+use tokio_util::sync::CancellationToken;
+
+use super::change::RERUNS_AFTER_LOSS_MAX;
+use super::layout::Copying;
+use super::{Session, check_new_name};
+
+impl Session {
+    /// A bare `new_name` stays in the table's schema.
+    pub(super) async fn restore_from_snapshot(
+        &mut self,
+        name: &Name,
+        new_name: Option<&Name>,
+        snapshot: &str,
+        cancel: &CancellationToken,
+    ) -> Result<()> {
+        let (as_of, present) = (AsOf::new(snapshot), self.newest().await?);
+        let saved = self.pin_as_of(&as_of)?;
+        let then = self.relation_named(&saved, name, Some(RelationKind::Table))?;
+        saved.check_readable(&then)?;
+        // The copy would read those changes too.
+        if self.writes().written().any(|table| table.id == then.id) {
+            return Err(Code::Unsupported.error(format!(
+                "restoring \"{name}\" in a transaction that has changed it is not supported"
+            )));
+        }
+        let now = present.present_of(then.id);
+        let into = match now.filter(|now| new_name.is_none() && now.name == then.name) {
+            Some(now) => self.empty_in_place(&then, now.clone()).await?,
+            None => self.create_like(&then, new_name.unwrap_or(name), (&saved, &present)).await?,
+        };
+        // Again, so that it has the new table.
+        let from = Arc::new(Table { columns: into.columns.clone(), ..Table::clone(&then) });
+        let saved = Arc::new(self.pin_as_of(&as_of)?.redefining(&from));
+        self.copy_saved(&from, &into, saved, cancel).await
+    }
+
+    /// As TRUNCATE does, so the table keeps today's definition, grants and views.
+    async fn empty_in_place(&mut self, then: &Table, mut now: Arc<Table>) -> Result<Arc<Table>> {
+        let mut columns = then.columns.iter().zip(&now.columns);
+        if !now.holds(then)
+            || columns.any(|(then, now)| {
+                now.is_dropped != then.is_dropped || Modifier::narrows(then.modifier, now.modifier)
+            })
+        {
+            return Err(Code::DatatypeMismatch.error(format!(
+                "a column of \"{}\" has been dropped or narrowed since the snapshot: restore it under a new name, with AS",
+                now.name
+            )));
+        }
+        self.save_before_commit(Cause::Restore);
+        if now.expires_sooner_than(then) {
+            let mut after = Table::clone(&now);
+            after
+                .partitioning
+                .iter_mut()
+                .for_each(|it| it.retention = then.partitioning.and_then(|it| it.retention));
+            self.notices.push(format!("table \"{}\" gets back the retention that it had", now.name));
+            let before = std::mem::replace(&mut now, Arc::new(after));
+            self.writes().alter_table(before, now.clone());
+        }
+        let name = now.name.clone();
+        self.writes().truncate(now).await?;
+        Ok(self.newest().await?.tables[&name].table.clone())
+    }
+
+    /// With its owner, and without grants.
+    async fn create_like(
+        &mut self,
+        then: &Table,
+        name: &Name,
+        (saved, present): (&Snapshot, &Snapshot),
+    ) -> Result<Arc<Table>> {
+        check_new_name(&name.table)?;
+        let (mut like, group) = (then.clone(), &saved.groups[&then.group]);
+        like.set_name(name.schema.as_deref().unwrap_or(then.schema_name()), &name.table);
+        if like.is_temporary() || like.is_system() {
+            return Err(Code::Unsupported.error("restoring a temporary or a system table is not supported"));
+        }
+        if let Err(taken) = present.check_name_is_free(like.schema_name(), like.local_name()) {
+            return Err(taken.code.error(format!("{taken}: give another name with AS")));
+        }
+        self.notices.extend(present.rename_taken_indexes([&mut like]));
+        let drafting = self.writes().draft_like(&like, group.name.clone(), group.replicas_wanted as u32);
+        let (table, notices) = drafting.await?;
+        self.notices.extend(notices);
+        self.writes().edit(Edit::Publish(table.id));
+        let (object, owner) = (Object::Table(table.id), saved.access.table(then.id).owner.clone());
+        if owner.as_ref().is_some_and(|owner| present.access.roles.contains_key(owner)) {
+            self.writes().edit(Edit::Access(AccessEdit::Owner { object, owner }));
+        }
+        Ok(table)
+    }
+
+    async fn copy_saved(
+        &mut self,
+        from: &Arc<Table>,
+        into: &Arc<Table>,
+        saved: Arc<Pinned>,
+        cancel: &CancellationToken,
+    ) -> Result<()> {
+        let mut losses = 0;
+        while !self.writes().is_repeat() {
+            let copying = Copying { from, into, version: Some(saved.clone()), is_kept_listed: false };
+            match self.copy_rows(copying, &|_| Ok(()), cancel).await {
+                Err(error) if losses < RERUNS_AFTER_LOSS_MAX && lost_the_rest(&error) => losses += 1,
+                copied => {
+                    let copied = copied?;
+                    self.writes().copy_markers(&saved.tables[&from.name], into, &|_| Ok(())).await?;
+                    return self.accept_copy(copied).await.map(drop);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the commit take a snapshot of the version before it, unless an upgrade is under way.
+    pub(super) fn save_before_commit(&mut self, cause: Cause) {
+        // The commit fills in its own time.
+        let edits = [Edit::Save { cause, unix_us: 0 }];
+        if self.frontend.coordinator.catalog().cached().check_features_of(&edits).is_ok() {
+            edits.into_iter().for_each(|edit| self.writes().edit(edit));
+        }
+    }
+}
