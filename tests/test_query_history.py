@@ -1,9 +1,13 @@
 """`system.query_history` has every ended statement once, outlives coordinators, and never gets in a query's way."""
 
+import json
 import subprocess
+
+import psycopg
 
 from cluster import ask, fill, settings, total, wait_until
 
+SCAN = {"id": "a", "sql": "SELECT user_name FROM system.query_history", "output": "gather"}
 TAGGED = "SELECT {} FROM system.query_history WHERE application_name = %s ORDER BY started_at"
 
 
@@ -112,3 +116,31 @@ def test_it_can_be_switched_off(start_cluster):
     fill(cluster)
     total(cluster)
     assert cluster.sql("SELECT count(*) FROM system.query_history") == [(0,)]
+
+
+def test_all_but_admins_see_only_their_own(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql(
+        "CREATE ROLE staff; CREATE USER ann PASSWORD 'p' IN ROLE staff; CREATE USER boss SUPERUSER PASSWORD 'p'"
+    )
+    cluster.sql("CREATE USER bo BYPASSRLS PASSWORD 'p' IN ROLE pg_read_all_data; GRANT CREATE ON SCHEMA public TO bo")
+    names = "SELECT DISTINCT user_name FROM system.query_history ORDER BY 1"
+    users = {name: cluster.connect(user=name, password="p") for name in ("ann", "bo", "boss")}
+    users["reader"] = psycopg.connect(cluster.coordinators[0].reader_url, autocommit=True)
+    assert ask(users["bo"], 'CREATE TABLE "system.query_history" (k INT)') == "42501"
+    for db in users.values():
+        db.execute("SELECT 1")
+    assert {(name,) for name in users} <= set(ask(users["boss"], names))
+    users["ann"].execute("SET ROLE staff")
+    cluster.sql("ALTER ROLE boss NOSUPERUSER")
+    for name, db in users.items():
+        assert ask(db, names) == [(name,)]
+        others = f"SELECT count(*) FROM system.query_history WHERE nullif(user_name, '{name}')::int > 0"
+        assert ask(db, others) == [(0,)]
+        assert ask(db, "DELETE FROM system.query_history") in ("42501", "25006")
+        plan = json.dumps(
+            {"fragments": [SCAN, {"id": "b", "sql": "SELECT DISTINCT * FROM fragment.a", "output": "result"}]}
+        )
+        assert ask(db, f"SUBMIT '{plan}'") == [(name,)]
+    cluster.sql("DROP ROLE ann; CREATE USER ann PASSWORD 'p'")
+    assert ask(cluster.connect(user="ann", password="p"), names) == []

@@ -11,23 +11,38 @@ use berth_types::{
     Code, PolicyCondition, RelationKind, RestrictedReader, Result, RowRules, RowSecurity, Table,
 };
 
-use crate::{AccessEdit, Edit, Object, Principal, Snapshot};
+use crate::system_schema::only_rows_of;
+use crate::{AccessEdit, EVERYONE, Edit, Object, Principal, Snapshot};
+
+/// Whom a statement is planned for. The default is bound by nothing.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Reader<'a> {
+    pub principal: Option<&'a Principal>,
+    /// The name and the role that its statements are recorded under. None for an admin of the coordinator's file.
+    pub sender: Option<(&'a str, Option<u32>)>,
+}
 
 impl Snapshot {
     /// For a statement that may read these tables and views. Without a `principal`, only views' owners are bound.
     pub fn row_rules<'a>(
         &self,
-        principal: Option<&Principal>,
+        Reader { principal, sender }: Reader,
         tables: impl Iterator<Item = &'a Arc<Table>>,
     ) -> RowRules {
         let (mut secured, mut owners, mut rules) = (Vec::new(), Vec::new(), RowRules::default());
+        let mut own_rows = None;
         for table in tables {
+            if table.is_system() {
+                let is_admin = principal.is_some_and(|it| self.access.rights_of(&it.name).is_admin);
+                own_rows = sender.filter(|_| !is_admin).map(|sender| (table.id, only_rows_of(sender, table)));
+                continue;
+            }
             let acl = self.access.table(table.id);
             secured.extend(acl.row_security.as_ref().map(|security| (table.id, security)));
             let owner = acl.owner.as_deref().filter(|_| table.kind() == RelationKind::View);
             owners.extend(owner.map(|owner| (Some(table.id), owner)));
         }
-        if secured.is_empty() {
+        if secured.is_empty() && own_rows.is_none() {
             return rules;
         }
         for (through, name) in principal.map(|it| (None, &*it.name)).into_iter().chain(owners) {
@@ -39,6 +54,11 @@ impl Snapshot {
                 let roles = rights.grantees().map(str::to_owned).collect();
                 rules.readers.insert(through, RestrictedReader { roles, tables });
             }
+        }
+        if let Some((table, security)) = own_rows {
+            rules.tables.insert(table, Arc::new(security));
+            let anybody = || RestrictedReader { roles: vec![EVERYONE.into()], tables: BTreeSet::new() };
+            rules.readers.entry(None).or_insert_with(anybody).tables.insert(table);
         }
         rules
     }

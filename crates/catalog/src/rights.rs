@@ -188,13 +188,15 @@ impl Rights<'_> {
 
     /// To name a table also takes USAGE on its schema.
     pub fn check_table(&self, table: &Table, needed: Privileges) -> Result<()> {
-        if !table.is_temporary() {
+        if !table.is_temporary() && !table.is_system() {
             self.check_schema(table.schema_name(), Privileges::USAGE)?;
         }
         self.check_named_by_a_view(table, needed)
     }
 
     fn check_named_by_a_view(&self, table: &Table, needed: Privileges) -> Result<()> {
+        // A built-in policy leaves each role its own rows.
+        let needed = if table.is_system() { needed.without(Privileges::SELECT) } else { needed };
         self.check(self.access.table(table.id), needed, format_args!("{} {}", table.kind(), table.name))
     }
 

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use berth_types::{Code, Name, QUERY_HISTORY, Result, SYSTEM, Table, TableState};
+use berth_types::{
+    Code, Name, Policy, PolicyCondition, QUERY_HISTORY, Result, RowSecurity, SYSTEM, SeenColumn, Table,
+    TableState,
+};
 
-use crate::Snapshot;
+use crate::{EVERYONE, Snapshot};
 
 impl Snapshot {
     pub fn query_history(&self) -> Option<&Arc<Table>> {
@@ -25,6 +28,23 @@ impl Snapshot {
             false => Ok(()),
         }
     }
+}
+
+/// The policy that binds all but admins. It is named after the user, so that no plan passes for another's.
+pub(crate) fn only_rows_of((user, role): (&str, Option<u32>), history: &Table) -> RowSecurity {
+    let role = role.map_or("IS NULL".to_owned(), |id| format!("= {id}"));
+    let using = Some(Arc::new(PolicyCondition {
+        sql: format!("user_name = session_user::text AND role_id {role}"),
+        alias: QUERY_HISTORY.into(),
+        columns: history
+            .visible_columns()
+            .map(|(position, column)| SeenColumn { name: column.name.clone(), position, read_as: None })
+            .collect(),
+        sources: Vec::new(),
+    }));
+    let policy =
+        Policy { command: None, is_permissive: true, roles: [EVERYONE.into()].into(), using, check: None };
+    RowSecurity { is_enabled: true, is_forced: true, policies: [(user.to_owned(), policy)].into() }
 }
 
 /// Coordinators rely on the history's name and columns.

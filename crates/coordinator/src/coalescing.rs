@@ -140,6 +140,7 @@ fn may_share(request: &Request) -> bool {
         mode,
         user: _,
         caller: _,
+        is_admin: _,
         application: _,
         settings,
         cancel: _,

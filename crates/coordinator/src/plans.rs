@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use berth_catalog::{Principal, Snapshot};
+use berth_catalog::{Reader, Snapshot};
 use berth_exec::FragmentPlan;
 use berth_planner::views::Note;
 use berth_planner::{Change, Options, Plan, Reads};
@@ -152,21 +152,21 @@ impl Plans {
         self.planners.run(user, &Job::Export { sql, options }, &snapshot.tables).await?.decode()
     }
 
-    /// With the policies that bind `principal` in the `granting` version.
+    /// With the policies that bind `reader` in the `granting` version.
     pub async fn get(
         &self,
         user: &str,
         source: &Source,
         (options, files): (&Options, Option<Arc<crate::StatementFiles>>),
         snapshot: Arc<Snapshot>,
-        (principal, granting): (Option<&Principal>, Arc<Snapshot>),
+        (reader, granting): (Reader<'_>, Arc<Snapshot>),
     ) -> Result<Arc<Planned>> {
         options.search_path.check_temporary(|schema| snapshot.has_schema(schema))?;
         let mut key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
         // Most plans serve everybody. Only one that has policies, or asks for the user, is kept under its actor.
         if let Some(planned) = [Default::default(), options.actor.clone()].into_iter().find_map(|actor| {
             key.options.actor = actor;
-            self.cache.get(&key).filter(|it| it.is_valid(&snapshot) && it.obeys(principal, &granting))
+            self.cache.get(&key).filter(|it| it.is_valid(&snapshot) && it.obeys(reader, &granting))
         }) && planned.is_still_good(&snapshot)
             && (planned.period.is_none()
                 || planned.period == options.times.unwrap_or_else(Times::now).period())
@@ -175,7 +175,7 @@ impl Plans {
         }
         let mut job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
         let tables = job.restrict(&snapshot.tables, |named| {
-            granting.row_rules(principal, named.values().map(|it| &it.table))
+            granting.row_rules(reader, named.values().map(|it| &it.table))
         });
         let (plan, awaited) = self.plan(user, &mut job, &tables, &snapshot).await?;
         let (shapes, made, from_shapes) = (self.shapes.clone(), self.made.clone(), self.from_shapes.clone());
@@ -187,7 +187,7 @@ impl Plans {
             Planned::new(plan, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, export, ..it })
         });
         let planned = AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??;
-        let planned = Arc::new(Planned { rules: granting.row_rules(principal, planned.tables()), ..planned });
+        let planned = Arc::new(Planned { rules: granting.row_rules(reader, planned.tables()), ..planned });
         if planned.rules.is_empty() && !planned.reads.has_actor {
             key.options.actor = Default::default();
         }
@@ -367,9 +367,9 @@ impl Planned {
             && !self.passed_over.iter().any(|key| snapshot.tables.contains_key(key))
     }
 
-    /// Whether it has just the policies that `principal`, and the owners of its views, are bound by in that version.
-    pub fn obeys(&self, principal: Option<&Principal>, granting: &Snapshot) -> bool {
-        self.rules == granting.row_rules(principal, self.tables())
+    /// Whether it has just the policies that `reader`, and the owners of its views, are bound by in that version.
+    pub fn obeys(&self, reader: Reader, granting: &Snapshot) -> bool {
+        self.rules == granting.row_rules(reader, self.tables())
     }
 
     /// It must be valid in `snapshot`.

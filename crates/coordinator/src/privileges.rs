@@ -96,7 +96,7 @@ impl Coordinator {
             }
             _ => read.clone(),
         };
-        if !planned.obeys(request.principal(), &newest) {
+        if !planned.obeys(request.reader(), &newest) {
             return Ok(false);
         }
         request.caller.iter().try_for_each(|caller| caller.check(planned, read, &newest))?;

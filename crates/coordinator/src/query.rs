@@ -236,7 +236,13 @@ impl Coordinator {
         let (source, options) = (Source::Plan(json.into()), Settings::default().planner);
         let planned = self
             .with_fresh_names(edits, |snapshot| {
-                self.plans.get(user, &source, (&options, None), snapshot.clone(), (None, snapshot))
+                self.plans.get(
+                    user,
+                    &source,
+                    (&options, None),
+                    snapshot.clone(),
+                    (Default::default(), snapshot),
+                )
             })
             .await?;
         Ok(Description {
@@ -313,7 +319,7 @@ impl Coordinator {
                 source,
                 (&settings.planner, settings.files.clone()),
                 snapshot,
-                (request.principal(), granting),
+                (request.reader(), granting),
             )
             .await;
         self.concealing(planned, caller.as_ref(), (source, settings), (edits, version.as_deref())).await

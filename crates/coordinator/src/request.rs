@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Edit, Pinned, Principal};
+use berth_catalog::{Edit, Pinned, Principal, Reader};
 use berth_exec::Batches;
 use berth_planner::Change;
 use berth_types::{Table, Version};
@@ -21,6 +21,8 @@ pub struct Request {
     pub user: String,
     /// None for a user whom grants do not bind.
     pub caller: Option<Caller>,
+    /// It counts only without a `caller`, since the catalog says what a role is.
+    pub is_admin: bool,
     /// The session's `application_name`.
     pub application: String,
     pub settings: Settings,
@@ -59,8 +61,10 @@ impl Request {
         self.caller.as_ref()?.session_role
     }
 
-    pub(crate) fn principal(&self) -> Option<&Principal> {
-        self.caller.as_ref().map(|caller| &caller.principal)
+    pub(crate) fn reader(&self) -> Reader<'_> {
+        let principal = self.caller.as_ref().map(|caller| &caller.principal);
+        let sender = (principal.is_some() || !self.is_admin).then(|| (self.user.as_str(), self.role()));
+        Reader { principal, sender }
     }
 }
 

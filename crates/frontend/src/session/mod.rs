@@ -513,6 +513,7 @@ impl Session {
             mode: query.mode,
             user,
             caller,
+            is_admin: self.login.viewer().is_none(),
             application,
             settings,
             cancel,

@@ -79,7 +79,7 @@ impl Session {
     }
 
     fn begin_write(&self, text: &str) -> WriteRecord {
-        let role = self.caller().map(|caller| caller.principal.id);
+        let role = self.user.own().role;
         let resource_group =
             self.settings.query.resource_group.as_deref().or(self.settings.roles_group.as_deref());
         let sender = Sender {
