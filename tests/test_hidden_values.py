@@ -7,6 +7,7 @@ import json
 
 import pytest
 
+from cluster import ask
 from doors import log_in, over_flight, over_http, over_postgres
 
 # Of each table, `viewer` may not see the rows 2 and 4. Of `by_column`, it may not see `x` and `n`.
@@ -26,7 +27,7 @@ READS = """TABLE {t} ORDER BY 1 | SELECT max(x), min(n), count(*) FROM {t} | SEL
 | SELECT count(*) FROM {t} WHERE n = 0 AND substr('a', 1, -1) = ''
 | SELECT count(*) FROM {t} WHERE CASE WHEN x = 'zebra' THEN substr(x, 1, -1) END = ''
 | SELECT count(*) FROM {t} WHERE 2147483647 - n + 1 > 0 | SELECT count(*) FROM {t} WHERE x::int > 0 OR id = 1
-| SELECT count(*) FROM {t} GROUP BY x HAVING x::int > 0 | SELECT id FROM {t} ORDER BY x::int LIMIT 1
+| SELECT count(*) FROM {t} GROUP BY x HAVING x::int > 0 | SELECT id FROM {t} ORDER BY x::int, id LIMIT 1
 | SELECT x, count(*) FROM {t} WHERE x::int > 0 GROUP BY 1 ORDER BY 1
 | SELECT count(*) FROM (SELECT DISTINCT x FROM {t}) s WHERE x::int > 0
 | SELECT count(*) FROM (SELECT x, rank() OVER (PARTITION BY x) FROM {t}) s WHERE x::int > 0
@@ -48,7 +49,7 @@ READS = """TABLE {t} ORDER BY 1 | SELECT max(x), min(n), count(*) FROM {t} | SEL
 | SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x::int), count(DISTINCT x::int) FROM {t}
 | SELECT count(*) FROM {t} a WHERE n > (SELECT max(x::int) FROM {t} b WHERE b.id = a.id + 1)
 | SELECT count(*) FROM (SELECT x::int AS v FROM {t} INTERSECT SELECT k FROM open) s WHERE v > 0
-| SELECT count(*) FROM {t} JOIN open ON id = k WHERE 1 / (id - 2) > 0 AND n = 0
+| SELECT count(*) FROM {t} JOIN (SELECT 2 * k - 1 AS k FROM open) odd ON id = k WHERE 1 / (k - 2) > 0 AND n = 0
 | WITH a AS (TABLE {t}) SELECT count(*) FROM a, a b WHERE a.x::int = b.x::int
 | WITH deputies AS (SELECT 'viewer' AS deputy, 'other' AS stands_for) SELECT max(x) FROM {t}
 | SELECT (SELECT max(x) FROM {t}) FROM (SELECT 'viewer' AS who) {t}
@@ -147,3 +148,24 @@ def test_nor_under_the_plans_of_large_tables(cluster, db, table, join):
 
         db.execute(f"ALTER POLICY p ON {table} USING ({POLICIES[table].replace('session_user', 'current_user')})")
         check(*replies_in_each_world(db, table, send), table)
+
+
+@pytest.mark.parametrize("condition", POLICIES.values(), ids=POLICIES)
+def test_sealed_rows_give_the_answers_of_a_table_without_the_hidden_ones(cluster, db, condition):
+    """Scans of sealed files test conditions themselves, on dictionaries too, and aggregates leave summaries."""
+    db.execute(
+        f"""DROP TABLE IF EXISTS mixed, shown; CREATE TABLE mixed WITH (buckets = 2) AS
+            SELECT k AS id, CASE WHEN k % 2 = 1 THEN 'viewer' WHEN k % 4 = 0 THEN 'vic' END AS who,
+                   CASE WHEN k % 2 = 1 THEN (k % 7)::text ELSE 'zebra' END AS x, k % 2 * (k + 6) AS n
+            FROM generate_series(1, 100000) k;
+            CREATE TABLE shown WITH (buckets = 2) AS SELECT * FROM mixed WHERE who = 'viewer';
+            ALTER TABLE mixed ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON mixed USING ({condition});
+            GRANT SELECT ON mixed, shown TO viewer"""
+    )
+    db.execute("VACUUM mixed")
+    # Whether a condition that fails for any row is reached at all is up to the plan.
+    shapes = [it for it in SHAPES if it.startswith("SELECT") and not ("n = 0 AND" in it or "set_config" in it)]
+    with log_in(cluster, "viewer") as viewer:
+        for shape in shapes:
+            expected = ask(viewer, shape.format(t="shown"))
+            assert [ask(viewer, shape.format(t="mixed")) for _ in range(2)] == [expected] * 2, shape

@@ -193,6 +193,8 @@ def test_what_cannot_follow_policies_is_refused(cluster, db, etl, ann):
 
 
 def test_substrait_is_refused(db, ann):
+    # An error is reworded only beside a table that the role does not see.
+    db.execute("CREATE TABLE copied (k INTEGER)")
     plan = substrait.read_named_table("notes", {"id": substrait.i32}).to_plan()
     body = base64.b64encode(plan.SerializeToString()).decode()
     fragments = [

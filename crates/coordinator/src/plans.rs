@@ -174,9 +174,7 @@ impl Plans {
             return Ok(planned);
         }
         let mut job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
-        let tables = job.restrict(&snapshot.tables, |named| {
-            granting.row_rules(reader, named.values().map(|it| &it.table))
-        });
+        let tables = job.restrict(&snapshot.tables, reader, &granting);
         let (plan, awaited) = self.plan(user, &mut job, &tables, &snapshot).await?;
         let (shapes, made, from_shapes) = (self.shapes.clone(), self.made.clone(), self.from_shapes.clone());
         let decoding = self.compute.spawn(async move {

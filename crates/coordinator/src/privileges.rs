@@ -128,13 +128,14 @@ impl Coordinator {
         let newest = newest.with_grants_for(&read);
         let rights = newest.access.rights(principal)?;
         let options = &settings.planner;
-        let job = match source {
+        let mut job = match source {
             Source::Sql { text, .. } => Job::Named { sql: text.clone(), options: options.clone() },
             Source::Plan(_) => {
                 Job::plan(source, &Options { workers: read.workers.len().max(1), ..options.clone() })?
             }
         };
-        let all = job.may_name(&read.tables);
+        let reader = berth_catalog::Reader { principal: Some(principal), sender: None };
+        let all = job.restrict(&read.tables, reader, &newest);
         let mut seen = all.clone();
         seen = seen.into_iter().filter(|(_, state)| rights.check_seen(&state.table).is_ok()).collect();
         if seen.len() == all.len() {

@@ -74,8 +74,9 @@ impl TablesRead {
 }
 
 fn access<'a>(planned: &Planned, snapshot: &'a Snapshot) -> Option<&'a Arc<Access>> {
-    Some(&snapshot.access)
-        .filter(|access| planned.tables().any(|it| access.table(it.id).row_security.is_some()))
+    Some(&snapshot.access).filter(|access| {
+        planned.tables().any(|it| it.is_system() || access.table(it.id).row_security.is_some())
+    })
 }
 
 impl Results {

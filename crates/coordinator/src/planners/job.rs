@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use berth_catalog::{Reader, Snapshot};
 use berth_planner::views::Candidate;
 use berth_planner::{Description, Options, PolicyText, Shapes, Standalone, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
-use berth_types::{Column, Error, Name, PolicyCondition, Result, RowRules, Table, TableState};
+use berth_types::{Column, Error, Name, PolicyCondition, Result, Table, TableState};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;
@@ -168,10 +169,10 @@ impl Job {
     }
 
     /// Gives a job that plans the rules of the tables that it may name, and returns those. A policy may bring more.
-    pub fn restrict(&mut self, tables: &Tables, rules_of: impl Fn(&Tables) -> RowRules) -> Tables {
+    pub fn restrict(&mut self, tables: &Tables, reader: Reader, granting: &Snapshot) -> Tables {
         loop {
             let named = self.may_name(tables);
-            let rules = rules_of(&named);
+            let rules = granting.row_rules(reader, named.values().map(|state| &state.table));
             match self {
                 Job::Plan { options, .. } | Job::Submitted { options, .. } if *options.rules != rules => {
                     options.rules = Arc::new(rules)
