@@ -97,7 +97,7 @@ pub use lock_queue::LockWaiter;
 pub use lost_and_found::widen_kinds;
 pub use names::free_name;
 pub use pins::VersionGuard;
-pub use policies::Reader;
+pub use policies::Subject;
 pub use premises::{Fate, Premise};
 pub use publisher::CasOutcome;
 pub use resource_groups::RESOURCE_GROUP;

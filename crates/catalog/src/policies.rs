@@ -16,7 +16,7 @@ use crate::{AccessEdit, EVERYONE, Edit, Object, Principal, Snapshot};
 
 /// Whom a statement is planned for. The default is bound by nothing.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Reader<'a> {
+pub struct Subject<'a> {
     pub principal: Option<&'a Principal>,
     /// The name and the role that its statements are recorded under. None for an admin of the coordinator's file.
     pub sender: Option<(&'a str, Option<u32>)>,
@@ -26,7 +26,7 @@ impl Snapshot {
     /// For a statement that may read these tables and views. Without a `principal`, only views' owners are bound.
     pub fn row_rules<'a>(
         &self,
-        Reader { principal, sender }: Reader,
+        Subject { principal, sender }: Subject,
         tables: impl Iterator<Item = &'a Arc<Table>>,
     ) -> RowRules {
         let (mut secured, mut owners, mut rules) = (Vec::new(), Vec::new(), RowRules::default());

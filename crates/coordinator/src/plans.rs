@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use berth_catalog::{Reader, Snapshot};
+use berth_catalog::{Snapshot, Subject};
 use berth_exec::FragmentPlan;
 use berth_planner::views::Note;
 use berth_planner::{Change, Options, Plan, Reads};
@@ -159,7 +159,7 @@ impl Plans {
         source: &Source,
         (options, files): (&Options, Option<Arc<crate::StatementFiles>>),
         snapshot: Arc<Snapshot>,
-        (reader, granting): (Reader<'_>, Arc<Snapshot>),
+        (reader, granting): (Subject<'_>, Arc<Snapshot>),
     ) -> Result<Arc<Planned>> {
         options.search_path.check_temporary(|schema| snapshot.has_schema(schema))?;
         let mut key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
@@ -366,7 +366,7 @@ impl Planned {
     }
 
     /// Whether it has just the policies that `reader`, and the owners of its views, are bound by in that version.
-    pub fn obeys(&self, reader: Reader, granting: &Snapshot) -> bool {
+    pub fn obeys(&self, reader: Subject, granting: &Snapshot) -> bool {
         self.rules == granting.row_rules(reader, self.tables())
     }
 

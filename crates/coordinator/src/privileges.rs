@@ -134,7 +134,7 @@ impl Coordinator {
                 Job::plan(source, &Options { workers: read.workers.len().max(1), ..options.clone() })?
             }
         };
-        let reader = berth_catalog::Reader { principal: Some(principal), sender: None };
+        let reader = berth_catalog::Subject { principal: Some(principal), sender: None };
         let all = job.restrict(&read.tables, reader, &newest);
         let mut seen = all.clone();
         seen = seen.into_iter().filter(|(_, state)| rights.check_seen(&state.table).is_ok()).collect();

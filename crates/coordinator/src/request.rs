@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Edit, Pinned, Principal, Reader};
+use berth_catalog::{Edit, Pinned, Principal, Subject};
 use berth_exec::Batches;
 use berth_planner::Change;
 use berth_types::{Table, Version};
@@ -61,10 +61,10 @@ impl Request {
         self.caller.as_ref()?.session_role
     }
 
-    pub(crate) fn reader(&self) -> Reader<'_> {
+    pub(crate) fn reader(&self) -> Subject<'_> {
         let principal = self.caller.as_ref().map(|caller| &caller.principal);
         let sender = (principal.is_some() || !self.is_admin).then(|| (self.user.as_str(), self.role()));
-        Reader { principal, sender }
+        Subject { principal, sender }
     }
 }
 

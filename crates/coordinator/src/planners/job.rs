@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_catalog::{Reader, Snapshot};
+use berth_catalog::{Snapshot, Subject};
 use berth_planner::views::Candidate;
 use berth_planner::{Description, Options, PolicyText, Shapes, Standalone, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
@@ -169,7 +169,7 @@ impl Job {
     }
 
     /// Gives a job that plans the rules of the tables that it may name, and returns those. A policy may bring more.
-    pub fn restrict(&mut self, tables: &Tables, reader: Reader, granting: &Snapshot) -> Tables {
+    pub fn restrict(&mut self, tables: &Tables, reader: Subject, granting: &Snapshot) -> Tables {
         loop {
             let named = self.may_name(tables);
             let rules = granting.row_rules(reader, named.values().map(|state| &state.table));
