@@ -56,7 +56,7 @@ pub fn forbid_huge_pages() {
 }
 
 /// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's
-/// limits. From now on they are given back at once whenever the process is over `limit_bytes`.
+/// limits. From now on they are given back at once whenever the process is well over `limit_bytes`.
 pub fn keep_within(limit_bytes: usize) {
     ALLOCATOR.limit_bytes.store(limit_bytes, Relaxed);
 }
@@ -107,11 +107,14 @@ impl Thrifty {
     fn check(&self, coming_bytes: usize) -> bool {
         let limit_bytes = self.limit_bytes.load(Relaxed);
         let resident_bytes = || anonymous_bytes().unwrap_or(0);
-        let is_overgrown = resident_bytes().saturating_add(coming_bytes) > limit_bytes && {
+        let slack_bytes = SLACK_BYTES_MIN.max(limit_bytes / 8);
+        // A small worker's own state alone takes it past the limit, and it would fault every freed page in again.
+        let purges_from_bytes = limit_bytes.saturating_add(SLACK_BYTES_MIN - CHECK_EVERY_BYTES);
+        let is_overgrown = resident_bytes().saturating_add(coming_bytes) > purges_from_bytes && {
             let purging = self.purging.lock();
             purge();
             drop(purging);
-            resident_bytes().saturating_sub(limit_bytes) > SLACK_BYTES_MIN.max(limit_bytes / 8)
+            resident_bytes().saturating_sub(limit_bytes) > slack_bytes
         };
         self.is_overgrown.store(is_overgrown, Relaxed);
         is_overgrown
