@@ -387,6 +387,7 @@ impl Coordinator {
             least_us: estimate_us(planned.costs.least_ns_per_row()),
             likely_us: estimate_us(planned.costs.ns_per_row()),
             scans: planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
+            writes: live.is_write,
         };
         let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;
         let planned_us = live.record().planned_us;

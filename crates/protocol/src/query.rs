@@ -85,6 +85,8 @@ pub struct Urgency {
     pub deadline_in_us: i64,
     /// Known to be heavy, so it gives way to others from the start.
     pub is_background: bool,
+    /// It is no dashboard's, so what it does in the background can sit out a peak.
+    pub is_batch_if_long: bool,
     pub share: Share,
 }
 

@@ -29,6 +29,13 @@ pub mod shares {
     /// Beside other shares, overdue queries fill at most this many pacing windows. Placement goes by the workers'
     /// backlogs, and a flood's would hide those that the others really wait behind.
     pub(crate) const OVERDUE_WINDOWS: u64 = 4;
+    /// A share serves dashboards while it sends this many short queries for each long one. A job's checks, and a driver's
+    /// own queries, are fewer.
+    pub(crate) const SHORT_FOR_EACH_LONG: u32 = 4;
+    /// It may then send so many long ones in a row, as a few pages of trends do.
+    pub(crate) const LONG_IN_A_ROW_MAX: u32 = 64;
+    /// An analyst who has browsed the tables, and then thought for a while, has no dashboard.
+    pub(crate) const HABIT_LASTS: Duration = Duration::from_secs(10);
     /// By then every coordinator has heard of a waiting query, and has been heard from since.
     pub(crate) const HEARD_OF_AFTER: Duration = Duration::from_millis(250);
 }
@@ -73,6 +80,12 @@ pub(crate) mod admission {
     pub const UNUSUAL_AT: f64 = 4.0;
     /// A query that is not heavy gives way for at most one part in so many of the latency goal, and so can still meet it.
     pub const GIVES_WAY_ONE_IN: u32 = 6;
+    /// The ages of fewer queries say nothing of a queue (journal/overload.md).
+    pub const CROWD_MIN: usize = 24;
+    /// A share that is late for longer is not in a peak, and its queue will not go by itself.
+    pub const PEAK_MAX: Duration = Duration::from_secs(40);
+    /// On Monday, so many of the queries take over four fifths of the time.
+    pub const SET_ASIDE_PART_MAX: f64 = 0.25;
     /// Every deadline is later by this part of the query's expected time: just enough for a lookup to pass the
     /// scans that arrive with it.
     pub const PART_OF_ITS_TIME_MIN: f64 = 1.0 / 32.0;
@@ -127,6 +140,8 @@ pub(crate) mod placement {
     pub const HOME_LEAD: f32 = 0.4;
     /// A fragment leaves its summary for a queue this many times the mean, and longer still by what a miss would cost.
     pub const SUMMARY_QUEUE: f32 = 2.5;
+    /// It never leaves for a shorter queue than this, which one costly tile makes. A miss adds to everybody's queue.
+    pub const SUMMARY_WAIT_US_MIN: f32 = 300_000.0;
     /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;
     /// This part of its recent work counts against a worker. Counting all of it did no better.
@@ -158,6 +173,10 @@ pub(crate) mod skew {
     pub const REREAD_OVER_WORK_MAX: f32 = 2.0;
     /// At the least rereading, more splits would together cost several times the partition and save little.
     pub const SPLITS_MAX: u16 = 16;
+    /// A partition is split from this many times one core's fair load.
+    pub const SPLIT_FROM: f32 = 1.25;
+    /// Work that leaves summaries stays on a bucket's voters unless it gives them this many times their fair load.
+    pub const VOTERS_OVERLOAD_MAX: f32 = 2.0;
     /// A split aims at this part of one core's fair load, and settles for the second if rereading leaves no room.
     /// These two and the margin were the best of five settings, by a little.
     pub const SPLIT_AIM: f32 = 0.8;

@@ -384,3 +384,27 @@ fn work_with_summaries_keeps_its_buckets_together_until_a_worker_is_far_behind()
         assert!(first.iter().skip(1).all(|(worker, buckets)| moved[worker].is_superset(buckets)));
     }
 }
+
+#[test]
+fn work_with_summaries_is_even_beside_a_giant_bucket_and_stays_where_it_is_as_rows_come() {
+    for (workers, buckets, may_split) in [(3, 64, false), (24, 512, false), (24, 512, true)] {
+        let mut case = Case::even(workers, buckets, 5_000.0);
+        case.work[9].cost_us *= buckets as f32 / 6.0;
+        let mut loads_us = vec![0; workers as usize];
+        for seed in 0..30 {
+            case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split });
+            let assignments = |case: &Case| Vec::from_iter(case.place().into_iter().map(|it| it.assignment));
+            let mut later = Case { seed, ..case.clone() };
+            later.work.iter_mut().for_each(|work| work.cost_us *= 1.0 + (work.partition % 7) as f32 / 500.0);
+            assert_eq!(assignments(&case), assignments(&later));
+            for Instance { worker, assignment, .. } in case.place() {
+                let cost_us = |partition: &u32| case.work[*partition as usize].cost_us as u64;
+                let splits =
+                    assignment.skew_splits.iter().map(|it| cost_us(&it.partition) / u64::from(it.of));
+                loads_us[worker.index()] += assignment.whole.iter().map(cost_us).chain(splits).sum::<u64>();
+            }
+        }
+        let mean_us = loads_us.iter().sum::<u64>() / u64::from(workers);
+        assert!(loads_us.iter().all(|load_us| *load_us < mean_us * 13 / 10), "{loads_us:?}");
+    }
+}

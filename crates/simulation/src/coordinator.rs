@@ -163,8 +163,12 @@ impl Coordinator {
         }
         // Light, normal or heavy, and with no regard to the query's real cost: nothing may depend on an estimate.
         let least_us = [10_000, 500_000, 100_000_000][position % 3];
-        let estimate =
-            Estimate { least_us, likely_us: network.random.random_range(0..1_000_000), scans: true };
+        let estimate = Estimate {
+            least_us,
+            likely_us: network.random.random_range(0..1_000_000),
+            scans: true,
+            writes: false,
+        };
         let dashboards = Share::of_group("dashboards", ShareLimits { weight: 2, ..ShareLimits::DEFAULT });
         let share = [Share::of_role("analyst"), dashboards][position % 2];
         let (_, verdicts) = self.admission.arrive(network.now, id.sequence, share, estimate);

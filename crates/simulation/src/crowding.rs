@@ -133,7 +133,8 @@ impl Crowd<'_> {
         for _ in 0..count {
             let cost_us = cost.mul_f64(self.random.random_range(0.5..1.5)).as_micros() as u64;
             let estimated_us = (cost_us as f64 * estimated) as u64;
-            let estimate = Estimate { least_us: estimated_us, likely_us: estimated_us, scans: true };
+            let estimate =
+                Estimate { least_us: estimated_us, likely_us: estimated_us, scans: true, writes: false };
             let coordinator = *homes.choose(&mut self.random).expect("it has one");
             self.last_ticket += 1;
             let (priority, verdicts) =

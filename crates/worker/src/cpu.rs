@@ -10,14 +10,14 @@
 //!   weight's part goes first, whatever the deadlines.
 //!
 //! ```text
-//!                   ┌─ foreground queue ─► threads at niceness +3
-//!  job is woken ────┤
-//!                   └─ background queue ─► threads at niceness +10
-//!                      (background queries, and those past 150 ms for each thread)
+//!                   ┌─ foreground queue ─────────────────────────► threads at niceness +3
+//!  job is woken ────┼─ background queue ──────────────────────┬──► threads at niceness +10
+//!                   └─ batch queue ─► a free core, or its pace ┘
 //! ```
 //!
 //! The kernel divides the cores between the two sets of threads. It favours short queries, and never starves long ones.
-//! Within the background, **batch** work gives way likewise: writes, and queries past 1.5 s for each thread.
+//! The background has heavy queries, and those past 150 ms for each thread. Such a query is **batch** work if it is
+//! no dashboard's: its coordinator says so, or it is past 1.5 s for each thread.
 //!
 //! Invariant: a job has at most one quantum queued. A job that is dropped goes to the front, to free its memory at once.
 
@@ -25,8 +25,8 @@ mod other_threads;
 
 use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -39,7 +39,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::run_queue::{self, Priority, RunQueue};
+use crate::run_queue::{self, Priority, RunQueue, Tier};
 use crate::slowdown::SlowdownMeter;
 
 /// Each microsecond that a query uses of every thread postpones its deadline by this many.
@@ -49,25 +49,20 @@ const DEADLINE_LATER_BY: u64 = 30;
 const BEGUN_FOR_EACH_THREAD: usize = 8;
 /// ...but for one step each time that a query has used this much, or a very long one would hold up all the rest.
 const TURN_US_FOR_EACH_THREAD: u64 = 3_000_000;
-/// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
-const FOREGROUND_NICENESS: i32 = 3;
-/// About a fifth of a core that it has to share with the foreground.
-const BACKGROUND_NICENESS: i32 = 10;
 /// A query that has used more than this cannot be a dashboard that is still in time.
 const BATCH_US_FOR_EACH_THREAD: u64 = 1_500_000;
-/// Batch work counts so many times against its share. So it too gets a fifth of what it has to share with shorter work.
-const BATCH_PRICE: u64 = 4;
+/// Such a query, or a large write, counts so many times against its share. So it gets a fifth of what it has to share
+/// with shorter batch work.
+const LONG_WORK_PRICE: u64 = 4;
 
 pub struct Cpu {
     threads: usize,
     is_short_of_memory: Box<dyn Fn() -> bool + Send + Sync>,
     began: Instant,
-    runtime: Handle,
     last_job: AtomicU64,
-    /// For the foreground and the background. Each job that has had a quantum holds a reference to one, until it ends.
-    begun: [Arc<()>; 2],
-    foreground: OnceLock<Arc<RunQueue>>,
-    background: OnceLock<Arc<RunQueue>>,
+    /// By tier. Each job that has had a quantum holds a reference to one, until it ends.
+    begun: [Arc<()>; 3],
+    queue: Arc<RunQueue>,
     meter: Arc<Mutex<SlowdownMeter>>,
 }
 
@@ -75,8 +70,9 @@ pub struct Cpu {
 pub struct CpuAccount {
     deadline_us: i64,
     is_background: bool,
+    is_batch_if_long: bool,
     is_write: bool,
-    share: Share,
+    pub share: Share,
     /// What the query will have used here by the end of this attempt, if its estimate is right.
     expected_us: u64,
     own_us: AtomicU64,
@@ -96,16 +92,15 @@ pub struct DiskWait(Arc<Mutex<SlowdownMeter>>);
 impl Cpu {
     /// On the runtime that does the worker's I/O.
     pub fn new(threads: usize, is_short_of_memory: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Cpu> {
+        let meter = Arc::new(Mutex::new(SlowdownMeter::new(threads)));
         Arc::new(Cpu {
             threads,
             is_short_of_memory: Box::new(is_short_of_memory),
             began: Instant::now(),
-            runtime: Handle::current(),
             last_job: AtomicU64::new(0),
             begun: Default::default(),
-            foreground: OnceLock::new(),
-            background: OnceLock::new(),
-            meter: Arc::new(Mutex::new(SlowdownMeter::new(threads))),
+            meter: meter.clone(),
+            queue: RunQueue::new(threads, Handle::current(), move || meter.lock().quantum_ended()),
         })
     }
 
@@ -119,7 +114,7 @@ impl Cpu {
 
     /// Whether some of its work can get no thread, and has not for long.
     pub fn is_stuck(&self, now: Instant) -> bool {
-        [self.foreground.get(), self.background.get()].into_iter().flatten().any(|queue| queue.is_stuck(now))
+        self.queue.is_stuck(now)
     }
 
     pub fn slowdown(&self) -> f32 {
@@ -144,6 +139,7 @@ impl Cpu {
         CpuAccount {
             deadline_us: self.began.elapsed().as_micros() as i64 + urgency.deadline_in_us,
             is_background: urgency.is_background,
+            is_batch_if_long: urgency.is_batch_if_long,
             is_write: false,
             share: urgency.share,
             expected_us: query_us.load(Relaxed).saturating_add(cost_us),
@@ -170,34 +166,33 @@ impl Cpu {
         account.query_us.load(Relaxed) / self.threads as u64
     }
 
-    fn is_background(&self, account: &CpuAccount) -> bool {
-        account.is_background || self.used_us(account) > FOREGROUND_US_FOR_EACH_THREAD
+    fn tier(&self, account: &CpuAccount) -> Tier {
+        account.tier_at(self.used_us(account))
     }
 
-    fn is_batch(&self, account: &CpuAccount) -> bool {
-        account.is_write && self.is_background(account) || self.used_us(account) > BATCH_US_FOR_EACH_THREAD
+    /// By the end of its attempt, if the estimate is right. A wild guess sends no dashboard's query there.
+    pub fn will_be_batch(&self, account: &CpuAccount) -> bool {
+        self.tier(account) == Tier::Batch
+            || account.is_batch_if_long
+                && account.tier_at(account.expected_us / self.threads as u64) == Tier::Batch
+    }
+
+    /// Postponed by what its query is expected to use.
+    pub fn expected_deadline_us(&self, account: &CpuAccount) -> i64 {
+        let used_us = self.used_us(account);
+        let expected_us = (account.expected_us / self.threads as u64).min(FOREGROUND_US_FOR_EACH_THREAD);
+        account.deadline_us_after(expected_us + used_us - used_us % TURN_US_FOR_EACH_THREAD)
     }
 
     fn enqueue(&self, account: &CpuAccount, job: u64, quantum: Runnable) {
-        let is_background = self.is_background(account);
-        let queue = match is_background {
-            true => self.background.get_or_init(|| self.start("background", BACKGROUND_NICENESS)),
-            false => self.foreground(),
-        };
+        let tier = self.tier(account);
         self.meter.lock().quantum_waits();
-        let begun = Arc::strong_count(&self.begun[usize::from(is_background)]);
-        let used_us = self.used_us(account);
-        let expected_us = (account.expected_us / self.threads as u64).min(FOREGROUND_US_FOR_EACH_THREAD);
-        let size_us = match begun > BEGUN_FOR_EACH_THREAD * self.threads || (self.is_short_of_memory)() {
-            true => expected_us + used_us - used_us % TURN_US_FOR_EACH_THREAD,
-            false => used_us,
+        let begun = Arc::strong_count(&self.begun[tier as usize]);
+        let deadline_us = match begun > BEGUN_FOR_EACH_THREAD * self.threads || (self.is_short_of_memory)() {
+            true => self.expected_deadline_us(account),
+            false => account.deadline_us_after(self.used_us(account)),
         };
-        let later_us = size_us * DEADLINE_LATER_BY;
-        queue.push(
-            account.share,
-            Priority { deadline_us: account.deadline_us + later_us as i64, job },
-            quantum,
-        );
+        self.queue.push(tier, account.share, Priority { deadline_us, job }, quantum);
     }
 
     async fn metered<F: Future>(self: Arc<Self>, account: Arc<CpuAccount>, work: F) -> Result<F::Output> {
@@ -210,10 +205,9 @@ impl Cpu {
             account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
             account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
             self.meter.lock().got(used);
-            begun.replace(self.begun[usize::from(self.is_background(&account))].clone());
-            run_queue::charge(
-                used.as_micros() as u64 * if self.is_batch(&account) { BATCH_PRICE } else { 1 },
-            );
+            begun.replace(self.begun[self.tier(&account) as usize].clone());
+            let price = if account.is_long_work_at(self.used_us(&account)) { LONG_WORK_PRICE } else { 1 };
+            run_queue::charge_at(price, used.as_micros() as u64);
             account.share.limits.check_cpu_time(account.query_us.load(Relaxed))?;
             poll.map_err(Error::from_panic)
         })
@@ -222,19 +216,14 @@ impl Cpu {
 
     /// A stopped job is freed in its next quantum, which must not wait behind work that goes on.
     fn hasten(&self, job: u64) {
-        let mut queues = [self.foreground.get(), self.background.get()].into_iter().flatten();
-        if let Some(quantum) = queues.find_map(|queue| queue.remove(job)) {
-            self.foreground().push(Share::UPKEEP, Priority { deadline_us: i64::MIN, job }, quantum);
+        if let Some(quantum) = self.queue.remove(job) {
+            self.queue.push(
+                Tier::Foreground,
+                Share::UPKEEP,
+                Priority { deadline_us: i64::MIN, job },
+                quantum,
+            );
         }
-    }
-
-    fn foreground(&self) -> &Arc<RunQueue> {
-        self.foreground.get_or_init(|| self.start("foreground", FOREGROUND_NICENESS))
-    }
-
-    fn start(&self, name: &'static str, niceness: i32) -> Arc<RunQueue> {
-        let meter = self.meter.clone();
-        RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().quantum_ended())
     }
 }
 
@@ -247,6 +236,27 @@ impl Drop for DiskWait {
 impl CpuAccount {
     pub fn used_us(&self) -> u64 {
         self.own_us.load(Relaxed)
+    }
+
+    /// Here and below, `used_us` is its query's, for each thread.
+    fn tier_at(&self, used_us: u64) -> Tier {
+        match self.is_background_at(used_us) {
+            true if self.is_batch_if_long || self.is_long_work_at(used_us) => Tier::Batch,
+            true => Tier::Background,
+            false => Tier::Foreground,
+        }
+    }
+
+    fn is_background_at(&self, used_us: u64) -> bool {
+        self.is_background || used_us > FOREGROUND_US_FOR_EACH_THREAD
+    }
+
+    fn is_long_work_at(&self, used_us: u64) -> bool {
+        self.is_write && self.is_background_at(used_us) || used_us > BATCH_US_FOR_EACH_THREAD
+    }
+
+    fn deadline_us_after(&self, used_us: u64) -> i64 {
+        self.deadline_us + (used_us * DEADLINE_LATER_BY) as i64
     }
 }
 
@@ -276,6 +286,7 @@ mod tests {
         let urgency = Urgency {
             deadline_in_us: deadline_in_s * 1_000_000,
             is_background: false,
+            is_batch_if_long: false,
             share: Share::of_role(""),
         };
         cpu.open_account(urgency, Arc::new(AtomicU64::new(used_us)))
@@ -314,7 +325,12 @@ mod tests {
             })
         };
         let _flood: Vec<_> = (0..100).map(job).collect();
-        let urgency = Urgency { deadline_in_us: 0, is_background: false, share: Share::of_role("other") };
+        let urgency = Urgency {
+            deadline_in_us: 0,
+            is_background: false,
+            is_batch_if_long: false,
+            share: Share::of_role("other"),
+        };
         let other =
             cpu.spawn(cpu.open_account(urgency, Arc::default()), async move { flooded.load(Relaxed) });
         drop(release);
@@ -346,6 +362,7 @@ mod tests {
         let urgency = |deadline_in_us, is_background| Urgency {
             deadline_in_us,
             is_background,
+            is_batch_if_long: false,
             share: Share::of_role(""),
         };
         let crowd = || cpu.open_account(urgency(0, are_background), Arc::default());
@@ -377,7 +394,12 @@ mod tests {
     async fn while_memory_is_short_only_a_very_long_job_lets_a_new_one_begin() {
         let (cpu, order) = (Cpu::new(1, || true), Arc::new(Mutex::new(Vec::new())));
         let account = |deadline_in_us, used_us: u64| {
-            let urgency = Urgency { deadline_in_us, is_background: true, share: Share::of_role("") };
+            let urgency = Urgency {
+                deadline_in_us,
+                is_background: true,
+                is_batch_if_long: false,
+                share: Share::of_role(""),
+            };
             cpu.open_account(urgency, Arc::new(used_us.into()))
         };
         let (release, released) = mpsc::channel::<()>();
@@ -390,6 +412,31 @@ mod tests {
         drop(release);
         futures::future::try_join_all(jobs).await.unwrap();
         assert_eq!(*order.lock(), ["long", "new", "very long"]);
+    }
+
+    #[tokio::test]
+    async fn a_dashboards_long_query_passes_the_batch_work_of_many_roles() {
+        let (cpu, passed) = (Cpu::new(1, || false), Arc::new(AtomicU64::new(0)));
+        let account = |role: &str, deadline_in_us, is_batch_if_long| {
+            let share = Share::of_role(role);
+            let urgency = Urgency { deadline_in_us, is_background: true, is_batch_if_long, share };
+            cpu.open_account(urgency, Arc::default())
+        };
+        let (release, released) = mpsc::channel::<()>();
+        let _occupier = cpu.spawn(account("", -2_000_000, false), async move { _ = released.recv() });
+        let count = passed.clone();
+        let tile = cpu.spawn(account("pages", 0, false), async move { count.load(Relaxed) });
+        let job = |role: u32| {
+            let passed = passed.clone();
+            cpu.spawn(account(&role.to_string(), -1_000_000, true), async move {
+                run_queue::charge(1_000_000);
+                passed.fetch_add(1, Relaxed);
+            })
+        };
+        let jobs = Vec::from_iter((0..100).map(job));
+        drop(release);
+        assert!(tile.await.unwrap() < 50);
+        futures::future::try_join_all(jobs).await.unwrap();
     }
 
     #[tokio::test]

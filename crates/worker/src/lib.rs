@@ -2,6 +2,7 @@
 //! It decides nothing about placement, and knows nothing of a query beyond the attempts that it is sent.
 
 mod attempt;
+mod batch_pace;
 mod cpu;
 mod fetch;
 mod http;
@@ -12,6 +13,7 @@ mod queries;
 mod resources;
 mod run_queue;
 mod settling;
+mod slots;
 mod slowdown;
 mod summaries;
 mod turns;

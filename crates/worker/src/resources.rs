@@ -8,6 +8,7 @@ use berth_rpc::Network;
 use crate::cpu::Cpu;
 use crate::metrics::Metrics;
 use crate::plan_cache::PlanCache;
+use crate::slots::AllSlots;
 
 pub struct Resources {
     /// The worker's, for errors.
@@ -15,6 +16,7 @@ pub struct Resources {
     pub network: Network,
     pub replicas: Arc<Replicas>,
     pub cpu: Arc<Cpu>,
+    pub slots: AllSlots,
     pub plan_cache: PlanCache,
     pub summaries: Arc<berth_partials::Store>,
     pub rollups: Arc<berth_partials::Rollups>,

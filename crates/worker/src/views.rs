@@ -265,7 +265,12 @@ impl Views {
         let work = move || {
             let rollups = &views.rollups;
             let build = || {
-                let urgency = Urgency { deadline_in_us: 0, is_background: false, share: Share::SUMMARIES };
+                let urgency = Urgency {
+                    deadline_in_us: 0,
+                    is_background: false,
+                    is_batch_if_long: false,
+                    share: Share::SUMMARIES,
+                };
                 let (account, builder) = (views.cpu.open_account(urgency, Arc::default()), views.clone());
                 let rows = async move { (builder.rows(&recipe, part, token).await, recipe) };
                 let (rows, recipe) = futures::executor::block_on(views.cpu.spawn(account, rows))?;

@@ -29,6 +29,7 @@ use crate::metrics::Metrics;
 use crate::plan_cache::PlanCache;
 use crate::queries::{Materialized, Queries, Registration};
 use crate::resources::Resources;
+use crate::slots::AllSlots;
 use crate::summaries;
 use crate::views::Views;
 
@@ -36,6 +37,8 @@ use crate::views::Views;
 const LISTED_MAX: usize = 20_000;
 /// Of the room beyond its limits, what a seal may count on for one long row. The rest is the process's own.
 const LONG_ROW_ROOM_BYTES: usize = 128 << 20;
+/// Batch work keeps its memory while it sits out a peak. So a share that serves dashboards has so many times its part.
+const DASHBOARDS_MEMORY_WEIGHT: u32 = 8;
 const EXPIRE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Config {
@@ -165,6 +168,7 @@ impl Worker {
             network,
             replicas,
             cpu,
+            slots: AllSlots::new(memory_bytes, threads),
             plan_cache,
             summaries,
             rollups,
@@ -229,7 +233,10 @@ impl Worker {
 
     /// Takes the attempt's slot before it returns, so that an abort that follows finds it.
     fn run(self: &Arc<Self>, run: Run) -> impl Future<Output = Report> + use<> {
-        let share = run.limits.urgency.share;
+        let mut share = run.limits.urgency.share;
+        if !run.limits.urgency.is_batch_if_long {
+            share.limits.weight = share.limits.weight.saturating_mul(DASHBOARDS_MEMORY_WEIGHT);
+        }
         let memory_bytes_max = run
             .limits
             .memory_bytes_max

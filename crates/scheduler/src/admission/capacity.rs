@@ -37,6 +37,8 @@ pub struct Claim {
     pub class: Class,
     pub cost_us: u64,
     pub share: ShareId,
+    /// Only its resource group's own limit ends its wait.
+    pub is_job: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -225,12 +227,17 @@ impl CapacityQueue {
                 account.last_active = now;
             }
             let wait_max = account.limits.wait.unwrap_or(self.rules.wait_max);
+            let is_late = |waiter: &Waiter| {
+                now.saturating_sub(waiter.since) >= wait_max
+                    && (!waiter.claim.is_job || account.limits.wait.is_some())
+            };
             for queue in &mut account.waiting {
-                while let Some(waiter) = queue.pop_front_if(|it| now.saturating_sub(it.since) >= wait_max) {
+                for waiter in queue.iter().filter(|waiter| is_late(waiter)) {
                     let late =
                         format!("busy: the wait for admission ran out after {wait_max:?}; try again in 5 s");
                     verdicts.push((waiter.ticket, Err(Code::Busy.error(late))));
                 }
+                queue.retain(|waiter| !is_late(waiter));
             }
         }
         self.shares.retain(|_, account| account.resting > 0 || now < account.last_active + ACTIVE_FOR);
@@ -403,7 +410,9 @@ mod tests {
         );
         admission.activate(NOW, share);
         tickets
-            .flat_map(|ticket| admission.arrive(NOW, ticket, Claim { class, cost_us: 50, share: share.id }))
+            .flat_map(|ticket| {
+                admission.arrive(NOW, ticket, Claim { class, cost_us: 50, share: share.id, is_job: false })
+            })
             .collect()
     }
 

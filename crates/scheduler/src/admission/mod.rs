@@ -7,8 +7,8 @@
 //! ```
 //!
 //! The pacer only orders queries, and keeps workers' queues short. Capacity is the hard bound. Every query that
-//! arrives gets exactly one verdict within `wait_max`, unless it leaves first. One that has rested gets another
-//! each time it resumes.
+//! arrives gets exactly one verdict within `wait_max`, unless it leaves first or is a *job*: a costly write,
+//! which waits for as long as its statement may. One that has rested gets another verdict each time it resumes.
 //!
 //! Every role or resource group has a [share](Share), with a pacer and queues of its own. Admission sees to it that
 //! each has work on the workers, and they divide their time by weight.
@@ -16,6 +16,8 @@
 mod capacity;
 mod deadlines;
 mod elsewhere;
+mod habits;
+mod overload;
 mod pacing;
 
 use std::collections::BTreeMap;
@@ -29,6 +31,8 @@ use berth_types::{Incarnation, Result, Share, ShareId};
 use self::capacity::{CapacityQueue, Claim, Class, Rules};
 use self::deadlines::{Concurrency, Deadlines};
 use self::elsewhere::Elsewhere;
+use self::habits::Habits;
+use self::overload::Overload;
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
 use crate::tuning::admission::{
@@ -75,6 +79,8 @@ pub struct Estimate {
     pub likely_us: u64,
     /// Whether it reads any table.
     pub scans: bool,
+    /// Whether its rows go to a table.
+    pub writes: bool,
 }
 
 /// A query's place in the order, here and on the workers.
@@ -82,6 +88,8 @@ pub struct Estimate {
 pub struct Priority {
     deadline: Duration,
     is_background: bool,
+    is_batch_if_long: bool,
+    is_set_aside: bool,
     share: Share,
 }
 
@@ -98,6 +106,8 @@ pub struct AdmissionQueue {
     deadlines: Deadlines,
     /// One for each share that is active.
     pacers: BTreeMap<ShareId, Pacer>,
+    overloads: BTreeMap<ShareId, Overload>,
+    habits: Habits,
     /// All that have arrived and not left.
     queries: BTreeMap<Ticket, Query>,
     /// The queries in the pacer, with the times at which they arrived.
@@ -112,6 +122,8 @@ pub struct AdmissionQueue {
 struct Query {
     share: ShareId,
     used_us: u64,
+    /// None once its age says nothing of its share's delay.
+    arrived: Option<Duration>,
 }
 
 impl Default for AdmissionLimits {
@@ -138,7 +150,8 @@ impl Estimate {
 impl Priority {
     pub fn urgency(self, now: Duration) -> Urgency {
         let deadline_in_us = self.deadline.as_micros() as i64 - now.as_micros() as i64;
-        Urgency { deadline_in_us, is_background: self.is_background, share: self.share }
+        let Priority { is_background, is_batch_if_long, share, .. } = self;
+        Urgency { deadline_in_us, is_background, is_batch_if_long, share }
     }
 }
 
@@ -148,6 +161,8 @@ impl AdmissionQueue {
         AdmissionQueue {
             deadlines: Deadlines::new(latency_goal, wait_max / 2),
             pacers: BTreeMap::new(),
+            overloads: BTreeMap::new(),
+            habits: Habits::default(),
             queries: BTreeMap::new(),
             paced: BTreeMap::new(),
             capacity: CapacityQueue::new(Rules { coordinator, running_max, waiting_max, wait_max }),
@@ -165,10 +180,18 @@ impl AdmissionQueue {
         share: Share,
         estimate: Estimate,
     ) -> (Priority, Vec<Verdict>) {
-        let Estimate { least_us, likely_us, scans } = estimate;
+        let Estimate { least_us, likely_us, scans, writes } = estimate;
         self.activate(now, share);
         // A guess alone sends no query to the background, but it must not fill the room of those that are surely cheaper.
         let class = self.class_of(least_us).max(self.class_of(likely_us).min(Class::Costly));
+        let is_job = writes && class >= Class::Costly;
+        let is_batch_if_long = writes || !self.habits.note(now, share.id, class >= Class::Costly);
+        let is_set_aside = !writes && self.overloads.entry(share.id).or_default().sets_aside(likely_us);
+        let class = match class {
+            _ if is_job => Class::Heavy,
+            _ if is_set_aside => class.max(Class::Costly),
+            _ => class,
+        };
         // Workers let the usual queries pass a far costlier one, so those need not wait for it here.
         let ahead_us = (least_us as f64 * (1.0 - self.deadlines.unusualness(least_us))) as u64;
         let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
@@ -176,15 +199,18 @@ impl AdmissionQueue {
             Class::Heavy => now + slack,
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
-        let priority = Priority { deadline, is_background: class == Class::Heavy, share };
-        self.queries.insert(ticket, Query { share: share.id, used_us: 0 });
-        self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, share: share.id }));
+        let is_background = class == Class::Heavy || is_set_aside;
+        let priority = Priority { deadline, is_background, is_batch_if_long, is_set_aside, share };
+        let arrived = (!is_background && share.limits.concurrency.is_none()).then_some(now);
+        self.queries.insert(ticket, Query { share: share.id, used_us: 0, arrived });
+        self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, share: share.id, is_job }));
         let pacer = self.pacers.get_mut(&share.id).expect("it is active");
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
             (false, _) => vec![ticket],
             // Such a group has one line over all coordinators.
             _ if share.limits.concurrency.is_some() => vec![ticket],
+            _ if is_set_aside => vec![ticket],
             // No query waits behind work that runs in the background.
             (true, Class::Heavy) => pacer.arrive(now, ticket, deadline, 0),
             (true, _) => pacer.arrive(now, ticket, deadline, ahead_us),
@@ -202,6 +228,9 @@ impl AdmissionQueue {
     /// The place on the workers of a query that is admitted now. A wait behind its own share earns it none before others.
     pub fn admitted(&self, now: Duration, priority: Priority) -> Priority {
         match self.capacity.has_rival(priority.share.id) {
+            _ if priority.is_set_aside => {
+                Priority { deadline: now + 2 * self.limits.latency_goal, ..priority }
+            }
             true => Priority { deadline: priority.deadline.max(now), ..priority },
             false => priority,
         }
@@ -226,6 +255,7 @@ impl AdmissionQueue {
 
     /// A running query has nothing for the workers to do until its client reads on.
     pub fn rest(&mut self, ticket: Ticket) -> Vec<Verdict> {
+        self.queries.entry(ticket).and_modify(|query| query.arrived = None);
         self.capacity.rest(ticket)
     }
 
@@ -268,8 +298,10 @@ impl AdmissionQueue {
         }
         let total_us = (self.limits.work_in_flight.as_micros() as f64 * self.cores) as u64;
         self.add_up_reports();
+        self.habits.forget_old(now);
         let mut verdicts = self.capacity.tick(now, total_us);
         self.pacers.retain(|share, _| self.capacity.is_active(*share));
+        self.measure_delays(now);
         let windows = Vec::from_iter(self.pacers.keys().map(|share| self.window(*share)));
         let pacers = self.pacers.values_mut().zip(windows);
         let released = pacers.flat_map(|(pacer, window)| pacer.tick(now, window)).collect();
@@ -293,6 +325,17 @@ impl AdmissionQueue {
             waiting: self.paced.len() + self.capacity.waiting(),
             in_flight_us: self.capacity.in_flight_us(),
         }
+    }
+
+    fn measure_delays(&mut self, now: Duration) {
+        let mut ages = BTreeMap::<_, Vec<_>>::new();
+        for Query { share, arrived, .. } in self.queries.values() {
+            ages.entry(*share).or_default().extend(arrived.map(|arrived| now.saturating_sub(arrived)));
+        }
+        self.overloads.retain(|share, overload| {
+            overload.tick(now, ages.remove(share).unwrap_or_default(), self.limits.latency_goal);
+            self.capacity.is_active(*share)
+        });
     }
 
     fn activate(&mut self, now: Duration, share: Share) {
@@ -386,7 +429,7 @@ mod tests {
         let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
         queue.tick(Duration::ZERO, 8.0, 4);
         let mut slack_ms = |ticket, cost_us| {
-            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
+            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true, writes: false };
             queue.arrive(Duration::ZERO, ticket, Share::of_role(""), estimate).0.deadline.as_millis()
         };
         (0..150).for_each(|ticket| _ = slack_ms(ticket, 10_000));
@@ -399,7 +442,7 @@ mod tests {
             (AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0)), Duration::ZERO);
         queue.tick(now, 3.0, 3);
         let goes = |queue: &mut AdmissionQueue, ticket, cost_us| {
-            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
+            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true, writes: false };
             !queue.arrive(now, ticket, Share::of_role(""), estimate).1.is_empty()
         };
         for ticket in 0..200 {
@@ -417,7 +460,12 @@ mod tests {
             let now = Duration::from_millis(100 * ticket);
             queue.tick(now, 3.0, 3);
             !queue
-                .arrive(now, ticket, Share::of_role(""), Estimate { least_us, likely_us, scans: false })
+                .arrive(
+                    now,
+                    ticket,
+                    Share::of_role(""),
+                    Estimate { least_us, likely_us, scans: false, writes: false },
+                )
                 .1
                 .is_empty()
         };
@@ -428,11 +476,32 @@ mod tests {
     }
 
     #[test]
+    fn jobs_wait_past_the_limit_at_which_queries_are_refused() {
+        let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
+        queue.tick(Duration::ZERO, 3.0, 3);
+        let mut verdicts = Vec::new();
+        for ticket in 0..40 {
+            let estimate =
+                Estimate { least_us: 5_000_000, likely_us: 5_000_000, writes: ticket % 2 == 0, scans: true };
+            verdicts.extend(queue.arrive(Duration::ZERO, ticket, Share::of_role(""), estimate).1);
+        }
+        let (now, admitted_at_once, mut refused) = (Duration::from_secs(200), verdicts.len(), Vec::new());
+        verdicts.extend(queue.tick(now, 3.0, 3));
+        while let Some((ticket, verdict)) = verdicts.pop() {
+            refused.extend(verdict.is_err().then_some(ticket));
+            verdicts.extend(queue.leave(now, ticket));
+        }
+        refused.sort_unstable();
+        assert_eq!(refused, Vec::from_iter((admitted_at_once as u64..40).filter(|ticket| ticket % 2 == 1)));
+        assert_eq!(queue.occupancy(), Occupancy { running: 0, waiting: 0, in_flight_us: 0 });
+    }
+
+    #[test]
     fn a_query_that_outruns_its_estimate_is_demoted() {
         let (mut queue, now) =
             (AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0)), Duration::ZERO);
         queue.tick(now, 8.0, 4);
-        let estimate = Estimate { least_us: 5_000, likely_us: 5_000, scans: true };
+        let estimate = Estimate { least_us: 5_000, likely_us: 5_000, scans: true, writes: false };
         let (mut priority, _) = queue.arrive(now, 0, Share::of_role(""), estimate);
         let after = [4_000, 96_000, 5_000_000].map(|cpu_us| {
             queue.charge(0, cpu_us, &mut priority);
@@ -465,7 +534,7 @@ mod tests {
             }
             for client in idle.drain(..) {
                 let cost_us = cost.as_micros() as u64 + error_us(client, step);
-                let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
+                let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true, writes: false };
                 let (priority, more) =
                     queues[home(client)].arrive(now, client, shares[client as usize % 2], estimate);
                 priorities.insert(client, priority);

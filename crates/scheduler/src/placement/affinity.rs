@@ -2,11 +2,14 @@
 //!
 //! A summary is of all the buckets that a worker was given, and is of no use without one of them. So the choice goes by
 //! nothing that differs between runs or coordinators, and a worker that is far behind is spared all its buckets or none.
+//! A [giant](super::homes) goes to another of its voters for each fragment, or in skew splits to all of them.
 
-use berth_types::{Bucket, BucketMap, WorkerId};
+use berth_types::{BucketMap, WorkerId};
 
+use crate::placement::homes::Homes;
 use crate::placement::{Affinity, Health, Problem, width};
-use crate::tuning::placement::{PAYBACK, SICK_SLOWDOWN, SUMMARY_QUEUE};
+use crate::tuning::placement::{PAYBACK, SICK_SLOWDOWN, SUMMARY_QUEUE, SUMMARY_WAIT_US_MIN};
+use crate::tuning::skew::{SPLIT_AIM, SPLIT_FROM, VOTERS_OVERLOAD_MAX};
 
 /// The queues of so many buckets' voters stand for all.
 const SAMPLED_BUCKETS: usize = 32;
@@ -15,8 +18,10 @@ pub struct Preference<'a> {
     problem: &'a Problem<'a>,
     map: &'a BucketMap,
     affinity: Affinity,
+    homes: Homes,
     /// Whether buckets go to their homes, in all zones. Otherwise the fragment has one zone.
     is_wide: bool,
+    is_busy: bool,
     wait_us_max: f32,
 }
 
@@ -38,24 +43,53 @@ impl<'a> Preference<'a> {
             problem,
             map,
             affinity,
+            homes: Homes::new(problem, map),
             is_wide: !is_few && !width::is_light(problem, miss_us, workers.len()),
-            wait_us_max: SUMMARY_QUEUE * usual_us + PAYBACK * (each_us + fixed_cost_us),
+            is_busy: usual_us > PAYBACK * fixed_cost_us,
+            wait_us_max: (SUMMARY_QUEUE * usual_us).max(SUMMARY_WAIT_US_MIN)
+                + PAYBACK * (each_us + fixed_cost_us),
         }
     }
 
-    /// `None` if all its voters are away or far behind.
-    pub fn of(&self, bucket: Bucket) -> Option<WorkerId> {
-        let (voters, view) =
-            (self.map.voters(bucket), |voter: WorkerId| &self.problem.workers[voter.index()]);
-        let from_home = voters.iter().copied().cycle().skip(bucket as usize % self.map.replicas());
-        let mut fit = from_home.take(voters.len()).filter(|voter| {
-            self.problem.health(*voter) == Health::Up
-                && view(*voter).slowdown < SICK_SLOWDOWN
-                && view(*voter).wait_us() <= self.wait_us_max
-        });
+    /// For the work at `position`. `None` if all its voters are away or far behind.
+    pub fn of(&self, position: usize) -> Option<WorkerId> {
+        let (bucket, mut fit) = (self.problem.work[position].partition, self.fit_voters(position, 0));
+        let zone = |voter: WorkerId| self.problem.workers[voter.index()].zone;
         match self.is_wide {
             true => fit.next(),
-            false => fit.max_by_key(|voter| self.affinity.of_voter(bucket, *voter, view(*voter).zone)),
+            false => fit.max_by_key(|voter| self.affinity.of_voter(bucket, *voter, zone(*voter))),
         }
+    }
+
+    /// Likewise, for one of its skew splits.
+    pub fn of_skew_split(&self, position: usize, index: u16) -> Option<WorkerId> {
+        self.fit_voters(position, index.into()).next()
+    }
+
+    /// How many skew splits its voters share it in. `None` if it is too much for them.
+    pub fn skew_splits(&self, position: usize) -> Option<u16> {
+        let voters = self.map.voters(self.problem.work[position].partition).iter();
+        let cores: u32 =
+            voters.filter_map(|it| self.problem.workers.get(it.index())).map(|it| it.cores).sum();
+        let wanted = self.homes.cores_for(position);
+        // Splits leave no summary, and add work that a busy cluster cannot afford.
+        if self.is_busy && wanted <= VOTERS_OVERLOAD_MAX * cores as f32 {
+            return Some(1);
+        }
+        (self.is_wide && wanted <= VOTERS_OVERLOAD_MAX * cores as f32).then(|| {
+            if wanted > SPLIT_FROM { (wanted / SPLIT_AIM).ceil().min(cores as f32) as u16 } else { 1 }
+        })
+    }
+
+    /// From `skipped` after its home.
+    fn fit_voters(&self, position: usize, skipped: usize) -> impl Iterator<Item = WorkerId> {
+        let voters = self.map.voters(self.problem.work[position].partition);
+        let home = self.homes.of(position).unwrap_or(self.affinity.seed as usize % voters.len());
+        voters.iter().copied().cycle().skip(home + skipped).take(voters.len()).filter(|voter| {
+            let view = || &self.problem.workers[voter.index()];
+            self.problem.health(*voter) == Health::Up
+                && view().slowdown < SICK_SLOWDOWN
+                && view().wait_us() <= self.wait_us_max
+        })
     }
 }

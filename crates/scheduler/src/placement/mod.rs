@@ -3,6 +3,7 @@
 
 mod affinity;
 mod anywhere;
+mod homes;
 pub mod layout;
 mod policy;
 mod problem;

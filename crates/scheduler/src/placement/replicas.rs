@@ -15,6 +15,7 @@ use berth_types::{Bucket, BucketMap, WorkerId, Zone};
 use smallvec::SmallVec;
 
 use crate::placement::affinity::Preference;
+use crate::placement::homes;
 use crate::placement::schedule::{Schedule, Slot, largest_first};
 use crate::placement::score::Penalty;
 use crate::placement::skew::SkewSplitter;
@@ -86,9 +87,8 @@ pub fn place(
     Ok(Solution { instances: solver.schedule.instances(), reason })
 }
 
-/// A map gives runs of buckets to the same voters, so taking these in turn gives each worker equally many.
 fn home(map: &BucketMap, bucket: Bucket) -> WorkerId {
-    map.voters(bucket)[bucket as usize % map.replicas()]
+    map.voters(bucket)[homes::in_turn(map, bucket)]
 }
 
 struct Solver<'a> {
@@ -104,17 +104,31 @@ struct Solver<'a> {
 impl Solver<'_> {
     /// Gives each bucket to the voter that has its summary, and chooses only where that will not do.
     fn return_to(&mut self, preference: &Preference) -> Result<(), Unplaceable> {
-        let mut open = Vec::new();
-        for (position, work) in self.problem.work.iter().enumerate() {
-            match preference.of(work.partition).filter(|_| work.cost_us <= self.splitter.threshold_us()) {
-                Some(voter) => {
-                    let slot = self.schedule.slot(voter);
-                    self.schedule.give(position, slot);
-                }
-                None => open.push(position),
-            }
-        }
+        let all = 0..self.problem.work.len();
+        let open = all.filter(|position| self.return_one(preference, *position).is_none()).collect();
         self.choose_each(open)
+    }
+
+    /// `None` if it has placed nothing.
+    fn return_one(&mut self, preference: &Preference, position: usize) -> Option<()> {
+        let (work, voter) = (&self.problem.work[position], preference.of(position)?);
+        let (miss_us, threshold_us) =
+            (self.problem.affinity?.miss_factor * work.cost_us, self.splitter.threshold_us());
+        let wanted = match preference.skew_splits(position).filter(|_| threshold_us.is_finite()) {
+            None if work.cost_us > threshold_us => return None,
+            wanted => wanted.unwrap_or(1),
+        };
+        let Some(skew_splits) = self.splitter.split_evenly(work, wanted, miss_us) else {
+            let slot = self.schedule.slot(voter);
+            self.schedule.give(position, slot);
+            return Some(());
+        };
+        for skew_split in skew_splits.iter() {
+            let slot =
+                self.schedule.slot(preference.of_skew_split(position, skew_split.index).unwrap_or(voter));
+            self.schedule.give_skew_split(skew_split, skew_splits.each_us, slot);
+        }
+        Some(())
     }
 
     /// Gives each bucket to its voter in `zone`, and chooses only where that will not do. Returns how many

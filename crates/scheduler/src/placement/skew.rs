@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::placement::{Health, Problem, SkewSplitting, Work, WorkerView};
 use crate::tuning::skew::{
     FORCED_MAX, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM, SPLIT_AIM_MIN,
-    SPLIT_COST_MIN, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
+    SPLIT_COST_MIN, SPLIT_FROM, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
 };
 
 pub struct SkewSplitter<'a> {
@@ -33,6 +33,11 @@ pub struct SkewSplits {
 }
 
 impl SkewSplits {
+    fn new(work: &Work, reread: f32, of: u16, read_replicas: usize) -> Option<SkewSplits> {
+        let each_us = SPLIT_MARGIN * work.cost_us * (reread + (1.0 - reread) / f32::from(of));
+        (of > 1).then_some(SkewSplits { partition: work.partition, of, each_us, read_replicas })
+    }
+
     pub fn iter(self) -> impl Iterator<Item = SkewSplit> {
         (0..self.of).map(move |index| SkewSplit { partition: self.partition, index, of: self.of })
     }
@@ -50,7 +55,7 @@ impl<'a> SkewSplitter<'a> {
             SkewSplitting::Auto if self.problem.affinity.is_some_and(|affinity| !affinity.may_split) => {
                 f32::INFINITY
             }
-            SkewSplitting::Auto => 1.25 * self.fair_us,
+            SkewSplitting::Auto => SPLIT_FROM * self.fair_us,
             SkewSplitting::Off => f32::INFINITY,
             SkewSplitting::Always => f32::NEG_INFINITY,
         }
@@ -71,8 +76,7 @@ impl<'a> SkewSplitter<'a> {
             let target_us = self.fair_us.max(wait_us);
             let room_us = (SPLIT_AIM * target_us - reread * work.cost_us).max(SPLIT_AIM_MIN * target_us);
             let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };
-            let wanted =
-                (wanted.min(REREAD_OVER_WORK_MAX * (1.0 - reread) / reread) as u16).clamp(1, SPLITS_MAX);
+            let wanted = (wanted as u16).clamp(1, splits_max(reread));
             let at_home = wanted.min(cores.min(u32::from(SPLITS_MAX)) as u16).max(1);
             let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
             if work.may_be_copied
@@ -84,8 +88,16 @@ impl<'a> SkewSplitter<'a> {
                 (at_home, 0)
             }
         };
-        let each_us = SPLIT_MARGIN * work.cost_us * (reread + (1.0 - reread) / f32::from(of));
-        (of > 1).then_some(SkewSplits { partition: work.partition, of, each_us, read_replicas })
+        SkewSplits::new(work, reread, of, read_replicas)
+    }
+
+    /// Into `wanted` if it can, whatever the load. The work is judged by `miss_us`, its cost without a summary.
+    pub fn split_evenly(&self, work: &Work, wanted: u16, miss_us: f32) -> Option<SkewSplits> {
+        let reread = self.problem.reread?.clamp(REREAD_MIN, 1.0);
+        let of = wanted.min(splits_max(reread));
+        let pays = miss_us > f32::from(of) * SPLIT_COST_MIN * self.problem.fixed_cost_us;
+        let may_split = work.skew_split.is_none() && self.threshold_us().is_finite();
+        SkewSplits::new(work, reread, of, 0).filter(|_| pays && may_split)
     }
 
     /// The next `count` in the order that gave the partition those `copies` that are not on its `voters`.
@@ -108,6 +120,10 @@ impl<'a> SkewSplitter<'a> {
         );
         order.into_iter().filter(|read_replica| !copies.contains(read_replica)).take(count).collect()
     }
+}
+
+fn splits_max(reread: f32) -> u16 {
+    ((REREAD_OVER_WORK_MAX * (1.0 - reread) / reread) as u16).clamp(1, SPLITS_MAX)
 }
 
 /// The first `count` of `workers` in an order that depends on `partition` alone. Every query of every

@@ -21,8 +21,8 @@ use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
 use berth_types::{
-    Assignment, Bucket, Code, Error, Head, Input, Output, PartialCounts, Partition, ReplicaKey, Result, Scan,
-    SplitBy, batch_bytes,
+    Assignment, Bucket, Code, Error, Head, Input, Output, PartialCounts, Partition, Program, ReplicaKey,
+    Result, Scan, SplitBy, batch_bytes,
 };
 use bytes::Bytes;
 use futures::{Stream, stream};
@@ -48,6 +48,8 @@ const BYTES_FOR_EACH_VALUE: u64 = 12;
 const COLLECTED_BYTES_A_US: u64 = 500;
 /// Of a plan's constants: in the message, in the program, as literals, and as the set that an `IN` searches.
 const PLAN_COPIES: usize = 4;
+/// An attempt whose inputs take longer may be waiting for a peer that is gone, and lets another have its slot meanwhile.
+const GATHERS_IN_SLOT_MAX: Duration = Duration::from_millis(400);
 
 /// One run of a fragment over an assignment, from the coordinator's [`Run`] until its output is complete.
 pub struct Attempt {
@@ -169,18 +171,15 @@ impl Attempt {
         prepared: Arc<Prepared>,
     ) -> Result<(Buffer, Vec<u64>, usize), Failure> {
         let program = &prepared.program;
-        assert_eq!(program.inputs.len(), self.run.input_sources.len());
-        let mut inputs = Vec::with_capacity(program.inputs.len());
-        for (index, (input, input_source)) in program.inputs.iter().zip(&self.run.input_sources).enumerate() {
-            inputs.push(match (input, input_source) {
-                (Input::Scan(scan), InputSource::Heads(heads)) => self.read(index, scan, heads).await?,
-                (_, InputSource::Files(files)) => LocalInput::Files(files.clone()),
-                _ => LocalInput::Rows(Arc::new(
-                    self.collect(input_source, input.is_partitioned().then(|| program.split_by(index)))
-                        .await?,
-                )),
-            });
-        }
+        let take_slot = || self.worker.slots.take(&self.worker.cpu, &self.account, self.run.cost_us);
+        let (slot, mut gathering) = (take_slot().await, std::pin::pin!(self.gather(program)));
+        let (inputs, _slot) = match tokio::time::timeout(GATHERS_IN_SLOT_MAX, &mut gathering).await {
+            Ok(inputs) => (inputs?, slot),
+            Err(_) => {
+                drop(slot);
+                (gathering.await?, take_slot().await)
+            }
+        };
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
         let assignments = self.divide(&program.inputs, &inputs, self.teams(program).await?);
         let is_in_ranges = self.run.export.as_ref().is_some_and(|orders| orders.is_sorted);
@@ -197,6 +196,22 @@ impl Attempt {
                 output => return Ok((output?, received, assignments.len())),
             }
         }
+    }
+
+    async fn gather(&self, program: &Program) -> Result<Vec<LocalInput>, Failure> {
+        assert_eq!(program.inputs.len(), self.run.input_sources.len());
+        let mut inputs = Vec::with_capacity(program.inputs.len());
+        for (index, (input, input_source)) in program.inputs.iter().zip(&self.run.input_sources).enumerate() {
+            inputs.push(match (input, input_source) {
+                (Input::Scan(scan), InputSource::Heads(heads)) => self.read(index, scan, heads).await?,
+                (_, InputSource::Files(files)) => LocalInput::Files(files.clone()),
+                _ => LocalInput::Rows(Arc::new(
+                    self.collect(input_source, input.is_partitioned().then(|| program.split_by(index)))
+                        .await?,
+                )),
+            });
+        }
+        Ok(inputs)
     }
 
     async fn read(&self, input: usize, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<LocalInput, Failure> {
