@@ -80,12 +80,6 @@ pub(crate) mod admission {
     pub const UNUSUAL_AT: f64 = 4.0;
     /// A query that is not heavy gives way for at most one part in so many of the latency goal, and so can still meet it.
     pub const GIVES_WAY_ONE_IN: u32 = 6;
-    /// The ages of fewer queries say nothing of a queue (journal/overload.md).
-    pub const CROWD_MIN: usize = 24;
-    /// A share that is late for longer is not in a peak, and its queue will not go by itself.
-    pub const PEAK_MAX: Duration = Duration::from_secs(40);
-    /// On Monday, so many of the queries take over four fifths of the time.
-    pub const SET_ASIDE_PART_MAX: f64 = 0.25;
     /// Every deadline is later by this part of the query's expected time: just enough for a lookup to pass the
     /// scans that arrive with it.
     pub const PART_OF_ITS_TIME_MIN: f64 = 1.0 / 32.0;

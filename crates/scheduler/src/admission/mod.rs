@@ -17,7 +17,6 @@ mod capacity;
 mod deadlines;
 mod elsewhere;
 mod habits;
-mod overload;
 mod pacing;
 
 use std::collections::BTreeMap;
@@ -32,7 +31,6 @@ use self::capacity::{CapacityQueue, Claim, Class, Rules};
 use self::deadlines::{Concurrency, Deadlines};
 use self::elsewhere::Elsewhere;
 use self::habits::Habits;
-use self::overload::Overload;
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
 use crate::tuning::admission::{
@@ -89,7 +87,6 @@ pub struct Priority {
     deadline: Duration,
     is_background: bool,
     is_batch_if_long: bool,
-    is_set_aside: bool,
     share: Share,
 }
 
@@ -106,7 +103,6 @@ pub struct AdmissionQueue {
     deadlines: Deadlines,
     /// One for each share that is active.
     pacers: BTreeMap<ShareId, Pacer>,
-    overloads: BTreeMap<ShareId, Overload>,
     habits: Habits,
     /// All that have arrived and not left.
     queries: BTreeMap<Ticket, Query>,
@@ -122,8 +118,6 @@ pub struct AdmissionQueue {
 struct Query {
     share: ShareId,
     used_us: u64,
-    /// None once its age says nothing of its share's delay.
-    arrived: Option<Duration>,
 }
 
 impl Default for AdmissionLimits {
@@ -161,7 +155,6 @@ impl AdmissionQueue {
         AdmissionQueue {
             deadlines: Deadlines::new(latency_goal, wait_max / 2),
             pacers: BTreeMap::new(),
-            overloads: BTreeMap::new(),
             habits: Habits::default(),
             queries: BTreeMap::new(),
             paced: BTreeMap::new(),
@@ -186,12 +179,7 @@ impl AdmissionQueue {
         let class = self.class_of(least_us).max(self.class_of(likely_us).min(Class::Costly));
         let is_job = writes && class >= Class::Costly;
         let is_batch_if_long = writes || !self.habits.note(now, share.id, class >= Class::Costly);
-        let is_set_aside = !writes && self.overloads.entry(share.id).or_default().sets_aside(likely_us);
-        let class = match class {
-            _ if is_job => Class::Heavy,
-            _ if is_set_aside => class.max(Class::Costly),
-            _ => class,
-        };
+        let class = if is_job { Class::Heavy } else { class };
         // Workers let the usual queries pass a far costlier one, so those need not wait for it here.
         let ahead_us = (least_us as f64 * (1.0 - self.deadlines.unusualness(least_us))) as u64;
         let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
@@ -199,10 +187,9 @@ impl AdmissionQueue {
             Class::Heavy => now + slack,
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
-        let is_background = class == Class::Heavy || is_set_aside;
-        let priority = Priority { deadline, is_background, is_batch_if_long, is_set_aside, share };
-        let arrived = (!is_background && share.limits.concurrency.is_none()).then_some(now);
-        self.queries.insert(ticket, Query { share: share.id, used_us: 0, arrived });
+        let is_background = class == Class::Heavy;
+        let priority = Priority { deadline, is_background, is_batch_if_long, share };
+        self.queries.insert(ticket, Query { share: share.id, used_us: 0 });
         self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, share: share.id, is_job }));
         let pacer = self.pacers.get_mut(&share.id).expect("it is active");
         let released = match (scans, class) {
@@ -210,7 +197,6 @@ impl AdmissionQueue {
             (false, _) => vec![ticket],
             // Such a group has one line over all coordinators.
             _ if share.limits.concurrency.is_some() => vec![ticket],
-            _ if is_set_aside => vec![ticket],
             // No query waits behind work that runs in the background.
             (true, Class::Heavy) => pacer.arrive(now, ticket, deadline, 0),
             (true, _) => pacer.arrive(now, ticket, deadline, ahead_us),
@@ -228,9 +214,6 @@ impl AdmissionQueue {
     /// The place on the workers of a query that is admitted now. A wait behind its own share earns it none before others.
     pub fn admitted(&self, now: Duration, priority: Priority) -> Priority {
         match self.capacity.has_rival(priority.share.id) {
-            _ if priority.is_set_aside => {
-                Priority { deadline: now + 2 * self.limits.latency_goal, ..priority }
-            }
             true => Priority { deadline: priority.deadline.max(now), ..priority },
             false => priority,
         }
@@ -255,7 +238,6 @@ impl AdmissionQueue {
 
     /// A running query has nothing for the workers to do until its client reads on.
     pub fn rest(&mut self, ticket: Ticket) -> Vec<Verdict> {
-        self.queries.entry(ticket).and_modify(|query| query.arrived = None);
         self.capacity.rest(ticket)
     }
 
@@ -301,7 +283,6 @@ impl AdmissionQueue {
         self.habits.forget_old(now);
         let mut verdicts = self.capacity.tick(now, total_us);
         self.pacers.retain(|share, _| self.capacity.is_active(*share));
-        self.measure_delays(now);
         let windows = Vec::from_iter(self.pacers.keys().map(|share| self.window(*share)));
         let pacers = self.pacers.values_mut().zip(windows);
         let released = pacers.flat_map(|(pacer, window)| pacer.tick(now, window)).collect();
@@ -325,17 +306,6 @@ impl AdmissionQueue {
             waiting: self.paced.len() + self.capacity.waiting(),
             in_flight_us: self.capacity.in_flight_us(),
         }
-    }
-
-    fn measure_delays(&mut self, now: Duration) {
-        let mut ages = BTreeMap::<_, Vec<_>>::new();
-        for Query { share, arrived, .. } in self.queries.values() {
-            ages.entry(*share).or_default().extend(arrived.map(|arrived| now.saturating_sub(arrived)));
-        }
-        self.overloads.retain(|share, overload| {
-            overload.tick(now, ages.remove(share).unwrap_or_default(), self.limits.latency_goal);
-            self.capacity.is_active(*share)
-        });
     }
 
     fn activate(&mut self, now: Duration, share: Share) {
