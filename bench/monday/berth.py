@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import multiprocessing
 import os
 import select
 import shutil
@@ -12,6 +13,7 @@ import subprocess
 import time
 import zlib
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -86,9 +88,9 @@ class LocalBerth(Berth):
 
     def evict_files(self) -> None:
         """Takes the workers' files out of the kernel's cache."""
-        for file in stored.files_of(self.cluster):
-            with contextlib.suppress(FileNotFoundError):
-                stored.evict([file])
+        # A thread would wait for the busy driver's interpreter lock after each of some 400,000 system calls.
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+            process.submit(_evict_files, self.cluster).result()
 
     async def kill(self, node: Node) -> None:
         self._read_clocks()
@@ -112,6 +114,12 @@ class LocalBerth(Berth):
             yield
         finally:
             subprocess.run(["nft", f"delete table {table}"], check=True)
+
+
+def _evict_files(cluster: programs.Cluster) -> None:
+    for file in stored.files_of(cluster):
+        with contextlib.suppress(FileNotFoundError):
+            stored.evict([file])
 
 
 def _await_end(process: int) -> None:
