@@ -214,6 +214,11 @@ def test_no_system_table_counts_hidden_rows(etl, ann):
     assert [ask(each, "TABLE notes") and ask(each, runs) for each in (etl, ann)] == [[(True,)], [(False,)]]
 
 
+def test_no_policy_reads_the_history_of_queries(etl):
+    etl.execute("SELECT count(*) FROM system.query_history")
+    assert ask(etl, "ALTER POLICY own ON notes USING (who IN (SELECT user_name FROM system.query_history))") == "0A000"
+
+
 def test_grants_on_columns_and_places_are_listed(db, etl, ann):
     etl.execute("GRANT UPDATE (body) ON notes TO ann")
     assert ask(ann, "GRANT ALL ON PLACE '/srv' TO ann") == "42501"

@@ -134,6 +134,10 @@ impl Session {
         {
             return Err(Code::Unsupported.error("a policy of a lasting table must not read a temporary one"));
         }
+        // Through a view it would read every user's rows there.
+        if let Some(key) = condition.source_keys().find(|key| snapshot.tables[*key].table.is_system()) {
+            return Err(Code::Unsupported.error(format!("a policy that reads {key} is not supported")));
+        }
         Ok(condition)
     }
 }
