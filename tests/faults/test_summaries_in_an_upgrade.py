@@ -36,5 +36,10 @@ def test_summaries_reach_the_disk_only_once_the_upgrade_is_finished(tmp_path):
 
         assert not comes_true(lambda: is_stored_after("count(*)"), 6)
         assert worker.metric("berth_partial_hits_total") > 0
+        # A purge leaves none in memory either, not even of the bucket whose files stay.
+        cluster.sql("DELETE FROM t WHERE n = 1; INSERT INTO t SELECT 1, label, '' FROM t LIMIT 1")
+        cluster.sql("VACUUM t")
+        hits = worker.metric("berth_partial_hits_total")
+        assert not is_stored_after("count(*)") and worker.metric("berth_partial_hits_total") == hits
         wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
         wait_until(lambda: is_stored_after("max(n)"), "a summary on disk")

@@ -33,8 +33,10 @@ pub struct Run {
     pub split_seals: Vec<SplitSeal>,
     pub cost_us: u64,
     pub caching: Caching,
-    /// Unless that is off: of every table that the query reads, at its version. With none, summaries stay in memory.
+    /// Unless that is off: of every table that the query reads, at its version.
     pub purges: Vec<berth_types::Purges>,
+    /// Otherwise they stay in memory.
+    pub may_write_summaries: bool,
     /// The reply is to say what each operator did.
     pub is_profiled: bool,
     pub limits: AttemptLimits,

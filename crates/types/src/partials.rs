@@ -50,7 +50,7 @@ pub struct PartialCounts {
 }
 
 /// How many purges of a table have ended. What was made of it before the last must be erased.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Purges {
     pub table: TableId,
     pub count: u32,

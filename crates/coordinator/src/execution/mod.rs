@@ -249,6 +249,8 @@ impl QueryExecution {
             cost_us: task.cost_us,
             caching: self.caching[task.fragment.index()],
             purges: self.purges(task.fragment),
+            may_write_summaries: self.workers.snapshot.feature_version
+                >= SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION,
             is_profiled: self.is_profiled,
             limits: AttemptLimits {
                 inline_bytes_max,
@@ -322,9 +324,7 @@ impl QueryExecution {
     }
 
     fn purges(&self, fragment: FragmentId) -> Vec<berth_types::Purges> {
-        let may_be_stored = self.caching[fragment.index()] != Caching::Off
-            && self.workers.snapshot.feature_version >= SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION;
-        let tables = self.sizes.tables.keys().filter(|_| may_be_stored);
+        let tables = self.sizes.tables.keys().filter(|_| self.caching[fragment.index()] != Caching::Off);
         tables
             .map(|&table| berth_types::Purges { table, count: self.workers.snapshot.purges(table) })
             .collect()

@@ -16,6 +16,7 @@ mod tests;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use berth_exec::Reservation;
 use berth_types::{Error, PartialCounts, Purges, Result, SummaryStatus, TableId};
@@ -23,7 +24,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
 
 use self::disk::Budget;
@@ -45,7 +46,10 @@ const LISTED_MAX: usize = 16_384;
 pub struct Store {
     /// Evicts by S3-FIFO, so records that are never used again leave first.
     memory: Cache<Key, Record, ByBytes>,
+    /// What those were made of.
+    tables_in_memory: Mutex<FxHashSet<Purges>>,
     unwritten: Mutex<Unwritten>,
+    may_write: AtomicBool,
     disk: Disk,
     listed: Cache<u64, Arc<Mutex<SummaryStatus>>>,
     /// Of the worker's memory for queries. It grows with the records, so a store that is not used costs none.
@@ -80,7 +84,9 @@ impl Store {
         Store {
             seed: seed.map_or_else(rand::random, u64::from_le_bytes),
             memory: Cache::with_options(options, ByBytes, Default::default(), Default::default()),
+            tables_in_memory: Mutex::default(),
             unwritten: Mutex::default(),
+            may_write: true.into(),
             disk,
             listed: Cache::new(LISTED_MAX),
             reservation: Mutex::new(reservation),
@@ -97,9 +103,17 @@ impl Store {
         self.disk.index.lock().disk_bytes()
     }
 
+    /// While it may not, new records stay in memory.
+    pub fn allow_writing(&self, may_write: bool) {
+        self.may_write.store(may_write, Relaxed);
+    }
+
     /// Blocks. Writes what is new, keeps within `disk_bytes`, and erases all that was made of a table which
     /// `is_purged` since.
     pub fn upkeep(&self, disk_bytes: u64, is_purged: &dyn Fn(&Purges) -> bool) -> io::Result<()> {
+        if self.tables_in_memory.lock().extract_if(is_purged).count() > 0 {
+            self.memory.retain(|_, record| !record.origin.tables.iter().any(is_purged));
+        }
         let mut new = Vec::from_iter(std::mem::take(&mut *self.unwritten.lock()).records);
         new.retain(|(_, record)| !record.origin.tables.iter().any(is_purged));
         // A summary's records are read together.
@@ -186,7 +200,12 @@ impl Store {
     /// In memory alone. It fails while queries have all the memory.
     pub(crate) fn remember(&self, key: Key, record: Record) -> bool {
         let fits = record.bytes.len() <= self.record_bytes_max() && self.reserve(weight(&record));
-        fits.then(|| self.memory.insert(key, record)).is_some()
+        if fits {
+            let origin = record.origin.clone();
+            self.memory.insert(key, record);
+            self.tables_in_memory.lock().extend(&origin.tables);
+        }
+        fits
     }
 
     /// Runs `work` off the threads that queries run on.
@@ -199,8 +218,7 @@ impl Store {
     }
 
     fn write_behind(&self, key: Key, record: Record) {
-        // No purge would erase a record that names no table. The seed has no table's values.
-        if record.origin.tables.is_empty() && key != Key::default() {
+        if !self.may_write.load(Relaxed) {
             return;
         }
         let unwritten = &mut *self.unwritten.lock();
