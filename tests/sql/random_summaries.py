@@ -2,6 +2,7 @@
 restart, give the same rows with summaries as without.
 
 PYTHONPATH=tests python3 tests/sql/random_summaries.py /tmp/hunt 0-99       # starts a cluster in that folder
+PYTHONPATH=tests python3 tests/sql/random_summaries.py /tmp/hunt 0-99 --nested
 """
 
 import argparse
@@ -142,12 +143,18 @@ class Hunt:
         updates = ", ".join(f"{column} = excluded.{column}" for column in columns)
         return f"{self.insert(name, first % step, size - 1, step)} ON CONFLICT ({KEYS[name]}) DO UPDATE SET {updates}"
 
-    def dashboard(self):
-        """Its SQL, with a place for the window, and its settings."""
+    def outputs(self):
+        """Its keys and measures."""
         rng = self.rng
         keys = rng.sample(LABELS, rng.choice([0, 1, 1, 2]))
-        measures = [rng.choice(MEASURES).format(rng.choice(NUMBERS)) for _ in range(rng.choice([0, 1, 1, 1, 2, 3]))]
-        outputs = ", ".join(keys + measures) or "count(*)"
+        return keys, [rng.choice(MEASURES).format(rng.choice(NUMBERS)) for _ in range(rng.choice([0, 1, 1, 1, 2, 3]))]
+
+    def dashboard(self):
+        """Its SQL, with a place for the window, and its settings."""
+        return self.query(*self.outputs())
+
+    def query(self, keys, measures):
+        rng, outputs = self.rng, ", ".join(keys + measures) or "count(*)"
         where = " AND ".join(["{window}", *rng.sample(CONDITIONS, rng.choice([0, 1, 1, 2]))])
         joins = [
             f"{rng.choice(['LEFT', 'INNER'])} JOIN {join}"
@@ -209,7 +216,38 @@ class Hunt:
             raise AssertionError(f"seed {self.seed}, {settings}: {sql}") from error
 
 
-def run_seeds(cluster, seeds, jobs=4):
+class NestedHunt(Hunt):
+    """Its dashboards group by sale first. Old sales gain lines, on any day, and now and then in another shop."""
+
+    def dashboard(self):
+        rng, (keys, measures) = self.rng, self.outputs()
+        inner, settings = self.query([*keys, "f.sale"], [*measures, "sum(f.units)"])
+        labels, values = [f"k{at}" for at in range(len(keys))], [f"m{at}" for at in range(len(measures))]
+        shown = rng.sample([*labels, "units / 4"], rng.randint(0, len(labels) + 1))
+        totals = rng.sample(["count(*)", "sum(units * units)", "avg(units)", "max(units)", "min(sale)"], 2)
+        totals += [f"sum(length({value}::text))" for value in values]
+        return (
+            f"SELECT {', '.join(shown + totals)} FROM ({inner}) g({', '.join([*labels, 'sale', *values, 'units'])}) "
+            f"{rng.choice(['', '', 'WHERE units > 2'])} {'GROUP BY ' * bool(shown)}{', '.join(shown)}"
+        ), settings
+
+    def change(self):
+        rng = self.rng
+        few = f"sale % {self.sales // 3} = {rng.randrange(self.sales // 3)}"
+        copy = f"""INSERT INTO {{lines}} (sale, line, day, units, kind, shop)
+            SELECT sale, 3, day + {rng.choice([0, 1, -300, 300])}, 5, kind, shop + SHIFT FROM {{lines}}
+            WHERE {few} AND line = 0 ON CONFLICT DO NOTHING"""
+        own = [
+            copy.replace("SHIFT", "0"),
+            copy.replace("SHIFT", "1"),
+            "DELETE FROM {lines} WHERE shop <> sale % 23",
+            f"UPDATE {{lines}} SET day = day + {rng.randrange(-300, 300)} WHERE {few} AND line = 1",
+            f"UPDATE {{lines}} SET shop = shop + {23 * rng.randrange(1, 1000)} WHERE {few}",
+        ]
+        return rng.choices([super().change(), *own], [20, 3, 1, 3, 2, 1])[0]
+
+
+def run_seeds(cluster, seeds, jobs=4, kind=Hunt):
     """Between rounds a worker is killed, loses its disk, or all restart. Returns the counts, and the reports."""
 
     def kill_one():
@@ -223,7 +261,7 @@ def run_seeds(cluster, seeds, jobs=4):
         for worker in cluster.workers:
             worker.restart()
 
-    rng, hunts, counts = random.Random(seeds[0]), [Hunt(cluster, seed) for seed in seeds], Counter()
+    rng, hunts, counts = random.Random(seeds[0]), [kind(cluster, seed) for seed in seeds], Counter()
     with ThreadPoolExecutor(jobs) as pool:
         list(pool.map(Hunt.create, hunts))
         for number in range(ROUNDS):
@@ -238,10 +276,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("seeds", help="one seed, or FIRST-LAST")
+    parser.add_argument("--nested", action="store_true", help="aggregates of a group for each sale")
     arguments = parser.parse_args()
     first, _, last = arguments.seeds.partition("-")
     with Cluster(arguments.folder, workers=3) as cluster:
-        counts, reports = run_seeds(cluster, range(int(first), int(last or first) + 1))
+        counts, reports = run_seeds(
+            cluster, range(int(first), int(last or first) + 1), kind=NestedHunt if arguments.nested else Hunt
+        )
     print(*reports, dict(counts), sep="\n")
     return 1 if reports else 0
 

@@ -29,6 +29,7 @@ pub use berth_sql::bounds::meter::on_long_poll;
 pub use fragment_plan::{FragmentPlan, RunContext};
 pub use local::run_locally;
 pub use memory::{FirstInLine, MEMORY_WAIT_MAX, Memory, QueryMemory, Reservation, Transit, Turn};
+pub use operators::has_forms;
 pub use plan::{Aggregation, JoinOn, Plan};
 pub use profile::Profile;
 pub use run::{Batches, Chunks, Open, Partitions, Request, SlicedStates, StateSource, Steps};

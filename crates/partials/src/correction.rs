@@ -8,6 +8,8 @@
 //! ```
 //!
 //! Any rows may count as touched that are not, so long as both runs are given the same.
+//!
+//! A [keyed](crate::keyed) sub-plan takes out all the rows that the changed keys had, and adds all that they have.
 
 use std::sync::Arc;
 
@@ -18,10 +20,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::deletions::Since;
-use crate::others::{Others, Past};
+use crate::driver::Slice;
+use crate::others::{Changed, Others, Past};
 use crate::partial::{Partial, Wanted};
 use crate::rows;
 use crate::summary::Summary;
+use crate::units::Unit;
 
 pub struct Corrected {
     pub pages: Vec<Bytes>,
@@ -37,8 +41,9 @@ struct Batch {
 
 struct Affected {
     position: usize,
-    gone: Vec<RecordBatch>,
-    touched: Vec<RecordBatch>,
+    /// The rows to take out, and those to add.
+    before: Vec<RecordBatch>,
+    after: Vec<RecordBatch>,
 }
 
 /// One for each of `stale`, or `None` where it must be computed again. With them come the states of `rest`, since a run
@@ -51,24 +56,22 @@ pub async fn correct(
 ) -> Result<(Vec<Option<Corrected>>, Vec<RecordBatch>)> {
     let (mut memory, mut corrected) = (summary.driver.reserve(), Vec::from_iter(stale.iter().map(|_| None)));
     let batches = batches(summary, others, stale, &mut memory).await?;
-    // Where no other input has changed, the gone rows meet them as they are.
     let with_present = batches.iter().flat_map(|Batch { past, units }| {
-        units
-            .iter()
-            .map(|unit| opener(if past.is_empty() { unit.gone.clone() } else { unit.touched.clone() }))
+        // Where no other input has changed, the rows of before meet them as they are.
+        units.iter().flat_map(|unit| {
+            [opener(unit.before.clone()).filter(|_| past.is_empty()), opener(unit.after.clone())]
+        })
     });
     let with_present = Vec::from_iter(with_present.chain([rest]));
     let mut of_present = states(summary, others, with_present, &Past::new(), &mut memory).await?.into_iter();
     for Batch { past, units } in batches {
-        let before =
-            |unit: &Affected| opener([&unit.gone[..], &unit.touched].concat()).filter(|_| !past.is_empty());
+        let before = |unit: &Affected| opener(unit.before.clone()).filter(|_| !past.is_empty());
         let of_past = states(summary, others, units.iter().map(before).collect(), &past, &mut memory).await?;
-        for ((unit, of_past), of_present) in units.into_iter().zip(of_past).zip(&mut of_present) {
-            let (removed, added) =
-                if past.is_empty() { (of_present, Vec::new()) } else { (of_past, of_present) };
-            let pages = apply(summary, &stale[unit.position].1, removed, added).await?;
-            let rows = rows::count(&unit.gone) + rows::count(&unit.touched);
-            corrected[unit.position] = pages.map(|pages| Corrected { pages, rows });
+        for (unit, of_past) in units.into_iter().zip(of_past) {
+            let [removed, added] = [(); 2].map(|()| of_present.next().expect("a unit has two slices"));
+            let pages = apply(summary, &stale[unit.position].1, [removed, of_past].concat(), added).await?;
+            corrected[unit.position] =
+                pages.map(|pages| Corrected { pages, rows: rows::count(&unit.before) });
         }
     }
     Ok((corrected, of_present.next().expect("the rest is the last slice")))
@@ -80,13 +83,22 @@ async fn batches(
     stale: &[(Wanted, Partial)],
     memory: &mut Reservation,
 ) -> Result<Vec<Batch>> {
-    let (mut batches, mut known) = (Vec::<Batch>::new(), Vec::new());
+    let (mut known, mut all, mut keyed) = (Vec::new(), Vec::new(), Vec::new());
     for (position, (wanted, old)) in stale.iter().enumerate() {
         let Some(past) = others.past(&old.others, &wanted.others, &mut known, memory).await? else {
             continue;
         };
-        let Some((gone, touched)) = affected(summary, wanted, old, &past, memory).await? else { continue };
-        let unit = Affected { position, gone, touched };
+        if let Some(key) = summary.decomposable.key {
+            keyed.extend(ChangedKeys::of(summary, (position, &wanted.unit), key, past, memory).await?);
+        } else if let Some([before, after]) = affected(summary, &wanted.unit, old, &past, memory).await? {
+            all.push((past, Affected { position, before, after }));
+        }
+    }
+    for team in Vec::from_iter(keyed.chunk_by(|a, b| Arc::ptr_eq(&a.unit.team, &b.unit.team))) {
+        all.extend(rows_of_keys(summary, others, team, memory).await?.unwrap_or_default());
+    }
+    let mut batches = Vec::<Batch>::new();
+    for (past, unit) in all {
         match batches
             .iter_mut()
             .find(|batch| batch.past.iter().map(Arc::as_ptr).eq(past.iter().map(Arc::as_ptr)))
@@ -98,25 +110,102 @@ async fn batches(
     Ok(batches)
 }
 
-/// A unit's rows that are gone, and those that are touched. `None` if they are unknown or too many.
+/// A unit's rows that are gone or touched, and those that are touched. `None` if they are unknown or too many.
 async fn affected(
     summary: &Arc<Summary>,
-    Wanted { unit, .. }: &Wanted,
+    unit: &Unit,
     old: &Partial,
     changes: &Past,
     memory: &mut Reservation,
-) -> Result<Option<(Vec<RecordBatch>, Vec<RecordBatch>)>> {
+) -> Result<Option<[Vec<RecordBatch>; 2]>> {
     let (scan, rows_max) = (summary.decomposable.scan, unit.rows / summary.rules.correction_gain_min);
     let Some(since) = Since::of(summary, scan, &unit.parts, &old.basis).await? else { return Ok(None) };
     let gone = summary.scan(scan, &unit.slice_of(since.gone(&unit.parts)), Vec::new());
     let Some(gone) = rows::collect(gone, rows_max, memory, Ok).await? else { return Ok(None) };
+    let touched = touched(summary, unit, changes, rows_max - rows::count(&gone), memory).await?;
+    Ok(touched.map(|touched| [[gone, touched.clone()].concat(), touched]))
+}
+
+/// Those of a keyed unit that have gained or lost a row, or that have a touched one.
+struct ChangedKeys<'a> {
+    position: usize,
+    unit: &'a Unit,
+    /// Its position in the scan's batches.
+    key: usize,
+    keys: Vec<i64>,
+    of_scan: Option<Arc<Changed>>,
+    /// Of the other inputs.
+    past: Past,
+}
+
+impl<'a> ChangedKeys<'a> {
+    /// `None` if they are too many.
+    async fn of(
+        summary: &Summary,
+        (position, unit): (usize, &'a Unit),
+        key: usize,
+        mut past: Past,
+        memory: &mut Reservation,
+    ) -> Result<Option<ChangedKeys<'a>>> {
+        let of_scan = past.pop_if(|changed| changed.input == summary.decomposable.scan);
+        let touched =
+            touched(summary, unit, &past, unit.rows / summary.rules.correction_gain_min, memory).await?;
+        Ok(touched.map(|touched| {
+            let changed = touched.iter().chain(of_scan.iter().flat_map(|changed| &changed.rows));
+            let keys = changed.flat_map(|batch| rows::integers(batch.column(key))).collect();
+            ChangedKeys { position, unit, key, keys, of_scan, past }
+        }))
+    }
+}
+
+/// For some units of one team, in one pass over its files. `None` if they are too many.
+async fn rows_of_keys(
+    summary: &Summary,
+    others: &Others,
+    units: &[ChangedKeys<'_>],
+    memory: &mut Reservation,
+) -> Result<Option<Vec<(Past, Affected)>>> {
+    let among = |keys: Vec<i64>| KeySet::exactly(keys).map(|keys| [(units[0].key, Arc::new(keys))]);
+    let (firm, loose) = others.parts_of_keyed_scan(&units[0].unit.team).await?;
+    let slices = [Slice::of(firm.into_iter().map(|(part, _)| part)), Slice::of(loose)];
+    let rows_max = units.iter().map(|own| own.unit.rows).sum::<u64>() / summary.rules.correction_gain_min;
+    let (mut found, all) =
+        ([Vec::new(), Vec::new()], among(units.iter().flat_map(|own| own.keys.clone()).collect()));
+    if let Some(keys) = &all {
+        for (found, slice) in found.iter_mut().zip(&slices) {
+            let chunks = summary.scan(summary.decomposable.scan, slice, filters(keys));
+            let keep = |batch: RecordBatch| rows::filter(&batch, have(&batch, keys));
+            let Some(batches) = rows::collect(chunks, rows_max, memory, keep).await? else { return Ok(None) };
+            *found = batches;
+        }
+    }
+    let (firm, loose) = (rows::concat(&found[0])?, rows::concat(&found[1])?);
+    let affected = |ChangedKeys { position, keys, of_scan, past, .. }: &ChangedKeys| {
+        let keys = among(keys.clone());
+        let with_firm = |others: &RecordBatch| {
+            let both = [&firm, others].into_iter().filter(|batch| batch.num_rows() > 0);
+            let own = both.filter_map(|batch| Some(rows::filter(batch, have(batch, keys.as_ref()?))));
+            own.collect::<Result<Vec<_>>>()
+        };
+        let former = of_scan.as_ref().and_then(|changed| changed.former.as_ref());
+        let (before, after) = (with_firm(former.unwrap_or(&loose))?, with_firm(&loose)?);
+        Ok((past.clone(), Affected { position: *position, before, after }))
+    };
+    units.iter().map(affected).collect::<Result<_>>().map(Some)
+}
+
+/// `None` if they are more than `rows_max`.
+async fn touched(
+    summary: &Summary,
+    unit: &Unit,
+    changes: &Past,
+    rows_max: u64,
+    memory: &mut Reservation,
+) -> Result<Option<Vec<RecordBatch>>> {
     let mut touched = Vec::new();
     for (at, changed) in changes.iter().enumerate() {
         let keys = &changed.keys;
-        let filters = keys
-            .iter()
-            .map(|(column, keys)| RuntimeFilter { column: *column, test: Test::Among(keys.clone()) });
-        let found = summary.scan(scan, &unit.slice(), filters.collect());
+        let found = summary.scan(summary.decomposable.scan, &unit.slice(), filters(keys));
         // A scan may let more rows through, and no row must be taken twice.
         let first_found_here = |batch: RecordBatch| {
             let mut flags = have(&batch, keys);
@@ -128,13 +217,19 @@ async fn affected(
             }
             rows::filter(&batch, flags)
         };
-        let rows_left = rows_max - rows::count(&gone) - rows::count(&touched);
+        let rows_left = rows_max - rows::count(&touched);
         let Some(found) = rows::collect(found, rows_left, memory, first_found_here).await? else {
             return Ok(None);
         };
         touched.extend(found);
     }
-    Ok(Some((gone, touched)))
+    Ok(Some(touched))
+}
+
+fn filters(keys: &[(usize, Arc<KeySet>)]) -> Vec<RuntimeFilter> {
+    keys.iter()
+        .map(|(column, keys)| RuntimeFilter { column: *column, test: Test::Among(keys.clone()) })
+        .collect()
 }
 
 fn have(batch: &RecordBatch, keys: &[(usize, Arc<KeySet>)]) -> Vec<bool> {
@@ -145,7 +240,7 @@ fn have(batch: &RecordBatch, keys: &[(usize, Arc<KeySet>)]) -> Vec<bool> {
 }
 
 fn opener(rows: Vec<RecordBatch>) -> Option<Arc<Open>> {
-    (!rows.is_empty()).then(|| Arc::new(move |_| rows::chunks(rows.clone())) as _)
+    (rows::count(&rows) > 0).then(|| Arc::new(move |_| rows::chunks(rows.clone())) as _)
 }
 
 /// The states of each of `slices`.

@@ -24,6 +24,7 @@ mod correction;
 mod deletions;
 mod driver;
 mod key;
+mod keyed;
 mod lookup;
 mod others;
 mod partial;

@@ -12,8 +12,10 @@ use parking_lot::Mutex;
 use crate::correction::{self, Corrected};
 use crate::deletions::{self, Basis};
 use crate::key::Key;
+use crate::keyed;
 use crate::others::Others;
 use crate::partial::{Misses, Partial, Wanted};
+use crate::rows::hold;
 use crate::summary::{Summary, decode};
 use crate::teams::{Team, Teams};
 use crate::units::{self, Division, Rest, Unit};
@@ -66,7 +68,8 @@ impl Lookup {
     async fn worth_trying(&mut self, all: Vec<Unit>) -> Result<Vec<Wanted>> {
         let (mut units, mut known, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
         for unit in all {
-            let (basis, misses) = (Basis::of(&unit.parts), Misses::of(&self.summary, &unit));
+            let (basis, misses) =
+                (Basis::of(unit.named_parts(&self.summary)), Misses::of(&self.summary, &unit));
             if misses.is_worth_trying(&basis) {
                 units.push(unit);
                 known.push((basis, misses));
@@ -98,7 +101,7 @@ impl Lookup {
             let some = Vec::from_iter(all.drain(..all.len().min(LOADED_AT_ONCE)));
             let slots = Vec::from_iter(some.iter().map(|wanted| wanted.unit.slot));
             for (bytes, wanted) in self.summary.store.load(&slots).await?.into_iter().zip(some) {
-                if bytes.as_ref().is_some_and(|bytes| !self.memory.grow_if_spare(bytes.len())) {
+                if bytes.as_ref().is_some_and(|bytes| !hold(&mut self.memory, bytes.len())) {
                     self.decline(wanted.unit);
                     continue;
                 }
@@ -123,7 +126,7 @@ impl Lookup {
         // Rows that the query does not read must not fail it. Any other error comes again as the units are computed.
         if let Ok((all, of_rest)) = correction::correct(&self.summary, &self.others, &stale, rest).await {
             corrected = all.into_iter();
-            if has_rest && self.memory.grow_if_spare(of_rest.iter().map(batch_bytes).sum()) {
+            if has_rest && hold(&mut self.memory, of_rest.iter().map(batch_bytes).sum()) {
                 self.rest.replace_whole_parts(of_rest);
             }
         }
@@ -143,7 +146,9 @@ impl Lookup {
     /// Keeps what a later run needs to correct the fills.
     async fn keep_bases(&self) -> Result<()> {
         let all = &self.fills;
-        let parts = Vec::from_iter(all.iter().flat_map(|wanted| &wanted.unit.parts).map(|(_, part)| part));
+        let parts = Vec::from_iter(
+            all.iter().flat_map(|wanted| wanted.unit.named_parts(&self.summary)).map(|(_, part)| part),
+        );
         deletions::mark(&self.summary, self.summary.decomposable.scan, parts).await?;
         for wanted in all {
             self.others.keep(&wanted.others);
@@ -159,14 +164,20 @@ impl Lookup {
         self.hits.extend(pages);
     }
 
-    fn fill(&mut self, wanted: Wanted, old: Option<&Partial>) {
+    fn fill(&mut self, mut wanted: Wanted, old: Option<&Partial>) {
+        // Runs that miss together, or that are cancelled, do not show that a partial would be spoiled.
+        if old.is_none() {
+            wanted.misses = Misses::default();
+        }
         let is_for_others =
             old.is_some_and(|old| old.basis.files == wanted.basis.files && old.others != wanted.others.name);
         wanted.misses.add(&self.summary, &wanted.unit, (!is_for_others).then_some(&wanted.basis));
         let counts = &mut self.counts;
         match old {
             None => {}
-            Some(_) if is_for_others => counts.spoiled_by_joins += 1,
+            Some(_) if is_for_others && self.summary.decomposable.key.is_none() => {
+                counts.spoiled_by_joins += 1
+            }
             Some(old) if old.basis.files == wanted.basis.files => counts.spoiled_by_deletes += 1,
             Some(_) => counts.spoiled_by_files += 1,
         }
@@ -180,18 +191,21 @@ impl Lookup {
     }
 }
 
-async fn divide(summary: &Summary, others: &Others) -> Result<Division> {
+async fn divide(summary: &Arc<Summary>, others: &Others) -> Result<Division> {
     let known = Teams::load(&summary.store, summary.driver.program()).await?;
     let ((teams, left), mut division) = (known.cover(&summary.buckets), Division::default());
     // Under its own key, a summary has the rows that its units were found to need.
     let rows_min = decode(summary.store.load(&[summary.key]).await?.pop().flatten());
     let rows_min = rows_min.unwrap_or(summary.rules.unit_rows_min);
     let is_costly = others.has_large() && rows_min == summary.rules.unit_rows_min;
-    for team in teams {
-        division.add(summary, &team, rows_min, is_costly).await?;
+    let (new, mut units_before) = (Team::from(left), 0);
+    for team in teams.iter().chain([&new]) {
+        units_before = division.units.len();
+        match summary.decomposable.key {
+            Some(key) => keyed::divide(&mut division, (summary, others), team, key, rows_min).await?,
+            None => division.add(summary, team, rows_min, is_costly).await?,
+        }
     }
-    let (new, units_before) = (Team::from(left), division.units.len());
-    division.add(summary, &new, rows_min, is_costly).await?;
     if division.units.len() > units_before {
         let _alone = ADDING_TEAM.lock();
         summary.store.put(known.key, summary.support(&known.with(&summary.store, new)));

@@ -1,17 +1,22 @@
 //! Gives the states that a [`Lookup`] stands for, and keeps those of its fills as they pass.
 
+use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use berth_exec::{Batches, Reservation};
+use berth_exec::{Batches, Reservation, SlicedStates};
+use berth_storage::Span;
 use berth_telemetry::thread_cpu_time;
 use berth_types::PartialCounts;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::driver::Slice;
 use crate::lookup::Lookup;
+use crate::others::Others;
 use crate::partial::Wanted;
+use crate::rows::hold;
 use crate::summary::Summary;
 
 /// A partial that is being computed, and how much more it may take.
@@ -29,13 +34,8 @@ enum Abandoned {
 
 pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: Lookup) -> Batches {
     let (of_rest, rest) = rest.finish();
-    let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest);
-    let slices = Vec::from_iter(slices.map(|slice| summary.opener(slice)));
-    let is_mostly_hit = counts.hit_rows > counts.admitted_rows + counts.unkept_rows;
-    let mut states = match slices.is_empty() {
-        true => stream::empty().boxed(),
-        false => summary.steps.states(others.opener(is_mostly_hit.then_some(&slices), None), slices),
-    };
+    let slices = Vec::from_iter(fills.iter().map(|wanted| wanted.unit.slice()).chain(rest));
+    let mut states = states(&summary, others, slices, counts);
     let mut drafts = Vec::from_iter(fills.into_iter().map(|wanted| Draft::new(&summary, wanted)));
     let (mut spent, rows) = (Duration::ZERO, counts.admitted_rows + counts.unkept_rows);
     let computed = stream::poll_fn(move |context| {
@@ -60,6 +60,31 @@ pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: L
     stream::iter(hits.into_iter().map(berth_exchange::decode).chain(of_rest.into_iter().map(Ok)))
         .chain(computed)
         .boxed()
+}
+
+fn states(
+    summary: &Arc<Summary>,
+    others: Arc<Others>,
+    slices: Vec<Slice>,
+    counts: PartialCounts,
+) -> SlicedStates {
+    let rows = counts.admitted_rows + counts.unkept_rows;
+    // A run for each range of keys has small tables, however large a bucket is.
+    if others.rows_beside_any_keys().is_some_and(|beside| beside * slices.len() as u64 <= rows) {
+        let summary = summary.clone();
+        let run = move |(at, slice): (usize, Slice)| {
+            let open = others.opener_for_keys(slice.period.as_ref().map_or(Span::ALL, Span::around));
+            summary.steps.states(open, vec![summary.opener(slice)]).map_ok(move |(_, states)| (at, states))
+        };
+        return stream::iter(slices.into_iter().enumerate()).flat_map(run).boxed();
+    }
+    let slices = Vec::from_iter(slices.into_iter().map(|slice| summary.opener(slice)));
+    match slices.is_empty() {
+        true => stream::empty().boxed(),
+        false => {
+            summary.steps.states(others.opener((counts.hit_rows > rows).then_some(&slices), None), slices)
+        }
+    }
 }
 
 fn keep(summary: &Summary, drafts: Vec<Draft>, hit_rows: u64, us_for_each_row: f64) {
@@ -102,7 +127,7 @@ impl Draft {
             let page =
                 Bytes::copy_from_slice(&berth_exchange::encode(states).map_err(|_| Abandoned::Oversized)?);
             self.bytes_left = self.bytes_left.checked_sub(page.len()).ok_or(Abandoned::Oversized)?;
-            memory.grow_if_spare(page.len()).then(|| pages.push(page)).ok_or(Abandoned::ShortOfMemory)?;
+            hold(memory, page.len()).then(|| pages.push(page)).ok_or(Abandoned::ShortOfMemory)?;
             Ok(pages)
         });
     }

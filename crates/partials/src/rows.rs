@@ -16,9 +16,17 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// They are copied to be joined into one batch, and again to be compared.
 const COPIES: usize = 3;
+/// Reading the rows instead would take more, and for longer.
+const UNSPARED_BYTES_MAX: usize = 1 << 20;
 
 /// Of some rows with known types: the sum of each one's, and so the same in whatever order they are.
 pub type Digest = Wrapping<u128>;
+
+/// Reserves more for a summary's sake, and says whether it could. A little is taken even of a busy worker.
+pub fn hold(memory: &mut Reservation, bytes: usize) -> bool {
+    memory.grow_if_spare(bytes)
+        || memory.bytes() + bytes <= UNSPARED_BYTES_MAX && memory.grow_within_query(bytes)
+}
 
 /// What `keep` leaves of `chunks`. `None` if that is more than `rows_max`, or than there is memory to spare for.
 pub async fn collect(
@@ -35,7 +43,7 @@ pub async fn collect(
         let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options);
         let batch = keep(batch.map_err(Error::internal)?)?;
         rows += batch.num_rows() as u64;
-        if rows > rows_max || !memory.grow_if_spare(COPIES * batch_bytes(&batch)) {
+        if rows > rows_max || !hold(memory, COPIES * batch_bytes(&batch)) {
             return Ok(None);
         }
         batches.extend((batch.num_rows() > 0).then_some(batch));

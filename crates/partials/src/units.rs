@@ -21,7 +21,7 @@ use crate::summary::Summary;
 use crate::teams::Team;
 
 /// A slab has this many times the rows that a unit needs, so that most edges still have enough.
-const SLAB_OVER_UNIT: u64 = 4;
+pub const SLAB_OVER_UNIT: u64 = 4;
 const SLABS_MAX: u128 = 64;
 /// What a correction cannot mend is computed again for a whole unit. So a larger slab is several, and a file of a quarter
 /// of this or more is divided into sections.
@@ -34,7 +34,7 @@ pub struct Unit {
     pub parts: Vec<(Bucket, Part)>,
     /// About how many of their stored rows are in the window.
     pub rows: u64,
-    /// If it has only their rows in this part of the window.
+    /// If it has only their rows in this part of the window, or in this range of keys.
     pub period: Option<ColumnRange>,
     /// That period, with what of it lies outside the window.
     pub whole_period: Option<ColumnRange>,
@@ -67,6 +67,11 @@ struct Member {
 }
 
 impl Unit {
+    /// The parts that its partial's basis names. A keyed scan is named with the other inputs instead.
+    pub fn named_parts(&self, summary: &Summary) -> &[(Bucket, Part)] {
+        if summary.decomposable.key.is_some() { &[] } else { &self.parts }
+    }
+
     pub fn slice(&self) -> Slice {
         self.slice_of(self.parts.clone())
     }
@@ -80,9 +85,13 @@ impl Unit {
 impl Rest {
     pub fn add(&mut self, unit: Unit) {
         match unit.period {
-            Some(_) => self.periods.push(unit.slice()),
+            Some(period) => self.add_within(unit.parts, period),
             None => self.parts.extend(unit.parts),
         }
+    }
+
+    pub fn add_within(&mut self, parts: Vec<(Bucket, Part)>, range: ColumnRange) {
+        self.periods.extend((!parts.is_empty()).then(|| Slice { period: Some(range), ..Slice::of(parts) }));
     }
 
     pub fn whole_parts(&self) -> Option<Slice> {
@@ -202,7 +211,7 @@ impl Division {
         }
     }
 
-    fn leave(&mut self, parts: Vec<(Bucket, Part)>, window: Option<&ColumnRange>) {
+    pub fn leave(&mut self, parts: Vec<(Bucket, Part)>, window: Option<&ColumnRange>) {
         self.rest_rows += rows_in(&parts, window);
         self.rest.parts.extend(parts);
     }

@@ -148,6 +148,8 @@ pub struct Decomposable {
     /// A digest of the aggregate and of the operators below it.
     pub sub_plan: [u8; 32],
     pub links: Vec<JoinLink>,
+    /// If a division must keep together the rows that have the same integer at this position. None has a NULL there.
+    pub key: Option<usize>,
 }
 
 /// A row of `input` matters only to those rows of a [`Decomposable`]'s scan that have the same integer in a column.

@@ -265,6 +265,13 @@ impl Reservation {
         self.pool.can_spare(usize::MAX, bytes) && self.try_grow(bytes).is_ok()
     }
 
+    /// Likewise, but it leaves room only for the operators of its own query.
+    pub fn grow_within_query(&mut self, bytes: usize) -> bool {
+        let Pool { query, worker, .. } = &*self.pool;
+        query.used_bytes.load(Relaxed) + bytes <= query.limit_bytes.min(worker.limit_bytes) / 8
+            && self.try_grow(bytes).is_ok()
+    }
+
     pub fn shrink(&mut self, bytes: usize) {
         self.bytes -= bytes;
         self.pool.give_back(bytes);

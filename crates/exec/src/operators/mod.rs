@@ -27,6 +27,7 @@ mod join;
 mod key_table;
 mod leaves;
 mod like;
+mod locality;
 mod memoize;
 mod morsels;
 mod narrow;
@@ -53,6 +54,7 @@ use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use datafusion::scalar::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 
+pub use self::aggregate::has_forms;
 use self::morsels::Inputs;
 pub(crate) use self::streams::{BatchStream, ChunkStream};
 use crate::bounds::expression::room_for;
@@ -113,6 +115,7 @@ pub(crate) fn compile(
             again: input(),
         }),
         Step::Undivided => Arc::new(morsels::Undivided(input())),
+        Step::Locality => locality::compile(input()),
         Step::Line(line) => Arc::new(profiled::Profiled { operator: input(), line: *line }),
     })
 }

@@ -9,9 +9,10 @@ use arrow::array::RecordBatch;
 use berth_columns::{Chunk, Column, Grain};
 use berth_exec::{Open, Request, Reservation};
 use berth_storage::{Part, Span};
-use berth_types::{Bucket, Input, JoinLink, KeySet, Result, RuntimeFilter, Scan, Test};
+use berth_types::{Bucket, ColumnRange, Input, JoinLink, KeySet, Result, RuntimeFilter, Scan, Test};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use super::{Changed, small};
 use crate::deletions::{Basis, Since};
@@ -36,6 +37,12 @@ type Spans = Vec<Span>;
 pub struct Large {
     pub input: usize,
     pub links: Vec<JoinLink>,
+    parts: OnceCell<Parts>,
+}
+
+pub struct Parts {
+    pub firm: Vec<((Bucket, Part), Spans)>,
+    pub loose: Vec<(Bucket, Part)>,
 }
 
 /// What one unit meets of it.
@@ -55,19 +62,25 @@ pub struct Name {
 }
 
 impl Large {
-    /// One for each unit. `None` if the loose rows are too many.
+    pub fn new(input: usize, links: Vec<JoinLink>) -> Large {
+        Large { input, links, parts: OnceCell::new() }
+    }
+
+    /// One for each of a team's `units`. `None` if the loose rows are too many.
     pub async fn met_by(&self, summary: &Arc<Summary>, units: &[Unit]) -> Result<Option<Vec<Met>>> {
-        let ((firm, loose), mut hulls) = (self.parts(summary).await?, Vec::new());
+        let (Parts { firm, loose }, mut hulls) = (self.parts(summary).await?, Vec::new());
         for unit in units {
             hulls.push(self.hull_of(summary, unit).await?);
         }
-        let Some(digests) = self.loose_digests(summary, loose, &hulls).await? else { return Ok(None) };
         let (described, is_partitioned) =
             (summary.described(self.input), summary.input(self.input).is_partitioned());
-        let met = |((unit, hull), loose): ((&Unit, Spans), Digest)| {
-            let meets = |((bucket, _), spans): &&((Bucket, Part), Spans)| {
-                spans.iter().zip(&hull).all(|(a, b)| a.overlaps(b))
-                    && (!is_partitioned || unit.team.binary_search(bucket).is_ok())
+        let is_own =
+            |(bucket, _): &(Bucket, Part)| !is_partitioned || units[0].team.binary_search(bucket).is_ok();
+        let loose = loose.iter().filter(|part| is_own(part)).cloned().collect();
+        let Some(digests) = self.loose_digests(summary, loose, &hulls).await? else { return Ok(None) };
+        let met = |(hull, loose): (Spans, Digest)| {
+            let meets = |(part, spans): &&((Bucket, Part), Spans)| {
+                spans.iter().zip(&hull).all(|(a, b)| a.overlaps(b)) && is_own(part)
             };
             let firm = Vec::from_iter(firm.iter().filter(meets).map(|(part, _)| part.clone()));
             Met {
@@ -75,7 +88,7 @@ impl Large {
                 firm,
             }
         };
-        Ok(Some(units.iter().zip(hulls).zip(digests).map(met).collect()))
+        Ok(Some(hulls.into_iter().zip(digests).map(met).collect()))
     }
 
     /// Of the rows of `parts` in each of `hulls`, which it keeps if they are few. The tiles of a page mostly ask for the same.
@@ -138,15 +151,17 @@ impl Large {
             return Ok(None);
         };
         let loose = old_pieces.pop().expect("two were asked for");
-        let rows = rows::differing([&rows::concat(&[gone, old_pieces.clone()].concat())?, &loose])?;
-        Ok(Changed::new(self.input, &self.links, &rows, old_pieces, Slice::of(since.before(firm))).map(Some))
+        let former = rows::concat(&[gone, old_pieces.clone()].concat())?;
+        let rows = rows::differing([&former, &loose])?;
+        let changed = Changed::new(self.input, &self.links, rows, old_pieces, Slice::of(since.before(firm)));
+        Ok(changed.map(|changed| Some(Changed { former: Some(former), ..changed })))
     }
 
-    /// The firm ones with their spans, and the loose ones.
-    async fn parts(
-        &self,
-        summary: &Arc<Summary>,
-    ) -> Result<(Vec<((Bucket, Part), Spans)>, Vec<(Bucket, Part)>)> {
+    pub async fn parts(&self, summary: &Arc<Summary>) -> Result<&Parts> {
+        self.parts.get_or_try_init(|| self.sort_parts(summary)).await
+    }
+
+    async fn sort_parts(&self, summary: &Arc<Summary>) -> Result<Parts> {
         let Input::Scan(scan) = summary.input(self.input) else { unreachable!("a large input is a scan") };
         let mut parts = Vec::new();
         for &bucket in if scan.replicated { &[0] } else { &summary.buckets[..] } {
@@ -186,38 +201,23 @@ impl Large {
             }
         }
         firm.sort_by_cached_key(|((bucket, part), _)| (*bucket, part.stored_name()));
-        Ok((firm, loose))
+        Ok(Parts { firm, loose })
     }
 
-    /// Of a unit's keys. Finding that of a period reads them all, so it is kept, in a form that serves every summary.
+    /// Of a unit's keys.
     async fn hull_of(&self, summary: &Arc<Summary>, unit: &Unit) -> Result<Spans> {
         let (index, scan) =
             (summary.decomposable.scan, summary.decomposable.scan_in(summary.driver.program()));
+        if let Some((key, range)) = summary.decomposable.key.zip(unit.period.as_ref()) {
+            let span =
+                |link: &JoinLink| if link.scan_column == key { Span::around(range) } else { Span::ALL };
+            return Ok(self.links.iter().map(span).collect());
+        }
         let columns = Vec::from_iter(self.links.iter().map(|link| scan.columns[link.scan_column]));
         let Some(period) = unit.whole_period.as_ref().filter(|_| !columns.is_empty()) else {
             return Ok(self.hull(&spans(summary, index, &unit.parts, columns).await?));
         };
-        let mut definitions = scan.definitions.clone();
-        definitions.retain(|column, _| *column == period.column || columns.contains(column));
-        let key = Key::of(&("hull", scan.table, &columns, period, &definitions, Basis::files(&unit.parts)));
-        if let Some(hull) = decode(summary.store.load(&[key]).await?.pop().flatten()) {
-            return Ok(hull);
-        }
-        let stored = unit.parts.iter().map(|(bucket, part)| (*bucket, part.with_deleted(Default::default())));
-        let (stored, mut hull) = (Slice::of(stored), Vec::new());
-        for column in columns {
-            let scan = Scan {
-                columns: vec![column],
-                ranges: vec![period.clone()],
-                bucket_key: None,
-                ..scan.clone()
-            };
-            let chunks = summary.driver.scan(&scan, &stored, Vec::new(), Some(vec![Grain::Exact]));
-            let with = async |all: Span, chunk: Chunk| Ok(all.join(span(&integers(&chunk.columns[0]))));
-            hull.push(chunks.try_fold(Span::NONE, with).await?);
-        }
-        summary.store.put(key, summary.shared(index, encode(&hull)));
-        Ok(hull)
+        stored_hull(summary, &unit.parts, period, columns).await
     }
 
     fn hull<'a>(&self, all: impl IntoIterator<Item = &'a Spans>) -> Spans {
@@ -246,6 +246,34 @@ impl Large {
             by_link: columns().map(|it| rows::integers(it)).collect(),
         }
     }
+}
+
+/// The spans of `columns` in the rows of the scan's `parts` that are within `period`, deleted or not. Finding them reads
+/// those rows, so they are kept, in a form that serves every summary.
+pub async fn stored_hull(
+    summary: &Summary,
+    parts: &[(Bucket, Part)],
+    period: &ColumnRange,
+    columns: Vec<usize>,
+) -> Result<Spans> {
+    let (index, scan) = (summary.decomposable.scan, summary.decomposable.scan_in(summary.driver.program()));
+    let mut definitions = scan.definitions.clone();
+    definitions.retain(|column, _| *column == period.column || columns.contains(column));
+    let key = Key::of(&("hull", scan.table, &columns, period, &definitions, Basis::files(parts)));
+    if let Some(hull) = decode(summary.store.load(&[key]).await?.pop().flatten()) {
+        return Ok(hull);
+    }
+    let stored = parts.iter().map(|(bucket, part)| (*bucket, part.with_deleted(Default::default())));
+    let (stored, mut hull) = (Slice::of(stored), Vec::new());
+    for column in columns {
+        let scan =
+            Scan { columns: vec![column], ranges: vec![period.clone()], bucket_key: None, ..scan.clone() };
+        let chunks = summary.driver.scan(&scan, &stored, Vec::new(), Some(vec![Grain::Exact]));
+        let with = async |all: Span, chunk: Chunk| Ok(all.join(span(&integers(&chunk.columns[0]))));
+        hull.push(chunks.try_fold(Span::NONE, with).await?);
+    }
+    summary.store.put(key, summary.shared(index, encode(&hull)));
+    Ok(hull)
 }
 
 /// The linked columns of a batch.

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_exec::{Chunks, Open, Request, Reservation};
-use berth_storage::{Contents, Part};
-use berth_types::{Bucket, Error, Input, JoinLink, KeySet, Result};
+use berth_storage::{Contents, Part, Span};
+use berth_types::{Bucket, Decomposable, Error, Input, JoinLink, KeySet, Result, RuntimeFilter, Test};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use self::large::{Large, Met};
+pub use self::large::stored_hull;
+use self::large::{Large, Met, Parts};
 use self::small::PIECE_ROWS_MAX;
 use crate::deletions;
 use crate::driver::Slice;
@@ -28,6 +29,7 @@ const NARROWED_ROWS_MIN: u64 = 2048;
 pub struct Others {
     summary: Arc<Summary>,
     small: Vec<usize>,
+    /// The last is the scan itself, if that is [keyed](crate::keyed).
     large: Vec<Large>,
 }
 
@@ -53,12 +55,16 @@ pub type Past = Vec<Arc<Changed>>;
 pub type KnownPasts = Vec<([Key; 2], Option<Past>)>;
 
 pub struct Changed {
-    input: usize,
-    /// Those of the rows that it has gained or lost, by the scan's columns.
+    pub input: usize,
+    /// Those that it has gained or lost.
+    pub rows: Vec<RecordBatch>,
+    /// Theirs, by the scan's columns.
     pub keys: Vec<(usize, Arc<KeySet>)>,
     /// Together, these two are the input as it was.
     old_pieces: Vec<RecordBatch>,
     old_files: Slice,
+    /// Of a large input: the rows that it had beside those that its firm files still have.
+    pub former: Option<RecordBatch>,
 }
 
 impl Changed {
@@ -66,7 +72,7 @@ impl Changed {
     fn new(
         input: usize,
         links: &[JoinLink],
-        rows: &[RecordBatch],
+        rows: Vec<RecordBatch>,
         old_pieces: Vec<RecordBatch>,
         old_files: Slice,
     ) -> Option<Changed> {
@@ -75,7 +81,7 @@ impl Changed {
             Some((link.scan_column, Arc::new(KeySet::exactly(keys.collect())?)))
         };
         let keys = links.iter().map(set).collect::<Option<_>>().filter(|_| !links.is_empty())?;
-        Some(Changed { input, keys, old_pieces, old_files })
+        Some(Changed { input, rows, keys, old_pieces, old_files, former: None })
     }
 }
 
@@ -98,10 +104,28 @@ impl Others {
                 if links.is_empty() || scan.replicated { PIECE_ROWS_MAX } else { rules.small_input_rows_max };
             match buckets.iter().all(|bucket| rows_in(bucket) <= rows_max) {
                 true => others.small.push(input),
-                false => others.large.push(Large { input, links }),
+                false => others.large.push(Large::new(input, links)),
             }
         }
+        let input = decomposable.scan;
+        let link = |key| JoinLink { input, column: key, scan_column: key };
+        others.large.extend(decomposable.key.map(|key| Large::new(input, vec![link(key)])));
         Some(others)
+    }
+
+    /// In these buckets: the firm ones with the spans of their keys, and the loose ones.
+    pub async fn parts_of_keyed_scan(
+        &self,
+        buckets: &[Bucket],
+    ) -> Result<(Vec<((Bucket, Part), Span)>, Vec<(Bucket, Part)>)> {
+        let Parts { firm, loose } = self.large.last().expect("it is keyed").parts(&self.summary).await?;
+        let is_own = |(bucket, _): &(Bucket, Part)| buckets.binary_search(bucket).is_ok();
+        let with_span = |(part, spans): &((Bucket, Part), Vec<Span>)| {
+            let (least, greatest) = spans[0].integers().into_inner();
+            (part.clone(), Span { least: least.into(), greatest: greatest.into() })
+        };
+        let firm = firm.iter().filter(|(part, _)| is_own(part)).map(with_span);
+        Ok((firm.collect(), loose.iter().filter(|part| is_own(part)).cloned().collect()))
     }
 
     /// One for each unit. `None` if they do not fit in memory.
@@ -115,24 +139,25 @@ impl Others {
             }
             let (name, pieces) =
                 (Name { small: Key::of(&("pieces", &pieces)), large: Vec::new() }, Arc::new(pieces));
+            let first = all.len();
             all.extend(team.iter().map(|_| Present {
                 name: name.clone(),
                 pieces: pieces.clone(),
                 met: Vec::new(),
             }));
-        }
-        for large in &self.large {
-            let Some(met) = large.met_by(summary, units).await? else { return Ok(None) };
-            for (present, met) in all.iter_mut().zip(met) {
-                present.name.large.push(met.name.clone());
-                present.met.push(met);
+            for large in &self.large {
+                let Some(met) = large.met_by(summary, team).await? else { return Ok(None) };
+                for (present, met) in all[first..].iter_mut().zip(met) {
+                    present.name.large.push(met.name.clone());
+                    present.met.push(met);
+                }
             }
         }
         Ok(Some(all))
     }
 
     pub fn has_large(&self) -> bool {
-        !self.large.is_empty()
+        self.large.iter().any(|large| large.input != self.summary.decomposable.scan)
     }
 
     /// Keeps the list of pieces that a later run needs to find its [`Past`].
@@ -206,7 +231,7 @@ impl Others {
             for (new, at) in old_pieces.split_off(old.len()).iter().zip(differing) {
                 rows.extend(rows::differing([&old_pieces[at], new])?);
             }
-            let Some(changed) = Changed::new(input, &self.links(input), &rows, old_pieces, Slice::default())
+            let Some(changed) = Changed::new(input, &self.links(input), rows, old_pieces, Slice::default())
             else {
                 return Ok(None);
             };
@@ -238,6 +263,32 @@ impl Others {
             };
             stream::once(opened).try_flatten().boxed()
         })
+    }
+
+    /// For a run over the rows of a keyed scan that have these `keys`.
+    pub fn opener_for_keys(self: &Arc<Self>, keys: Span) -> Arc<Open> {
+        let (others, open) = (self.clone(), self.opener(None, None));
+        Arc::new(move |mut request| {
+            let within = |column| RuntimeFilter { column, test: Test::Between(keys.integers()) };
+            request.runtime_filters.splice(..0, others.column_with_key(request.index).map(within));
+            open(request)
+        })
+    }
+
+    /// The rows that each such run reads again. `None` unless the scan is keyed.
+    pub fn rows_beside_any_keys(&self) -> Option<u64> {
+        let Decomposable { scan, inputs, key, .. } = &self.summary.decomposable;
+        let whole = inputs.clone().filter(|input| input != scan && self.column_with_key(*input).is_none());
+        key.map(|_| whole.map(|input| self.rows_of(input)).sum())
+    }
+
+    /// Only of a partitioned input, since runs share their tables of the others.
+    fn column_with_key(&self, input: usize) -> Option<usize> {
+        let link = self
+            .links(input)
+            .into_iter()
+            .find(|link| Some(link.scan_column) == self.summary.decomposable.key)?;
+        self.summary.input(input).is_partitioned().then_some(link.column)
     }
 
     /// Which inputs are named in which way. A [`Name`] means nothing under another.

@@ -72,7 +72,7 @@ pub async fn load(
 ) -> Result<Option<Vec<RecordBatch>>> {
     let mut decode = |bytes: Option<Bytes>| {
         let piece = berth_exchange::decode(bytes?).ok()?;
-        memory.grow_if_spare(berth_types::batch_bytes(&piece)).then_some(piece)
+        rows::hold(memory, berth_types::batch_bytes(&piece)).then_some(piece)
     };
     Ok(summary.store.load(names).await?.into_iter().map(&mut decode).collect())
 }

@@ -98,7 +98,10 @@ impl Distributor<'_> {
         if input.distribution.as_single().is_some() || !has_phases {
             return self.bring_together(input, by).then(whole);
         }
-        self.in_two_phases(aggregate, loose, by)
+        let local = self.by_local_key(&aggregate, &input, |own, rows| {
+            own.in_two_phases(aggregate.clone(), rows, by.clone())
+        });
+        local.unwrap_or_else(|| self.in_two_phases(aggregate, loose, by))
     }
 
     /// Grouping sets take each row once for each set, so they had better take the groups of all their columns.

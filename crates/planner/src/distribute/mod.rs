@@ -32,6 +32,7 @@ mod join_graph;
 mod join_order;
 mod large_buckets;
 mod levels;
+mod local_keys;
 mod ordered;
 mod percentile;
 mod positions;

@@ -180,13 +180,17 @@ impl<'a> Lowering<'a> {
     }
 
     fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {
+        if aggregate.tests_locality() {
+            return self.output(input)?.test_locality();
+        }
         // Each bucket's result would be made from only that bucket of the other inputs.
         let joins_buckets = || {
             let read = self.inputs.iter().skip(self.next_input).take(input.leaves().len());
             read.filter(|input| input.is_partitioned()).count() > 1
         };
         match Path::of(aggregate, input, self.columns, self.summaries) {
-            Ok(_) if self.is_submitted && joins_buckets() => {}
+            _ if aggregate.groups.contains(&SLICE) => {}
+            Ok(path) if self.is_submitted && (joins_buckets() || path.key.is_some()) => {}
             Ok(path) => return self.decomposed(aggregate, &path),
             Err(reason) => self.unsummarised = reason.or(self.unsummarised),
         }
@@ -242,6 +246,7 @@ impl<'a> Lowering<'a> {
             window: path.window(),
             sub_plan: blake3::hash(&plan.encode()).into(),
             links: path.links(first, self.columns),
+            key: path.key,
         });
         Ok(plan)
     }

@@ -3,7 +3,8 @@
 //! An operator is *linear* in one of its inputs if its output over that input's rows is the union of its outputs
 //! over any division of them. A filter is, and so is a join in a side whose partner it does not preserve:
 //! `orders LEFT JOIN products` is linear in `orders`, and not in `products`. An aggregate is *decomposable* over a scan
-//! if every operator between them is linear.
+//! if every operator between them is linear. One of them may be an aggregate that groups by an id, the path's *key*: that
+//! is linear over any division which keeps each key's rows together.
 //!
 //! Invariant: a plan does not depend on which summaries there are. So none is matched here, and no plan is outdated
 //! when one comes or goes. journal/summaries.md has the reasons.
@@ -13,6 +14,7 @@ mod witnesses;
 
 use std::rc::Rc;
 
+use berth_exec::has_forms;
 use berth_sql::functions::aggregate::distinct_numerics::is_of_distinct;
 use berth_types::{ColumnType, Layout};
 use datafusion::logical_expr::Expr;
@@ -31,6 +33,8 @@ pub struct Path<'a> {
     above: Vec<(&'a Node, usize)>,
     leaf: &'a Node,
     scan: &'a Scan,
+    /// A position in the scan's batches.
+    pub key: Option<usize>,
 }
 
 /// Why an aggregate has no summary, in words for EXPLAIN. There are none if nobody would expect one.
@@ -57,8 +61,9 @@ impl<'a> Path<'a> {
         if leaves.iter().any(|leaf| matches!(&leaf.op, Op::Scan(scan) if scan.view.is_some())) {
             return Err(None);
         }
-        let path =
-            linear_paths(below).into_iter().max_by(|a, b| a.merit().total_cmp(&b.merit())).ok_or(None)?;
+        let paths =
+            linear_paths(below, columns).into_iter().filter(|path| path.can_regroup(aggregate, columns));
+        let path = paths.max_by(|a, b| a.merit().total_cmp(&b.merit())).ok_or(None)?;
         require(aggregate.sets.is_none(), "it has grouping sets")?;
         require(aggregate.calls.iter().all(|(_, call)| has_small_states(call)), "it lists or orders values")?;
         let is_volatile = aggregate.calls.iter().any(|(_, call)| call.is_volatile());
@@ -72,6 +77,18 @@ impl<'a> Path<'a> {
             )?;
         }
         Ok(path)
+    }
+
+    /// Whether grouping a key's rows again gives the very groups that `outer` has counted. It does not if `outer` is there to
+    /// add up parts of those groups, or if one may show any of several equal values, such as 1.0 and 1.00.
+    fn can_regroup(&self, outer: &Aggregate, columns: &Columns) -> bool {
+        self.above.iter().all(|(node, _)| {
+            let Op::Aggregate(Aggregate { groups, calls, .. }) = &node.op else { return true };
+            let is_extreme = |call: &Expr| matches!(call, Expr::AggregateFunction(call) if ["min", "max"].contains(&call.func.name()));
+            let extremes = calls.iter().filter(|(_, call)| is_extreme(call)).map(|(column, _)| column);
+            !groups.iter().all(|group| outer.groups.contains(group))
+                && groups.iter().chain(extremes).map(|column| columns.kind(*column)).all(|kind| !kind.is_floating() && !has_forms(kind))
+        })
     }
 
     /// The scan's position among the leaves below the aggregate.
@@ -89,6 +106,9 @@ impl<'a> Path<'a> {
         self.above.iter().fold(with_column(self.leaf.clone()), |input, &(node, side)| {
             let mut node = node.clone();
             node.inputs[side] = input;
+            if let Op::Aggregate(aggregate) = &mut node.op {
+                aggregate.groups.push(column);
+            }
             with_column(node)
         })
     }
@@ -117,21 +137,26 @@ impl<'a> Path<'a> {
 }
 
 /// To the scans of bucketed tables in which `node` is linear.
-fn linear_paths(node: &Node) -> Vec<Path<'_>> {
+fn linear_paths<'a>(node: &'a Node, columns: &Columns) -> Vec<Path<'a>> {
     let sides = match &node.op {
         Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
-            return vec![Path { above: Vec::new(), leaf: node, scan }];
+            return vec![Path { above: Vec::new(), leaf: node, scan, key: None }];
         }
         Op::Filter(_) | Op::Compute(_) => vec![0],
+        Op::Aggregate(Aggregate { phase: Phase::Whole, is_early: false, sets: None, .. }) => vec![0],
         // The facts are under the early aggregate, which has the summary. What is joined to it is a dimension.
         Op::Join(_) if node.inputs.iter().any(|input| is_grouped_early(input)) => Vec::new(),
         Op::Join(join) => (0..2).filter(|side| !Side::of(join.kind)[1 - side].preserved).collect(),
         _ => Vec::new(),
     };
     let through = |side: usize| {
-        linear_paths(&node.inputs[side]).into_iter().map(move |mut path| {
+        linear_paths(&node.inputs[side], columns).into_iter().filter_map(move |mut path| {
+            if let Op::Aggregate(Aggregate { groups, .. }) = &node.op {
+                let mut ids = groups.iter().filter_map(|group| node.inputs[0].source_of_id(*group, columns));
+                path.key = Some(ids.find(|(scan, _)| std::ptr::eq(*scan, path.scan))?.1);
+            }
             path.above.push((node, side));
-            path
+            Some(path)
         })
     };
     sides.into_iter().flat_map(through).collect()

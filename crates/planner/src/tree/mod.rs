@@ -10,6 +10,7 @@ pub mod conditions;
 pub mod distribution;
 pub mod estimate;
 mod files;
+mod ids;
 mod inexact;
 mod input_node;
 mod order;

@@ -161,13 +161,11 @@ impl Drivers {
     async fn run(self: Arc<Self>, assignment: Assignment, sink: Option<Arc<Sink>>) -> Result<()> {
         let (program, plan) = (&self.prepared.program, &self.plan);
         let read_bytes = Arc::new(AtomicU64::new(0));
-        let partitions = (assignment.skew_splits.is_empty()
-            && assignment.whole.len() > self.partitions_in_first_morsel)
-            .then(|| Partitions {
-                count: assignment.whole.len(),
-                in_first_morsel: self.partitions_in_first_morsel,
-                partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
-            });
+        let partitions = assignment.skew_splits.is_empty().then(|| Partitions {
+            count: assignment.whole.len(),
+            in_first_morsel: self.partitions_in_first_morsel,
+            partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
+        });
         let sink = sink.map(|sink| (sink, assignment.clone()));
         let export = self.attempt.run.export.as_ref().map(|orders| (orders, assignment.clone()));
         let states = self.state_source(&assignment);

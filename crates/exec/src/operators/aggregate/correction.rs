@@ -122,7 +122,7 @@ fn minus(all: &ArrayRef, gone: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// Whether values that are equal may be shown differently, as 1.0 and 1.00 are.
-fn has_forms(kind: &DataType) -> bool {
+pub fn has_forms(kind: &DataType) -> bool {
     *kind == NUMERIC || kind.is_nested() || matches!(kind, DataType::Interval(_))
 }
 

@@ -43,6 +43,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use self::accumulation::{Accumulation, States};
 use self::call::{Call, Form};
+pub use self::correction::has_forms;
 use self::decomposed::Decomposed;
 use self::grouping::Grouping;
 use self::grouping_sets::GroupingSets;
