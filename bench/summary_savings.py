@@ -50,7 +50,8 @@ async def explained(berth: Berth, sql: str) -> tuple[float, str]:
 
 async def replay(on: Berth, oracle: Oracle, rate: float, options: argparse.Namespace, one_in: int) -> list[Pair]:
     oracle.extend(math.ceil(1.5 * options.pages / rate) + 1)
-    driver, off, pairs = Driver(on, oracle, 0), Berth(on.cluster, on.schema, ["berth.query_cache=off"]), []
+    driver, off = Driver(on, oracle, 0), Berth(on.cluster, on.schema, ["berth.query_cache=off"])
+    pairs: list[Pair] = []
     async with contextlib.aclosing(on), contextlib.aclosing(off):
         for sent, (number, visit, queries) in enumerate(singly.visits(driver.traffic, options.pages, options.only)):
             if driver.confirmed <= sent / rate:

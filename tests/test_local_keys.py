@@ -18,6 +18,7 @@ def nested(label, measure, tables="lines l", window="l.day >= '2019-03-01'"):
 BY_YEAR = nested("extract(year FROM day)", "sum(units)")
 BY_TIER = nested("tier", "count(*)", "lines l LEFT JOIN accounts USING (account)")
 BY_CHANNEL = nested("channel", "max(units)", "lines l LEFT JOIN orders o USING (account, id)")
+DISTINCT = "SELECT units / 4, count(DISTINCT id), sum(units) FROM lines WHERE day >= '2019-03-01' GROUP BY 1"
 
 
 @pytest.fixture
@@ -56,6 +57,13 @@ def test_only_the_ids_that_changed_are_grouped_again(mart):
     mart.db.execute("UPDATE accounts SET tier = 'another' WHERE account = 7")
     mart.assert_corrected(BY_TIER, ORDERS / 40)
     assert mart.check(BY_YEAR.replace("2019-03-01", "2019-08-17"))["hits"]
+
+
+def test_a_count_of_distinct_ids_is_corrected(mart):
+    mart.db.execute("SET berth.always_cache = on")
+    mart.warm(DISTINCT)
+    mart.db.execute("UPDATE lines SET units = units + 5 WHERE id % 10000 = 4999 AND line = 0")
+    mart.assert_corrected(DISTINCT, 20)
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -132,6 +132,18 @@ def test_changed_rows_correct_a_summary_and_spoil_none(mart):
     mart.assert_corrected(BY_TEAM, ORDERS / 40)
 
 
+def test_a_summary_is_corrected_for_a_large_broadcast(mart):
+    mart.db.execute("CREATE TABLE flags (id BIGINT PRIMARY KEY, flag INT) WITH (buckets = 3, bucket_by = 'id')")
+    mart.db.execute("INSERT INTO flags SELECT n, n % 3 FROM generate_series(0, 99999, 3) g(n)")
+    mart.db.execute("INSERT INTO lines SELECT account, id, line + 2, day, units, note FROM lines")
+    mart.vacuum("lines")
+    mart.db.execute("SET berth.join = 'broadcast'")
+    sql = "SELECT flag, sum(units) FROM lines LEFT JOIN flags USING (id) WHERE day >= '2019-03-01' GROUP BY 1"
+    mart.warm(sql)
+    mart.db.execute("UPDATE flags SET flag = 7 WHERE id % 9999 = 0; DELETE FROM flags WHERE id = 60000")
+    mart.assert_corrected(sql, 48)
+
+
 def test_no_trace_is_left_of_a_deleted_group_or_of_a_huge_float(mart):
     odd = "(1, -1, '2020-02-02', 'rare', 1), (1, -2, '2021-02-02', 'channel 0', 1e30), (1, -3, '2021-03-03', 'channel 0', -1e30)"
     mart.db.execute(f"INSERT INTO orders (account, id, day, channel, weight) VALUES {odd}")

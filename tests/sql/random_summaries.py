@@ -221,6 +221,8 @@ class NestedHunt(Hunt):
 
     def dashboard(self):
         rng, (keys, measures) = self.rng, self.outputs()
+        if rng.random() < 0.25:
+            return self.query(keys, [*measures, "count(DISTINCT f.sale)"])
         inner, settings = self.query([*keys, "f.sale"], [*measures, "sum(f.units)"])
         labels, values = [f"k{at}" for at in range(len(keys))], [f"m{at}" for at in range(len(measures))]
         shown = rng.sample([*labels, "units / 4"], rng.randint(0, len(labels) + 1))

@@ -45,7 +45,7 @@ impl Lookup {
     /// `None` if there would be nothing but the rest.
     pub async fn of(summary: Arc<Summary>) -> Result<Option<Lookup>> {
         let (rows, rows_min) = units::rows_and_least_that_pay(&summary);
-        let others = (rows >= rows_min).then(|| Others::of(&summary)).flatten();
+        let others = (rows >= rows_min).then(|| Others::of(&summary, rows)).flatten();
         // A large input has changing rows of its own.
         let Some(others) = others.filter(|others| !others.has_large() || rows >= 2 * rows_min).map(Arc::new)
         else {

@@ -81,21 +81,41 @@ pub fn digest(batches: &[RecordBatch], seed: u64) -> Result<Digest> {
     batches.iter().map(|batch| Ok(digests(batch, seed)?.into_iter().sum::<Digest>())).sum()
 }
 
-/// The rows that one of the two has more often than the other.
+/// The rows that one of the two has more often than the other, each at least once.
 pub fn differing(both: [&RecordBatch; 2]) -> Result<Vec<RecordBatch>> {
     let [Some(old), Some(new)] = &[comparable(both[0])?, comparable(both[1])?] else {
         return Ok(both.into_iter().filter(|batch| batch.num_rows() > 0).cloned().collect());
     };
-    let mut excess = FxHashMap::<&[u8], i64>::with_capacity_and_hasher(new.num_rows(), Default::default());
-    for (rows, sign) in [(old, -1), (new, 1)] {
-        rows.iter().for_each(|row| *excess.entry(row.data()).or_default() += sign);
+    // Equal rows are counted under the first of them.
+    let mut firsts = FxHashMap::<&[u8], u32>::with_capacity_and_hasher(new.num_rows(), Default::default());
+    let mut excess = vec![0i32; old.num_rows() + new.num_rows()];
+    for (at, row) in (0..).zip(old.iter().chain(new)) {
+        excess[*firsts.entry(row.data()).or_insert(at) as usize] +=
+            if (at as usize) < old.num_rows() { -1 } else { 1 };
     }
-    let mut found = Vec::new();
-    for (batch, rows) in both.into_iter().zip([old, new]) {
-        found.push(filter(batch, rows.iter().map(|row| excess[row.data()] != 0).collect())?);
+    let (mut found, excess) = (Vec::new(), <[_; 2]>::from(excess.split_at(old.num_rows())));
+    for (batch, excess) in both.into_iter().zip(excess) {
+        found.push(filter(batch, excess.iter().map(|excess| *excess != 0).collect())?);
     }
     found.retain(|batch| batch.num_rows() > 0);
     Ok(found)
+}
+
+/// The keys that are in just one version of some [bitmaps](berth_types::JoinLink::bitmap), given the rows that differ.
+pub fn flipped_keys(rows: &RecordBatch, upper_bits: usize, bitmap: usize) -> Result<Vec<i64>> {
+    let (mut labels, mut flipped) = (rows.clone(), FxHashMap::<(Digest, i64), i64>::default());
+    let words = integers(&labels.remove_column(bitmap));
+    for (group, word) in digests(&labels, berth_types::hash::seed())?
+        .into_iter()
+        .zip(integers(rows.column(upper_bits)))
+        .zip(words)
+    {
+        *flipped.entry(group).or_default() ^= word;
+    }
+    let keys = |((_, upper), word): ((Digest, i64), i64)| {
+        (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| upper << 6 | bit)
+    };
+    Ok(flipped.into_iter().flat_map(keys).collect())
 }
 
 /// The values of a column of integers, with any number for a NULL.
@@ -152,6 +172,6 @@ mod tests {
         assert_ne!(key(&[zero]), key(&[None]));
         assert_ne!(key(&[zero]), key(&[Some(-0.0)]));
         let found = differing([&batch(&[zero, one, None]), &batch(&[None, one, one, zero])]).unwrap();
-        assert_eq!(found, [batch(&[one]), batch(&[one, one])]);
+        assert_eq!(found, [batch(&[one])]);
     }
 }

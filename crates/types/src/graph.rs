@@ -159,6 +159,9 @@ pub struct JoinLink {
     /// Positions in the two inputs' batches. The integers' widths may differ.
     pub column: usize,
     pub scan_column: usize,
+    /// If a row stands for up to 64 integers: the position of a word that has a bit for each, and serves for nothing else.
+    /// `column` then has their upper bits, and no two rows differ only in their words.
+    pub bitmap: Option<usize>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

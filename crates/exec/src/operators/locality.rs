@@ -230,8 +230,8 @@ mod tests {
 
     #[test]
     fn one_value_in_two_partitions_is_found_but_none_that_is_twice_in_one() {
-        for (first, step) in [(i64::MIN, 1), (-70_000, 1), (-9, 61), (i64::MAX - 150_000, 1)] {
-            let own = |at| (0..100_000).map(|row| first + (row / 2 * 3 + at) * step).collect();
+        for (first, step) in [(i64::MIN, 1i64), (-70_000, 1), (-9, 61), (i64::MAX - 150_000, 1)] {
+            let own = |at: i64| (0..100_000i64).map(|row| first + (row / 2 * 3 + at) * step).collect();
             let partitions: [Vec<i64>; 3] = [0, 1, 2].map(own);
             assert!(is_local(&partitions));
             for row in [0, 43_691, 99_999] {

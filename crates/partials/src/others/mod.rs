@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::large::stored_hull;
 use self::large::{Large, Met, Parts};
-use self::small::PIECE_ROWS_MAX;
+use self::small::{PIECE_ROWS_MAX, WRITTEN_ROWS_MAX};
 use crate::deletions;
 use crate::driver::Slice;
 use crate::key::Key;
@@ -25,6 +25,8 @@ use crate::units::Unit;
 
 /// A join's table of fewer is built in the time that narrowing its input takes.
 const NARROWED_ROWS_MIN: u64 = 2048;
+/// A broadcast is named on every run, and naming a row takes as long as scanning several.
+const SCANNED_FOR_EACH_NAMED: u64 = 8;
 
 pub struct Others {
     summary: Arc<Summary>,
@@ -77,23 +79,30 @@ impl Changed {
         old_files: Slice,
     ) -> Option<Changed> {
         let set = |link: &JoinLink| {
-            let keys = rows.iter().flat_map(|batch| rows::integers(batch.column(link.column)));
-            Some((link.scan_column, Arc::new(KeySet::exactly(keys.collect())?)))
+            let keys = match link.bitmap {
+                Some(bitmap) => rows::flipped_keys(&rows::concat(&rows).ok()?, link.column, bitmap).ok()?,
+                None => rows.iter().flat_map(|batch| rows::integers(batch.column(link.column))).collect(),
+            };
+            Some((link.scan_column, Arc::new(KeySet::exactly(keys)?)))
         };
-        let keys = links.iter().map(set).collect::<Option<_>>().filter(|_| !links.is_empty())?;
+        if links.is_empty() || rows::count(&rows) == 0 {
+            return None;
+        }
+        let keys = links.iter().map(set).collect::<Option<_>>()?;
         Some(Changed { input, rows, keys, old_pieces, old_files, former: None })
     }
 }
 
 impl Others {
-    /// `None` if one of them cannot be named.
-    pub fn of(summary: &Arc<Summary>) -> Option<Others> {
+    /// `None` if one of them cannot be named, or is not worth it beside so many rows of the scan.
+    pub fn of(summary: &Arc<Summary>, scan_rows: u64) -> Option<Others> {
         let Summary { driver, decomposable, buckets, rules, .. } = &**summary;
         let mut others = Others { summary: summary.clone(), small: Vec::new(), large: Vec::new() };
         for input in decomposable.inputs.clone().filter(|input| *input != decomposable.scan) {
             let links = others.links(input);
             let Input::Scan(scan) = summary.input(input) else {
-                (driver.received_rows(input) <= PIECE_ROWS_MAX).then(|| others.small.push(input))?;
+                let rows_max = (scan_rows / SCANNED_FOR_EACH_NAMED).clamp(WRITTEN_ROWS_MAX, PIECE_ROWS_MAX);
+                (driver.received_rows(input) <= rows_max).then(|| others.small.push(input))?;
                 continue;
             };
             let rows_in = |bucket: &Bucket| {
@@ -108,7 +117,7 @@ impl Others {
             }
         }
         let input = decomposable.scan;
-        let link = |key| JoinLink { input, column: key, scan_column: key };
+        let link = |key| JoinLink { input, column: key, scan_column: key, bitmap: None };
         others.large.extend(decomposable.key.map(|key| Large::new(input, vec![link(key)])));
         Some(others)
     }
@@ -224,13 +233,10 @@ impl Others {
         for ((&input, old), new) in
             self.small.iter().zip(&listed).zip(new.pieces.iter()).filter(|((_, old), new)| old != new)
         {
-            let differing = Vec::from_iter((0..new.len()).filter(|at| old[*at] != new[*at]));
-            let names = Vec::from_iter(old.iter().copied().chain(differing.iter().map(|at| new[*at])));
-            let Some(mut old_pieces) = small::load(summary, &names, memory).await? else { return Ok(None) };
-            let mut rows = Vec::new();
-            for (new, at) in old_pieces.split_off(old.len()).iter().zip(differing) {
-                rows.extend(rows::differing([&old_pieces[at], new])?);
-            }
+            let Some(old_pieces) = small::load(summary, old, memory).await? else { return Ok(None) };
+            let Some(rows) = small::differing(summary, input, [old, new], &old_pieces, memory).await? else {
+                return Ok(None);
+            };
             let Some(changed) = Changed::new(input, &self.links(input), rows, old_pieces, Slice::default())
             else {
                 return Ok(None);

@@ -13,9 +13,9 @@ use crate::key::Key;
 use crate::rows;
 use crate::summary::{Summary, decode};
 
-pub const PIECE_ROWS_MAX: u64 = 100_000;
-/// A larger piece is named but not kept, since each change would write it again.
-const KEPT_ROWS_MAX: u64 = 32_768;
+pub const PIECE_ROWS_MAX: u64 = 160_000;
+/// A larger piece goes to disk only when it is met again, since each change would write it anew.
+pub const WRITTEN_ROWS_MAX: u64 = 32_768;
 
 /// The names of an input's pieces in `buckets`. `None` if they do not fit in memory.
 pub async fn pieces(summary: &Summary, index: usize, buckets: &[Bucket]) -> Result<Option<Vec<Key>>> {
@@ -37,9 +37,12 @@ pub async fn pieces(summary: &Summary, index: usize, buckets: &[Bucket]) -> Resu
         let Some(batches) = rows::collect(chunks, PIECE_ROWS_MAX, &mut memory, Ok).await? else {
             return Ok(None);
         };
+        // Whichever summaries are sent the same rows share one piece.
+        let kinds =
+            batches.iter().take(1).flat_map(|batch| batch.columns()).map(|it| it.data_type().to_string());
+        let described = by_parts.map_or_else(|| Key::of(&Vec::from_iter(kinds)), |_| described);
         let name = name(described, rows::digest(&batches, summary.store.seed())?);
-        let is_kept = rows::count(&batches) <= KEPT_ROWS_MAX;
-        is_kept.then(|| keep(summary, index, name, || rows::concat(&batches))).transpose()?;
+        let is_kept = keep(summary, index, name, || rows::concat(&batches))?;
         by_parts.map(|key| summary.store.remember(key, summary.support(&(name, is_kept))));
         names.push(name);
     }
@@ -50,18 +53,49 @@ pub fn name(described: Key, digest: rows::Digest) -> Key {
     Key::of(&("piece", described, digest))
 }
 
+/// Says whether it could.
 pub fn keep(
     summary: &Summary,
     input: usize,
     name: Key,
     piece: impl FnOnce() -> Result<RecordBatch>,
-) -> Result<()> {
-    if !summary.store.touch(name) {
-        // A copy, since the encoder leaves room to spare.
-        let bytes = Bytes::copy_from_slice(&berth_exchange::encode(&piece()?)?);
-        summary.store.put(name, summary.shared(input, bytes));
+) -> Result<bool> {
+    if summary.store.touch(name) {
+        return Ok(true);
     }
-    Ok(())
+    let piece = piece()?;
+    let is_kept = summary.store.remember(name, summary.shared(input, encode(&piece)?));
+    Ok(is_kept && (piece.num_rows() as u64 > WRITTEN_ROWS_MAX || summary.store.touch(name)))
+}
+
+/// The rows in which two lists of pieces differ. The tiles of a page mostly ask for the same.
+pub async fn differing(
+    summary: &Summary,
+    input: usize,
+    [old, new]: [&[Key]; 2],
+    old_pieces: &[RecordBatch],
+    memory: &mut Reservation,
+) -> Result<Option<Vec<RecordBatch>>> {
+    let key = Key::of(&("differing", old, new));
+    if let Some(bytes) = summary.store.in_memory(key) {
+        return Ok(Some(vec![berth_exchange::decode(bytes)?]));
+    }
+    let changed = Vec::from_iter((0..new.len()).filter(|at| old[*at] != new[*at]));
+    let names = Vec::from_iter(changed.iter().map(|at| new[*at]));
+    let (Some(new_pieces), mut rows) = (load(summary, &names, memory).await?, Vec::new()) else {
+        return Ok(None);
+    };
+    for (new, at) in new_pieces.iter().zip(changed) {
+        rows.extend(rows::differing([&old_pieces[at], new])?);
+    }
+    let rows = rows::concat(&rows)?;
+    summary.store.remember(key, summary.shared(input, encode(&rows)?));
+    Ok(Some(vec![rows]))
+}
+
+/// A copy, since the encoder leaves room to spare.
+fn encode(rows: &RecordBatch) -> Result<Bytes> {
+    Ok(Bytes::copy_from_slice(&berth_exchange::encode(rows)?))
 }
 
 /// `None` if any is lost, or if they do not fit in memory.

@@ -39,6 +39,7 @@ impl Distributor<'_> {
         let rewrites = [
             Self::shifted_sums_once,
             Self::by_each_order,
+            Self::distinct_ids_first,
             Self::without_distinct,
             Self::sets_as_arrays,
             Self::before_outer_join,

@@ -12,18 +12,23 @@
 //! An aggregate of those groups then runs beside the scan, and can have a summary (journal/local-keys.md).
 
 use arrow::datatypes::DataType;
+use berth_types::Layout;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
+use super::distinct::is_distinct;
+use super::levels::Levels;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
 use crate::options::Summaries;
-use crate::tree::{Aggregate, Col, Distribution, Join, Node, Op, Route, Scan, Space};
+use crate::tree::{Aggregate, Col, Distribution, Join, Node, Op, Route, Scan, Space, Tree};
 
 /// Fewer are shuffled in the time that the test's two stages take.
 const GROUPS_MIN: f64 = 50_000.0;
+/// Sets of fewer ids take less time than groups do.
+const DISTINCT_IDS_MIN: f64 = 400_000.0;
 /// Testing a row takes about this many times less than shuffling a group.
-const TESTED_FOR_EACH_GROUP_MAX: f64 = 24.0;
+const TESTED_FOR_EACH_GROUP_MAX: f64 = 16.0;
 /// Ids that lie further apart take too much of a bitmap.
 const SPAN_FOR_EACH_ID_MAX: f64 = 64.0;
 
@@ -35,16 +40,10 @@ impl Distributor<'_> {
         input: &Placed,
         shuffled: impl FnOnce(&mut Self, Placed) -> Placed,
     ) -> Option<Placed> {
-        let (summaries, Distribution::Partitions(partitions)) =
-            (self.options.summaries(), &input.distribution)
-        else {
-            return None;
-        };
+        let Distribution::Partitions(partitions) = &input.distribution else { return None };
         let is_shuffle =
             |leaf: &&Node| matches!(&leaf.op, Op::Exchange { route, .. } if route.is_partitioned());
-        if summaries == Summaries::Never
-            || self.options.for_export
-            || aggregate.sets.is_some()
+        if !self.may_test(aggregate)
             || input.distribution.groups_by(&aggregate.groups)
             || partitions.space == Space::Hash
             || input.tree.leaves().iter().any(is_shuffle)
@@ -54,10 +53,7 @@ impl Distributor<'_> {
         }
         let ids = aggregate.groups.iter().find_map(|group| self.scan_of_ids(&input.tree, *group))?;
         let local = input.clone().then(Op::Aggregate(aggregate.clone()));
-        let groups = local.tree.rows();
-        if summaries != Summaries::Always
-            && groups < GROUPS_MIN.max(ids.rows_read() / TESTED_FOR_EACH_GROUP_MAX)
-        {
+        if !self.pays_to_test(&ids, &local.tree, GROUPS_MIN) {
             return None;
         }
         let (verdict, estimate) = (self.verdict(ids, &input.distribution), local.tree.estimate.clone());
@@ -68,6 +64,47 @@ impl Distributor<'_> {
         Some(both)
     }
 
+    /// An aggregate that counts distinct ids, as one of a group for each id.
+    pub(super) fn distinct_ids_first(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        let (distinct, plain): (Vec<_>, Vec<_>) =
+            aggregate.calls.iter().partition(|(_, call)| is_distinct(call));
+        let [(count, Expr::AggregateFunction(call))] = &distinct[..] else { return None };
+        let ("count", [argument], None) = (call.func.name(), &call.params.args[..], &call.params.filter)
+        else {
+            return None;
+        };
+        let id = Col::of(argument).filter(|id| !aggregate.groups.contains(id))?;
+        let ids = self.scan_of_ids(input, id).filter(|_| self.may_test(aggregate))?;
+        let travels = |node: &&Node| {
+            matches!(&node.op, Op::Scan(Scan { state, .. })
+                if state.table.layout != Layout::Replicated && state.table.group != ids.state.table.group)
+        };
+        let mut levels =
+            Levels { above: vec![(*count, call.func.call(vec![id.expr()]))], ..Levels::default() };
+        for (column, call) in plain {
+            levels.add(*column, call, None, self.columns)?;
+        }
+        let by_id = Aggregate::new([&aggregate.groups[..], &[id]].concat(), levels.below);
+        let by_id = Node::new(Op::Aggregate(by_id), vec![input.clone()]);
+        let pays = self.pays_to_test(&ids, &by_id, DISTINCT_IDS_MIN) && !input.nodes().iter().any(travels);
+        (pays && by_id.is_repeatable(self.columns)).then(|| {
+            let counts = Aggregate::new(aggregate.groups.clone(), levels.above);
+            Node::compute(Node::new(Op::Aggregate(counts), vec![by_id]), levels.results)
+        })
+    }
+
+    fn may_test(&self, aggregate: &Aggregate) -> bool {
+        self.options.summaries() != Summaries::Never
+            && !self.options.for_export
+            && !self.in_place
+            && aggregate.sets.is_none()
+    }
+
+    fn pays_to_test(&self, ids: &Scan, groups: &Node, groups_min: f64) -> bool {
+        self.options.summaries() == Summaries::Always
+            || groups.rows() >= groups_min.max(ids.rows_read() / TESTED_FOR_EACH_GROUP_MAX)
+    }
+
     /// A scan of at least the values that `column` has, if they are likely to be local.
     fn scan_of_ids(&self, rows: &Node, column: Col) -> Option<Scan> {
         let (scan, at) = rows.source_of_id(column, self.columns)?;
@@ -75,8 +112,10 @@ impl Distributor<'_> {
         let is_sparse = state.columns.get(position).is_some_and(|stats| {
             stats.range.is_some_and(|(low, high)| high - low > SPAN_FOR_EACH_ID_MAX * stats.distinct as f64)
         });
-        (state.table.primary_key.contains(&position) && !is_sparse)
-            .then(|| Scan { columns: vec![scan.columns[at]], ..scan.clone() })
+        (state.table.primary_key.contains(&position)
+            && !is_sparse
+            && !scan.is_bucketed_within(&[scan.columns[at].0]))
+        .then(|| Scan { columns: vec![scan.columns[at]], ..scan.clone() })
     }
 
     /// One row, which says whether the values of the scan's column are local.

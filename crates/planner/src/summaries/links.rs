@@ -5,7 +5,8 @@
 use berth_types::JoinLink;
 
 use super::Path;
-use crate::tree::{Col, Columns, Join, Node, Op};
+use crate::tree::key_bitmaps::{has_key, word};
+use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase};
 
 impl Path<'_> {
     /// `first` is the first of the fragment's inputs that is read below the aggregate.
@@ -35,13 +36,46 @@ impl Path<'_> {
                         input,
                         column,
                         scan_column,
+                        bitmap: None,
                     }));
                 }
+                links.extend(to_bitmaps(node, side, start + (1 - side) * on_left, &keys));
             }
             keys.extend(copies);
         }
         links
     }
+}
+
+/// If `node` tests one of the scan's `keys` against the bitmaps that `input` has.
+fn to_bitmaps(node: &Node, side: usize, input: usize, keys: &[(Col, usize)]) -> Option<JoinLink> {
+    let (facts, sent) = (&node.inputs[side], &node.inputs[1 - side]);
+    let (Op::Join(join), Op::Exchange { .. }) = (&node.op, &sent.op) else { return None };
+    let Node {
+        op: Op::Aggregate(Aggregate { phase: Phase::Final, sets: None, groups, calls, .. }),
+        output,
+        ..
+    } = &*sent.inputs[0]
+    else {
+        return None;
+    };
+    let ([(bitmap, _)], [condition]) = (&calls[..], &join.conditions[..]) else { return None };
+    let &(key, scan_column) = keys.iter().find(|(key, _)| *condition == has_key(*bitmap, *key))?;
+    let is_word = |column: Col| {
+        let computes =
+            |node: &Node| matches!(&node.op, Op::Compute(values) if values.contains(&(column, word(key))));
+        facts.operators().into_iter().any(computes)
+    };
+    let words = equalities(join).find(|pair| is_word(pair[side]))?;
+    let position = |column: &Col| output.iter().position(|own| own == column);
+    let is_only_tested = !node.output.contains(bitmap) && join.keys.len() == 1;
+    (is_only_tested && groups.contains(&words[1 - side]) && groups.iter().all(|group| output.contains(group)))
+        .then_some(JoinLink {
+            input,
+            column: position(&words[1 - side])?,
+            scan_column,
+            bitmap: Some(position(bitmap)?),
+        })
 }
 
 /// Left and right.

@@ -13,6 +13,7 @@ mod files;
 mod ids;
 mod inexact;
 mod input_node;
+pub mod key_bitmaps;
 mod order;
 mod ties;
 mod unique;
