@@ -78,8 +78,41 @@ fn read(
     }
 }
 
-fn batches(chunks: ChunkStream, schema: SchemaRef) -> BatchStream {
-    chunks.map(move |chunk| Ok(chunk?.to_batch(&schema)?)).boxed()
+/// An operator that treats each row of one input by itself.
+trait RowWise: Send + Sync {
+    fn input(&self) -> &dyn Operator;
+    fn output(&self) -> &SchemaRef;
+    /// `wanted` is as for [`read`].
+    fn chunks(
+        self: Arc<Self>,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        wanted: Option<Vec<Grain>>,
+    ) -> ChunkStream;
+}
+
+impl<T: RowWise> Operator for T {
+    fn schema(&self) -> &SchemaRef {
+        self.output()
+    }
+
+    fn reads_only(&self, inputs: &Inputs) -> bool {
+        self.input().reads_only(inputs)
+    }
+
+    fn start(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>) -> BatchStream {
+        let schema = self.output().clone();
+        self.chunks(run, filters, None).map(move |chunk| Ok(chunk?.to_batch(&schema)?)).boxed()
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        self.chunks(run, filters, Some(grains))
+    }
 }
 
 impl Filter {
@@ -96,6 +129,16 @@ impl Filter {
         let Some(kept) = Chunk { columns, rows: chunk.rows }.filter(&wanted?)? else { return Ok(None) };
         let bytes = kept.columns.iter().map(picked_bytes).sum::<usize>() + memos.bytes();
         Ok(Some((kept, bytes)))
+    }
+}
+
+impl RowWise for Filter {
+    fn input(&self) -> &dyn Operator {
+        &*self.input
+    }
+
+    fn output(&self) -> &SchemaRef {
+        &self.schema
     }
 
     fn chunks(
@@ -127,29 +170,6 @@ impl Filter {
     }
 }
 
-impl Operator for Filter {
-    fn schema(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn reads_only(&self, inputs: &Inputs) -> bool {
-        self.input.reads_only(inputs)
-    }
-
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        batches(self.clone().chunks(run, runtime_filters, None), self.schema.clone())
-    }
-
-    fn start_chunks(
-        self: Arc<Self>,
-        run: &Run,
-        runtime_filters: Vec<RuntimeFilter>,
-        grains: Vec<Grain>,
-    ) -> ChunkStream {
-        self.chunks(run, runtime_filters, Some(grains))
-    }
-}
-
 pub(super) fn project(
     values: &[EncodedExpr],
     input: Arc<dyn Operator>,
@@ -161,29 +181,6 @@ pub(super) fn project(
     let repeats_columns = repeats_columns(values.iter());
     let values = values.into_iter().map(|value| Program::new(value, input.schema())).collect();
     Ok(Arc::new(Projection { input, repeats_columns, values, schema }))
-}
-
-impl Operator for Projection {
-    fn schema(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn reads_only(&self, inputs: &Inputs) -> bool {
-        self.input.reads_only(inputs)
-    }
-
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        batches(self.clone().chunks(run, runtime_filters, None), self.schema.clone())
-    }
-
-    fn start_chunks(
-        self: Arc<Self>,
-        run: &Run,
-        runtime_filters: Vec<RuntimeFilter>,
-        grains: Vec<Grain>,
-    ) -> ChunkStream {
-        self.chunks(run, runtime_filters, Some(grains))
-    }
 }
 
 impl Projection {
@@ -231,6 +228,16 @@ impl Projection {
         let computed =
             items.iter().zip(&self.values).filter(|(_, value)| !value.expr.is::<expressions::Column>());
         computed.map(|(item, _)| item)
+    }
+}
+
+impl RowWise for Projection {
+    fn input(&self) -> &dyn Operator {
+        &*self.input
+    }
+
+    fn output(&self) -> &SchemaRef {
+        &self.schema
     }
 
     fn chunks(
