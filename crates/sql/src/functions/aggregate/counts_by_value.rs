@@ -12,7 +12,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Float32Array, Float64Array,
 };
 use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
-use berth_columns::Numbers;
+use berth_columns::{Numbers, bits};
 use berth_types::Code;
 use datafusion::common::plan_err;
 use datafusion::error::Result;
@@ -23,6 +23,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::distributions::{between, fraction, position_of};
+use super::tally::{Pairs, Tally};
 use crate::bounds::meter;
 use crate::error::wrap;
 use crate::functions::number::casts::convert;
@@ -70,6 +71,8 @@ struct CountsByValue(Signature);
 struct Groups {
     all: Vec<Counts>,
     heap_bytes: usize,
+    /// Of rows that have yet to reach those.
+    tally: Tally,
 }
 
 #[derive(Debug, Default)]
@@ -319,6 +322,14 @@ fn tallied<P: ExactSizeIterator<Item = (i64, u64)> + Clone>(
     Some(Vec::from_iter((least..=greatest).zip(counts).filter(|(_, count)| *count > 0)).into_iter())
 }
 
+fn appender(all: &mut [Counts], heap_bytes: &mut usize) -> impl FnMut(usize, Pairs) {
+    |group, pairs| {
+        let before = all[group].heap_bytes();
+        all[group].append(pairs);
+        *heap_bytes += all[group].heap_bytes() - before;
+    }
+}
+
 impl Groups {
     #[inline]
     fn change(&mut self, group: usize, change: impl FnOnce(&mut Counts) -> Result<()>) -> Result<()> {
@@ -337,6 +348,7 @@ impl Groups {
     }
 
     fn first(&mut self, count: usize, finish: fn(&mut Counts) -> Result<()>) -> Result<ArrayRef> {
+        self.tally.drain(appender(&mut self.all, &mut self.heap_bytes));
         (0..count).try_for_each(|group| {
             self.change(group, |counts| counts.settle().and_then(|()| finish(counts)))
         })?;
@@ -357,12 +369,17 @@ impl GroupsAccumulator for Groups {
         count: usize,
     ) -> Result<()> {
         self.all.resize_with(count, Counts::default);
-        let nulls = columns[0].nulls();
-        for (row, (value, group)) in integers_of(&columns[0])?.into_iter().zip(groups).enumerate() {
+        let values = integers_of(&columns[0])?;
+        let nulls = [columns[0].nulls(), filter.and_then(Array::nulls)].into_iter().flatten();
+        let masks = nulls.map(|nulls| nulls.inner()).chain(filter.map(BooleanArray::values));
+        let wanted = bits::bytes(&masks.fold(bits::all(true, values.len()), |all, mask| &all & mask));
+        let append = appender(&mut self.all, &mut self.heap_bytes);
+        if self.tally.add((&values, &wanted), (groups, count), append).is_some() {
+            return Ok(());
+        }
+        for ((value, group), wanted) in values.into_iter().zip(groups).zip(wanted) {
             let uncounted = &mut self.all[*group].uncounted;
-            if nulls.is_some_and(|it| it.is_null(row))
-                || filter.is_some_and(|it| it.is_null(row) || !it.value(row))
-            {
+            if wanted == 0 {
                 continue;
             } else if uncounted.len() < uncounted.capacity() {
                 uncounted.push(value);
@@ -402,7 +419,7 @@ impl GroupsAccumulator for Groups {
     }
 
     fn size(&self) -> usize {
-        self.all.capacity() * size_of::<Counts>() + self.heap_bytes
+        self.all.capacity() * size_of::<Counts>() + self.heap_bytes + self.tally.bytes()
     }
 }
 
@@ -450,7 +467,7 @@ impl AggregateUDFImpl for CountsByValue {
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Groups { all: vec![Counts::default()], heap_bytes: 0 }))
+        Ok(Box::new(Groups { all: vec![Counts::default()], ..Groups::default() }))
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {

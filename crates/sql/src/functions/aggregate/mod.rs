@@ -13,6 +13,7 @@ mod numerics;
 pub mod sets;
 mod statistics;
 mod sum;
+mod tally;
 pub mod zoned_frame;
 
 use std::cmp::Ordering;
