@@ -11,6 +11,9 @@ use arrow::error::ArrowError;
 use crate::bits;
 use crate::column::Column;
 
+/// If fewer rows stay, to list them is quicker than to go through all in vectors.
+const FILTERED_ONE_IN_MAX: usize = 8;
+
 /// It has no schema: its reader knows the types. It may have any number of rows, though under a few hundred, what is
 /// done once for each chunk outweighs what the forms save.
 #[derive(Debug, Clone)]
@@ -43,8 +46,11 @@ impl Chunk {
         }
         let for_arrow = LazyCell::new(|| FilterBuilder::new(&wanted.clone().into()).optimize().build());
         let picked = LazyCell::new(|| UInt32Array::from(bits::positions(wanted)));
+        let mask = LazyCell::new(|| bits::words(wanted));
+        let are_many = rows * FILTERED_ONE_IN_MAX >= self.rows;
         let columns = self.columns.iter().map(|column| match column {
             Column::Plain(array) => for_arrow.filter(array).map(Column::Plain),
+            Column::Numbers(_) | Column::Coded(_) if are_many => Ok(column.filter(&mask, rows)),
             narrow => narrow.take(&picked),
         });
         Ok(Some(Chunk { columns: columns.collect::<Result<_, _>>()?, rows }))

@@ -6,10 +6,10 @@ use arrow::compute::take;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
-use crate::bits;
 use crate::coded::Coded;
 use crate::numbers::Numbers;
 use crate::offsets::Offsets;
+use crate::{bits, lanes};
 
 /// A clone shares its memory.
 #[derive(Debug, Clone)]
@@ -138,6 +138,13 @@ impl Column {
             }),
             _ => self.with_rows(&|offsets| offsets.take(picked), &nulls),
         })
+    }
+
+    /// The `count` rows that a [mask](crate::lanes) has. It is in neither of Arrow's forms.
+    pub(crate) fn filter(&self, mask: &[u64], count: usize) -> Column {
+        let offsets =
+            |all: &Offsets| crate::each_width!(all, all => lanes::compressed(all, mask, count).into());
+        self.with_rows(&offsets, &|nulls| lanes::compressed_bits(nulls.inner(), mask, count).into())
     }
 
     fn with_rows(

@@ -18,6 +18,7 @@ mod chunk;
 mod coded;
 mod column;
 mod grain;
+pub mod lanes;
 mod numbers;
 mod offsets;
 mod simd;

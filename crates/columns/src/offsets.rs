@@ -1,5 +1,7 @@
 //! Unsigned integers of one of four widths: numbers' offsets from a base, or codes into a dictionary.
 
+use std::mem::MaybeUninit;
+
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::ArrowNativeType;
 
@@ -98,10 +100,12 @@ impl Offsets {
 
     /// Vectorised, if `each` has no branch.
     #[inline(always)]
-    pub fn map<T: Copy + Default>(&self, each: impl Fn(u64) -> T + Copy) -> Vec<T> {
-        let mut out = vec![T::default(); self.rows()];
-        self.update(&mut out, move |_, offset| each(offset));
-        out
+    #[allow(unsafe_code)]
+    pub fn map<T: Copy>(&self, each: impl Fn(u64) -> T + Copy) -> Vec<T> {
+        let mut out = Box::new_uninit_slice(self.rows());
+        self.update(&mut out, move |_, offset| MaybeUninit::new(each(offset)));
+        // SAFETY: `update` has replaced every item.
+        unsafe { out.assume_init() }.into_vec()
     }
 
     /// Replaces each item of `out`, by what `each` makes of it and of its row's offset.

@@ -5,7 +5,7 @@ use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use arrow::array::StringViewArray;
-use berth_columns::bits;
+use berth_columns::{bits, lanes};
 use berth_types::{
     Bucket, ColumnRange, ColumnType, Condition, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes,
 };
@@ -13,11 +13,11 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::bucket_keys::BucketKeys;
 use crate::decoded::{Decoded, presence_of};
+use crate::keep;
 use crate::segment::directory::Chunk;
 use crate::select::{Rows, Selection, and_compared};
 use crate::stored::slots::Columns;
 use crate::zone::Zone;
-use crate::{keep, lanes};
 
 /// A runtime filter is tried on this many rows, and given up once it has kept over three in four.
 const TRIAL_ROWS: usize = 512;
@@ -203,6 +203,7 @@ impl Check {
         let before = rows.len();
         match &self.passes {
             _ if before == 0 || chunk.is_some_and(|chunk| self.keeps_all(chunk)) => {}
+            Passes::Among(_) if !self.is_worthwhile() => return true,
             Passes::Condition(condition, own) => {
                 if keep_true(condition, own, columns, rows, picks).is_none() {
                     self.failures += 1;

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::{Float32Array, Float64Array, StringViewArray};
 use arrow::buffer::{Buffer, NullBuffer};
-use berth_columns::{Coded, Column, Numbers, Width, bits, simd};
+use berth_columns::{Coded, Column, Numbers, Width, bits, lanes, simd};
 use berth_types::ColumnType;
 
 use crate::decoded::{Decoded, Nulls, Values, each_width, number};
 use crate::gather::{Gather, text, widen};
-use crate::lanes;
 use crate::select::{Rows, Selection, list};
 
 /// A selection, counted from the first row that some column holds.
@@ -130,11 +129,7 @@ impl<'a> Taken<'a> {
         match self {
             Taken::Rows(Rows::Run(run)) => all[run.clone()].to_vec(),
             Taken::Rows(Rows::Picked(picked)) => picked.iter().map(move |row| all[*row as usize]).collect(),
-            Taken::Masked { run, mask, count } => {
-                let mut kept = vec![T::default(); *count];
-                lanes::compress(&all[run.clone()], mask, &mut kept);
-                kept
-            }
+            Taken::Masked { run, mask, count } => lanes::compressed(&all[run.clone()], mask, *count),
         }
     }
 
@@ -144,12 +139,7 @@ impl<'a> Taken<'a> {
             Taken::Rows(Rows::Picked(picked)) => bits::test(picked, |row| all.is_valid(row as usize)).into(),
             Taken::Masked { run, mask, count } => {
                 all.mask(run.clone()).zip(*mask).find(|(valid, wanted)| *wanted & !valid != 0)?;
-                // By way of a byte for each row, which a processor can pick 64 at a time.
-                let valid = Vec::from_iter(all.mask(run.clone()).map(u64::to_le_bytes));
-                let (mut bytes, mut kept) = (vec![0u8; run.len()], vec![0; *count]);
-                lanes::unpack(valid.as_flattened(), 1, &mut bytes);
-                lanes::compress(&bytes, mask, &mut kept);
-                bits::test(&kept, |byte| byte != 0).into()
+                lanes::compressed_bits(all.to_arrow(run.clone()).inner(), mask, *count).into()
             }
         };
         (nulls.null_count() > 0).then_some(nulls)

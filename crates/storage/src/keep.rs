@@ -3,13 +3,12 @@
 use std::cell::Cell;
 
 use arrow::array::MAX_INLINE_VIEW_LEN;
-use berth_columns::Width;
+use berth_columns::{Width, lanes};
 use berth_types::{ColumnType, Cutoff, KeySet, TextTest, Word, float_rank};
 use memchr::memmem::Finder;
 use smallvec::SmallVec;
 
 use crate::decoded::{Decoded, Offsets, Values, each_width, entry, number, real_as_double, string};
-use crate::lanes;
 use crate::select::{Selection, and_compared, and_tested};
 use crate::zone::Zone;
 

@@ -33,7 +33,6 @@ mod joining;
 mod keep;
 mod key_cache;
 mod keys;
-mod lanes;
 mod learner;
 mod liveness;
 mod log;

@@ -20,7 +20,7 @@ pub(crate) enum Rows<'a> {
     Picked(&'a [u32]),
 }
 
-/// A run of rows, or some of them. While those are many they are a [mask](crate::lanes) over the run. Otherwise they are
+/// A run of rows, or some of them. While those are many they are a [mask](berth_columns::lanes) over the run. Otherwise they are
 /// listed in `picks`, which the row groups of a window share.
 #[derive(Clone)]
 pub(crate) struct Selection {

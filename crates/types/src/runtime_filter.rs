@@ -304,7 +304,8 @@ impl KeySet {
         keys.dedup();
         let hashes = hash::rows(&[Arc::new(Int64Array::from(keys.clone()))], keys.len()).ok()?;
         let mut found = Vec::from_iter(hashes.into_iter().map(|each| hash::bucket(each, buckets)).zip(keys));
-        found.sort_unstable();
+        // Keys mostly come in order within each bucket, and this sort merges such runs.
+        found.sort();
         found.dedup();
         Some(found)
     }

@@ -13,14 +13,13 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use berth_columns::Width;
+use berth_columns::{Width, lanes};
 use berth_types::ColumnType;
 
 use super::encodings;
 use super::header::{DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY, Header, Kind, PLAIN, RLE_DICTIONARY};
 use super::levels::Validity;
 use crate::decoded::{Decoded, Offsets, Values, narrowest, view_of};
-use crate::lanes;
 use crate::segment::codec::Codec;
 use crate::segment::directory::Chunk;
 

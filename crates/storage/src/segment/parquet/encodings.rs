@@ -2,9 +2,8 @@
 //!
 //! The `parquet` crate decodes them too, but only into 32 or 64 bits, and dictionary indexes not at all.
 
-use berth_columns::Width;
+use berth_columns::{Width, lanes};
 
-use crate::lanes;
 use crate::segment::bits::{pack, put_signed, put_varint, signed, varint, width_of};
 
 /// A shorter run of equal values stays among the packed ones, which decode faster than many runs.

@@ -10,14 +10,16 @@ mod avx2;
 mod avx512;
 mod portable;
 
-use berth_columns::Width;
+use arrow::buffer::BooleanBuffer;
+
+use crate::{Width, bits};
 
 macro_rules! dispatch {
     ($($(#[$doc:meta])* fn $name:ident($($argument:ident: $kind:ty),*) $(-> $result:ty)?;)*) => {$(
         $(#[$doc])*
         #[inline]
         #[allow(unsafe_code)]
-        pub(crate) fn $name<T: Width>($($argument: $kind),*) $(-> $result)? {
+        pub fn $name<T: Width>($($argument: $kind),*) $(-> $result)? {
             #[cfg(target_arch = "x86_64")]
             if avx512::is_there() {
                 // SAFETY: the processor has every feature that the function was compiled for.
@@ -60,7 +62,19 @@ dispatch! {
     fn compress(values: &[T], mask: &[u64], out: &mut [T]);
 }
 
-pub(crate) use portable::spread as spread_any;
+pub use portable::spread as spread_any;
+
+/// The `values` at the `count` rows of a mask.
+pub fn compressed<T: Width>(values: &[T], mask: &[u64], count: usize) -> Vec<T> {
+    let mut kept = vec![T::default(); count];
+    compress(values, mask, &mut kept);
+    kept
+}
+
+/// The same of bits, by way of a byte for each, which a processor can pick 64 at a time.
+pub fn compressed_bits(values: &BooleanBuffer, mask: &[u64], count: usize) -> BooleanBuffer {
+    bits::test(&compressed(&bits::bytes(values), mask, count), |byte| byte != 0)
+}
 
 #[cfg(test)]
 mod tests {

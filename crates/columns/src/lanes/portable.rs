@@ -1,6 +1,6 @@
 //! For any processor.
 
-use berth_columns::Width;
+use crate::Width;
 
 /// Values are unpacked this many at a time.
 const LANES: usize = 32;

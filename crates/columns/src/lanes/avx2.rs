@@ -6,8 +6,8 @@
 
 use std::arch::x86_64::*;
 
-use berth_columns::Width;
-use berth_columns::bits::POSITIONS_IN_BYTE;
+use crate::Width;
+use crate::bits::POSITIONS_IN_BYTE;
 
 use super::portable;
 

@@ -13,7 +13,7 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use berth_columns::Width;
+use crate::Width;
 
 use super::portable;
 
