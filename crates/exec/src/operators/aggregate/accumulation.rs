@@ -12,7 +12,7 @@ use berth_columns::{Chunk, Column, bits};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
-use super::call::{Call, Form};
+use super::call::{Call, Form, LastFilter};
 use super::distinct::DistinctCounts;
 use super::grouping::Grouping;
 use super::seen::SeenValues;
@@ -73,8 +73,13 @@ impl<'a> Accumulation<'a> {
         }
     }
 
-    pub fn add_chunk(&mut self, chunk: &Chunk, grouping: &Grouping, memos: &mut Memos) -> Result<()> {
-        let (values, wanted) = self.call.arguments_in(chunk, memos)?;
+    pub fn add_chunk(
+        &mut self,
+        chunk: &Chunk,
+        grouping: &Grouping,
+        kept: (&mut Memos, &mut LastFilter),
+    ) -> Result<()> {
+        let (values, wanted) = self.call.arguments_in(chunk, kept)?;
         if let States::Distinct(counts) = &mut self.states {
             if let (Some(limits), Column::Plain(values)) = (self.call.limits, &values[0]) {
                 limits.admit_arguments(std::slice::from_ref(values))?;

@@ -17,6 +17,7 @@ use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, ScalarFunctionExpr};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 
 use super::distinct;
 use super::subtotals::Fold;
@@ -28,6 +29,10 @@ use crate::operators::{Expr, decode, decode_all, evaluate, evaluate_all, sort_ex
 use crate::steps::AggregateCall;
 
 const READ_ANY_NUMERIC: [&str; 8] = ["sum", "avg", "min", "max", "var", "var_pop", "stddev", "stddev_pop"];
+const NEIGHBOURS_MAX: usize = 4;
+
+/// The last that was computed for a chunk, and the rows that it passed.
+pub(super) type LastFilter = Option<(Arc<Program>, BooleanBuffer)>;
 
 #[derive(Clone)]
 pub(super) struct Call {
@@ -115,14 +120,28 @@ impl Call {
         self.filter.iter().for_each(|filter| refine(grains, &filter.expr, Grain::Exact, input));
     }
 
+    /// If one of the `earlier` calls has the same FILTER, that is computed once for both.
+    pub fn share_filter(&mut self, earlier: &[Call]) {
+        if let Some(own) = self.filter.as_mut().filter(|own| !is_volatile(&own.expr))
+            && let Some(last) = earlier.iter().rev().take(NEIGHBOURS_MAX).flat_map(|call| &call.filter).next()
+            && last.expr.eq(&own.expr)
+        {
+            *own = last.clone();
+        }
+    }
+
     /// With the rows that its FILTER passes, if it has one.
     pub fn arguments_in(
         &self,
         chunk: &Chunk,
-        memos: &mut Memos,
+        (memos, last): (&mut Memos, &mut LastFilter),
     ) -> Result<(Vec<Column>, Option<BooleanBuffer>)> {
         let _room = room_for(self.values.len(), chunk.rows)?;
-        let wanted = self.filter.as_ref().map(|filter| filter.truths(chunk, memos)).transpose()?;
+        let wanted = match (&self.filter, &*last) {
+            (None, _) => None,
+            (Some(own), Some((other, truths))) if Arc::ptr_eq(own, other) => Some(truths.clone()),
+            (Some(own), _) => Some(last.insert((own.clone(), own.truths(chunk, memos)?)).1.clone()),
+        };
         let values = self.values.iter().map(|value| value.evaluate(chunk, wanted.as_ref(), memos));
         Ok((values.collect::<Result<_>>()?, wanted))
     }

@@ -105,7 +105,8 @@ fn aggregate(
     let mut of_values: Vec<FieldRef> = keys.iter().map(|key| input.schema().fields()[*key].clone()).collect();
     let (mut of_states, mut calls) = (of_values.clone(), Vec::new());
     for call in &step.calls {
-        let call = Call::new(call, &raw, of_states.len(), functions)?;
+        let mut call = Call::new(call, &raw, of_states.len(), functions)?;
+        call.share_filter(&calls);
         of_values.push(nameless(&call.function.field()));
         of_states.extend(call.function.state_fields()?.iter().map(|field| nameless(field)));
         calls.push(call);

@@ -68,8 +68,9 @@ impl<'a> Table<'a> {
             let rows = chunk.to_batch(schema)?;
             self.calls.iter_mut().try_for_each(|call| call.add_batch((&rows, form), &grouping))?;
         } else {
+            let mut last_filter = None;
             for call in &mut self.calls {
-                call.add_chunk(chunk, &grouping, &mut self.memos)?;
+                call.add_chunk(chunk, &grouping, (&mut self.memos, &mut last_filter))?;
             }
         }
         self.measure();

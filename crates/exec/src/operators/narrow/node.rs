@@ -1,9 +1,12 @@
 //! An expression as a tree of the operations that can be done on stored forms, by its types alone.
 
+use std::collections::BTreeSet;
+
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Schema};
 use berth_columns::{Coded, Column as Form};
 use berth_sql::bounds::sizes;
+use berth_sql::functions::number::bits::{SHIFT_LEFT, SHIFT_RIGHT};
 use berth_sql::functions::number::casts::{CAST, TO_NUMERIC};
 use berth_sql::functions::number::numerics::FIT;
 use berth_sql::functions::text::bit_strings::AS_INTEGER;
@@ -87,12 +90,18 @@ impl Node {
         let mut node = Node::with(operation, expr, kind)?;
         node.is_cheap = sizes::is_fixed(&node.kind) && is_cheap(expr);
         let is_trivial = match &node.operation {
-            Operation::IsNull(_, operand) => matches!(operand.operation, Operation::Column(_)),
+            Operation::IsNull(_, operand) => operand.is_column(),
             other => matches!(other, Operation::Column(_)),
         };
-        if let (&[column], false, true) = (&node.columns[..], is_trivial, Coded::holds(&node.kind)) {
-            node.function = Some(Function::new(expr, column, !node.has_costly_part(), schema)?.into());
-        }
+        node.function = match (&node.columns[..], &node.operation) {
+            _ if is_trivial || !Coded::holds(&node.kind) => None,
+            (&[column], _) => {
+                let function = Function::new(expr, column, !node.has_costly_part(), schema)?;
+                Some(function.with_steps(node.steps()).into())
+            }
+            ([_, _, ..], Operation::General) => Some(Function::of_several(expr, &node.columns).into()),
+            _ => None,
+        };
         Ok(node)
     }
 
@@ -104,6 +113,37 @@ impl Node {
         columns.sort_unstable();
         columns.dedup();
         Ok(Node { expr: expr.clone(), kind, columns, operation, function: None, is_cheap: false })
+    }
+
+    /// Of a CASE that only compares its column with constants: the values at which it may change.
+    fn steps(&self) -> Option<Vec<i64>> {
+        let Operation::Case(branches) = &self.operation else { return None };
+        let mut steps = BTreeSet::new();
+        // A sum reads numbers sooner than their codes.
+        let pays = !Exact::holds(&self.kind) || branches.len() > 2 && self.kind != NUMERIC;
+        pays.then(|| self.add_steps(&mut steps))??;
+        Some(steps.into_iter().collect())
+    }
+
+    fn add_steps(&self, steps: &mut BTreeSet<i64>) -> Option<()> {
+        match &self.operation {
+            _ if self.columns.is_empty() => {}
+            Operation::IsNull(_, operand) if operand.is_column() => {}
+            Operation::Compare(how, both)
+                if let Operation::Number(Some(units), _) = both[1].operation
+                    && both[0].is_column() =>
+            {
+                steps.extend((!matches!(how, Operator::LtEq | Operator::Gt)).then_some(units));
+                steps.extend(units.checked_add(1).filter(|_| !matches!(how, Operator::Lt | Operator::GtEq)));
+            }
+            Operation::Column(_) | Operation::General => return None,
+            other => other.operands().into_iter().try_for_each(|operand| operand.add_steps(steps))?,
+        }
+        Some(())
+    }
+
+    fn is_column(&self) -> bool {
+        matches!(self.operation, Operation::Column(_))
     }
 
     fn has_costly_part(&self) -> bool {
@@ -130,6 +170,10 @@ impl Operation {
                 "-" => (Exact::minus, Some(long::minus)),
                 "*" => (Exact::times, Some(long::times)),
                 "/" if kind.is_integer() && right.is::<Literal>() => (Exact::over, None),
+                _ if name == SHIFT_RIGHT.name && right.is::<Literal>() => (Exact::shifted_right, None),
+                _ if name == SHIFT_LEFT.name && *kind == DataType::Int64 && left.is::<Literal>() => {
+                    (Exact::shifted_left, None)
+                }
                 _ => return None,
             };
             Some(Operation::Arithmetic(

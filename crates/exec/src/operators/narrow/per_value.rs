@@ -6,16 +6,19 @@
 //! | a small range | all the numbers in it |
 //! | times, of which the function reads only the day or the month, say | one of each such period in its range |
 //! | numbers, of which it reads only their [bins](super::bins) | one of each bin |
+//! | numbers, which it only compares with constants | one from each *step* between those |
+//!
+//! The entries of several columns that all have dictionaries are the combinations of theirs.
 //!
 //! Some entries may belong to no row, or to none in reach. So if the function fails for any, it goes another way.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use arrow::array::{Array, ArrayRef, new_null_array};
-use arrow::compute::concat;
+use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
+use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Schema};
-use berth_columns::{Chunk, Coded, Column, Grain, Numbers, Offsets, Width, each_width};
+use berth_columns::{Chunk, Coded, Column, Grain, Numbers, Offsets, bits};
 use berth_sql::bounds::sizes;
 use berth_sql::functions::datetime::zone::{AT_ZONE, is_instant};
 use berth_sql::literals::Zone;
@@ -36,14 +39,19 @@ use crate::slicing::code_of;
 /// What one operator keeps of results, for chunks that come with the same entries.
 const MEMOS_BYTES_MAX: usize = 4 << 20;
 const EARLIER_BYTES_MAX: usize = 32 << 10;
+const COMBINATIONS_MAX: usize = 32 << 10;
+/// Each costs a pass over the rows.
+const STEPS_MAX: usize = 64;
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;
 
 pub(super) struct Function {
     expr: Expr,
-    column: usize,
+    columns: Vec<usize>,
     grain: Grain,
     bins: Option<Bins>,
+    /// Where each step but the first begins, ascending.
+    steps: Option<Vec<i64>>,
     /// If `expr` takes the column's local time there, in place of its instant.
     zone: Option<Zone>,
     /// Numbers have a quicker way.
@@ -58,10 +66,12 @@ pub(in crate::operators) struct Memos {
     bytes: usize,
 }
 
+/// Of some entries: the dictionaries that they come from, if any, and their first and last numbers.
+type Name = (Vec<Weak<dyn Array>>, [i64; 2]);
+
 #[derive(Default)]
 struct Memo {
-    /// A dictionary, or the first and the last of some periods.
-    entries: (Option<Weak<dyn Array>>, [i64; 2]),
+    entries: Name,
     /// That came with those entries.
     rows: usize,
     results: Option<ArrayRef>,
@@ -93,20 +103,34 @@ impl Function {
         }
         refine(&mut grains, &expr, Grain::Exact, schema);
         let bins = if is_only_for_codes { None } else { Bins::of(&expr, column, schema) };
-        Ok(Function { expr, bins, column, grain: grains[column], zone, is_only_for_codes })
+        let (columns, grain) = (vec![column], grains[column]);
+        Ok(Function { expr, bins, steps: None, columns, grain, zone, is_only_for_codes })
+    }
+
+    pub fn with_steps(self, steps: Option<Vec<i64>>) -> Function {
+        Function { steps: steps.filter(|steps| (1..=STEPS_MAX).contains(&steps.len())), ..self }
+    }
+
+    pub fn of_several(expr: &Expr, columns: &[usize]) -> Function {
+        let (expr, columns, grain) = (unmemoized(expr).clone(), columns.to_vec(), Grain::Exact);
+        Function { expr, columns, grain, bins: None, steps: None, zone: None, is_only_for_codes: true }
     }
 
     pub fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<Column>> {
-        let numbers = match (&chunk.columns[self.column], &self.zone) {
+        let [column] = self.columns[..] else { return self.by_combination(chunk, memos) };
+        let numbers = match (&chunk.columns[column], &self.zone) {
             (Column::Coded(Coded { codes, entries, nulls }), None) => {
-                let name = (Some(Arc::downgrade(entries)), [0, entries.len() as i64 - 1]);
+                let name = (vec![Arc::downgrade(entries)], [0, entries.len() as i64 - 1]);
                 return self.coded(
                     name,
-                    || entries.clone(),
+                    || vec![entries.clone()],
                     || codes.clone(),
                     (entries.data_type(), nulls, chunk.rows),
                     memos,
                 );
+            }
+            (column, _) if let Some(steps) = &self.steps => {
+                return column.to_numbers().map_or(Ok(None), |numbers| self.by_step(&numbers, steps, memos));
             }
             _ if self.is_only_for_codes => None,
             (Column::Plain(values), _) if !values.data_type().is_temporal() => None,
@@ -134,15 +158,10 @@ impl Function {
         if last.abs_diff(first) >= chunk.rows as u64 / 2 {
             return Ok(None);
         }
-        let entries = || {
-            let starts = Vec::from_iter(
-                (first..=last).map(|period| if period == first { least } else { start(period) } as u64),
-            );
-            Numbers { kind: kind.clone(), base: 0, offsets: starts.into(), least, greatest, nulls: None }
-                .to_arrow()
-        };
+        let entries =
+            || entries_like(&numbers, (first..=last).map(|it| if it == first { least } else { start(it) }));
         let codes = || periods(&numbers, start(first), length, (last - first) as u32);
-        self.coded((None, [first, last]), entries, codes, (kind, &numbers.nulls, chunk.rows), memos)
+        self.coded((Vec::new(), [first, last]), entries, codes, (kind, &numbers.nulls, chunk.rows), memos)
     }
 
     /// Months and years differ in length, so a row's is found by way of its `day`, which has so many units.
@@ -155,39 +174,85 @@ impl Function {
             return Ok(None);
         };
         let later_starts = || (first + 1..=last).map(|number| self.grain.first_day_of(number));
-        let entries = || {
-            let starts = [times.least].into_iter().chain(later_starts().map(|start| start * day));
-            let offsets = Vec::from_iter(starts.map(|start| start as u64)).into();
-            Numbers { kind: times.kind.clone(), base: 0, offsets, nulls: None, ..*times }.to_arrow()
-        };
+        let entries =
+            || entries_like(times, [times.least].into_iter().chain(later_starts().map(|start| start * day)));
         let codes = || {
             if first == last {
                 return Offsets::zeros(rows);
             }
             let mut of_day = Vec::with_capacity(days);
-            for (code, end) in (0u16..).zip(later_starts().chain([last_day + 1])) {
+            for (code, end) in (0u32..).zip(later_starts().chain([last_day + 1])) {
                 of_day.resize((end - first_day) as usize, code);
             }
             let (days, of_day) = (periods(times, first_day * day, day, days as u32 - 1), &of_day[..]);
-            each_width!(&days, days => Vec::from_iter(days.iter().map(move |day| of_day[day.wide() as usize])).into())
+            days.map(move |day| of_day.get(day as usize).copied().unwrap_or(0) as u16).into()
         };
-        self.coded((None, [first, last]), entries, codes, (&times.kind, &times.nulls, rows), memos)
+        self.coded((Vec::new(), [first, last]), entries, codes, (&times.kind, &times.nulls, rows), memos)
+    }
+
+    fn by_step(&self, numbers: &Numbers, steps: &[i64], memos: &mut Memos) -> Result<Option<Column>> {
+        let entries = || entries_like(numbers, [steps[0].saturating_sub(1)].iter().chain(steps).copied());
+        let codes = || {
+            let (first, base) = (steps.partition_point(|step| *step <= numbers.least), numbers.base);
+            let mut codes = vec![first as u8; numbers.rows()];
+            for &step in steps[first..].iter().take_while(|step| **step <= numbers.greatest) {
+                numbers.offsets.update(&mut codes, move |code, offset| {
+                    code.wrapping_add((base.wrapping_add_unsigned(offset) >= step).into())
+                });
+            }
+            codes.into()
+        };
+        let name = (Vec::new(), [0, steps.len() as i64]);
+        self.coded(name, entries, codes, (&numbers.kind, &numbers.nulls, numbers.rows()), memos)
+    }
+
+    /// A combination's code has a digit for each column. A column's greatest digit stands for NULL.
+    fn by_combination(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<Column>> {
+        let (mut digits, mut count) = (Vec::new(), 1);
+        for at in &self.columns {
+            let Column::Coded(coded) = &chunk.columns[*at] else { return Ok(None) };
+            digits.push((coded, count as u32));
+            count *= coded.entries.len() + 1;
+            if count > COMBINATIONS_MAX {
+                return Ok(None);
+            }
+        }
+        let in_each = |&(Coded { entries, .. }, weight): &(&Coded, u32)| {
+            let null = entries.len() as u32;
+            let own = (0..count as u32).map(|code| Some(code / weight % (null + 1)).filter(|it| *it < null));
+            take(entries, &UInt32Array::from_iter(own), None).expect("each digit has an entry")
+        };
+        let codes = || {
+            let mut all = vec![0u32; chunk.rows];
+            for &(Coded { codes, entries, nulls }, weight) in &digits {
+                let mut own = codes.map(move |code| (code as u32).wrapping_mul(weight));
+                if let Some(nulls) = nulls {
+                    bits::fill_others(&mut own, nulls.inner(), entries.len() as u32 * weight);
+                }
+                Offsets::from(own).update(&mut all, |code, own| code.wrapping_add(own as u32));
+            }
+            all.into()
+        };
+        let name =
+            (digits.iter().map(|(it, _)| Arc::downgrade(&it.entries)).collect(), [0, count as i64 - 1]);
+        let entries = || digits.iter().map(in_each).collect();
+        self.coded(name, entries, codes, (&DataType::Null, &None, chunk.rows), memos)
     }
 
     fn coded(
         &self,
-        name: (Option<Weak<dyn Array>>, [i64; 2]),
-        entries: impl FnOnce() -> ArrayRef,
+        name: Name,
+        entries: impl FnOnce() -> Vec<ArrayRef>,
         codes: impl FnOnce() -> Offsets,
         (kind, nulls, rows): (&DataType, &Option<arrow::buffer::NullBuffer>, usize),
         memos: &mut Memos,
     ) -> Result<Option<Column>> {
         let memo = memos.all.entry(std::ptr::from_ref(self).addr()).or_default();
-        let address = |entries: &Option<Weak<dyn Array>>| entries.as_ref().map(|it| it.as_ptr().addr());
+        let address = |entries: &Weak<dyn Array>| entries.as_ptr().addr();
         let count = (name.1[1] - name.1[0] + 1) as usize;
-        if (address(&name.0), name.1) != (address(&memo.entries.0), memo.entries.1) {
+        if name.1 != memo.entries.1 || name.0.iter().map(address).ne(memo.entries.0.iter().map(address)) {
             memos.bytes -= std::mem::take(&mut memo.bytes);
-            memo.results = memo.earlier.get(&name.1).filter(|_| name.0.is_none()).cloned();
+            memo.results = memo.earlier.get(&name.1).filter(|_| name.0.is_empty()).cloned();
             (memo.entries, memo.rows, memo.with_null) = (name, 0, None);
         }
         memo.rows += rows;
@@ -199,7 +264,8 @@ impl Function {
             memo.results = self.results(entries())?;
             memo.bytes = memo.results.as_ref().map_or(0, |results| 2 * results.get_buffer_memory_size());
             memos.bytes += memo.bytes;
-            if let ((None, periods), Some(results)) = (&memo.entries, &memo.results)
+            if let ((dictionaries, periods), Some(results)) = (&memo.entries, &memo.results)
+                && dictionaries.is_empty()
                 && let bytes = results.get_array_memory_size()
                 && memo.earlier_bytes + bytes <= EARLIER_BYTES_MAX
             {
@@ -208,7 +274,7 @@ impl Function {
             }
         }
         if nulls.is_some() && memo.of_null.is_none() {
-            memo.of_null = self.results(new_null_array(kind, 1))?;
+            memo.of_null = self.results(vec![new_null_array(kind, 1)])?;
         }
         let coded = match (memo.results.clone(), nulls, &memo.of_null) {
             (None, ..) | (_, Some(_), None) => None,
@@ -230,13 +296,19 @@ impl Function {
     }
 
     /// `None` if it fails for any, or gives values that are too long to repeat.
-    fn results(&self, entries: ArrayRef) -> Result<Option<ArrayRef>> {
-        let count = entries.len();
-        match evaluate_over(&self.expr, [(self.column, entries)], count) {
+    fn results(&self, entries: Vec<ArrayRef>) -> Result<Option<ArrayRef>> {
+        let count = entries[0].len();
+        match evaluate_over(&self.expr, self.columns.iter().copied().zip(entries), count) {
             Err(cause) if matches!(code_of(&cause), Some(Code::Cancelled | Code::Busy)) => Err(cause),
             results => Ok(results.ok().filter(|results| sizes::widest_bytes(results) <= SHORT_BYTES_MAX)),
         }
     }
+}
+
+/// The entries of one column, which has the type of `column`.
+fn entries_like(column: &Numbers, values: impl Iterator<Item = i64>) -> Vec<ArrayRef> {
+    let (kind, offsets) = (column.kind.clone(), Vec::from_iter(values.map(|value| value as u64)).into());
+    vec![Numbers { kind, base: 0, offsets, least: i64::MIN, greatest: i64::MAX, nulls: None }.to_arrow()]
 }
 
 /// Each row's period, counted from `start`. None is past `last`, not even a NULL's.
