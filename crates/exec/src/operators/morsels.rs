@@ -37,6 +37,8 @@ use crate::{Partitions, Request};
 const MORSEL_ROWS: usize = 16 << 10;
 /// A morsel has at most this many times the partitions of the last, since an empty one says little.
 const GROWTH_MAX: usize = 64;
+/// A join holds only the smaller of the sides that it reads (journal/cold-tiles.md).
+const READ_FOR_EACH_BUILT: usize = 4;
 /// An aggregate with few groups may still hold its rows, as a percentile does.
 const READ_FOR_EACH_HELD_MAX: usize = 8;
 
@@ -132,7 +134,7 @@ pub(super) fn start_each<R: Rows>(
             let read = reads.rows.swap(0, Relaxed);
             let length_for =
                 |rows: usize| (morsel.len() * MORSEL_ROWS).div_ceil(rows.max(MORSEL_ROWS / GROWTH_MAX));
-            inner_length = length_for(read);
+            inner_length = length_for(read / READ_FOR_EACH_BUILT);
             let length = match sized_by {
                 // A build side could not be shared after all.
                 _ if reads.openings.iter().any(|count| count.load(Relaxed) > 1) => count,

@@ -70,6 +70,36 @@ const PARTS: &[(&str, &str)] = &[
         "SELECT a, count(*), max(x), count(DISTINCT x), count(c) FROM \
          (SELECT {key} AS a, {key} AS c, {inner} AS x FROM t GROUP BY 1, 2) g GROUP BY 1",
     ),
+    (
+        "entries",
+        "SELECT {by_entry}, count(*), sum({ladder}), max({by_entry}) FILTER (WHERE b) FROM t {where} GROUP BY 1; \
+         SELECT s, count({by_entry}) FROM t WHERE ({by_entry})::text {how} '1' GROUP BY 1",
+    ),
+    (
+        "by_entry",
+        "{ladder}; {ladder}; s || ' to ' || u; concat(s, h, b); coalesce(s, u) || d; greatest(s, u); \
+         CASE WHEN h <> 0 THEN k % h END; v >> 6; k >> 33; h >> 15; 1::bigint << k; -3::bigint << h; 1 << h",
+    ),
+    (
+        "ladder",
+        "CASE WHEN p {how} 0.02 THEN 1 WHEN p {how} 1.5 THEN 2 WHEN p {how} -7 THEN 3 END; \
+         CASE WHEN k IS NULL THEN 7 WHEN k {how} 3 AND k {how} 50 THEN 1 WHEN k {how} 2147483647 THEN 2 ELSE 0 END; \
+         CASE WHEN v {how} 9223372036854775807 THEN 1 WHEN v {how} 0 THEN 2 ELSE 3 END; \
+         CASE WHEN v {how} 1 THEN 1 WHEN v {how} 4 THEN v END; \
+         length(CASE WHEN d {how} '1970-01-03' THEN 'early' WHEN d {how} '1970-02-20' THEN 'late' ELSE '' END)",
+    ),
+    (
+        "by_bit",
+        "SELECT {label}, count(*), sum(h) FROM ({bitmaps}) x {way} JOIN t ON j = k >> 6 AND (bits >> {position}) & 1 = 1 GROUP BY 1; \
+         SELECT s, count(*) FROM t WHERE {maybe_not} EXISTS \
+         (SELECT FROM ({bitmaps}) x WHERE j = k >> 6 AND (bits >> {position}) & 1 = 1) GROUP BY 1",
+    ),
+    (
+        "bitmaps",
+        "SELECT k >> 6 AS j, {divider} AS amount, min(u) AS label, bit_or(1::bigint << {position}) AS bits FROM t {some} GROUP BY 1, 2",
+    ),
+    ("divider", "k * 0; k % 3; k % 3; k % 40; h % 2"),
+    ("position", "k; k; k; h"),
     ("inner", "count(*); sum({number}); min({any}); avg({exact}); sum({exact}) FILTER (WHERE b)"),
     ("some", " ; WHERE h > 0; WHERE k = 1 AND v = 2"),
     ("repeats", "GROUP BY 1; GROUP BY 1; GROUP BY 1, b"),
@@ -179,6 +209,27 @@ async fn nor_to_an_aggregate_of_an_aggregate() {
     compare("{nested}", CASES / 5).await
 }
 
+#[tokio::test]
+async fn nor_to_ladders_shifts_and_functions_of_several_columns() {
+    compare("{entries}", CASES / 4).await
+}
+
+#[tokio::test]
+async fn nor_to_a_join_by_bits() {
+    compare("{by_bit}", CASES / 6).await
+}
+
+/// With the columns that each of its inputs has.
+fn planned(sql: &str) -> (FragmentPlan, Vec<Vec<usize>>) {
+    let (logical, mut read) = (common::lowered(sql, "t", schema()).unwrap(), Vec::new());
+    let plan = Plan::of_logical(&session().optimize(&logical).unwrap(), &mut |leaf| {
+        let LogicalPlan::TableScan(scan) = leaf else { return None };
+        read.push(scan.projection.clone().unwrap());
+        Some(Plan::input(read.len() - 1, leaf.schema().inner()))
+    });
+    (FragmentPlan::decode(&plan.unwrap().encode()).unwrap(), read)
+}
+
 async fn compare(template: &str, cases: u64) {
     let first = std::env::var("BERTH_SEED").map_or(0, |seed| seed.parse().unwrap());
     let (mut answered, mut wrong) = (0, Vec::new());
@@ -186,18 +237,15 @@ async fn compare(template: &str, cases: u64) {
         let mut draws = Draws(seed << 32);
         let sql = expanded(template, &mut draws);
         println!("{seed}: {sql}");
-        let (logical, mut read) = (common::lowered(&sql, "t", schema()).unwrap(), Vec::new());
-        let plan = Plan::of_logical(&session().optimize(&logical).unwrap(), &mut |leaf| {
-            let LogicalPlan::TableScan(scan) = leaf else { return None };
-            read.push(scan.projection.clone().unwrap());
-            Some(Plan::input(read.len() - 1, leaf.schema().inner()))
-        });
-        let (plan, table) = (FragmentPlan::decode(&plan.unwrap().encode()).unwrap(), table(&mut draws));
+        // A join has no quick way for the other spelling of a bit's test.
+        let [(plan, read), (general_plan, own_read)] =
+            [&sql, &sql.replace("& 1 = 1", "& 1 > 0")].map(|sql| planned(sql));
+        let table = table(&mut draws);
         let columns_of = |read: &[usize], chunk: &Chunk| Chunk {
             columns: read.iter().map(|at| chunk.columns[*at].clone()).collect(),
             rows: chunk.rows,
         };
-        let (own_table, own_read) = (table.clone(), read.clone());
+        let own_table = table.clone();
         let plain = move |Request { index, .. }| {
             let schema = schema().project(&own_read[index]).unwrap().into();
             let batches = own_table
@@ -223,7 +271,7 @@ async fn compare(template: &str, cases: u64) {
                 })
                 .collect()
         };
-        let expected = answer(&plan, 1 << 30, plain).await;
+        let expected = answer(&general_plan, 1 << 30, plain).await;
         let actual = answer(&plan, draws.pick(&[1 << 30, 1 << 30, 1 << 20]), stored).await;
         answered += u64::from(expected.is_ok());
         // The general way also computes some values that no row needs, such as the right side of an AND.

@@ -101,6 +101,16 @@ impl Costs {
         }
     }
 
+    /// The cost of making `groups` of so many `rows`, in two phases, and of broadcasting those to `reader`.
+    pub fn grouped_broadcast(&self, rows: f64, groups: Volume, reader: &Distribution) -> f64 {
+        let partial =
+            Volume { rows: self.after_runs(self.tables(groups.distribution), rows, groups.rows), ..groups };
+        let shuffle = Route::Partitions { space: Space::Hash, by: Vec::new() };
+        rows * PROBE_ROW_NS
+            + self.bring(partial, Some(&shuffle), reader)
+            + self.bring(groups, Some(&Route::Broadcast), reader)
+    }
+
     /// From how many rows of `sent` a broadcast to `reader` costs twice as much as a shuffle of the side that would stay.
     pub fn rows_to_shuffle(&self, sent: &Node, staying: &Node, reader: &Distribution) -> f64 {
         let each =

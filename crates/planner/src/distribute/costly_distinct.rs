@@ -3,14 +3,13 @@
 //! A join repeats rows, and such an aggregate is how BI tools count each once. So each run first groups its rows by the
 //! groups and those columns. The other aggregates are added up from those finer groups.
 
-use arrow::datatypes::DataType;
 use berth_sql::functions::aggregate::distinct_numerics::is_of_distinct;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Expr;
 
 use super::distinct::is_distinct;
 use super::levels::Levels;
-use super::{Distributor, Placed};
+use super::{Distributor, Placed, is_exact};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op};
 
 /// Each takes several times what it does to group a row.
@@ -49,11 +48,6 @@ impl Distributor<'_> {
         let moved = || late.iter().flatten().chain(&distinct).map(|(_, value)| value);
         let is_digest =
             |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if DIGESTS.contains(&call.name())));
-        // Equal values of other types can be told apart, as 1.0 and 1.00 can.
-        let is_exact = |kind: &DataType| {
-            use DataType::*;
-            kind.is_integer() || matches!(kind, Boolean | Utf8View | Decimal128(..) | Date32 | Timestamp(..))
-        };
         let finer: ColSet = above.iter().chain(&aggregate.groups).copied().collect();
         if !moved().any(|value| is_of_distinct(value) || value.exists(is_digest).unwrap_or(false))
             || moved().any(Expr::is_volatile)

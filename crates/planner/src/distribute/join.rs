@@ -41,6 +41,15 @@ impl Distributor<'_> {
 
         let reduced = [0, 1].map(|side| self.reduced(&join, side, inputs[side].clone()));
         let exchanges = self.choose_exchanges(pairing, [reduced[0].volume(), reduced[1].volume()]);
+        if let Some((join, inputs)) = self.with_key_bitmaps(&join, &inputs, needed, exchanges.cost) {
+            let mut joined = self.join(join, inputs, needed);
+            let node = Rc::make_mut(&mut joined.tree);
+            node.estimate = estimate.estimate.clone();
+            if let Op::Join(join) = &mut node.op {
+                join.strategy = Some(JoinStrategy::Broadcast);
+            }
+            return joined;
+        }
         join.strategy = Some(exchanges.strategy);
         let mut arrived = [0, 1].map(|side| match &exchanges.routes[side] {
             Some(route) => self.send(reduced[side].clone(), route),

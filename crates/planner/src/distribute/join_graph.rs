@@ -87,7 +87,7 @@ impl Distributor<'_> {
 
         let mut relations: Vec<Placed> =
             graph.relations.iter().map(|tree| self.place(tree, &used, &[])).collect();
-        let mut order = self.best_order(&Problem::new(&relations, &classes, &graph.conditions));
+        let mut order = self.best_order(&Problem::new(&relations, &classes, &graph.conditions, &above));
         let mut late = Vec::new();
         let attached_count = graph.attached.len();
         for (join, other) in graph.attached.into_iter().rev() {
@@ -105,7 +105,7 @@ impl Distributor<'_> {
             }
         }
         if late.len() < attached_count {
-            order = self.best_order(&Problem::new(&relations, &classes, &graph.conditions));
+            order = self.best_order(&Problem::new(&relations, &classes, &graph.conditions, &above));
         }
         let needed_by = |late: &[(Join, Placed)]| {
             late.iter().flat_map(|(join, _)| join.uses()).chain(needed.iter().copied()).collect::<ColSet>()

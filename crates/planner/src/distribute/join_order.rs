@@ -25,7 +25,7 @@ use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::tree::distribution::Pairing;
 use crate::tree::estimate::{Estimate, KeyPair, Values, matches, selectivity};
-use crate::tree::{Col, Distribution};
+use crate::tree::{Col, ColSet, Distribution};
 
 /// Trying every division of every subset takes 3^n steps. More relations are first joined greedily.
 const SEARCHED_EXHAUSTIVELY_MAX: usize = 9;
@@ -37,6 +37,15 @@ pub struct Problem<'a> {
     relations: &'a [Placed],
     classes: Vec<Vec<Member>>,
     conditions: Vec<Condition>,
+    carried: Vec<Carried>,
+}
+
+/// A column, or one of a class. Rows have it from when one of its `sources` is joined until all its `readers` are.
+struct Carried {
+    sources: Set,
+    /// `None` if it is read above the joins.
+    readers: Option<Set>,
+    bytes: f64,
 }
 
 struct Condition {
@@ -69,7 +78,12 @@ pub enum JoinTree {
 }
 
 impl<'a> Problem<'a> {
-    pub fn new(relations: &'a [Placed], classes: &[Vec<Col>], conditions: &[Expr]) -> Problem<'a> {
+    pub fn new(
+        relations: &'a [Placed],
+        classes: &[Vec<Col>],
+        conditions: &[Expr],
+        needed: &ColSet,
+    ) -> Problem<'a> {
         let home = |column: Col| {
             relations
                 .iter()
@@ -97,11 +111,37 @@ impl<'a> Problem<'a> {
             let sides = sides.filter(|[left, right]| *left != 0 && *right != 0 && left & right == 0);
             Condition { set: set(condition), selectivity: selectivity(condition, &all), sides }
         };
+        let read = Vec::from_iter(conditions.iter().map(|it| (Col::used_by([it]), set(it))));
+        let carried = |equal: &[Col]| {
+            let sources = equal.iter().fold(0, |set, column| set | 1 << home(*column));
+            let readers = read.iter().filter(|(used, _)| equal.iter().any(|column| used.contains(column)));
+            let readers = readers.fold(sources, |all, (_, set)| all | set);
+            let is_needed = equal.iter().any(|column| needed.contains(column));
+            Carried {
+                sources,
+                readers: (!is_needed).then_some(readers),
+                bytes: member(&equal[0]).values.bytes,
+            }
+        };
+        let keys = ColSet::from_iter(classes.iter().flatten().copied());
+        let others =
+            relations.iter().flat_map(|relation| &relation.tree.output).filter(|it| !keys.contains(it));
         Problem {
             relations,
+            carried: classes
+                .iter()
+                .map(Vec::as_slice)
+                .chain(others.map(std::slice::from_ref))
+                .map(carried)
+                .collect(),
             classes: classes.iter().map(|class| class.iter().map(member).collect()).collect(),
             conditions: conditions.iter().map(condition).collect(),
         }
+    }
+
+    fn row_bytes(&self, set: Set) -> f64 {
+        let is_there = |it: &&Carried| it.sources & set != 0 && it.readers.is_none_or(|all| all & !set != 0);
+        self.carried.iter().filter(is_there).map(|column| column.bytes).sum::<f64>().max(1.0)
     }
 
     fn classes_between(&self, a: Set, b: Set) -> impl Iterator<Item = &Vec<Member>> {
@@ -224,9 +264,7 @@ impl Distributor<'_> {
         let volumes = [a.volume(), b.volume()];
         let exchanges = self
             .choose_exchanges(Pairing { kind: JoinType::Inner, keys: &keys, nulls_match: false }, volumes);
-        // Keys that have been joined on are mostly dropped.
-        let row_bytes =
-            (a.row_bytes + b.row_bytes - values.iter().map(|(left, _)| left.bytes).sum::<f64>()).max(1.0);
+        let row_bytes = problem.row_bytes(a.set | b.set);
         let tried = if conditions.is_empty() { rows } else { rows.max(candidates) };
         let work = self
             .costs

@@ -20,6 +20,7 @@
 //! distributions alone (`tree/distribution.rs`).
 
 mod aggregate;
+mod coarser;
 mod cost;
 mod costly_distinct;
 mod distinct;
@@ -30,6 +31,7 @@ mod join;
 mod join_filter;
 mod join_graph;
 mod join_order;
+mod key_bitmaps;
 mod large_buckets;
 mod levels;
 mod local_keys;
@@ -82,6 +84,7 @@ pub fn distribute(
     let costs = Costs { workers: options.workers.max(1) as f64 };
     let result = result.iter().copied().collect();
     let tree = &rewrite::rewritten(tree, &result, columns, options);
+    let tree = &coarser::from_finer(tree, columns, options);
     let mut distributor = Distributor { columns, options, costs, in_place: false, shared: HashMap::new() };
     distributor.result(tree, &result)
 }
@@ -387,6 +390,12 @@ fn needed_values(values: &[(Col, Expr)], needed: &ColSet) -> (Vec<(Col, Expr)>, 
     let values: Vec<_> = values.iter().filter(|(column, _)| needed.contains(column)).cloned().collect();
     let used = needed | &Col::used_by(values.iter().map(|value| &value.1));
     (values, used)
+}
+
+/// Whether equal values of this type cannot be told apart, as 1.0 and 1.00 can.
+fn is_exact(kind: &DataType) -> bool {
+    use DataType::*;
+    kind.is_integer() || matches!(kind, Boolean | Utf8View | Decimal128(..) | Date32 | Timestamp(..))
 }
 
 /// Which of `keys` to hash by: those that are `wanted` if they have enough values, else all.

@@ -26,6 +26,7 @@ use std::rc::Rc;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
+pub use self::totals::plain_call;
 use crate::Options;
 use crate::tree::{Col, ColSet, Columns, Node, Op, Tree};
 

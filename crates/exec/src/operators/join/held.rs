@@ -6,7 +6,7 @@ use arrow::array::{Array, AsArray, NullBufferBuilder, new_empty_array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema};
-use berth_columns::{Chunk, Coded, Column, Numbers, Offsets, Width};
+use berth_columns::{Chunk, Coded, Column, Numbers, Offsets, Width, bits, each_width};
 use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_types::{KeySet, column_bytes, text_hashes};
 use datafusion::error::Result;
@@ -16,6 +16,10 @@ use super::packing::whole;
 use crate::operators::compact_views;
 use crate::operators::dictionary::few_texts;
 use crate::quantum::pause;
+
+/// So that the marks stay in a core's cache, and a few rows never pay for many.
+const MARKS_MAX: usize = 512 << 10;
+const MARKS_FOR_EACH_ROW_MAX: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -68,6 +72,29 @@ impl Held {
         Some(all)
     }
 
+    /// The same, each once and ascending, if their range is small. To mark a byte takes a third as long as a bit.
+    fn different_numbers(&self, at: usize) -> Option<Vec<i64>> {
+        let parts = self.chunks.iter().map(|chunk| match &chunk.columns[at] {
+            Column::Numbers(numbers) if numbers.nulls.is_none() => Some(numbers),
+            _ => None,
+        });
+        let parts: Vec<&Numbers> = parts.collect::<Option<_>>()?;
+        let least = parts.iter().map(|part| part.least).min()?;
+        let span = parts.iter().map(|part| part.greatest.abs_diff(least)).max()?;
+        if span >= MARKS_MAX.min(MARKS_FOR_EACH_ROW_MAX * self.rows) as u64 {
+            return None;
+        }
+        let mut marks = vec![false; span as usize + 1];
+        for part in parts {
+            let (marks, step) = (&mut marks[..], part.base.wrapping_sub(least) as u64);
+            each_width!(&part.offsets, offsets => for offset in offsets {
+                marks[offset.wide().wrapping_add(step) as usize] = true;
+            });
+        }
+        let places = bits::positions(&bits::test(&marks, |is_marked| is_marked));
+        Some(places.into_iter().map(|place| least + i64::from(place)).collect())
+    }
+
     /// `None` unless the column is of a plain type, and has a value.
     pub fn key_set(&self, at: usize, kind: &DataType) -> Option<Arc<KeySet>> {
         let keys = match kind {
@@ -75,7 +102,9 @@ impl Held {
                 let parts = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.columns[at].to_arrow()));
                 KeySet::of_texts(parts.iter().flat_map(|part| text_hashes(part.as_string_view())))
             }
-            _ if is_whole(kind) => KeySet::of(&self.whole_numbers(at)?),
+            _ if is_whole(kind) => {
+                KeySet::of(&self.different_numbers(at).or_else(|| self.whole_numbers(at))?)
+            }
             _ => None,
         };
         keys.map(Arc::new)

@@ -43,6 +43,7 @@
 //!
 //! The output is in no particular order.
 
+mod bitmaps;
 mod columns;
 mod held;
 mod keys;
@@ -64,6 +65,7 @@ use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::split_conjunction;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use self::bitmaps::Bitmaps;
 use self::columns::{BUILD, BuildRows, Columns, PROBE};
 use self::held::{Held, compacted};
 use self::keys::Keys;
@@ -108,6 +110,7 @@ struct Side {
 struct Built {
     rows: BuildRows,
     table: JoinTable,
+    bitmaps: Option<Bitmaps>,
     /// For the probe side.
     runtime_filters: Vec<RuntimeFilter>,
     shares: Vec<Share>,
@@ -378,13 +381,14 @@ impl Join {
         let rows = rows.joined(input.schema(), keeps_forms).await?;
         let keys = keys.iter().map(|key| rows.columns[*key].clone()).collect();
         let mut shares = Vec::new();
-        let may_take = |bytes| {
+        let mut may_take = |bytes| {
             shares.extend(run.map(Run::share));
-            shares.first_mut().is_some_and(|share| share.fits(bytes).unwrap_or(false))
+            shares.last_mut().is_some_and(|share: &mut Share| share.fits(bytes).unwrap_or(false))
         };
-        let table = JoinTable::build(keys, rows.rows, self.nulls_match, may_take).await?;
+        let table = JoinTable::build(keys, rows.rows, self.nulls_match, &mut may_take).await?;
+        let bitmaps = self.condition.as_ref().and_then(|it| Bitmaps::new(it, &rows, &table, may_take));
         let rows = BuildRows { rows, keeps_forms };
-        Ok(Some(Built { rows, table, runtime_filters: Vec::new(), shares }))
+        Ok(Some(Built { rows, table, bitmaps, runtime_filters: Vec::new(), shares }))
     }
 
     /// For each key of a plain type, a filter that passes the `build` side's values, if memory allows.

@@ -82,7 +82,8 @@ impl<'a> Prober<'a> {
         let is_preserved = join.sides[PROBE].preserves.is_some();
         let is_only_part = in_parts.as_ref().is_none_or(|(marks, is_last)| marks.is_empty() && *is_last);
         let any_match_will_do = !join.emits_pairs && is_preserved && join.condition.is_none();
-        let looks_up = is_only_part && self.built.table.can_look_up(any_match_will_do);
+        let looks_up =
+            is_only_part && (self.built.bitmaps.is_some() || self.built.table.can_look_up(any_match_will_do));
         while let Some(rows) = input.try_next().await? {
             if looks_up {
                 give(output, self.look_up(&rows)?).await;
@@ -151,8 +152,12 @@ impl<'a> Prober<'a> {
             return self.without_build(rows, &bits::all(true, rows.rows));
         }
         let (join, mut partners) = (self.join, self.links(rows)?);
+        if let Some(bitmaps) = &self.built.bitmaps {
+            partners = bitmaps.follow(partners, rows);
+        }
+        let must_test = join.condition.is_some() && self.built.bitmaps.is_none();
         let mut matched = bits::test(&partners, |link| link != 0);
-        if join.condition.is_none() && join.needs_match() && self.needs_no_partners() {
+        if !must_test && join.needs_match() && self.needs_no_partners() {
             return self.without_build(rows, &matched);
         }
         simd!(for link in &mut partners {
@@ -162,7 +167,7 @@ impl<'a> Prober<'a> {
             let probe = bits::positions(matched);
             [probe.iter().map(|row| partners[*row as usize]).collect(), probe]
         };
-        if join.condition.is_some() {
+        if must_test {
             let mut passes = vec![false; rows.rows];
             mark(&mut passes, &self.passing(rows, pairs_of(&matched))?[PROBE]);
             matched = bits::test(&passes, |passes| passes);
@@ -170,6 +175,12 @@ impl<'a> Prober<'a> {
         let count = matched.count_set_bits();
         let keeps_all = count == rows.rows || join.sides[PROBE].preserves.is_some();
         if join.emits_pairs && !keeps_all {
+            if self.has_match.is_empty() && 2 * count > rows.rows {
+                let partners = UInt32Array::new(partners.into(), Some(matched.clone().into()));
+                let build = Some((&self.built.rows, partners));
+                let all = Picks { count: rows.rows, build, probe: Some((rows, None)), marks: &[] };
+                return Ok(join.output.gather(&all)?.filter(&matched)?);
+            }
             let pairs = pairs_of(&matched);
             mark(&mut self.has_match, &pairs[BUILD]);
             return (count > 0).then(|| join.output.gather(&self.picks(rows, pairs))).transpose();

@@ -8,6 +8,7 @@ use std::ops::Bound;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
+use berth_sql::functions::number::bits::SHIFT_RIGHT;
 use berth_sql::rules::compares;
 use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Spread, Value};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -146,6 +147,12 @@ impl Estimate {
             Expr::ScalarFunction(call) if let ("timezone", [_, time]) = (call.name(), &call.args[..]) => {
                 self.value(time)
             }
+            Expr::ScalarFunction(call)
+                if call.name() == SHIFT_RIGHT.name
+                    && let Some(bits @ 0.0..32.0) = call.args[1].as_literal().and_then(filter::number) =>
+            {
+                Values { range: None, origin: None, ..self.value(&call.args[0]).in_steps(bits.exp2()) }
+            }
             Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
                 let otherwise = case.else_expr.as_ref().map_or(1.0, |value| self.value(value).distinct);
                 Values::unknown(case.when_then_expr.len() as f64 + otherwise)
@@ -256,7 +263,10 @@ impl Estimate {
         let values = |(column, position): &(Col, usize)| {
             let kind = state.table.columns[*position].kind;
             let stats = state.columns.get(*position).cloned().unwrap_or_default();
-            let mut distinct = if stats.distinct == 0 { all } else { (stats.distinct as f64).min(all) };
+            // The rows include those that an update has replaced, and a join to a key must not seem to multiply.
+            let is_key = state.table.primary_key == [*position];
+            let mut distinct =
+                if stats.distinct == 0 || is_key { all } else { (stats.distinct as f64).min(all) };
             if let (Layout::Bucketed { key, buckets }, BucketSet::Only(read)) =
                 (&state.table.layout, &scan.buckets)
                 && *key == [*position]
