@@ -24,8 +24,8 @@ use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
 /// Fewer are broadcast as they are in a few milliseconds. Their keys then also filter the scan of the facts.
 const ROWS_MIN: f64 = 150_000.0;
-/// Every worker holds them all.
-const BITMAPS_MAX: f64 = 500_000.0;
+/// Every worker holds them all, in about 100 bytes each. If they spilled, so would the facts.
+const BITMAPS_MAX: f64 = 200_000.0;
 /// A fact is tested against the bitmap of each combination of labels.
 const LABELS_MAX: f64 = 8.0;
 /// Facts that move also lose their stored forms and their summary, which no cost counts.
