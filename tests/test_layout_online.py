@@ -153,6 +153,23 @@ def test_ddl_beside_it_is_kept(db, connect):
         db.execute("DROP TABLE t")
 
 
+def test_policies_hide_no_row_from_it_and_snapshots_keep_theirs(db, connect):
+    user, snapshot = next(NAMES), next(NAMES)
+    db.execute(f"CREATE USER {user} PASSWORD 'p'")
+    owner = connect(user=user, password="p")
+    numbers(owner)
+    with held_up(connect, "ALTER TABLE t SET (buckets = 7)"):
+        db.execute("""ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t FORCE ROW LEVEL SECURITY;
+                      CREATE POLICY ones ON t USING (n = 1); DELETE FROM t WHERE id = 1""")
+        db.execute(f"CREATE SNAPSHOT {snapshot}")
+        db.execute("DELETE FROM t WHERE id = 2")
+    owner.execute("ALTER TABLE t SET (buckets = 3)")
+    assert (options(db)["buckets"], len(rows(db)), len(rows(owner))) == ("3", 98, 9)
+    db.execute(f"SET berth.as_of = '{snapshot}'")
+    assert len(rows(db)) == 99
+    connect().execute(f"DROP SNAPSHOT {snapshot}")
+
+
 def test_it_outlasts_the_default_timeout_and_a_cancel_leaves_nothing(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(coordinator="query-history=false"))
     with cluster.connect() as db:

@@ -10,7 +10,7 @@ use berth_storage::{Difference, Excerpt, Store};
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::Replicas;
 
@@ -19,18 +19,27 @@ const PAGE_BYTES: usize = 4 << 20;
 const READOUTS_MAX: usize = 64;
 /// While it compares the heads, it answers with an empty page this often.
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(2);
+/// A comparison that takes longer has a core and tens of megabytes, so only a few such go on at once.
+const BRIEF_COMPARISON_MAX: Duration = Duration::from_millis(100);
+const LONG_COMPARISONS_MAX: usize = 2;
+const TURN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 enum Request {
     Page(oneshot::Sender<Result<Page>>),
     Renew,
 }
 
-#[derive(Default)]
-struct Readouts(Mutex<FxHashMap<ReadoutId, mpsc::Sender<Request>>>);
+struct Readouts {
+    open: Mutex<FxHashMap<ReadoutId, mpsc::Sender<Request>>>,
+    long_comparisons: Semaphore,
+}
 
 impl Replicas {
     pub(crate) fn route_readouts(self: &Arc<Self>, router: &mut Router) {
-        let all = Arc::new(Readouts::default());
+        let all = Arc::new(Readouts {
+            open: Mutex::default(),
+            long_comparisons: Semaphore::new(LONG_COMPARISONS_MAX),
+        });
         let (this, readouts) = (self.clone(), all.clone());
         router.on(move |call: BeginReadout| {
             let id = call.id;
@@ -49,21 +58,21 @@ impl Replicas {
 
 impl Readouts {
     fn begin(self: &Arc<Self>, store: Arc<Store>, call: BeginReadout) -> Result<()> {
-        let (mut open, (requests, received)) = (self.0.lock(), mpsc::channel());
+        let (mut open, (requests, received)) = (self.open.lock(), mpsc::channel());
         if open.len() >= READOUTS_MAX {
             return Err(Code::Busy.error("too many buckets are being read out"));
         }
         open.insert(call.id, requests);
         let this = self.clone();
         tokio::task::spawn_blocking(move || {
-            serve(&store, &call, received);
-            this.0.lock().remove(&call.id);
+            serve(&store, &call, received, &this.long_comparisons);
+            this.open.lock().remove(&call.id);
         });
         Ok(())
     }
 
     fn send(&self, id: ReadoutId, request: Request) {
-        if let Some(requests) = self.0.lock().get(&id) {
+        if let Some(requests) = self.open.lock().get(&id) {
             _ = requests.send(request);
         }
     }
@@ -76,12 +85,12 @@ impl Readouts {
 }
 
 /// Blocks until the last page, an error, or the end of the lease.
-fn serve(store: &Store, call: &BeginReadout, requests: mpsc::Receiver<Request>) {
+fn serve(store: &Store, call: &BeginReadout, requests: mpsc::Receiver<Request>, turns: &Semaphore) {
     let mut replies = std::iter::from_fn(|| requests.recv_timeout(LEASE).ok()).filter_map(|it| match it {
         Request::Page(reply) => Some(reply),
         Request::Renew => None,
     });
-    let Difference { removed, markers, added } = match compare(store, call, &mut replies) {
+    let Difference { removed, markers, added } = match compare(store, call, &mut replies, turns) {
         Ok(difference) => difference,
         Err(error) => return drop(replies.next().map(|reply| reply.send(Err(error)))),
     };
@@ -108,17 +117,21 @@ fn compare(
     store: &Store,
     BeginReadout { key, since, head, row_columns, marker_columns, .. }: &BeginReadout,
     replies: &mut impl Iterator<Item = oneshot::Sender<Result<Page>>>,
+    turns: &Semaphore,
 ) -> Result<Difference> {
     let lacking = |_| Code::Unavailable.error("it lacks the bucket at this version");
     let both = store.read(key.table, &[(key.bucket, *since), (key.bucket, *head)]).map_err(lacking)?;
-    let mut answered_at = Instant::now();
-    store.difference([&both[0], &both[1]], row_columns, marker_columns, &mut || {
+    let (began, mut answered_at, mut turn) = (Instant::now(), Instant::now(), None);
+    store.difference([&both[0], &both[1]], row_columns, marker_columns, &mut || loop {
         if answered_at.elapsed() > SIGN_OF_LIFE_EVERY {
             let sent = replies.next().and_then(|reply| reply.send(Ok(Page::default())).ok());
             sent.ok_or_else(|| Code::Unavailable.error("nobody has asked for the readout lately"))?;
             answered_at = Instant::now();
         }
-        Ok(())
+        if turn.is_some() || began.elapsed() < BRIEF_COMPARISON_MAX {
+            return Ok(());
+        }
+        turn = turns.try_acquire().inspect_err(|_| std::thread::sleep(TURN_POLL_INTERVAL)).ok();
     })
 }
 
