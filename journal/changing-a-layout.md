@@ -62,3 +62,4 @@ The last two were also true of `TRUNCATE`.
 ## What making it online needs
 
 The swap and the fencing of old writers stay. `rewrite.rs` would copy at a pinned version without the lock, replay the commits since, and take the lock only for the last of them.
+Replaying was a wrong guess: [online-layouts.md](online-layouts.md) has what was built, and changes a group together.
