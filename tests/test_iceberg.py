@@ -70,6 +70,8 @@ def add_file(table, like, sequence, content, **fields):
     manifest, (schema, _, metadata), entry = find(manifests, like)
     data, path = entry["data_file"], local(table.location()) / f"data/{uuid.uuid4()}"
     content = content(data["file_path"])
+    if "partition" in fields:
+        schema = json.loads(json.dumps(schema).replace('"logicalType": "date"', '"doc": ""'))
     if isinstance(content, bytes):
         path.write_bytes(content)
         fields["referenced_data_file"] = data["file_path"]
@@ -167,6 +169,20 @@ def test_deletes_by_value_apply_to_earlier_rows_of_their_partition(db, create):
     table.update_schema().delete_column("key").commit()
     add_file(table, "part=a", 2, lambda _: with_ids({"key": [7, None]}, 2), kind=VALUES, equality_ids=[2])
     assert read(db, table) == [(3, "a"), (4, "b"), (5, "a")]
+
+
+def test_a_day_is_one_partition_whether_it_is_written_as_a_date_or_as_a_number(db, create):
+    table = create(pa.table({"n": [1, 2], "day": [datetime.date(1970, 1, 8)] * 2}), "day")
+    add_file(table, "day=", 2, lambda _: with_ids({"n": [1]}, 1), kind=VALUES, equality_ids=[1], partition={"day": 7})
+    assert read(db, table, "n") == [(2,)]
+
+
+def test_an_instant_does_not_move_with_the_zone_of_the_session(db, create):
+    at = datetime.datetime(2026, 1, 2, tzinfo=datetime.UTC)
+    table = create(pa.table({"at": [at]}))
+    add_file(table, ".parquet", 1, lambda _: with_ids({"at": [at.replace(tzinfo=None)]}, 1), kind=0)
+    db.execute("SET TIME ZONE 'Asia/Tokyo'")
+    assert read(db, table) == [(at,), (at,)]
 
 
 def test_a_deletion_vector_is_applied_and_checked(db, create):

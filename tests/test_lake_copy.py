@@ -130,6 +130,11 @@ def test_a_load_resumes_after_its_last_committed_part(db, tmp_path):
     text(tmp_path / "0003.parquet", mended)
     assert [db.execute(load).rowcount for _ in range(2)] == [200, 0]
     assert ask(db, TOTAL + "t") == expected
+    db.execute("ALTER TABLE t RENAME TO moved")
+    assert "empty or has gone" in failure(db, load.replace("COPY t", "COPY moved"))
+    db.execute("CREATE TABLE t (n BIGINT, word TEXT)")
+    assert "empty or has gone" in failure(db, load)
+    db.execute("DROP TABLE t; ALTER TABLE moved RENAME TO t")
     text(tmp_path / "0001.parquet", mended)
     assert "0001.parquet has changed since it was loaded" in failure(db, load)
     (tmp_path / "0001.parquet").rename(tmp_path / "merged.parquet")
@@ -180,10 +185,10 @@ def test_an_export_keeps_its_order_in_the_names_of_its_files(db, tmp_path, endin
     assert [n for file in files for n in pq.read_table(file)["n"].to_pylist()] == list(expected)
 
 
-def test_hedges_and_a_throttling_store_double_no_row(cluster, db, place):
+def test_hedges_and_a_failing_store_double_no_row(cluster, db, place):
     folder, address = place
     expected, turns = numbered(folder / "in", 6, 100_000), itertools.count()
-    cluster.proxy.fault = lambda *_: None if next(turns) % 5 else "throttle"
+    cluster.proxy.fault = lambda *_: {0: "throttle", 3: "cut"}.get(next(turns) % 7)
     db.execute("SET berth.hedging = always; SET berth.width = widest; CREATE TABLE t (n BIGINT, word TEXT)")
     db.execute(f"COPY t FROM '{address}/in' (FORMAT parquet)")
     db.execute(f"COPY t TO '{address}/out' (FORMAT parquet)")

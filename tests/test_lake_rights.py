@@ -65,6 +65,22 @@ def test_a_role_reaches_only_the_places_that_it_was_granted(cluster, db, ann, tm
     assert ask(ann, query) == "42501"
 
 
+def test_an_export_has_only_the_rows_and_columns_that_its_role_may_read(cluster, db, tmp_path):
+    db.execute(f"""CREATE USER bob PASSWORD 'secret'; GRANT ALL ON PLACE '{tmp_path}' TO bob;
+        CREATE TABLE wages AS SELECT n, n * 10 AS wage FROM generate_series(1, 9) g(n)""")
+    with cluster.connect(user="bob", password="secret") as bob:
+        some = f"COPY wages (n) TO '{tmp_path}/out' (FORMAT parquet)"
+        assert ask(bob, some) == "42501"
+        db.execute("""GRANT SELECT (n) ON wages TO bob; ALTER TABLE wages ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY few ON wages USING (n < 3) WITH CHECK (n > 9)""")
+        assert (ask(bob, some.replace(" (n)", "")), ask(bob, some)) == ("42501", None)
+        assert ask(bob, f"SELECT * FROM read_parquet('{tmp_path}/out') ORDER BY 1") == [(1,), (2,)]
+        assert ask(bob, some.replace(" TO ", " FROM ")) == "42501"
+        db.execute("GRANT INSERT ON wages TO bob")
+        failure(bob, some.replace(" TO ", " FROM "))
+    assert ask(db, "SELECT count(*) FROM wages") == [(9,)]
+
+
 def test_a_reader_of_the_users_file_reaches_no_place(cluster, tmp_path):
     with psycopg.connect(cluster.coordinators[0].reader_url, autocommit=True) as reader:
         assert refusals(reader, *reads(text(tmp_path / "a.csv", "a\n")), export(tmp_path / "out")) == {True}

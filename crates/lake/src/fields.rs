@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, NullArray, StructArray, make_array};
+use arrow::compute::cast;
 use arrow::datatypes::{self, DataType};
 use berth_sql::values::column_for;
-use berth_types::{Code, Column, ColumnType, JSONB, Result, Textual};
+use berth_types::{Code, Column, ColumnType, JSONB, Result, Textual, UTC};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -168,6 +169,10 @@ impl Kind {
             ))
         };
         match (self, values.data_type()) {
+            // An adopted file need not say that its times are instants.
+            (Kind::Primitive(name), DataType::Timestamp(unit, None)) if name.starts_with("timestamptz") => {
+                Ok(cast(values, &DataType::Timestamp(*unit, Some(UTC.into())))?)
+            }
             (Kind::Primitive(_), _) => Ok(values.clone()),
             (Kind::Struct { fields }, DataType::Struct(own)) => {
                 let part = |(today, position): (&Field, Option<usize>)| {

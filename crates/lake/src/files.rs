@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use berth_sql::literals::Zone;
 use berth_sql::suffix::NAME_SUFFIX;
 use berth_types::{
     Code, Column, ColumnRange, ColumnType, DealtFiles, FileCall, FileFormat, FileTable, Result,
 };
+use tokio::sync::Semaphore;
 
 use crate::deal;
 use crate::file::{File, Reach};
@@ -25,6 +27,9 @@ use crate::threads::apart;
 const PACKED_VALUE_BYTES: u64 = 3;
 const TEXT_VALUE_BYTES: u64 = 8;
 const FILES_OF_PART_MAX: usize = 10_000;
+/// Each has threads and footers, which no quota is charged for.
+static LISTINGS: Semaphore = Semaphore::const_new(16);
+const LISTING_WAIT_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Files {
@@ -79,7 +84,13 @@ impl Files {
     }
 
     async fn new(reading: Reading) -> Result<Files> {
-        apart(move |io| Files::listed(&io.reach(&reading.place), reading)).await
+        let busy = |_| Code::Busy.error("too many statements are listing files: try again");
+        let turn = tokio::time::timeout(LISTING_WAIT_MAX, LISTINGS.acquire()).await.map_err(busy)?;
+        apart(move |io| {
+            let _turn = turn;
+            Files::listed(&io.reach(&reading.place), reading)
+        })
+        .await
     }
 
     fn listed(reach: &Reach, mut reading: Reading) -> Result<Files> {

@@ -95,7 +95,7 @@ pub fn survey(reach: &Reach, reading: &Reading, files: &[File], declared: &[Colu
     let in_files = union.columns.len();
     for file in files {
         let kind = |value: Option<String>| {
-            value.filter(|it| !it.is_empty()).map_or(Seen::Nulls, |it| Seen::Text(Kind::of(&it)))
+            value.filter(|it| !it.is_empty()).map_or(Seen::Nulls, |it| Seen::Text(kind_of_folder(&it)))
         };
         let values = folders::values(&file.address).into_iter().filter(|(name, _)| !options.ignores(name));
         union
@@ -107,6 +107,14 @@ pub fn survey(reach: &Reach, reading: &Reading, files: &[File], declared: &[Colu
         .finish(reading.format)
         .map_err(|error| Code::UndefinedColumn.error(error.to_string()).at(&reading.place.address))?;
     Ok(Survey { columns, guessed, of_folders, rows })
+}
+
+/// `version=1.10` is no number.
+fn kind_of_folder(value: &str) -> Kind {
+    match Kind::of(value) {
+        Kind::Double if value.parse::<f64>().is_ok_and(|number| format!("{number:?}") != value) => Kind::Text,
+        kind => kind,
+    }
 }
 
 fn look_at(

@@ -481,8 +481,9 @@ impl QueryExecution {
             let cpu_us = attempt.usage.cpu_us.saturating_sub(attempt.usage.streams_us) as f64;
             *observed_us += (cpu_us - FIXED_INSIDE_US).max(cpu_us / 4.0);
             partials[attempt.fragment.index()] += attempt.usage.partials;
-            // Hits and misses say nothing of a processor's speed.
-            if attempt.skew_splits == 0 && attempt.usage.partials.hits == 0 {
+            // Hits and misses say nothing of a processor's speed, and nor do files, whose rows are only guessed.
+            let reads_files = self.graph().fragment(attempt.fragment).program.file_scans().next().is_some();
+            if !reads_files && attempt.skew_splits == 0 && attempt.usage.partials.hits == 0 {
                 let sample =
                     SpeedSample { worker: attempt.worker, cost_us: attempt.cost_us, cpu_us: cpu_us as u64 };
                 samples[attempt.fragment.index()].push(sample);

@@ -12,7 +12,7 @@ use berth_catalog::{Label, Privileges};
 use berth_coordinator::StatementFiles;
 use berth_lake::{BadRows, File, Files, REJECTS};
 use berth_planner::Type;
-use berth_types::{Code, Column, Error, FileCall, Name, Result, Table};
+use berth_types::{Code, Column, Error, FileCall, FileFormat, Name, Result, Table};
 
 use super::{Outcome, Parameters, Session};
 use crate::interrupt::Interrupt;
@@ -184,10 +184,13 @@ impl Session {
                 Code::WrongObjectType.error(format!("{ledger} was not made by RESUME: name a new table"))
             );
         }
+        let (name, own_place, snapshot) = (&loading.table.name, loading.place(), self.snapshot().await?);
+        let is_empty = snapshot.table(loading.table.id).is_some_and(|state| state.rows == 0);
         let sql = format!(
-            "SELECT file, version, place FROM {} WHERE table_name = {}",
+            "SELECT table_name, file, version, place FROM {} WHERE table_name = {} OR place = {}",
             quote_table(ledger),
-            literal(&loading.table.name)
+            literal(name),
+            literal(own_place)
         );
         self.transaction.listed_writes.lead = None;
         let outcome = self.run_own(&sql, &Parameters::default(), loading.interrupt).await;
@@ -196,12 +199,22 @@ impl Session {
         let mut left: HashMap<&str, &File> = files.files().map(|file| (&*file.address, file)).collect();
         while let Some(batch) = rows.next(u64::MAX).await? {
             for row in 0..batch.num_rows() {
-                let [address, version, place] =
-                    [0, 1, 2].map(|at| batch.column(at).as_string_view_opt().map_or("", |it| it.value(row)));
-                // If files were merged meanwhile, the new ones have rows that are loaded.
+                let [listed, address, version, place] = [0, 1, 2, 3]
+                    .map(|at| batch.column(at).as_string_view_opt().map_or("", |it| it.value(row)));
+                if !snapshot.tables.contains_key(listed) || listed == name && is_empty {
+                    return Err(Code::InvalidStatement.error(format!(
+                        "{ledger} lists files as loaded into {listed}, which is empty or has gone: update their table_name \
+                         if it was renamed, or delete them to load again"
+                    )));
+                }
+                if listed != name {
+                    continue;
+                }
+                // If files were merged meanwhile, the new ones have rows that are loaded. Each snapshot has its own place.
+                let is_of_load = place == own_place || loading.load.from.format == FileFormat::Iceberg;
                 let fate = match left.remove(address) {
                     Some(file) if version_of(file) != version => "changed",
-                    None if place == loading.load.from.place => "vanished",
+                    None if is_of_load => "vanished",
                     _ => continue,
                 };
                 return Err(Code::FileError
@@ -213,8 +226,8 @@ impl Session {
 
     async fn commit_part(&mut self, part: &Files, ledger: &Name, loading: &Loading<'_>) -> Result<()> {
         let row = |file: &File| {
-            let values = [&loading.table.name, &file.address, &version_of(file), &loading.load.from.place];
-            format!("({})", values.map(|it| literal(it)).join(", "))
+            let values = [&loading.table.name, &file.address, &version_of(file), loading.place()];
+            format!("({})", values.map(literal).join(", "))
         };
         let rows = Vec::from_iter(part.files().map(row)).join(", ");
         let sql =
@@ -228,6 +241,13 @@ impl Session {
         self.transaction.reads.clear();
         self.transaction.seen.clear();
         Ok(())
+    }
+}
+
+impl Loading<'_> {
+    /// As a ledger has it.
+    fn place(&self) -> &str {
+        self.load.from.place.trim_end_matches('/')
     }
 }
 

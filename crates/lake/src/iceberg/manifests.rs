@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StructArray};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use arrow_avro::reader::{ReaderBuilder, read_header_info};
 use arrow_avro::schema::AvroSchema;
 use berth_types::Result;
@@ -46,6 +48,9 @@ pub struct Entry {
     /// Its values, as text.
     #[serde(skip)]
     pub partition: Vec<Option<String>>,
+    /// The same, as all writers agree on them: some give a day as a date, and others as a number.
+    #[serde(skip)]
+    pub partition_key: Vec<Option<String>>,
 }
 
 #[derive(Deserialize)]
@@ -90,7 +95,15 @@ impl Manifest {
                     .as_struct_opt()
             };
             for values in partition().map_or(&[][..], StructArray::columns) {
-                for (entry, json) in entries.iter_mut().zip(as_json(values)?.as_string::<i64>()) {
+                let plain = match values.data_type() {
+                    kind if kind.is_temporal() => cast(values, &DataType::Int64)?,
+                    DataType::Float32 => cast(values, &DataType::Float64)?,
+                    _ => values.clone(),
+                };
+                let (values, keys) = (as_json(values)?, as_json(&plain)?);
+                let both = values.as_string::<i64>().iter().zip(keys.as_string::<i64>());
+                for (entry, (json, key)) in entries.iter_mut().zip(both) {
+                    entry.partition_key.push(key.map(str::to_owned));
                     entry.partition.push(json.map(unquoted).transpose()?);
                 }
             }

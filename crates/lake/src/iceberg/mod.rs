@@ -58,7 +58,7 @@ pub fn snapshot(reach: &Reach) -> Result<Snapshot> {
         let scope = match entry.file.referenced_data_file {
             Some(path) if !by_values => Scope::File(path),
             _ if by_values && table.is_unpartitioned(entry.spec) => Scope::Table,
-            _ => Scope::Partition(entry.spec, entry.partition),
+            _ => Scope::Partition(entry.spec, entry.partition_key),
         };
         by_scope
             .entry(scope)
@@ -68,8 +68,11 @@ pub fn snapshot(reach: &Reach) -> Result<Snapshot> {
     let mut pairs = 0;
     let piece = |entry: Entry| {
         let (file, path) = (file_of(reach, &table, &entry)?, entry.file.file_path.clone());
-        let scopes =
-            [Scope::Table, Scope::Partition(entry.spec, entry.partition.clone()), Scope::File(path.clone())];
+        let scopes = [
+            Scope::Table,
+            Scope::Partition(entry.spec, entry.partition_key.clone()),
+            Scope::File(path.clone()),
+        ];
         let in_scope = scopes.iter().filter_map(|scope| by_scope.get(scope)).flatten();
         let deletes =
             Vec::from_iter(in_scope.filter(|(end, _)| entry.sequence < *end).map(|(_, it)| it.clone()));

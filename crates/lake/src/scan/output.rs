@@ -99,7 +99,8 @@ impl<'a> Output<'a> {
     fn give_rows(&mut self, raw: &Raw, rows: Range<usize>) -> Result<()> {
         match self.converted(raw, rows.clone()) {
             _ if rows.is_empty() => Ok(()),
-            Ok(_) if self.reading.bad_rows == BadRows::Give => Ok(()),
+            // So that its consumer still sets the pace.
+            Ok(_) if self.reading.bad_rows == BadRows::Give => self.consumer.take(batch(Vec::new(), 0)?),
             Ok(values) => {
                 let with_defaults = Vec::from_iter(
                     self.needed.iter().filter(|it| self.reading.columns[**it].default.is_some()),
