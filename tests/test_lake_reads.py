@@ -209,6 +209,14 @@ def test_a_file_that_changes_or_vanishes_under_a_query_is_an_error(db, place, fa
     assert error.startswith(expected) and "0059.parquet" in error and fate in error
 
 
+def test_the_markers_of_empty_folders_are_no_files(cluster, db):
+    """This server cannot keep a key's last slash, which Berth's S3 library drops anyway."""
+    expected = numbered(cluster.store.path("marked/year=2025"), 1, 3)
+    for marker in ("year=2026", "rate=1.5", "old", "v1.0_$folder$"):
+        text(cluster.store.path("marked") / marker, "")
+    assert ask(db, f"SELECT count(*), sum(n) FROM read_parquet('{cluster.store.url('marked')}')") == expected
+
+
 def test_a_long_listing_is_read_whole_through_throttling_and_cuts(cluster, db, proxy):
     expected, turns = numbered(cluster.store.path("many"), 1100, 3), itertools.count()
     proxy.fault = lambda *_: {0: "throttle", 1: "cut"}.get(next(turns) % 23)

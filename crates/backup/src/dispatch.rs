@@ -21,6 +21,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 const CALL_TIME_MAX: Duration = Duration::from_secs(600);
 /// Time for a worker to restart and catch up.
 const STUCK_MAX: Duration = Duration::from_secs(30);
+/// S3 takes minutes to spread a busy prefix over more of its servers.
+const THROTTLED_MAX: Duration = Duration::from_secs(600);
 /// After this, a voter that has nothing else to do takes the bucket too.
 const CLAIM_FOR: Duration = Duration::from_secs(15);
 const REST: Duration = Duration::from_millis(500);
@@ -102,7 +104,10 @@ impl Dispatch<'_> {
                 look_at = Instant::now() + REST;
             }
             let is_done = state.tasks.values().all(|task| task.votes() >= state.needed);
-            let is_stuck = state.progressed_at.elapsed() > STUCK_MAX;
+            let is_throttled =
+                state.last_failure.as_ref().is_some_and(|it| it.message.contains("<Code>SlowDown</Code>"));
+            let is_stuck =
+                state.progressed_at.elapsed() > if is_throttled { THROTTLED_MAX } else { STUCK_MAX };
             for (worker, buckets) in state.claims(!is_done && !is_stuck) {
                 let message = call(Addressee { cluster: snapshot.cluster, worker }, &buckets);
                 calls.push(self.ask(snapshot.workers[worker.index()].clone(), worker, buckets, message));

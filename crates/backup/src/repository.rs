@@ -149,7 +149,10 @@ impl Repository {
 
     /// It appears whole and durable, or not at all.
     pub async fn put(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
-        self.store.put(&path.into(), bytes.into()).await.map(drop).map_err(|error| self.failure(path, error))
+        self.store.put(&path.into(), bytes.into()).await.map(drop).map_err(|error| match error {
+            object_store::Error::NotFound { .. } => self.no_bucket(),
+            error => self.failure(path, error),
+        })
     }
 
     /// One that is missing is no error.
@@ -176,10 +179,17 @@ impl Repository {
         Code::DataCorrupted.error(format!("{}/{path} is damaged: {cause}", self.address))
     }
 
+    fn no_bucket(&self) -> Error {
+        Code::InvalidSetting
+            .error(format!("cannot use {} for backups: its bucket does not exist", self.address))
+    }
+
     /// Only [`Code::Unavailable`] is worth another try.
     pub fn failure(&self, path: &str, error: object_store::Error) -> Error {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        let text = error.to_string();
         let code = match error {
+            _ if text.contains("<Code>NoSuchBucket</Code>") => return self.no_bucket(),
             NotFound { .. } => {
                 return Code::DataCorrupted.error(format!("{}/{path} is missing", self.address));
             }
@@ -187,7 +197,6 @@ impl Repository {
             _ => Code::Unavailable,
         };
         // After its message, S3 quotes the key and the token that it was sent, and a refusal is logged.
-        let text = error.to_string();
         let cause = text.split_inclusive("</Message>").next().unwrap_or_default();
         code.error(format!("cannot use {}/{path}: {cause}", self.address))
     }

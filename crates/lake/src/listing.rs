@@ -135,9 +135,16 @@ fn in_s3(reach: &Reach, root: &str, glob: &Glob, refuses_tables: bool) -> Result
         objects.iter().filter(|_| refuses_tables).map(|object| object.location.as_ref()),
     )?;
     // S3's console marks a folder by an empty object, whose last slash the library drops. Hadoop adds a word instead.
+    // One with nothing below it can be told only by its name.
     let above = objects.iter().flat_map(|object| Path::new(object.location.as_ref()).ancestors().skip(1));
     let folders: HashSet<&Path> = above.chain([Path::new(prefix.as_ref())]).collect();
-    let is_marker = |key: &str| folders.contains(Path::new(key)) || key.ends_with("_$folder$");
+    let is_marker = |key: &str| {
+        let name = key.rsplit('/').next().unwrap_or(key);
+        folders.contains(Path::new(key))
+            || name.ends_with("_$folder$")
+            || name.contains('=')
+            || !name.contains('.')
+    };
     let mut files = Vec::new();
     for object in objects.iter().filter(|object| object.size > 0 || !is_marker(object.location.as_ref())) {
         let mut matched = glob.from(0);

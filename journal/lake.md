@@ -1,0 +1,47 @@
+# The lake
+
+[The lake](../docs/lake.md) says what it does. This is why.
+
+## Files are partitions
+
+The coordinator lists the files and reads their footers before it binds, since the binder needs their columns and may not wait. It deals pieces of them to the 2,400 partitions of a
+hash shuffle. The supervisor already sees to it that each partition counts once, whatever is retried or hedged, so files needed no scheduler and no new argument for why no row is doubled.
+
+Each piece carries its file's size and version, and every read checks them. A retry therefore reads the same bytes, or fails.
+
+The readers are those of `berth load`, which block. Each runs on a thread of its own, and makes a batch only when its driver asks, so a scan of files takes its turn like any other.
+
+## Loading
+
+A write on workers spills its rows before it commits, so a load goes in parts, each an `INSERT ... SELECT` of one transaction.
+
+`RESUME` lists the loaded files in an ordinary table, in each part's commit. A label for each part would have needed no table, but only the last 10,000 are kept, and one new file would move every part's ends.
+
+Bad rows are found by a second pass. A side channel from the first would have needed its own way to count each row once under retries.
+
+## Exporting
+
+Each attempt writes under a hidden name of its own, and the coordinator names the files of those that counted. On S3 that is a copy. Uploads that only the coordinator completes would save it,
+but a folder would then need a second way.
+
+pyarrow and DuckDB do not look for `_SUCCESS`. So an unfinished export holds a file that is named like Parquet and is none, on which both fail.
+
+## Rights
+
+PostgreSQL's `pg_read_server_files` gives every file, which here would include backups and so every table. A grant names a place instead. Workers check a path again after they have followed its links.
+
+## Iceberg
+
+| Library | New crates | Crates in use whose features it changes |
+|---|---|---|
+| `iceberg` 0.11 | About 76, with a second Arrow | 5 |
+| `apache-avro` | 17 | 3 |
+| `arrow-avro` | 4 | 0 |
+
+We took `arrow-avro` for manifests and `roaring` for deletion vectors. Which deletes apply to which file is our code. pyiceberg writes the tests' tables, but no files of deletes: those are built from
+the specification, and pyiceberg checks only the position deletes. `arrow-avro` cannot read the empty record of a table without partitions, which is projected away, and we check a manifest's last sync marker ourselves.
+
+## What was wrong at first
+
+- `object_store` repeats a download that breaks off, but not a page of a listing. A listing now goes on from its last key.
+- It also drops the last slash of a folder's marker. A marker with nothing below it was taken for an empty Parquet file.
