@@ -15,9 +15,11 @@ from pyiceberg.catalog.sql import SqlCatalog
 from cluster import Cluster
 from s3 import S3
 
+REFUSALS = {"throttle": (503, "SlowDown"), "no bucket": (404, "NoSuchBucket")}
+
 
 class Proxy(http.server.ThreadingHTTPServer):
-    """`fault(method, path)` may give "throttle" or "cut". `requests` has each method and path, with the bytes sent."""
+    """`fault(method, path)` may give "cut" or one of `REFUSALS`. `requests` has each method, path and bytes sent."""
 
     request_queue_size = 256
 
@@ -41,8 +43,10 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
     def forward(self):
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.fault(self.command, self.path)
-        status, headers, body = 503, {}, b"<Error><Code>SlowDown</Code><Message>Reduce your rate</Message></Error>"
-        if fault != "throttle":
+        if fault in REFUSALS:
+            status, code = REFUSALS[fault]
+            headers, body = {}, f"<Error><Code>{code}</Code><Message>Refused</Message></Error>".encode()
+        else:
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.store.port)) as store:
                 store.request(self.command, self.path, sent or None, dict(self.headers))
                 reply = store.getresponse()

@@ -17,7 +17,9 @@ def cluster(tmp_path_factory):
 
 
 @pytest.mark.parametrize("statement", ["BACKUP TO", "RESTORE FROM"])
-def test_a_mistyped_bucket_is_not_called_damage(db, statement):
+def test_a_mistyped_bucket_is_not_called_damage(cluster, db, statement):
+    # Unlike AWS, this server would make the bucket.
+    cluster.proxy.fault = lambda method, _: "no bucket" if method == "PUT" else None
     error = failure(db, f"{statement} 's3://mistyped/backups'")
     assert error == "22023 cannot use s3://mistyped/backups for backups: its bucket does not exist"
 

@@ -9,6 +9,7 @@ import pyarrow
 import pyarrow.parquet
 
 from cluster import berth
+from lakes import parquet
 
 CSV = b"id,zip,day,part\n1,0150,2026-01-02,1\n2,7010,,0.5\n"
 TYPES = "SELECT column_name, udt_name FROM information_schema.columns WHERE table_name = %s ORDER BY ordinal_position"
@@ -33,6 +34,21 @@ def test_a_file_that_is_cut_short_loads_nothing_and_makes_no_table(cluster, tmp_
     (tmp_path / "b.csv.gz").write_bytes(gzip.compress(CSV)[:-9])
     assert "b.csv.gz" in load(cluster, "cut", "--create", tmp_path, check=False).stderr
     assert cluster.sql(TYPES, ["cut"]) == []
+
+
+def test_an_older_parquet_file_may_lack_a_column_unless_that_would_lose_values(cluster, tmp_path):
+    cluster.sql("CREATE TABLE grown (id BIGINT PRIMARY KEY, added TEXT, year INTEGER DEFAULT 7)")
+    old = parquet(tmp_path / "old.parquet", {"ID": [1]})
+    load(cluster, "grown", old, parquet(tmp_path / "new.parquet", {"added": ["a"], "id": [2]}))
+    assert "no column added" in load(cluster, "grown", "--mode=upsert", old, check=False).stderr
+    for name, columns, words in [
+        ("hive/year=2026", {"id": [3]}, "only in the name of its folder"),
+        ("more", {"id": [3], "other": [1]}, "other has nowhere to go"),
+        ("twice", {"id": [3], "ID": [4]}, "two columns have one name"),
+    ]:
+        parquet(tmp_path / name / "a.parquet", columns)
+        assert words in load(cluster, "grown", tmp_path / name.split("/")[0], check=False).stderr
+    assert cluster.sql("SELECT * FROM grown ORDER BY id") == [(1, None, 7), (2, "a", 7)]
 
 
 def test_json_lines_go_by_name(cluster, tmp_path):

@@ -84,8 +84,9 @@ async fn load(session: &Session, generator: Generator, buckets: u32) -> Result<(
             emit(generator.part(&source, part)).map(|()| progress.inc(1))
         };
         let destination = client::Destination { table: table.name, ..Default::default() };
-        rows += client::arrow::copy(session, destination, table.schema.clone(), generator.parts(table), read)
-            .await?;
+        rows +=
+            client::arrow::copy(session, destination, "", table.schema.clone(), generator.parts(table), read)
+                .await?;
     }
     progress.finish_and_clear();
     let names: Vec<_> = tables.iter().map(|table| table.name).collect();

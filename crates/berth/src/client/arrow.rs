@@ -20,9 +20,11 @@ const THREADS_MAX: usize = 8;
 pub type Emit<'a> = &'a mut dyn FnMut(RecordBatch) -> Result<()>;
 
 /// Copies `parts` parts, in no fixed order unless that matters. `read` blocks, and emits the batches of one part.
+/// `columns` are a list in parentheses, or empty for all of the table's.
 pub async fn copy(
     session: &Session,
     destination: Destination<'_>,
+    columns: &str,
     schema: SchemaRef,
     parts: usize,
     read: impl Fn(usize, Emit) -> Result<()> + Send + Sync + 'static,
@@ -55,7 +57,7 @@ pub async fn copy(
     };
     let batches = stream::poll_fn(move |context| received.poll_recv(context));
     let data = stream::iter([Ok(start.into())]).chain(batches).chain(stream::once(end));
-    session.copy_in(&destination.statement("", "FORMAT arrow"), data).await
+    session.copy_in(&destination.statement(columns, "FORMAT arrow"), data).await
 }
 
 /// One message of a stream. With no dictionaries, it does not depend on those before it.

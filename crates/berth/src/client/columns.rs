@@ -59,7 +59,9 @@ impl Columns {
         };
         match file.format {
             Format::Parquet => {
+                let names = self.names();
                 for (name, kind) in parquet::columns(&file.path, options)? {
+                    let name = csv::column_named(&name, &names).unwrap_or(&name);
                     if let Some(column) = made.get(name.as_str()).filter(|column| !is_within(&kind, column)) {
                         let (kind, column) = (sql_name(&kind), sql_name(column));
                         bail!(

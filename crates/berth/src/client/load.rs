@@ -133,7 +133,7 @@ async fn stage(
             parts = csv::Parts::default();
         }
         let waits = file.format == Format::Parquet && !file.is_a_copy() && !keeps_order;
-        waiting.extend(waits.then(|| (input.name.as_str(), file.path.clone())));
+        waiting.extend(waits.then(|| (input, file.path.clone())));
         if !waits || waiting.len() == parquet::FILES_AT_ONCE || position + 1 == inputs.len() {
             rows += parquet::copy(
                 session,
@@ -150,7 +150,7 @@ async fn stage(
             rows += parquet::copy(
                 session,
                 destination,
-                &[(&input.name, file.path.clone())],
+                &[(input, file.path.clone())],
                 columns,
                 &args.options,
                 progress,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ::arrow::array::RecordBatch;
 use ::arrow::datatypes::{DataType, Schema, SchemaRef};
 use anyhow::{Context, Result, ensure};
+use berth_lake::formats::csv::column_named;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::parquet::{Conversion, Footer};
 use indicatif::ProgressBar;
@@ -15,7 +16,7 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader
 use tokio_postgres::types::Type;
 
 use super::arrow::{self, Emit};
-use super::{Destination, Session};
+use super::{Destination, Session, column_list, sources};
 
 const BATCH_ROWS: usize = 32_768;
 /// Bounds the footers that are in memory at once.
@@ -42,15 +43,16 @@ pub fn columns(path: &Path, options: &Options) -> Result<Vec<(String, DataType)>
 pub async fn copy(
     session: &Session,
     destination: Destination<'_>,
-    files: &[(&str, PathBuf)],
+    files: &[(&sources::Source, PathBuf)],
     columns: &[(String, Type)],
     options: &Options,
     progress: &ProgressBar,
 ) -> Result<u64> {
-    let open = |(name, path): &(&str, PathBuf)| {
+    let open = |(input, path): &(&sources::Source, PathBuf)| {
+        let name = &input.name;
         let footer = Footer::of(&File::open(path)?)
             .with_context(|| format!("{name} is truncated, or is no Parquet file"))?;
-        Source::new(name, path, footer, columns, options).with_context(|| format!("cannot load {name}"))
+        Source::new(input, path, footer, columns, options).with_context(|| format!("cannot load {name}"))
     };
     let sources = files.iter().map(open).collect::<Result<Vec<_>>>()?;
     let mut rows = 0;
@@ -65,7 +67,13 @@ pub async fn copy(
         };
         let others =
             if alike.len() > 1 { format!(" and {} more like it", alike.len() - 1) } else { String::new() };
-        rows += arrow::copy(session, destination, alike[0].schema.clone(), count, read)
+        let names = columns.iter().map(|(name, _)| name.clone());
+        let given = Vec::from_iter(names.filter(|name| alike[0].schema.column_with_name(name).is_some()));
+        // An upsert would put a default in the place of a stored value.
+        let only_inserts =
+            destination.operation.is_none() && destination.mode.is_none_or(|it| it == "insert");
+        let list = if only_inserts && !given.is_empty() { column_list(&given) } else { String::new() };
+        rows += arrow::copy(session, destination, &list, alike[0].schema.clone(), count, read)
             .await
             .with_context(|| format!("cannot load {}{others}", alike[0].name))?;
     }
@@ -74,16 +82,26 @@ pub async fn copy(
 
 impl Source {
     fn new(
-        name: &str,
+        input: &sources::Source,
         path: &Path,
         footer: Footer,
         columns: &[(String, Type)],
         options: &Options,
     ) -> Result<Source> {
-        let conversions: Arc<[_]> = Conversion::all(&footer, Some(columns), options)?.into();
+        let names = Vec::from_iter(columns.iter().map(|(name, _)| name.clone()));
+        let as_spelled = footer.reader.schema().fields().iter().filter_map(|field| {
+            let meant = column_named(field.name(), &names)?;
+            Some((field.name().clone(), columns.iter().find(|(name, _)| name == meant)?.1.clone()))
+        });
+        let columns = Vec::from_iter(as_spelled.chain(columns.iter().cloned()));
+        let conversions: Arc<[_]> = Conversion::all(&footer, Some(&columns), options)?.into();
         ensure!(!conversions.is_empty(), "it has no column to load");
-        let schema = Arc::new(Schema::new(Vec::from_iter(conversions.iter().map(|it| it.field.clone()))));
-        Ok(Source { name: name.into(), path: path.into(), footer: footer.reader, conversions, schema })
+        let meant = |name: &String| column_named(name, &names).unwrap_or(name).clone();
+        let given = Vec::from_iter(conversions.iter().map(|it| meant(it.field.name())));
+        input.check_partitions(&names, &given)?;
+        let fields = conversions.iter().zip(given).map(|(it, name)| it.field.clone().with_name(name));
+        let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+        Ok(Source { name: input.name.clone(), path: path.into(), footer: footer.reader, conversions, schema })
     }
 
     fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {

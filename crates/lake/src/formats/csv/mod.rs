@@ -7,6 +7,7 @@ mod sample;
 use anyhow::{Result, bail};
 
 pub use self::layout::{Layout, Rows};
+pub use self::sample::column_named;
 use super::spelling::{Class, Speller};
 use super::{BadRow, Readable};
 
