@@ -42,13 +42,18 @@ DIGEST = """SELECT count(*), sum(id), sum(id % 97 * customer), sum(id % 89 * (da
 TRIES_MAX = 5
 
 
-def write_lake(folder: Path, rows: int, kind: str = "parquet") -> list[tuple]:
+def digest(source: str) -> list[tuple[Any, ...]]:
+    """By DuckDB."""
+    return duckdb.execute(DIGEST.format(source)).fetchall()
+
+
+def write_lake(folder: Path, rows: int, kind: str = "parquet") -> list[tuple[Any, ...]]:
     """Returns its digest."""
     folder.mkdir()
     # Text is read by one core for each file.
     split = ", FILE_SIZE_BYTES '32MB'" if kind != "parquet" else ", PARTITION_BY year"
     duckdb.sql(f"SET threads = 4; COPY ({ROWS.format(rows=rows)}) TO '{folder}' (FORMAT {kind}{split})")
-    return duckdb.sql(DIGEST.format(f"({ROWS.format(rows=rows)})")).fetchall()
+    return digest(f"({ROWS.format(rows=rows)})")
 
 
 class Faults:
@@ -59,7 +64,8 @@ class Faults:
 
     def run(self, step: str, statement: Callable[[int], str]) -> dict[str, Any]:
         """`statement` is given the number of its try. A worker dies first, then its coordinator, then another worker."""
-        victims, killed, errors, began = ["worker", "coordinator", "worker"], [], [], time.monotonic()
+        victims, killed, began = ["worker", "coordinator", "worker"], [], time.monotonic()
+        errors: list[str] = []
         with ThreadPoolExecutor() as pool:
             for number in range(TRIES_MAX):
                 coordinator = self.cluster.coordinators[number % len(self.cluster.coordinators)]
@@ -133,7 +139,7 @@ def move(cluster: Cluster, folder: Path, options: argparse.Namespace) -> list[di
     steps.append(faults.run("export", lambda number: f"COPY charges TO '{folder}/out{number}' (FORMAT parquet)"))
     *failed, last = sorted(folder.glob("out*"))
     for export in [last, *(it for it in failed if not (it / "UNFINISHED.parquet").exists() and any(it.glob("part-*")))]:
-        assert duckdb.sql(DIGEST.format(f"'{export}/*.parquet'")).fetchall() == expected, "the export's rows differ"
+        assert digest(f"'{export}/*.parquet'") == expected, "the export's rows differ"
     return steps
 
 

@@ -45,3 +45,12 @@ the specification, and pyiceberg checks only the position deletes. `arrow-avro` 
 
 - `object_store` repeats a download that breaks off, but not a page of a listing. A listing now goes on from its last key.
 - It also drops the last slash of a folder's marker. A marker with nothing below it was taken for an empty Parquet file.
+
+## Under kills
+
+`bench/run lake --gb 0.5`: 8.6 million rows in 0.40 GB of Parquet, with four workers and two coordinators on four cores of a busy machine. It has not been run at 20 GB.
+In each step but the first, a worker was killed, then the statement's coordinator, and then a worker in the second try. The rows were equal after each. The times include the restarts.
+
+| Query in place | Load | Change of layout | Export |
+|---|---|---|---|
+| 1.1 s | 9.6 s | 9.3 s | 5.2 s |

@@ -150,7 +150,10 @@ def test_json_lines_have_all_their_keys(db, place):
     folder, address = place
     text(folder / "day=2026-01-02/v=1.10/a.json", '{"n": 1, "doc": {"a": [1]}}\n\n{"n": 2.5, "word": "x"}\n')
     day = datetime.date(2026, 1, 2)
-    assert ask(db, f"SELECT * FROM read_json('{address}')") == [(1.0, {"a": [1]}, None, day, "1.10"), (2.5, None, "x", day, "1.10")]
+    assert ask(db, f"SELECT * FROM read_json('{address}')") == [
+        (1.0, {"a": [1]}, None, day, "1.10"),
+        (2.5, None, "x", day, "1.10"),
+    ]
 
 
 def test_a_guessed_type_changes_and_drops_nothing_that_comes_later(db, tmp_path):

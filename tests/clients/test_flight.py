@@ -122,3 +122,13 @@ def test_logins_and_roles(access):
         pytest.raises(dbapi.Error, match="42501"),
     ):
         cursor.execute("CREATE TABLE refused (n INTEGER)")
+
+
+def test_files_are_exported_queried_and_loaded(cursor, tmp_path):
+    cursor.execute("CREATE TABLE moved AS SELECT 7 AS n")
+    cursor.execute(f"COPY moved TO '{tmp_path}' (FORMAT parquet)")
+    cursor.execute(f"COPY moved FROM '{tmp_path}' (FORMAT parquet)")
+    for _ in range(2):
+        cursor.execute(f"COPY moved FROM '{tmp_path}' (FORMAT parquet, RESUME moved_files)")
+    cursor.execute(f"SELECT n FROM moved JOIN read_parquet('{tmp_path}') USING (n)")
+    assert cursor.fetchall() == [(7,)] * 3

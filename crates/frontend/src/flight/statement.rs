@@ -62,6 +62,8 @@ impl Handle {
                 | Statement::Change(Change { returns: false, .. })
                 | Statement::AlterTable { .. }
                 | Statement::Truncate(_)
+                | Statement::LoadFiles(_)
+                | Statement::ExportFiles { .. }
                 | Statement::CreateTable { .. }
                 | Statement::DropTables { .. }
                 | Statement::Vacuum(_) | Statement::View(_) | Statement::Schema(_)
@@ -71,7 +73,7 @@ impl Handle {
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),
             _ => Err(Code::Unsupported.error(
-                "Flight SQL has no session: transactions, SET, cursors, RETURNING and COPY need the PostgreSQL protocol",
+                "Flight SQL has no session: transactions, SET, cursors, RETURNING and COPY with STDIN or STDOUT need the PostgreSQL protocol",
             )),
         }
     }
