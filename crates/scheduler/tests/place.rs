@@ -408,3 +408,11 @@ fn work_with_summaries_is_even_beside_a_giant_bucket_and_stays_where_it_is_as_ro
         assert!(loads_us.iter().all(|load_us| *load_us < mean_us * 13 / 10), "{loads_us:?}");
     }
 }
+
+#[test]
+fn its_peers_share_the_summarised_work_of_a_worker_that_is_away() {
+    let mut case = Case::even(3, 96, 5_000.0);
+    case.affinity = Some(Affinity { seed: 5, miss_factor: 1.0, may_split: false });
+    case.workers[1].health = Health::Suspect;
+    assert_eq!(Vec::from_iter(case.place().iter().map(|it| it.assignment.whole.len())), [48, 48]);
+}

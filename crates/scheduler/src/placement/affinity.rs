@@ -83,13 +83,18 @@ impl<'a> Preference<'a> {
 
     /// From `skipped` after its home.
     fn fit_voters(&self, position: usize, skipped: usize) -> impl Iterator<Item = WorkerId> {
-        let voters = self.map.voters(self.problem.work[position].partition);
+        let bucket = self.problem.work[position].partition;
+        let voters = self.map.voters(bucket);
         let home = self.homes.of(position).unwrap_or(self.affinity.seed as usize % voters.len());
-        voters.iter().copied().cycle().skip(home + skipped).take(voters.len()).filter(|voter| {
-            let view = || &self.problem.workers[voter.index()];
-            self.problem.health(*voter) == Health::Up
-                && view().slowdown < SICK_SLOWDOWN
-                && view().wait_us() <= self.wait_us_max
-        })
+        // Half of the buckets go round the other way, or one worker would get all those of another that is away.
+        let step = if (bucket as usize / voters.len()).is_multiple_of(2) { 1 } else { voters.len() - 1 };
+        (0..voters.len()).map(move |turn| voters[(home + skipped + turn * step) % voters.len()]).filter(
+            |voter| {
+                let view = || &self.problem.workers[voter.index()];
+                self.problem.health(*voter) == Health::Up
+                    && view().slowdown < SICK_SLOWDOWN
+                    && view().wait_us() <= self.wait_us_max
+            },
+        )
     }
 }
