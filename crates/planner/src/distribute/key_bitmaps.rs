@@ -14,12 +14,13 @@
 //!
 //! Invariant: a bitmap forgets how often it has had a key. So the keys are unique, or the join only asks whether one is there.
 
-use berth_sql::functions::number::bits::{SHIFT_LEFT, SHIFT_RIGHT};
+use berth_sql::functions::number::bits::SHIFT_LEFT;
 use berth_sql::session::SESSION;
-use datafusion::logical_expr::{bitwise_and, lit};
+use datafusion::logical_expr::lit;
 
 use super::cost::Volume;
 use super::{Distributor, Placed, is_exact};
+use crate::tree::key_bitmaps::{has_key, word};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
 /// Fewer are broadcast as they are in a few milliseconds. Their keys then also filter the scan of the facts.
@@ -48,7 +49,6 @@ impl Distributor<'_> {
         if is_barred || cost == 0.0 || !are_integers || join.nulls_match || !join.conditions.is_empty() {
             return None;
         }
-        let word = |key: Col| SHIFT_RIGHT.call(vec![key.expr(), lit(i64::BITS.ilog2() as i32)]);
         let offer = |side: usize| {
             let (Placed { tree: dimension, distribution }, facts) = (&inputs[side], &inputs[1 - side]);
             let is_read = |column: &Col| join.gives_side(side) && needed.contains(column);
@@ -90,8 +90,9 @@ impl Distributor<'_> {
         let mut words = [own_word.expr(), fact_word.expr()];
         sides.swap(0, side);
         words.swap(0, side);
-        let shifted = SHIFT_RIGHT.call(vec![bitmap.expr(), fact_key.expr()]);
-        let has_key = bitwise_and(shifted, lit(1i64)).eq(lit(1i64));
-        Some((Join { keys: vec![words.into()], conditions: vec![has_key], ..join.clone() }, sides))
+        Some((
+            Join { keys: vec![words.into()], conditions: vec![has_key(bitmap, fact_key)], ..join.clone() },
+            sides,
+        ))
     }
 }
