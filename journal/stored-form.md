@@ -86,7 +86,7 @@ The operators alone, while scans still gave Arrow, took the mix to 0.93 and `mar
   were 22%, storage and zstd 27%, the kernel 18%, and allocating, clearing and copying 14%. It missed its goal of 10 ns a row: it takes 27 for each that passes its filters.
 - `count(DISTINCT)` is four to five times its floor, and `reach` is still slower than ClickHouse. Each new pair is hashed in every driver and again in the merge, and text that
   a small row group stores without a dictionary is hashed row by row. States that are bitmaps would mend the first.
-- A function of two coded columns, such as `a || b`, goes the general way, at 29 ns. So do keys of floats, and a `NUMERIC` column that is stored as text.
+- Keys of floats go the general way, as does a `NUMERIC` column that is stored as text. So did a function of two coded columns, such as `a || b`, at 29 ns, [until later](cold-tiles.md).
 
 ## How it is checked
 
