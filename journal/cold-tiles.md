@@ -38,6 +38,9 @@ Together that is 14%: from 2% to 22% by seed, and 7% for the median tile. With l
 
 Two more were not timed. Percentiles of a small range are tallied in one table, where appending to each group's list took 27 ns a row. And calls with the same `FILTER` compute it once.
 
+`bench/run monday --singly --pages 60 --no-reuse` counts all processes, and its runs are a minute apart, in which the host's load changed by up to twofold. In CPU ms a page, the switches
+gave 293 to 235, and 226 to 175. The builds before and after gave 272 to 215, but also **195 to 219, and 193 to 226.** The later build has other work in it too, and those two losses were not explained.
+
 TPC-H and TPC-DS at scale 1 did not move: 0.42 and 0.39 of DuckDB's CPU time before, and 0.44 and 0.40 after, in one run each. TPC-H 11 now adds its total up from 30,000 groups, and
 went from 11.7 ms to 13.8: the rule counts the rows that scans read, and a runtime filter had made those cheap.
 
