@@ -78,30 +78,27 @@ fn read(
     }
 }
 
+/// As for [`read`].
+type Wanted = Option<Vec<Grain>>;
+
 /// An operator that treats each row of one input by itself.
 trait RowWise: Send + Sync {
-    fn input(&self) -> &dyn Operator;
-    fn output(&self) -> &SchemaRef;
-    /// `wanted` is as for [`read`].
-    fn chunks(
-        self: Arc<Self>,
-        run: &Run,
-        filters: Vec<RuntimeFilter>,
-        wanted: Option<Vec<Grain>>,
-    ) -> ChunkStream;
+    /// Its input, and the schema of its output.
+    fn ends(&self) -> (&dyn Operator, &SchemaRef);
+    fn chunks(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>, wanted: Wanted) -> ChunkStream;
 }
 
 impl<T: RowWise> Operator for T {
     fn schema(&self) -> &SchemaRef {
-        self.output()
+        self.ends().1
     }
 
     fn reads_only(&self, inputs: &Inputs) -> bool {
-        self.input().reads_only(inputs)
+        self.ends().0.reads_only(inputs)
     }
 
     fn start(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>) -> BatchStream {
-        let schema = self.output().clone();
+        let schema = self.ends().1.clone();
         self.chunks(run, filters, None).map(move |chunk| Ok(chunk?.to_batch(&schema)?)).boxed()
     }
 
@@ -133,28 +130,18 @@ impl Filter {
 }
 
 impl RowWise for Filter {
-    fn input(&self) -> &dyn Operator {
-        &*self.input
+    fn ends(&self) -> (&dyn Operator, &SchemaRef) {
+        (&*self.input, &self.schema)
     }
 
-    fn output(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn chunks(
-        self: Arc<Self>,
-        run: &Run,
-        runtime_filters: Vec<RuntimeFilter>,
-        wanted: Option<Vec<Grain>>,
-    ) -> ChunkStream {
+    fn chunks(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>, wanted: Wanted) -> ChunkStream {
         let mut is_kept = vec![false; self.input.schema().fields().len()];
         self.kept.iter().for_each(|column| is_kept[*column] = true);
         let (own, receipt) =
             self.pushdown.start((0..is_kept.len()).filter(|column| !is_kept[*column]).collect());
         let kept = |column: usize| Arc::new(expressions::Column::new("", self.kept[column])) as _;
-        let conditions = conditions_below(&runtime_filters, self.input.schema(), kept);
-        let runtime_filters =
-            [own, push_down(&runtime_filters, |column| Some(self.kept[column])), conditions].concat();
+        let conditions = conditions_below(&filters, self.input.schema(), kept);
+        let filters = [own, push_down(&filters, |column| Some(self.kept[column])), conditions].concat();
         let grains = wanted.map(|wanted| {
             let mut grains = vec![Grain::Presence; self.input.schema().fields().len()];
             self.kept
@@ -164,7 +151,7 @@ impl RowWise for Filter {
             refine(&mut grains, &self.condition.expr, Grain::Exact, self.input.schema());
             grains
         });
-        let (input, mut memos) = (read(&self.input, run, runtime_filters, grains), Memos::default());
+        let (input, mut memos) = (read(&self.input, run, filters, grains), Memos::default());
         let kept = in_slices(input, move |chunk| self.apply(chunk, receipt.is_signed(), &mut memos));
         run.waiting.count(kept.try_filter_map(|chunk| ready(Ok(chunk)))).boxed()
     }
@@ -232,25 +219,16 @@ impl Projection {
 }
 
 impl RowWise for Projection {
-    fn input(&self) -> &dyn Operator {
-        &*self.input
+    fn ends(&self) -> (&dyn Operator, &SchemaRef) {
+        (&*self.input, &self.schema)
     }
 
-    fn output(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn chunks(
-        self: Arc<Self>,
-        run: &Run,
-        runtime_filters: Vec<RuntimeFilter>,
-        wanted: Option<Vec<Grain>>,
-    ) -> ChunkStream {
+    fn chunks(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>, wanted: Wanted) -> ChunkStream {
         let schema = self.input.schema();
-        let of_days = runtime_filters.iter().filter_map(|runtime_filter| self.under_date(runtime_filter));
-        let moved = push_down(&runtime_filters, |column| column_of(&self.values[column].expr, schema));
-        let conditions = conditions_below(&runtime_filters, schema, |at| self.values[at].expr.clone());
-        let runtime_filters = moved.into_iter().chain(of_days).chain(conditions).collect();
+        let of_days = filters.iter().filter_map(|runtime_filter| self.under_date(runtime_filter));
+        let moved = push_down(&filters, |column| column_of(&self.values[column].expr, schema));
+        let conditions = conditions_below(&filters, schema, |at| self.values[at].expr.clone());
+        let filters = moved.into_iter().chain(of_days).chain(conditions).collect();
         let grains = wanted.map(|wanted| {
             let mut grains = vec![Grain::Presence; schema.fields().len()];
             self.values
@@ -261,7 +239,7 @@ impl RowWise for Projection {
         });
         let (keeps_forms, repeats_columns, mut memos) =
             (grains.is_some(), self.repeats_columns, Memos::default());
-        let input = read(&self.input, run, runtime_filters, grains);
+        let input = read(&self.input, run, filters, grains);
         let apply = move |chunk: &Chunk| match keeps_forms && chunk.rows >= ROWS_MIN {
             true => self.apply(chunk, &mut memos),
             false => self.apply_plainly(chunk),
