@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_protocol::members::DesiredState;
+use berth_protocol::members::{DesiredState, DesiredTable};
 use berth_storage::{IndexKey, Intent, SavedHead, Versions, Vote};
 use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId, Version};
 use rustc_hash::FxHashSet;
@@ -67,7 +67,18 @@ impl Current {
     }
 
     pub fn votes(&self) -> impl Iterator<Item = (ReplicaKey, Vote)> {
-        self.desired_state.tables.iter().flat_map(|desired| {
+        self.votes_since(None)
+    }
+
+    /// Those that a coordinator has sent again since `last`, or all without one.
+    pub fn tables_since(&self, last: Option<&Current>) -> impl Iterator<Item = &DesiredTable> {
+        self.desired_state.tables.iter().map(Arc::as_ref).filter(move |&desired| {
+            last.and_then(|last| last.table(desired.table.id)).is_none_or(|old| !std::ptr::eq(old, desired))
+        })
+    }
+
+    pub fn votes_since(&self, last: Option<&Current>) -> impl Iterator<Item = (ReplicaKey, Vote)> {
+        self.tables_since(last).flat_map(|desired| {
             desired.replicas.iter().map(|replica| {
                 let key = ReplicaKey { table: desired.table.id, bucket: replica.bucket };
                 (key, Vote { head: replica.head, watermark: replica.watermark, seals: replica.seals })
@@ -108,7 +119,7 @@ impl Current {
         let is_given = |key: &ReplicaKey| {
             last.is_none_or(|last| key.table < last.desired_state.next_table && last.vote(*key).is_none())
         };
-        self.votes().map(|(key, _)| key).filter(is_given).collect()
+        self.votes_since(last).map(|(key, _)| key).filter(is_given).collect()
     }
 
     pub fn is_sealing(&self, key: ReplicaKey) -> bool {
@@ -129,7 +140,7 @@ impl Current {
         keys
     }
 
-    pub fn table(&self, table: TableId) -> Option<&berth_protocol::members::DesiredTable> {
+    pub fn table(&self, table: TableId) -> Option<&DesiredTable> {
         let tables = &self.desired_state.tables;
         Some(&tables[tables.binary_search_by_key(&table, |desired| desired.table.id).ok()?])
     }

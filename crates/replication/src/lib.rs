@@ -41,6 +41,7 @@ mod peers;
 mod pull;
 mod readout;
 mod repair;
+mod rounds;
 mod sealing;
 mod snapshots;
 mod stalls;

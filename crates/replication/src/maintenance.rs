@@ -9,9 +9,12 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::Replicas;
 use crate::desired_state::Current;
+use crate::rounds::{Round, Rounds};
 
 /// With no new version there are still read replicas to expire.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
+/// Only a whole round gives room back, so one is due once as much garbage may have been made.
+const UNRECLAIMED_BYTES_MAX: u64 = 64 << 20;
 const KEYS_PER_JOB: usize = 512;
 /// Maintenance takes half of the cores, up to this many.
 const JOBS_MAX: u32 = 8;
@@ -26,6 +29,7 @@ impl Replicas {
     pub(crate) async fn keep_compacting(self: &Arc<Self>) {
         let mut desired_states = self.current.subscribe();
         let (mut done_at, mut last_error) = (None::<(_, Instant)>, None);
+        let (mut rounds, mut reclaimed_at_bytes) = (Rounds::default(), 0);
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
             let stamp = (current.desired_state.stamp, current.unpinned.clone());
@@ -37,7 +41,22 @@ impl Replicas {
             {
                 continue;
             }
-            let outcome = self.compact_and_collect(current).await;
+            let (mut round, sweeper) =
+                (rounds.begin(current, self.store.damaged_segments()), self.sweeper.clone());
+            let needs_reclaiming = move |store: &Store| store.is_nearly_full() || sweeper.lock().is_busy();
+            if is_urgent
+                || last_error.is_some()
+                || self.store.written_bytes() >= reclaimed_at_bytes + UNRECLAIMED_BYTES_MAX
+                || round.has_new_purge()
+                || self.on_disk(needs_reclaiming).await != Ok(false)
+            {
+                round.make_whole();
+            }
+            if round.is_whole() {
+                reclaimed_at_bytes = self.store.written_bytes();
+            }
+            let outcome = self.compact_and_collect(&round).await;
+            rounds.finish(round);
             let is_done = outcome == Ok(false) && self.lagging.lock().is_empty();
             done_at = is_done.then(|| (stamp, Instant::now()));
             if let Err(error) = &outcome
@@ -50,14 +69,19 @@ impl Replicas {
     }
 
     /// Says whether there may be more to merge or to sweep.
-    async fn compact_and_collect(&self, current: Current) -> Result<bool> {
-        let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
-        let held = self.hold_snapshots(&current).await;
+    async fn compact_and_collect(&self, round: &Round) -> Result<bool> {
+        let votes: Vec<_> = round.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
+        let held = self.hold_snapshots(&round.current).await;
         let merged = self.in_jobs(&votes, Store::compact).await;
         // Even if compaction failed: on a full disk, this is what makes room.
-        let sweeper = self.sweeper.clone();
+        let (sweeper, round) = (self.sweeper.clone(), round.clone());
         let reclaimed = self.on_disk(move |store| {
-            let current = Current { is_short_of_room: store.is_nearly_full(), ..current };
+            let current = Current { is_short_of_room: store.is_nearly_full(), ..round.current.clone() };
+            if !round.is_whole() {
+                let keys = Vec::from_iter(round.votes().map(|(key, _)| key));
+                store.collect_replicas(&keys, &current, current.confirmed_at);
+                return Ok(true);
+            }
             let is_thinning = store.collect(&current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.confirmed_at);
             let is_sweeping = sweeper.lock().sweep(store, &current);

@@ -20,6 +20,7 @@ use berth_types::{Head, ReplicaKey, Result};
 
 use crate::Replicas;
 use crate::desired_state::Current;
+use crate::rounds::{Round, Rounds};
 
 /// A head that the desired state names may still be on its way here, since a majority is enough to commit.
 const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
@@ -41,14 +42,18 @@ impl Replicas {
 
     pub(crate) async fn keep_repairing(self: &Arc<Self>) {
         let mut desired_states = self.current.subscribe();
-        let (mut whole_at, mut fruitless_passes) = (None, 0);
+        let (mut whole_at, mut fruitless_passes, mut rounds) = (None, 0, Rounds::default());
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
             let state = Some((current.desired_state.stamp, self.store.damaged_segments()));
             let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
             if state != whole_at {
-                match self.repair(current).await {
-                    Ok(true) => whole_at = state,
+                let round = rounds.begin(current, self.store.damaged_segments());
+                match self.repair(round.clone()).await {
+                    Ok(true) => {
+                        whole_at = state;
+                        rounds.finish(round);
+                    }
                     Ok(false) => {}
                     Err(error) => tracing::warn!(%error, "cannot repair replicas"),
                 }
@@ -62,9 +67,10 @@ impl Replicas {
     }
 
     /// Says whether every desired head is here now.
-    async fn repair(self: &Arc<Self>, current: Current) -> Result<bool> {
-        let heads = current.clone();
-        let mut lacking = self.on_disk(move |store| store.lacking(heads.heads())).await?;
+    async fn repair(self: &Arc<Self>, round: Round) -> Result<bool> {
+        let current = round.current.clone();
+        let lacking = move |store: &Store| store.lacking(round.votes().map(|(key, vote)| (key, vote.head)));
+        let mut lacking = self.on_disk(lacking).await?;
         if !lacking.is_empty() {
             self.set_lagging(&lacking);
             tokio::time::sleep(IN_FLIGHT_GRACE).await;

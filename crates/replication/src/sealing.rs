@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use crate::download::Sources;
 use crate::manifests::abridge;
 use crate::pull::KEYS_PER_PULL;
+use crate::rounds::Rounds;
 use crate::{Config, Replicas};
 
 /// Small buckets are done by then, and need no second call.
@@ -197,21 +198,26 @@ impl Replicas {
     /// Never returns. It brings in the seals that were published without this worker.
     pub(crate) async fn keep_installing_seals(self: &Arc<Self>) {
         let mut desired_states = self.current.subscribe();
-        let mut done_stamp = None;
+        let (mut done_stamp, mut rounds) = (None, Rounds::default());
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
             let state = Some((current.desired_state.stamp, self.store.damaged_segments()));
             if state == done_stamp {
                 continue;
             }
-            let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.seals.generation > 0).collect();
+            let round = rounds.begin(current.clone(), self.store.damaged_segments());
+            let votes: Vec<_> = round.votes().filter(|(_, vote)| vote.seals.generation > 0).collect();
             // A failure that nobody came back for.
             self.sealer
                 .jobs
                 .lock()
                 .retain(|key, job| *job == SealProgress::Working || current.is_sealing(*key));
             match self.install_seals(votes).await {
-                Ok(is_done) => done_stamp = state.filter(|_| is_done && self.lagging.lock().is_empty()),
+                Ok(true) if self.lagging.lock().is_empty() => {
+                    done_stamp = state;
+                    rounds.finish(round);
+                }
+                Ok(_) => done_stamp = None,
                 Err(error) => tracing::debug!(%error, "cannot install seals yet"),
             }
         }

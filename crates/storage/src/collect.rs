@@ -70,8 +70,17 @@ impl Store {
     /// Their bytes stay on disk until [`Store::reclaim`]. `intent` was known to be current at `now`.
     /// Says whether there will be more to compact or collect, even if nothing changes.
     pub fn collect(&self, intent: &impl Intent, now: Instant) -> bool {
-        let (mut is_thinning, follows) = (false, self.take_follows(intent));
         let keys: Vec<ReplicaKey> = self.replicas.read().keys().copied().collect();
+        let is_thinning = self.collect_replicas(&keys, intent, now);
+        self.forget_shapes(|table| intent.is_dropped(table));
+        self.cache.forget_dropped();
+        self.doom_files(intent);
+        is_thinning
+    }
+
+    /// The part of that which visits only these.
+    pub fn collect_replicas(&self, keys: &[ReplicaKey], intent: &impl Intent, now: Instant) -> bool {
+        let (mut is_thinning, follows) = (false, self.take_follows(intent));
         for keys in keys.chunks(CHANGES_PER_LOCK) {
             let _tail = self.log.tail();
             let mut replicas = self.replicas.write();
@@ -86,9 +95,6 @@ impl Store {
                 }
             }
         }
-        self.forget_shapes(|table| intent.is_dropped(table));
-        self.cache.forget_dropped();
-        self.doom_files(intent);
         is_thinning
     }
 

@@ -514,6 +514,10 @@ impl Store {
         self.damaged_segments.load(Relaxed)
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.log.written_bytes.load(Relaxed)
+    }
+
     pub fn usage(&self) -> Usage {
         self.usage_without(&[])
     }
@@ -526,7 +530,7 @@ impl Store {
             disk_bytes: pack_bytes + file_bytes + self.indexes.bytes(),
             pack_bytes,
             seals: self.seals_installed.load(Relaxed),
-            written_bytes: self.log.written_bytes.load(Relaxed),
+            written_bytes: self.written_bytes(),
             set_aside_bytes: self.set_aside_bytes(),
             cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
             bitmap_cache_bytes: self.bitmap_cache.bytes(),
