@@ -38,6 +38,20 @@ impl<'a> Derivation<'a> {
         Lookup::new(self.store, change, effect, sort_by)
     }
 
+    /// Whether an insert that was looked up before can have no duplicate, by its zones alone. It reads nothing, so a
+    /// large load that has lost a race links again at once.
+    pub fn is_known_unique(&self, insert: &Segment) -> bool {
+        let Some(zones) = insert.key_zones.get() else { return false };
+        self.parts.iter().all(|part @ Part { segment, .. }| {
+            let zone_of = |column| {
+                let of_key = segment.key_zones.get().into_iter().flatten().find(|(own, _)| *own == column);
+                of_key.map_or_else(|| segment.known_zone(column), |(_, zone)| *zone)
+            };
+            zones.iter().any(|(column, zone)| part.is_sorted_by(*column) && !zone.overlaps(&part.sort_zone))
+                || zones.iter().any(|(column, zone)| !zone.overlaps(&zone_of(*column)))
+        })
+    }
+
     /// An insert must have no key twice, and none that is live.
     pub fn find_duplicate(&self, insert: &Lookup) -> Result<Option<Violation>> {
         let mut duplicate = insert.probe.duplicates.iter().copied().find(|row| *row != NONE);

@@ -157,16 +157,15 @@ impl Store {
                 derivation.apply(&segment)?;
                 continue;
             }
-            if effect.operation == Operation::Insert || !unseen.is_empty() {
+            let may_repeat = effect.operation == Operation::Insert && !derivation.is_known_unique(&segment);
+            if may_repeat || !unseen.is_empty() {
                 let lookup = derivation.lookup(&segment, effect)?;
                 for other in &unseen {
                     if !lookup.matches(other)?.is_empty() {
                         return Ok(Err(Violation::Conflict));
                     }
                 }
-                if effect.operation == Operation::Insert
-                    && let Some(duplicate) = derivation.find_duplicate(&lookup)?
-                {
+                if may_repeat && let Some(duplicate) = derivation.find_duplicate(&lookup)? {
                     return Ok(Err(duplicate));
                 }
             }

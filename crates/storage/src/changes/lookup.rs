@@ -54,6 +54,8 @@ const PROBE_ROW_BYTES: u64 = 128;
 const GROUP_NS: u64 = 5000;
 const ROW_NS: u64 = 4;
 const TEXT_ROW_NS: u64 = 32;
+/// To look up so many hashes costs less than to visit a row group.
+const HASHED_ROWS_MAX: u64 = 256;
 /// A smaller segment is merged before an index of it has paid.
 const INDEXED_ROWS_MIN: u64 = 4096;
 
@@ -92,7 +94,7 @@ impl<'a> Lookup<'a> {
     pub fn new(
         store: &'a Store,
         change: &'a Arc<Segment>,
-        Effect { key, .. }: &'a Effect,
+        Effect { key, operation }: &'a Effect,
         sort_by: &[usize],
     ) -> Result<Lookup<'a>> {
         let text_bytes = if has_text(change, key) { change.arrow_bytes } else { 0 };
@@ -113,6 +115,9 @@ impl<'a> Lookup<'a> {
             Some(Ranked { index, position, ranks, zone, values: OnceCell::new() })
         });
         let mut ranked = Vec::from_iter(ranked);
+        if *operation == Operation::Insert && probe.distinct.len() as u64 == change.rows {
+            change.key_zones.get_or_init(|| ranked.iter().map(|it| (it.position, it.zone)).collect());
+        }
         let subject =
             Subject { table: change.label.key.table, columns: ranked.iter().map(|it| it.position).collect() };
         let subject = (key.is_unique && !ranked.is_empty()).then_some(subject);
@@ -141,6 +146,9 @@ impl<'a> Lookup<'a> {
         if digest_columns(target).is_none() && !self.may_be_in(target, |column| target.known_zone(column)) {
             return Ok(Arc::default());
         }
+        if self.is_ruled_out_by_hashes(target) {
+            return Ok(Arc::default());
+        }
         let hits = self.hits(target);
         if hits.as_ref().is_some_and(Vec::is_empty) {
             return Ok(Arc::default());
@@ -152,6 +160,19 @@ impl<'a> Lookup<'a> {
         let matches: Arc<[Match]> = self.store.checked(target, self.search(target, hits.as_deref()))?.into();
         self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
         Ok(matches)
+    }
+
+    /// A transaction's statements leave many tiny segments, each of which was a change a moment ago.
+    fn is_ruled_out_by_hashes(&self, target: &Segment) -> bool {
+        let has_same_key = |Effect { key, .. }: &Effect| key.is_unique && key.columns == self.key.columns;
+        if target.rows <= HASHED_ROWS_MAX
+            && self.key.is_unique
+            && target.effect.as_deref().is_some_and(has_same_key)
+            && let Some(Cached::Probe(own)) = self.store.key_cache.get(&Name::Probe { change: target.serial })
+        {
+            return own.keys.hashes.iter().all(|hash| self.probe.find(*hash, |_| true).is_none());
+        }
+        false
     }
 
     /// None unless the index has said.

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::compute::{SortColumn, cast, filter_record_batch, lexsort_to_indices, not};
+use arrow::compute::{SortColumn, cast, filter_record_batch, not};
 use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use berth_types::{Column, Error, Result, Table, TimePartitions};
 
 use super::merge::ORDER;
 use super::plan::NO_TIME;
 use crate::segment::directory::Directory;
-use crate::segment::{Outline, Shape};
+use crate::segment::{Outline, Shape, order_by_runs};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
@@ -87,8 +87,7 @@ impl Layout {
             return Ok((0..rows.num_rows() as u32).collect());
         }
         let key = |&column: &usize| SortColumn { values: rows.column(column).clone(), options: Some(ORDER) };
-        let sorted = lexsort_to_indices(&Vec::from_iter(self.order.iter().map(key)), None);
-        Ok(sorted.map_err(Error::internal)?.values().to_vec())
+        Ok(order_by_runs(&Vec::from_iter(self.order.iter().map(key)))?.values().to_vec())
     }
 
     /// The partition of each row.

@@ -12,6 +12,7 @@ mod codec;
 pub(crate) mod directory;
 mod first;
 mod mend;
+mod order;
 pub(crate) mod packed;
 pub(crate) mod parquet;
 mod summary;
@@ -20,8 +21,8 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch};
-use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take_arrays};
+use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array};
+use arrow::compute::{SortColumn, SortOptions, take_arrays};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_types::{ColumnType, Effect, Error, Operation, Result, Table};
 use bytes::Bytes;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
 pub use self::mend::mend;
+pub(crate) use self::order::order_by_runs;
 pub use self::summary::damaged_ranges;
 pub(crate) use self::summary::{Extent, Form, GroupSummary, Located, Outline, Summary};
 pub use self::writer::GROUP_BYTES_MAX;
@@ -60,7 +62,7 @@ pub fn encode_change(table: &Table, effect: Effect, rows: &RecordBatch) -> Resul
     };
     let kinds = positions.into_iter().map(|position| table.columns[position].kind).collect();
     let shape = Shape { kinds, sort_by };
-    shape.encode_sorted(&shape.sorted(rows.columns())?, Some(effect))
+    shape.encode_sorted(&shape.sorted(rows.columns(), order_by_runs)?, Some(effect))
 }
 
 impl Shape {
@@ -70,7 +72,7 @@ impl Shape {
 
     /// Sorts the rows first.
     pub fn encode(&self, columns: &[ArrayRef]) -> Result<Bytes> {
-        self.encode_sorted(&self.sorted(columns)?, None)
+        self.encode_sorted(&self.sorted(columns, order::order)?, None)
     }
 
     pub fn encode_sorted(&self, columns: &[ArrayRef], effect: Option<Effect>) -> Result<Bytes> {
@@ -84,14 +86,18 @@ impl Shape {
         Ok(bytes.into())
     }
 
-    fn sorted(&self, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
+    fn sorted(
+        &self,
+        columns: &[ArrayRef],
+        sort: fn(&[SortColumn]) -> Result<UInt32Array>,
+    ) -> Result<Vec<ArrayRef>> {
         if self.sort_by.is_empty() || columns[0].len() < 2 {
             return Ok(columns.to_vec());
         }
         let options = Some(SortOptions { descending: false, nulls_first: false });
         let key = |&column: &usize| SortColumn { values: columns[column].clone(), options };
         let keys: Vec<_> = self.sort_by.iter().map(key).collect();
-        let order = lexsort_to_indices(&keys, None).map_err(Error::internal)?;
+        let order = sort(&keys)?;
         if order.values().is_sorted() {
             return Ok(columns.to_vec());
         }

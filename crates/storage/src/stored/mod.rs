@@ -58,6 +58,8 @@ pub(crate) struct Segment {
     /// See [`Store::verify_staged`](crate::Store::verify_staged).
     pub verified: AtomicBool,
     pub warmed: AtomicBool,
+    /// Of an insert that was found to have no key twice: the zones of its key's columns, each with its column.
+    pub key_zones: OnceLock<Box<[(usize, Zone)]>>,
     /// As Arrow, once a seal has written or measured it.
     pub longest_row_bytes: OnceLock<u64>,
     sort_zone: Zone,
@@ -138,6 +140,7 @@ impl Segment {
             damaged: AtomicBool::new(false),
             verified: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
+            key_zones: OnceLock::new(),
             longest_row_bytes: OnceLock::new(),
             sort_zone: outline.sort_zone,
             dates: outline.dates,

@@ -61,3 +61,38 @@ fn a_fed_replica_is_merged_as_often_as_its_scans_need() {
     };
     assert_eq!([feed(0), feed(100)], [(5, 7), (30, 1)]);
 }
+
+#[test]
+fn an_insert_that_links_again_is_read_only_if_its_keys_may_meet_others() {
+    let mut world = World::new(0);
+    (world.kind, world.table) = (Kind::Keyed, table(Kind::Keyed, vec![0]));
+    // It has no cache.
+    let store = &world.nodes[1].store;
+    let stage = |sequence, ids: Vec<i64>| {
+        let commit = CommitId { writer: WriterId(1), sequence };
+        let bytes = world.encode(Write::Append, &Vec::from_iter(ids.into_iter().map(|id| (id, 0, 1))));
+        store.stage(vec![Arrival { key: KEY, id: SegmentId::staged(commit, 0), commit, bytes }]).unwrap();
+        commit
+    };
+    // Whether it passed, and whether anything was read.
+    let link = |commit, parent: Head| {
+        let (steps, read_bytes) = ([Step { ordinal: 0, unseen: None }], store.disk_load().read_bytes);
+        let verdict = store.check_link(commit, KEY, parent, parent.then(commit), &steps, || true);
+        let has_read = store.disk_load().read_bytes > read_bytes;
+        match verdict {
+            Verdict::Passed(link) => (store.link_checked(vec![link]).unwrap().is_empty(), has_read),
+            Verdict::Failed(Violation::Duplicate(_)) => (false, has_read),
+            _ => panic!(),
+        }
+    };
+    let [low, high] = [(0, 0..5000), (1, 5000..10_000)].map(|(sequence, ids)| stage(sequence, ids.collect()));
+    let overlapping = stage(2, (4999..10_000).collect());
+    let repeating = stage(3, (20_000..25_000).chain([20_000]).collect());
+    let others = [high, overlapping, repeating];
+    assert_eq!(link(low, Head::EMPTY), (true, true));
+    assert_eq!(others.map(|it| link(it, Head::EMPTY)), [(true, true), (true, true), (false, true)]);
+    assert_eq!(
+        others.map(|it| link(it, Head::EMPTY.then(low))),
+        [(true, false), (false, true), (false, true)]
+    );
+}
