@@ -212,10 +212,8 @@ impl Deleted {
     pub fn insert(&mut self, row: u32) {
         let index = (row / BLOCK_ROWS) as usize;
         self.blocks.resize(self.blocks.len().max(index + 1), None);
-        assert!(
-            Arc::make_mut(self.blocks[index].get_or_insert_default()).insert(row),
-            "a row is deleted once"
-        );
+        let block = Arc::make_mut(self.blocks[index].get_or_insert_default());
+        assert!(block.try_push(row).is_ok() || block.insert(row), "a row is deleted once");
         self.count += 1;
         self.digest = self.digest.wrapping_add(mix(row.into()));
     }

@@ -89,7 +89,7 @@ impl<'a> Derivation<'a> {
                 }
             }
             for part in self.parts.iter_mut().filter(|part| lookup.may_meet(part)) {
-                let (mut rows, mut bitmaps) = (Vec::new(), Bitmaps::default());
+                let (mut rows, mut positions, mut bitmaps) = (Vec::new(), Vec::new(), Bitmaps::default());
                 for found in lookup.matches(&part.segment)?.iter() {
                     let row = &mut unspent[found.row as usize];
                     if *row == NONE || !self.store.is_live(part, found.position, &mut bitmaps)? {
@@ -98,12 +98,14 @@ impl<'a> Derivation<'a> {
                     if found.is_late {
                         late.insert(*row);
                     } else {
-                        Arc::make_mut(part.deleted.get_or_insert_default()).insert(found.position);
+                        positions.push(found.position);
                         rows.push(*row);
                     }
                     *row = lookup.probe.duplicates[*row as usize];
                 }
                 if !rows.is_empty() {
+                    let deleted = Arc::make_mut(part.deleted.get_or_insert_default());
+                    positions.into_iter().for_each(|position| deleted.insert(position));
                     has_emptied_any |= part.live_rows() == 0;
                     rows.sort_unstable();
                     hits.targets.push((part.segment.label.id, RoaringBitmap::from_iter(rows)));

@@ -157,6 +157,9 @@ impl Store {
                 derivation.apply(&segment)?;
                 continue;
             }
+            if effect.operation == Operation::Insert {
+                self.note_ascending_keys(&segment, &effect.key)?;
+            }
             let may_repeat = effect.operation == Operation::Insert && !derivation.is_known_unique(&segment);
             if may_repeat || !unseen.is_empty() {
                 let lookup = derivation.lookup(&segment, effect)?;

@@ -69,7 +69,7 @@ pub(super) struct Lookup<'a> {
     digested: OnceCell<Result<Probe>>,
     /// The key columns that have an order and no NULL, those that segments are sorted by first.
     ranked: Vec<Ranked>,
-    /// The distinct rows, in the order of the first of those.
+    /// The distinct rows, in the order of the first few of those.
     rows: Vec<u32>,
     /// The ranked columns, if they are of a primary key.
     subject: Option<Subject>,
@@ -87,6 +87,14 @@ struct Ranked {
     zone: Zone,
     /// None if no value fits 64 bits.
     values: OnceCell<Option<Arc<KeySet>>>,
+}
+
+impl Ranked {
+    /// `rows` ascend in this column.
+    fn places_within(&self, rows: &[u32], zone: Zone) -> Range<usize> {
+        let start = rows.partition_point(|row| self.ranks[*row as usize] < zone.least);
+        start..start + rows[start..].partition_point(|row| self.ranks[*row as usize] <= zone.greatest)
+    }
 }
 
 impl<'a> Lookup<'a> {
@@ -126,9 +134,9 @@ impl<'a> Lookup<'a> {
         ranked
             .sort_by_key(|ranked| sort_by.iter().position(|it| *it == ranked.position).unwrap_or(usize::MAX));
         let mut rows = probe.distinct.clone();
-        if let Some(first) = ranked.first() {
-            rows.sort_unstable_by_key(|row| first.ranks[*row as usize]);
-        }
+        let ranks_of =
+            |row: u32| ranked.iter().take(PRUNING_COLUMNS_MAX).map(move |it| it.ranks[row as usize]);
+        rows.sort_by(|one, other| ranks_of(*one).cmp(ranks_of(*other)));
         let (digested, hashes) = Default::default();
         Ok(Lookup { store, change, key, probe, digested, ranked, rows, subject, questions, hashes, _pass })
     }
@@ -318,21 +326,23 @@ impl<'a> Lookup<'a> {
     }
 
     fn places_within(&self, zone: Zone) -> Range<usize> {
-        let ranks = &self.ranked[0].ranks;
-        let start = self.rows.partition_point(|row| ranks[*row as usize] < zone.least);
-        start..start + self.rows[start..].partition_point(|row| ranks[*row as usize] <= zone.greatest)
+        self.ranked[0].places_within(&self.rows, zone)
     }
 
     /// Whether some key lies in all the zones of some of `target`'s rows, which `zone_of` gives by its columns.
     fn may_be_in(&self, target: &Segment, zone_of: impl Fn(usize) -> Zone) -> bool {
         let (mut rows, mut limits) = (&self.rows[..], Vec::new());
-        for (turn, ranked) in self.ranked.iter().enumerate().take(PRUNING_COLUMNS_MAX) {
+        // They ascend in a column if they are all equal in those before it.
+        let mut ascend = true;
+        for ranked in self.ranked.iter().take(PRUNING_COLUMNS_MAX) {
             match column_of(target, ranked.position).map(&zone_of) {
                 Some(zone) if !zone.overlaps(&ranked.zone) => return false,
-                Some(zone) if turn == 0 => rows = self.within(zone),
+                Some(zone) if ascend => rows = &rows[ranked.places_within(rows, zone)],
                 Some(zone) if !zone.covers(&ranked.zone) => limits.push((&ranked.ranks, zone)),
                 _ => {}
             }
+            let rank = |row: &u32| ranked.ranks[*row as usize];
+            ascend &= rows.first().map(rank) == rows.last().map(rank);
         }
         rows.iter().any(|row| limits.iter().all(|(ranks, zone)| zone.holds(ranks[*row as usize])))
     }

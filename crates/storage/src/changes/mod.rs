@@ -29,6 +29,7 @@
 //! readable only once it has them all.
 
 mod apply;
+mod ascending;
 mod check;
 mod derive;
 mod difference;
