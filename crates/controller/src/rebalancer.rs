@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_catalog::{Change, Group, Member, Snapshot};
-use berth_types::{GroupId, Result};
+use berth_catalog::{Change, Group, Member, MemberState, Snapshot};
+use berth_types::{GroupId, Result, Zone};
 use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
@@ -24,22 +24,27 @@ const PLAN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 struct Rebalancer<'a> {
     controller: &'a Controller,
     setbacks: Setbacks,
+    /// As `members` are.
     balanced: FxHashMap<GroupId, Balanced>,
+    members: Arc<Vec<Member>>,
 }
 
-/// A group that needed no move with these members.
+/// A group that needed no move.
 struct Balanced {
     group: Arc<Group>,
-    members: Arc<Vec<Member>>,
     until: Option<Instant>,
+}
+
+/// All that a plan goes by. A restart changes none of it.
+fn places(members: &[Member]) -> Vec<(Zone, MemberState, bool)> {
+    members.iter().map(|it| (it.zone, it.state, it.dismissed)).collect()
 }
 
 impl Controller {
     pub(crate) async fn move_buckets(&self) {
-        let mut rebalancer =
-            Rebalancer { controller: self, setbacks: Setbacks::default(), balanced: FxHashMap::default() };
-        // A restart changes nothing that a plan goes by.
-        let places = || Vec::from_iter(self.catalog.cached().workers.iter().map(|it| (it.zone, it.state)));
+        let (setbacks, balanced, members) = Default::default();
+        let mut rebalancer = Rebalancer { controller: self, setbacks, balanced, members };
+        let places = || places(&self.catalog.cached().workers);
         let mut members = places();
         let mut is_busy = false;
         loop {
@@ -73,14 +78,18 @@ impl Rebalancer<'_> {
     async fn plan(&mut self, id: GroupId) -> Result<()> {
         let snapshot = self.controller.catalog.cached();
         let Some(group) = snapshot.groups.get(&id) else { return Ok(()) };
+        let before = std::mem::replace(&mut self.members, snapshot.workers.clone());
+        if !Arc::ptr_eq(&before, &self.members) && places(&before) != places(&self.members) {
+            self.balanced.clear();
+        }
         let is_unchanged = |known: &Balanced| {
-            Arc::ptr_eq(&known.group, group)
-                && Arc::ptr_eq(&known.members, &snapshot.workers)
-                && known.until.is_none_or(|until| Instant::now() < until)
+            Arc::ptr_eq(&known.group, group) && known.until.is_none_or(|until| Instant::now() < until)
         };
         if self.balanced.get(&id).is_some_and(is_unchanged) {
             return Ok(());
         }
+        // Thousands of groups must not keep a thread from heartbeats and queries.
+        tokio::task::yield_now().await;
         let plan = |snapshot: &Snapshot| {
             snapshot.kept_in(id).next()?;
             let incoming = moves::wanted(snapshot, id, &self.controller.config, &self.setbacks);
@@ -89,9 +98,10 @@ impl Rebalancer<'_> {
         if plan(&snapshot).is_some() {
             self.controller.catalog.change(|snapshot| Ok(plan(snapshot))).await?;
         } else if group.incoming.is_empty() {
-            let until = (!self.setbacks.bars_nothing()).then(|| Instant::now() + PLAN_AGAIN_AFTER);
-            self.balanced
-                .insert(id, Balanced { group: group.clone(), members: snapshot.workers.clone(), until });
+            let is_held_up = !self.setbacks.bars_nothing()
+                && !moves::wanted(&snapshot, id, &self.controller.config, &Setbacks::default()).is_empty();
+            let until = is_held_up.then(|| Instant::now() + PLAN_AGAIN_AFTER);
+            self.balanced.insert(id, Balanced { group: group.clone(), until });
         }
         Ok(())
     }

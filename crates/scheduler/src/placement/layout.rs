@@ -122,6 +122,11 @@ pub fn moves(map: &BucketMap, members: &[Member], most: usize, obstacles: &dyn O
     // Always from the fullest, or a bucket could leave a worker that then has to be given another.
     while mover.moves.len() < most
         && let Some((&from, buckets)) = buckets_of.iter_mut().max_by_key(|(worker, _)| mover.counts[worker])
+        && mover
+            .emptiest
+            .values()
+            .filter_map(BTreeSet::first)
+            .any(|(count, _)| count + 1 < mover.counts[&from])
     {
         if !std::iter::from_fn(|| buckets.pop()).any(|bucket| mover.try_move(bucket, from, Gain::Evens)) {
             buckets_of.remove(&from);
