@@ -27,7 +27,11 @@ TABLES = f"""
     INSERT INTO fed VALUES (0)"""
 # Of a row's place in its day.
 AMOUNT, DELETED_IF_ZERO = "place / 512 % 100", "place * place % 1000003 % 20"
-STATEMENT_ROWS, DASHBOARD_CLIENTS = 12_000_000, 40
+# What one statement covers.
+INSERT_ROWS, DELETE_ROWS = 12_000_000, 60_000_000
+# With more, they lose races, and each loser's keys are looked up again.
+DELETE_SESSIONS = 2
+DASHBOARD_CLIENTS = 40
 # The planner takes a series for a few rows, so it would begin on the coordinator, and hedge. There are statements
 # enough for all cores, and a bucket that is not split keeps its rows in order.
 LOADER_SETTINGS = """SET statement_timeout = 0; SET berth.writes = workers;
@@ -53,7 +57,7 @@ class History:
         self.changes, self.confirmed = list[dict[int | None, dict[int, np.ndarray]]](), 0
         self.changed_ids, self.unconfirmed = set[int](), ""
 
-    def for_all_days(self, cluster: Cluster, sessions: int, statement: str) -> None:
+    def for_all_days(self, cluster: Cluster, statement: str, sessions: int, rows: int) -> None:
         def run(first: int) -> None:
             with cluster.connect() as db:
                 db.execute(LOADER_SETTINGS)
@@ -61,7 +65,7 @@ class History:
                 ids = f"{first * self.day_rows}::bigint, {end * self.day_rows - 1}"
                 db.execute(statement.format(ids=ids, days=within(range(first, end))))
 
-        step = max(1, STATEMENT_ROWS // self.day_rows)
+        step = max(1, rows // self.day_rows)
         with ThreadPoolExecutor(sessions) as pool:
             list(pool.map(run, range(0, self.days, step)))
         while cluster.sql("SELECT sum(buckets_to_seal) FROM system.storage") != [(0,)]:
@@ -142,13 +146,12 @@ def within(days: range) -> str:
 def load(run: Phases, history: History, sessions: int) -> None:
     run.cluster.sql(TABLES)
     day, place = f"DATE '{FIRST_DAY}' + (id / {history.day_rows})::int", f"(id % {history.day_rows})"
-    statements = {
-        "load": f"INSERT INTO events SELECT {day}, {history.account_sql}, id, {AMOUNT} FROM generate_series({{ids}}) g(id)",
-        "delete": f"DELETE FROM events WHERE {{days}} AND {DELETED_IF_ZERO} = 0",
-    }
-    for name, statement in statements.items():
-        with run.phase(name):
-            history.for_all_days(run.cluster, sessions, statement.replace("place", place))
+    insert = f"INSERT INTO events SELECT {day}, {history.account_sql}, id, {AMOUNT} FROM generate_series({{ids}}) g(id)"
+    delete = f"DELETE FROM events WHERE {{days}} AND {DELETED_IF_ZERO} = 0"
+    with run.phase("load"):
+        history.for_all_days(run.cluster, insert.replace("place", place), sessions, INSERT_ROWS)
+    with run.phase("delete"):
+        history.for_all_days(run.cluster, delete.replace("place", place), DELETE_SESSIONS, DELETE_ROWS)
 
 
 def main() -> None:
