@@ -34,7 +34,7 @@ impl Pace {
         *self.downloading_until.lock() = now + IDLE_AFTER;
     }
 
-    /// Then a replica that lags lacks whole files, and a query would wait for it in vain.
+    /// Then a replica that lags lacks whole files or pages of small ones, and a query would wait for it in vain.
     pub fn is_downloading(&self) -> bool {
         Instant::now() < *self.downloading_until.lock()
     }

@@ -65,10 +65,10 @@ impl Round {
 
     /// Since the last whole one.
     pub fn has_new_purge(&self) -> bool {
-        let before = |table| self.since.as_ref().and_then(|it| it.table(table)).map_or(0, |it| it.purges);
+        let before = |table| self.since.as_ref().and_then(|it| it.table(table)).map_or(0, |it| it.sweeps());
         self.current
             .tables_since(self.since.as_ref())
-            .any(|desired| desired.purges > before(desired.table.id))
+            .any(|desired| desired.sweeps() > before(desired.table.id))
     }
 }
 
@@ -90,6 +90,9 @@ mod tests {
             table: Table { id: TableId(*id), ..Table::default() },
             is_left_out: false,
             purges: 0,
+            images: Arc::default(),
+            is_only_saved: false,
+            late_purges: 0,
             replicas: (0..buckets).map(|bucket| DesiredReplica { bucket, head, watermark, seals }).collect(),
         };
         let state = DesiredState {

@@ -108,6 +108,7 @@ impl Transfer<'_> {
         let (mut rest, mut arrivals) = (&missing[..], Vec::new());
         while !rest.is_empty() {
             if !arrivals.is_empty() {
+                self.replicas.pace.note_download(tokio::time::Instant::now());
                 self.adopt(purpose, std::mem::take(&mut arrivals), Vec::new()).await?;
             }
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
