@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use berth_scheduler::placement::layout::{Member, Move, deal, moves};
+use berth_scheduler::placement::layout::{Member, Move, Obstacles, deal, moves};
 use berth_types::{BucketMap, WorkerId, Zone};
 use proptest::prelude::*;
 
@@ -100,4 +100,16 @@ fn no_more_is_moved_than_must_be() {
     assert_eq!(settle(&mut map, &members, 64), replicas_on(&map, &members[60]));
     let leaving = replicas_on(&map, &members[0]);
     assert_eq!(settle(&mut map, &members[1..], 64), leaving);
+}
+
+#[test]
+fn an_even_map_is_not_searched_for_moves() {
+    struct Unasked;
+    impl Obstacles for Unasked {
+        fn may_leave(&self, bucket: u32, _: WorkerId) -> bool {
+            panic!("bucket {bucket} was tried")
+        }
+    }
+    let members = three_zones(600);
+    assert_eq!(moves(&deal(256, 3, &members, 0), &members, usize::MAX, &Unasked), []);
 }
