@@ -121,8 +121,19 @@ def test_a_snapshot_outlives_voters_whose_places_read_replicas_take(start_cluste
         assert ask(db, "SELECT count(*), sum(v) FROM t") == [(50, 1)]
 
 
-@known_bug("beside a feed to the same bucket, a transaction of n changes takes room by the square of n")
-def test_a_long_transaction_beside_a_feed_takes_room_by_its_length(start_cluster):
+SQUARE = known_bug("beside a feed to the same bucket, n INSERTs, or n changes of one row, take room by the square of n")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "UPDATE t SET v = 1 WHERE k = %s",
+        "DELETE FROM t WHERE k = %s",
+        pytest.param("UPDATE t SET v = %s WHERE k = 1", marks=SQUARE),
+        pytest.param("INSERT INTO t VALUES (1000 + %s, 1)", marks=SQUARE),
+    ],
+)
+def test_a_long_transaction_beside_a_feed_takes_room_by_its_length(start_cluster, change):
     cluster = start_cluster(workers=1)
     with cluster.connect() as db, contextlib.closing(cluster.connect()) as block:
         db.execute("CREATE TABLE t (k int PRIMARY KEY, v int) WITH (buckets = 1)")
@@ -130,7 +141,7 @@ def test_a_long_transaction_beside_a_feed_takes_room_by_its_length(start_cluster
         block.execute("BEGIN")
         written = [cluster.workers[0].metric("berth_written_bytes_total")]
         for k in range(1, 301):
-            block.execute("UPDATE t SET v = 1 WHERE k = %s", [k])
+            block.execute(change, [k])
             db.execute("UPDATE t SET v = v + 1 WHERE k = 0")
             if k % 100 == 0:
                 written.append(cluster.workers[0].metric("berth_written_bytes_total"))

@@ -422,7 +422,7 @@ impl Coordinator {
                             planned.change.as_ref().is_some_and(|change| change.kind == Kind::Upsert);
                         let view = match is_upsert && planned.scanned().next().is_none() {
                             true => writes.view_without_own_rows(base)?,
-                            false => writes.view(base).await?,
+                            false => writes.view_for(base, &planned.graph).await?,
                         };
                         snapshot = view.snapshot().clone();
                         Pin::View(view)

@@ -9,6 +9,7 @@
 
 mod blind;
 mod ending;
+mod own_keys;
 mod partitions;
 mod readouts;
 mod statement;
@@ -53,6 +54,7 @@ pub struct Transaction {
     appends: usize,
     /// Each table, with the value of `appends` just after its last append.
     written: BTreeMap<TableId, (Arc<Table>, usize)>,
+    own_keys: own_keys::OwnKeys,
     /// Drafts that were rolled back, whose rows the load is yet to leave out.
     undone: Vec<TableId>,
     /// The tables whose changes it has left out, as a repeat.
@@ -96,6 +98,7 @@ impl Transaction {
             state: State::Small,
             appends: 0,
             written: BTreeMap::new(),
+            own_keys: Default::default(),
             undone: Vec::new(),
             skipped: Vec::new(),
         }
@@ -113,7 +116,7 @@ impl Transaction {
     /// Of the rows that it keeps outside the loads' memory.
     pub fn kept_bytes(&self) -> usize {
         // Rows that came one by one take more than they count, for the schema of each.
-        2 * self.first_bytes
+        2 * self.first_bytes + self.own_keys.bytes
     }
 
     /// The tables that it has added rows to, and not dropped since.
@@ -235,6 +238,7 @@ impl Transaction {
     ) -> Result<()> {
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));
+        self.own_keys.give_up(table.id);
         self.with_load(async |load| load.import(table.id, stage).await).await
     }
 
@@ -453,6 +457,7 @@ impl Transaction {
         let is_among_first = self.is_small() && self.first_bytes + rows.bytes() <= SMALL_BYTES_MAX;
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));
+        self.own_keys.note(table.id, &rows);
         if !is_among_first {
             return self.load_rows(table, rows).await;
         }

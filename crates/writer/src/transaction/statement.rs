@@ -74,6 +74,7 @@ impl Transaction {
         }
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));
+        self.own_keys.give_up(table.id);
         let only_appends = !deletes && effects.kind != ChangeKind::Upsert;
         let origin = Origin { table, statement: self.statement, read: read.as_ref(), only_appends };
         let undone = std::mem::take(&mut self.undone);
