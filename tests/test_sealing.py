@@ -198,3 +198,15 @@ def test_the_metrics_count_all_of_the_data_folder_and_what_is_free(start_cluster
     (worker.data_dir / "beside").write_bytes(bytes(3 << 20))
     wait_until(lambda: worker.metric("berth_disk_bytes") >= 3 << 20, "the file to be counted")
     assert 0 < worker.metric("berth_disk_reserve_bytes") < worker.metric("berth_disk_free_bytes")
+
+
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+def test_a_large_delete_is_sealed_without_waiting_for_its_age(start_cluster, site):
+    cluster = start_cluster(workers=1, flags=["--coordinator-set", "seal-bytes=1MiB"])
+    cluster.sql("CREATE TABLE t (id BIGINT PRIMARY KEY) WITH (buckets = 1)")
+    cluster.sql("INSERT INTO t SELECT * FROM generate_series(1, 1500000)")
+    sealed = "SELECT rows FROM system.storage WHERE table_name = 't' AND tail_bytes = 0"
+    wait_until(lambda: cluster.sql(sealed) == [(1_500_000,)], "the load's seal")
+    cluster.sql(f"SET berth.writes = {site}; DELETE FROM t WHERE id <= 200000")
+    wait_until(lambda: cluster.sql(sealed) == [(1_300_000,)], "the delete's seal")
+    assert cluster.sql("SELECT count(*), min(id) FROM t") == [(1_300_000, 200_001)]

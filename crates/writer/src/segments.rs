@@ -29,6 +29,8 @@ const STRIPE_ROWS: RangeInclusive<u64> = 2 << 10..=32 << 10;
 const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 /// A seal makes a file of its own for a partition with as much.
 const PARTITION_BYTES_MIN: u64 = 2 << 20;
+/// A bucket that gets many smaller deletes is sealed for being fed.
+const COUNTED_TOMBSTONE_BYTES_MIN: usize = 64 << 10;
 
 /// Some of one table's rows.
 pub(crate) struct Encoded {
@@ -265,7 +267,8 @@ fn cut_evenly(row_bytes: impl Iterator<Item = u64> + Clone) -> Vec<Range<usize>>
 fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBatch) -> Result<Vec<Segment>> {
     let encode = |effect: Option<Effect>, rows: &RecordBatch| {
         let adds_rows = effect.as_ref().is_none_or(|effect| effect.operation != Operation::Delete);
-        let (count, arrow_bytes) = if adds_rows { (rows.num_rows(), bytes_of(rows)) } else { (0, 0) };
+        let (count, arrow_bytes) =
+            if adds_rows { (rows.num_rows(), bytes_of(rows)) } else { (0, tombstone_bytes(rows)) };
         let bytes = match effect {
             Some(effect) => segment::encode_change(table, effect, rows)?,
             None => segment::encode(table, rows)?,
@@ -278,7 +281,8 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
         Write::Append => Ok(vec![encode(effect(Operation::Insert, Key::of(table)), rows)?]),
         // Workers, which are told of no version, write only in clusters that know digests.
         Write::Delete(read) if read.iter().all(|it| it.feature_version >= DIGESTS_SINCE_FEATURE_VERSION) => {
-            Ok(vec![Segment { bucket, rows: 0, arrow_bytes: 0, bytes: encode_tombstones(table, rows)? }])
+            let (arrow_bytes, bytes) = (tombstone_bytes(rows) as u64, encode_tombstones(table, rows)?);
+            Ok(vec![Segment { bucket, rows: 0, arrow_bytes, bytes }])
         }
         Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
         Write::Expire | Write::DropPartitions(_) => unreachable!("times go to every bucket"),
@@ -290,6 +294,11 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
             changes.map(|(operation, rows)| encode(effect(operation, key.clone()), &rows)).collect()
         }
     }
+}
+
+/// What they add to their tail's size. Until they are sealed, a worker that starts looks them all up again.
+fn tombstone_bytes(keys: &RecordBatch) -> usize {
+    Some(bytes_of(keys)).filter(|bytes| *bytes >= COUNTED_TOMBSTONE_BYTES_MIN).unwrap_or(0)
 }
 
 /// Strings that were gathered from many batches refer to the buffers of them all.
