@@ -41,7 +41,12 @@ We had guessed that heartbeats were nearly all of the CPU. They were half: the s
 With both, 5,000 tables of 64 buckets and 64 rows took 0.08 cores, and a restart 3.2 s. **But a commit's p95 went from 28 to 98 ms,** where the aim is 1.5 times. Its median went from 15 to 17.
 Each worker had 80,000 replicas there, fifty times what one of 600 would, and the workers used 0.9 of the few cores that the run got. We take that for the cause, and have not proved it. 5,000 tables of 8,192 buckets were not run.
 
-**Still growing.** Workers look at all their replicas at each new version: 0.24 cores for 240,000. DDL visits every table a few times, for views and the names of indexes.
+Workers looked at all their replicas at each new version, to repair, install seals, compact and reclaim. A set of replicas with work would need every cause of work to keep it, and one that is forgotten leaks for ever.
+So a worker still makes *whole* rounds, but rests 250 µs for each replica between them, up to 20 s. Meanwhile it visits only the tables that have changed (`replication/src/rounds.rs`).
+With 80,000 replicas on each (`--tables 0,312 --buckets 1024 --rows 1024`, one pair of runs on a busy host), the workers went from 1.14 cores to 0.18. The price is that a dropped table's room may come back 20 s later.
+In that pair a commit's p95 was as without tables, before and after, so it does not settle the cause of the 98 ms.
+
+**Still growing.** DDL visits every table a few times, for views and the names of indexes.
 
 ## A table that states no layout
 
