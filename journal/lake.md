@@ -53,4 +53,20 @@ In each step but the first, a worker was killed, then the statement's coordinato
 
 | Query in place | Load | Change of layout | Export |
 |---|---|---|---|
-| 1.1 s | 9.6 s | 9.3 s | 5.2 s |
+| 0.7 s | 6.6 s | 6.7 s | 4.0 s |
+
+## By each interface
+
+`bench/run lake --interfaces --gb 0.1`: seconds for 1.7 million rows in a folder, with four workers on four cores. This is one run, and the CPU time of another differed by up to twofold.
+For 100 rows, each took 0.01 to 0.05 s.
+
+| | Parquet | CSV | JSON |
+|---|---|---|---|
+| Query in place | 0.12 | 1.09 | 1.68 |
+| `COPY`, by PostgreSQL's protocol | 0.46 | 1.27 | 1.79 |
+| `COPY`, by Flight SQL | 0.48 | 1.24 | 1.63 |
+| `COPY`, by HTTP | 0.60 | 1.20 | 1.68 |
+| `berth load` | 0.87 | 2.60 | 5.80 |
+| Export | 0.35 | | |
+
+A `COPY` took at most 0.07 s of the coordinator's CPU, and `berth load` 1.2 to 3.2 s.
