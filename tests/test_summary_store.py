@@ -132,13 +132,16 @@ def test_changed_rows_correct_a_summary_and_spoil_none(mart):
     mart.assert_corrected(BY_TEAM, ORDERS / 40)
 
 
-def test_a_summary_is_corrected_for_a_large_broadcast(mart):
+@pytest.mark.parametrize("as_bitmaps", [False, True])
+def test_a_summary_is_corrected_for_a_large_broadcast(mart, as_bitmaps):
     mart.db.execute("CREATE TABLE flags (id BIGINT PRIMARY KEY, flag INT) WITH (buckets = 3, bucket_by = 'id')")
     mart.db.execute("INSERT INTO flags SELECT n, n % 3 FROM generate_series(0, 99999, 3) g(n)")
     mart.db.execute("INSERT INTO lines SELECT account, id, line + 2, day, units, note FROM lines")
     mart.vacuum("lines")
-    mart.db.execute("SET berth.join = 'broadcast'")
+    for setting in ["always_split = on", "join_filters = 'on'"] if as_bitmaps else ["join = 'broadcast'"]:
+        mart.db.execute(f"SET berth.{setting}")
     sql = "SELECT flag, sum(units) FROM lines LEFT JOIN flags USING (id) WHERE day >= '2019-03-01' GROUP BY 1"
+    assert ("bit_or" in str(mart.db.execute(f"EXPLAIN {sql}").fetchall())) == as_bitmaps
     mart.warm(sql)
     mart.db.execute("UPDATE flags SET flag = 7 WHERE id % 9999 = 0; DELETE FROM flags WHERE id = 60000")
     mart.assert_corrected(sql, 48)

@@ -2,7 +2,7 @@
 restart, give the same rows with summaries as without.
 
 PYTHONPATH=tests python3 tests/sql/random_summaries.py /tmp/hunt 0-99       # starts a cluster in that folder
-PYTHONPATH=tests python3 tests/sql/random_summaries.py /tmp/hunt 0-99 --nested
+PYTHONPATH=tests python3 tests/sql/random_summaries.py /tmp/hunt 0-99 --kind nested
 """
 
 import argparse
@@ -249,6 +249,27 @@ class NestedHunt(Hunt):
         return rng.choices([super().change(), *own], [20, 3, 1, 3, 2, 1])[0]
 
 
+class BitmapHunt(Hunt):
+    """Its dashboards join the buyers, who are sent as bitmaps of their keys, and who often change."""
+
+    def dashboard(self):
+        keys, measures = self.outputs()
+        sql, settings = self.query([*keys[:1], self.rng.choice(["b.score", "b.country || b.score"])], measures)
+        return sql, settings | {"berth.always_split": "on", "berth.join_filters": "on", "berth.join": "auto"}
+
+    def change(self):
+        few = f"buyer % {self.rng.choice([17, 64, 190])} = {self.rng.randrange(17)}"
+        own = [
+            f"UPDATE {{buyers}} SET score = nullif((score + 1) % 4, 3) WHERE {few}",
+            f"DELETE FROM {{buyers}} WHERE {few}",
+            self.insert("buyers", self.rng.randrange(9), 199, 9) + " ON CONFLICT DO NOTHING",
+        ]
+        return self.rng.choices([super().change(), *own], [4, 3, 1, 1])[0]
+
+
+KINDS = {"plain": Hunt, "nested": NestedHunt, "bitmaps": BitmapHunt}
+
+
 def run_seeds(cluster, seeds, jobs=4, kind=Hunt):
     """Between rounds a worker is killed, loses its disk, or all restart. Returns the counts, and the reports."""
 
@@ -278,13 +299,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("seeds", help="one seed, or FIRST-LAST")
-    parser.add_argument("--nested", action="store_true", help="aggregates of a group for each sale")
+    parser.add_argument("--kind", choices=KINDS, default="plain")
     arguments = parser.parse_args()
     first, _, last = arguments.seeds.partition("-")
     with Cluster(arguments.folder, workers=3) as cluster:
-        counts, reports = run_seeds(
-            cluster, range(int(first), int(last or first) + 1), kind=NestedHunt if arguments.nested else Hunt
-        )
+        counts, reports = run_seeds(cluster, range(int(first), int(last or first) + 1), kind=KINDS[arguments.kind])
     print(*reports, dict(counts), sep="\n")
     return 1 if reports else 0
 

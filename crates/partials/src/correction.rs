@@ -122,7 +122,7 @@ async fn affected(
     let Some(since) = Since::of(summary, scan, &unit.parts, &old.basis).await? else { return Ok(None) };
     let gone = summary.scan(scan, &unit.slice_of(since.gone(&unit.parts)), Vec::new());
     let Some(gone) = rows::collect(gone, rows_max, memory, Ok).await? else { return Ok(None) };
-    let touched = touched(summary, unit, changes, rows_max - rows::count(&gone), memory).await?;
+    let touched = touched(summary, unit, changes, unit.rows / summary.rules.touched_gain_min, memory).await?;
     Ok(touched.map(|touched| [[gone, touched.clone()].concat(), touched]))
 }
 

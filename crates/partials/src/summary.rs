@@ -44,6 +44,8 @@ pub struct Rules {
     pub rows_for_each_byte: f64,
     /// A unit must have this many times the rows that correcting it reads.
     pub correction_gain_min: u64,
+    /// Likewise for the rows that a joined table's changes touch, which are copied out and then joined twice.
+    pub touched_gain_min: u64,
     /// A joined table with more in a bucket is named by its files, if its changes can be traced by key.
     pub small_input_rows_max: u64,
     /// Whether a part is likely to outlast the next seals.
@@ -57,6 +59,7 @@ impl Rules {
         shrinkage_min: 8,
         rows_for_each_byte: 2.0,
         correction_gain_min: 6,
+        touched_gain_min: 32,
         small_input_rows_max: 16_384,
         is_lasting: Part::is_large,
     };
@@ -68,6 +71,7 @@ impl Rules {
         shrinkage_min: 1,
         rows_for_each_byte: 0.0,
         correction_gain_min: 1,
+        touched_gain_min: 1,
         small_input_rows_max: 64,
         is_lasting: |part| part.stored_rows() >= 16,
     };

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every column that is followed here has the key's value or is NULL, and a NULL matches nothing.
 
+use arrow::datatypes::DataType;
 use berth_types::JoinLink;
 
 use super::Path;
@@ -39,7 +40,7 @@ impl Path<'_> {
                         bitmap: None,
                     }));
                 }
-                links.extend(to_bitmaps(node, side, start + (1 - side) * on_left, &keys));
+                links.extend(to_bitmaps(node, side, start + (1 - side) * on_left, &keys, columns));
             }
             keys.extend(copies);
         }
@@ -48,7 +49,13 @@ impl Path<'_> {
 }
 
 /// If `node` tests one of the scan's `keys` against the bitmaps that `input` has.
-fn to_bitmaps(node: &Node, side: usize, input: usize, keys: &[(Col, usize)]) -> Option<JoinLink> {
+fn to_bitmaps(
+    node: &Node,
+    side: usize,
+    input: usize,
+    keys: &[(Col, usize)],
+    columns: &Columns,
+) -> Option<JoinLink> {
     let (facts, sent) = (&node.inputs[side], &node.inputs[1 - side]);
     let (Op::Join(join), Op::Exchange { .. }) = (&node.op, &sent.op) else { return None };
     let Node {
@@ -67,6 +74,9 @@ fn to_bitmaps(node: &Node, side: usize, input: usize, keys: &[(Col, usize)]) -> 
         facts.operators().into_iter().any(computes)
     };
     let words = equalities(join).find(|pair| is_word(pair[side]))?;
+    if *columns.kind(*bitmap) != DataType::Int64 || !columns.kind(words[1 - side]).is_integer() {
+        return None;
+    }
     let position = |column: &Col| output.iter().position(|own| own == column);
     let is_only_tested = !node.output.contains(bitmap) && join.keys.len() == 1;
     (is_only_tested && groups.contains(&words[1 - side]) && groups.iter().all(|group| output.contains(group)))
