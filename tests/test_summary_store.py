@@ -147,6 +147,17 @@ def test_a_summary_is_corrected_for_a_large_broadcast(mart, as_bitmaps):
     mart.assert_corrected(sql, 48)
 
 
+def test_a_first_run_joins_a_large_bucket_one_unit_at_a_time_and_so_does_not_spill(mart):
+    def spills():
+        return "spilled" in str(mart.db.execute(f"EXPLAIN ANALYZE {BY_CHANNEL}").fetchall())
+
+    mart.db.execute("SET berth.query_memory = '1MB'")
+    assert not spills()
+    assert mart.check(BY_CHANNEL)["hits"]
+    mart.db.execute("SET berth.query_cache = off")
+    assert spills()
+
+
 def test_no_trace_is_left_of_a_deleted_group_or_of_a_huge_float(mart):
     odd = "(1, -1, '2020-02-02', 'rare', 1), (1, -2, '2021-02-02', 'channel 0', 1e30), (1, -3, '2021-03-03', 'channel 0', -1e30)"
     mart.db.execute(f"INSERT INTO orders (account, id, day, channel, weight) VALUES {odd}")

@@ -40,6 +40,8 @@ pub trait Driver: Send + Sync + 'static {
     /// Of the query's memory.
     fn reserve(&self) -> Reservation;
 
+    fn memory_bytes_max(&self) -> u64;
+
     fn count(&self, counts: PartialCounts);
 }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use berth_exec::{Batches, Reservation, SlicedStates};
-use berth_storage::Span;
 use berth_telemetry::thread_cpu_time;
 use berth_types::PartialCounts;
 use bytes::Bytes;
@@ -18,6 +17,9 @@ use crate::others::Others;
 use crate::partial::Wanted;
 use crate::rows::hold;
 use crate::summary::Summary;
+
+/// In a join's table, with the room that a query leaves beside that.
+const JOINED_ROW_BYTES: u64 = 48;
 
 /// A partial that is being computed, and how much more it may take.
 struct Draft {
@@ -34,8 +36,7 @@ enum Abandoned {
 
 pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: Lookup) -> Batches {
     let (of_rest, rest) = rest.finish();
-    let slices = Vec::from_iter(fills.iter().map(|wanted| wanted.unit.slice()).chain(rest));
-    let mut states = states(&summary, others, slices, counts);
+    let mut states = states(&summary, &others, &fills, rest.collect(), counts);
     let mut drafts = Vec::from_iter(fills.into_iter().map(|wanted| Draft::new(&summary, wanted)));
     let (mut spent, rows) = (Duration::ZERO, counts.admitted_rows + counts.unkept_rows);
     let computed = stream::poll_fn(move |context| {
@@ -62,29 +63,35 @@ pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: L
         .boxed()
 }
 
+/// The slices are numbered with the fills first.
 fn states(
     summary: &Arc<Summary>,
-    others: Arc<Others>,
-    slices: Vec<Slice>,
+    others: &Arc<Others>,
+    fills: &[Wanted],
+    rest: Vec<Slice>,
     counts: PartialCounts,
 ) -> SlicedStates {
-    let rows = counts.admitted_rows + counts.unkept_rows;
-    // A run for each range of keys has small tables, however large a bucket is.
-    if others.rows_beside_any_keys().is_some_and(|beside| beside * slices.len() as u64 <= rows) {
-        let summary = summary.clone();
-        let run = move |(at, slice): (usize, Slice)| {
-            let open = others.opener_for_keys(slice.period.as_ref().map_or(Span::ALL, Span::around));
-            summary.steps.states(open, vec![summary.opener(slice)]).map_ok(move |(_, states)| (at, states))
-        };
-        return stream::iter(slices.into_iter().enumerate()).flat_map(run).boxed();
+    let (rows, met) =
+        (counts.admitted_rows + counts.unkept_rows, Vec::from_iter(fills.iter().map(|it| &it.others)));
+    let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest);
+    let (mut slices, mut runs) = (slices.map(|slice| summary.opener(slice)), Vec::new());
+    // A run for each unit has small tables, however large a bucket is. But it visits a joined table's files again.
+    let would_spill = counts.hit_rows <= rows
+        && others.rows_in_largest_bucket().min(rows) * JOINED_ROW_BYTES > summary.driver.memory_bytes_max();
+    if (summary.decomposable.key.is_some() || would_spill) && others.suit_a_run_for_each(&met, rows) {
+        runs.extend(met.iter().zip(&mut slices).map(|(met, slice)| (others.opener_of(met), vec![slice])));
     }
-    let slices = Vec::from_iter(slices.into_iter().map(|slice| summary.opener(slice)));
-    match slices.is_empty() {
-        true => stream::empty().boxed(),
-        false => {
-            summary.steps.states(others.opener((counts.hit_rows > rows).then_some(&slices), None), slices)
-        }
+    let slices = Vec::from_iter(slices);
+    if !slices.is_empty() {
+        let rows_left = if runs.is_empty() { rows } else { counts.unkept_rows };
+        let are_few = counts.hit_rows + rows > 2 * rows_left;
+        runs.push((others.opener(are_few.then_some(&slices), None), slices));
     }
+    let steps = summary.steps.clone();
+    let run = move |(first, (open, slices)): (usize, _)| {
+        steps.states(open, slices).map_ok(move |(at, states)| (first + at, states))
+    };
+    stream::iter(runs.into_iter().enumerate().map(run)).flatten().boxed()
 }
 
 fn keep(summary: &Summary, drafts: Vec<Draft>, hit_rows: u64, us_for_each_row: f64) {

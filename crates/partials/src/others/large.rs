@@ -54,7 +54,7 @@ pub struct Met {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Name {
     /// Of the unit's keys.
-    hull: Spans,
+    pub hull: Spans,
     firm: Basis,
     loose: Digest,
     /// Where the loose rows are kept.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use berth_exec::{Chunks, Open, Request, Reservation};
 use berth_storage::{Contents, Part, Span};
-use berth_types::{Bucket, Decomposable, Error, Input, JoinLink, KeySet, Result, RuntimeFilter, Test};
+use berth_types::{Bucket, Error, Input, JoinLink, KeySet, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ use crate::units::Unit;
 const NARROWED_ROWS_MIN: u64 = 2048;
 /// A broadcast is named on every run, and naming a row takes as long as scanning several.
 const SCANNED_FOR_EACH_NAMED: u64 = 8;
+/// A file's keys overlap those of a few units.
+const VISITS_MAX: u64 = 4;
 
 pub struct Others {
     summary: Arc<Summary>,
@@ -271,30 +273,43 @@ impl Others {
         })
     }
 
-    /// For a run over the rows of a keyed scan that have these `keys`.
-    pub fn opener_for_keys(self: &Arc<Self>, keys: Span) -> Arc<Open> {
-        let (others, open) = (self.clone(), self.opener(None, None));
+    /// Opens them for a run over one unit, with little more than the rows that it has `met`.
+    pub fn opener_of(self: &Arc<Self>, met: &Present) -> Arc<Open> {
+        let each = self
+            .large
+            .iter()
+            .zip(&met.name.large)
+            .map(|(large, name)| (large.input, large.filters(&name.hull)));
+        let (filters, open) = (Vec::from_iter(each), self.opener(None, None));
         Arc::new(move |mut request| {
-            let within = |column| RuntimeFilter { column, test: Test::Between(keys.integers()) };
-            request.runtime_filters.splice(..0, others.column_with_key(request.index).map(within));
+            let own = filters.iter().find(|(input, _)| *input == request.index);
+            request.runtime_filters.splice(..0, own.into_iter().flat_map(|(_, filters)| filters.clone()));
             open(request)
         })
     }
 
-    /// The rows that each such run reads again. `None` unless the scan is keyed.
-    pub fn rows_beside_any_keys(&self) -> Option<u64> {
-        let Decomposable { scan, inputs, key, .. } = &self.summary.decomposable;
-        let whole = inputs.clone().filter(|input| input != scan && self.column_with_key(*input).is_none());
-        key.map(|_| whole.map(|input| self.rows_of(input)).sum())
+    /// Of the large inputs.
+    pub fn rows_in_largest_bucket(&self) -> u64 {
+        let Summary { driver, buckets, .. } = &*self.summary;
+        let contents = self
+            .large
+            .iter()
+            .flat_map(|large| buckets.iter().filter_map(|bucket| driver.contents(large.input, *bucket)));
+        contents.map(Contents::rows).max().unwrap_or(0)
     }
 
-    /// Only of a partitioned input, since runs share their tables of the others.
-    fn column_with_key(&self, input: usize) -> Option<usize> {
-        let link = self
-            .links(input)
-            .into_iter()
-            .find(|link| Some(link.scan_column) == self.summary.decomposable.key)?;
-        self.summary.input(input).is_partitioned().then_some(link.column)
+    /// Whether units that have so many `rows` and have `met` these would read little twice, if each had such a run.
+    pub fn suit_a_run_for_each(&self, met: &[&Present], rows: u64) -> bool {
+        let is_divided = |(at, Large { input, .. }): (usize, &Large)| {
+            let visited = met.iter().flat_map(|own| &own.met[at].firm).map(|(_, part)| part.stored_rows());
+            // Runs share their tables of the others.
+            self.summary.input(*input).is_partitioned()
+                && visited.sum::<u64>() <= VISITS_MAX * self.rows_of(*input)
+        };
+        let small_rows: u64 = self.small.iter().map(|input| self.rows_of(*input)).sum();
+        !self.large.is_empty()
+            && self.large.iter().enumerate().all(is_divided)
+            && small_rows * met.len() as u64 <= rows
     }
 
     /// Which inputs are named in which way. A [`Name`] means nothing under another.

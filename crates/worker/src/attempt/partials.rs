@@ -128,6 +128,10 @@ impl berth_partials::Driver for Drivers {
         self.attempt.memory.reserve()
     }
 
+    fn memory_bytes_max(&self) -> u64 {
+        self.attempt.memory_bytes_max
+    }
+
     fn count(&self, counts: PartialCounts) {
         *self.attempt.partials.lock() += counts;
     }
