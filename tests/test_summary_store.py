@@ -133,18 +133,24 @@ def test_changed_rows_correct_a_summary_and_spoil_none(mart):
 
 
 @pytest.mark.parametrize("as_bitmaps", [False, True])
-def test_a_summary_is_corrected_for_a_large_broadcast(mart, as_bitmaps):
+def test_a_summary_is_corrected_for_a_large_broadcast_and_each_filter_of_that_has_its_own(mart, as_bitmaps):
     mart.db.execute("CREATE TABLE flags (id BIGINT PRIMARY KEY, flag INT) WITH (buckets = 3, bucket_by = 'id')")
-    mart.db.execute("INSERT INTO flags SELECT n, n % 3 FROM generate_series(0, 99999, 3) g(n)")
+    ids = "0, 299999" if as_bitmaps else "0, 119999, 3"
+    mart.db.execute(f"INSERT INTO flags SELECT n, n % 7 FROM generate_series({ids}) g(n)")
     mart.db.execute("INSERT INTO lines SELECT account, id, line + 2, day, units, note FROM lines")
     mart.vacuum("lines")
-    for setting in ["always_split = on", "join_filters = 'on'"] if as_bitmaps else ["join = 'broadcast'"]:
-        mart.db.execute(f"SET berth.{setting}")
-    sql = "SELECT flag, sum(units) FROM lines LEFT JOIN flags USING (id) WHERE day >= '2019-03-01' GROUP BY 1"
-    assert ("bit_or" in str(mart.db.execute(f"EXPLAIN {sql}").fetchall())) == as_bitmaps
-    mart.warm(sql)
-    mart.db.execute("UPDATE flags SET flag = 7 WHERE id % 9999 = 0; DELETE FROM flags WHERE id = 60000")
-    mart.assert_corrected(sql, 48)
+    mart.db.execute(f"SET berth.join = '{'auto' if as_bitmaps else 'broadcast'}'")
+    one, another = (
+        f"SELECT line, sum(units) FROM lines JOIN flags USING (id) WHERE day >= '2019-03-01' AND flag <> {flag} GROUP BY 1"
+        for flag in (1, 2)
+    )
+    assert ("bit_or" in str(mart.db.execute(f"EXPLAIN {one}").fetchall())) == as_bitmaps
+    for sql in one, another:
+        mart.warm(sql)
+    mart.db.execute("UPDATE flags SET flag = id % 2 + 1 WHERE id % 9999 = 0; DELETE FROM flags WHERE id = 60000")
+    for sql in one, another:
+        # The bitmaps have a summary of their own, which that has spoiled.
+        assert 0 < (used := mart.check(sql))["corrected_rows"] <= 60 and used["misses"] <= 3 * as_bitmaps, used
 
 
 def test_a_first_run_joins_a_large_bucket_one_unit_at_a_time_and_so_does_not_spill(mart):

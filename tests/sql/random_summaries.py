@@ -254,6 +254,8 @@ class BitmapHunt(Hunt):
 
     def dashboard(self):
         keys, measures = self.outputs()
+        # So that the facts cannot be grouped before the join.
+        measures.append("sum(greatest(f.units, b.score))")
         sql, settings = self.query([*keys[:1], self.rng.choice(["b.score", "b.country || b.score"])], measures)
         return sql, settings | {"berth.always_split": "on", "berth.join_filters": "on", "berth.join": "auto"}
 

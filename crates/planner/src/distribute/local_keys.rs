@@ -28,7 +28,7 @@ const GROUPS_MIN: f64 = 50_000.0;
 /// Sets of fewer ids take less time than groups do.
 const DISTINCT_IDS_MIN: f64 = 400_000.0;
 /// The test reads the rows that filters and joins drop, too. With more of those, it costs more than it saves.
-const TESTED_FOR_EACH_GROUP_MAX: f64 = 8.0;
+const TESTED_FOR_EACH_GROUP_MAX: f64 = 16.0;
 /// Ids that lie further apart take too much of a bitmap.
 const SPAN_FOR_EACH_ID_MAX: f64 = 64.0;
 

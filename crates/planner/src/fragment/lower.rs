@@ -1,6 +1,6 @@
 //! One fragment's tree as the executor's plan, in which a column is known by its position.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_exec::{Aggregation, Decomposition, JoinColumn, JoinOn, Plan};
@@ -244,11 +244,36 @@ impl<'a> Lowering<'a> {
             scan,
             inputs: first..self.next_input,
             window: path.window(),
-            sub_plan: blake3::hash(&plan.encode()).into(),
+            sub_plan: self.digest(&plan, first),
             links: path.links(first, self.columns),
             key: path.key,
         });
         Ok(plan)
+    }
+
+    /// Of a sub-plan whose inputs begin at `first`, and of how its exchanges are made, less any ranges of time. Two
+    /// filters on a broadcast dimension would otherwise share one summary, and each would spoil it for the other.
+    fn digest(&self, plan: &Plan, first: usize) -> [u8; 32] {
+        let read = self.inputs.iter().take(self.next_input).skip(first);
+        let mut pending = BTreeSet::from_iter(read.filter_map(|input| match input {
+            Input::Exchange { from, .. } => Some(from.index()),
+            _ => None,
+        }));
+        let mut digest = blake3::Hasher::new();
+        digest.update(&plan.encode());
+        while let Some(source) = pending.pop_last().map(|index| &self.fragments[index]) {
+            digest.update(&source.program.plan);
+            for scan in source.program.scans() {
+                let ranges = scan
+                    .ranges
+                    .iter()
+                    .filter(|range| !scan.definitions[&range.column].kind.arrow().is_temporal());
+                digest
+                    .update(format!("{:?}", (scan.table, &scan.columns, Vec::from_iter(ranges))).as_bytes());
+            }
+            pending.extend(source.sources().map(|from| from.index()));
+        }
+        digest.finalize().into()
     }
 
     /// Its inputs are exchanges, each with a line of its own.
