@@ -155,11 +155,12 @@ def test_a_summary_is_corrected_for_a_large_broadcast_and_each_filter_of_that_ha
 
 def test_a_first_run_joins_a_large_bucket_one_unit_at_a_time_and_so_does_not_spill(mart):
     def spills():
-        return "spilled" in str(mart.db.execute(f"EXPLAIN ANALYZE {BY_CHANNEL}").fetchall())
+        return "spilled" in str(mart.db.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
 
-    mart.db.execute("SET berth.query_memory = '1MB'")
+    sql = BY_CHANNEL.replace("count(*)", "sum(total), max(weight)")
+    mart.db.execute("SET berth.query_memory = '2MB'")
     assert not spills()
-    assert mart.check(BY_CHANNEL)["hits"]
+    assert mart.check(sql)["hits"]
     mart.db.execute("SET berth.query_cache = off")
     assert spills()
 

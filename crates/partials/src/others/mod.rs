@@ -27,8 +27,8 @@ use crate::units::Unit;
 const NARROWED_ROWS_MIN: u64 = 2048;
 /// A broadcast is named on every run, and naming a row takes as long as scanning several.
 const SCANNED_FOR_EACH_NAMED: u64 = 8;
-/// A file's keys overlap those of a few units.
-const VISITS_MAX: u64 = 4;
+/// A file's keys overlap those of several units. Passing over a row so often still costs less than spilling it.
+const VISITS_MAX: u64 = 16;
 
 pub struct Others {
     summary: Arc<Summary>,
