@@ -8,7 +8,7 @@ use std::sync::Arc;
 use berth_types::{Code, Error, Result, Table, TableId, TableState};
 
 use crate::saved::{Image, Refusals, SavedVersion};
-use crate::{Acl, Object, Principal, Schema, Snapshot};
+use crate::{Acl, Object, Principal, Privileges, Schema, Snapshot};
 
 /// Who reads a saved version.
 #[derive(Clone, Copy)]
@@ -41,18 +41,30 @@ impl Snapshot {
             view.tables.remove(&state.table.name);
             Arc::make_mut(&mut view.retained[&id]).dropped = Some((self.version, state.clone()));
         }
-        for image in self.images().filter(|image| image.numbers.contains(&saved.number)) {
+        let images = || self.images().filter(|image| image.numbers.contains(&saved.number));
+        images().for_each(|image| view.put_back(image));
+        for image in images() {
             let table = &image.state.table;
-            view.put_back(image);
             view.set_acl(table.id, self.present_acl(table));
+            // The same query may have been pointed at another table of the same name.
+            let is_same = |key: &str| {
+                let now = view.tables.get(key).and_then(|then| self.present_of(then.table.id));
+                now.is_some_and(|now| now.name == key)
+            };
             let may_read = match reader {
                 Reader::Admin => true,
-                _ if self.is_granted_alike(table) => true,
+                _ if self.is_granted_alike(table) && table.sources().all(is_same) => true,
                 Reader::Role(principal) => view.access.rights(principal)?.owns(&Object::Table(table.id)),
                 Reader::Other => false,
             };
             refusals.extend(image.is_erased().then(|| (table.id, erased(table, saved))));
             refusals.extend((!may_read).then(|| (table.id, for_its_owner(table, saved))));
+            if let (Reader::Role(principal), Some(now)) = (reader, self.present_of(table.id))
+                && now.schema != table.schema
+                && let Err(refusal) = self.access.rights(principal)?.check_table(now, Privileges::NONE)
+            {
+                refusals.insert(table.id, refusal);
+            }
         }
         // Rollups are kept for the newest rows.
         Ok(Snapshot { views_by_fact_table: Arc::default(), refusals: Some(refusals), ..view })

@@ -20,8 +20,8 @@ impl Snapshot {
         self.tables.values().filter(|state| !state.table.is_system())
     }
 
-    /// Backups and dumps lack the history, so such a view could not be restored.
-    pub(crate) fn check_no_view_of_history(&self) -> Result<()> {
+    /// Backups and dumps lack the history, so such a view could not be restored. Nor would the history's policy bind it.
+    pub fn check_no_view_of_history(&self) -> Result<()> {
         let Some(history) = self.query_history() else { return Ok(()) };
         match self.tables.values().any(|state| state.table.sources().any(|key| key == history.name)) {
             true => Err(Code::Unsupported.error(format!("a view of {} is not supported", history.name))),

@@ -109,6 +109,7 @@ pub fn rows(ended: &[QueryRecord]) -> RecordBatch {
         QueryState::Failed(error) => Some(error.code.sqlstate()),
         _ => None,
     };
+    let unconcealed = |query: &QueryRecord| Some(query.totals).filter(|totals| !totals.is_concealed);
     let started = TimestampMicrosecondArray::from_iter_values(ended.iter().map(|it| it.started_unix_us));
     table([
         ("id", texts(ended, |query| Some(query.id.to_string()))),
@@ -125,9 +126,9 @@ pub fn rows(ended: &[QueryRecord]) -> RecordBatch {
         ("queued_ms", milliseconds(ended, |query| Some(query.queued_us))),
         ("cpu_ms", milliseconds(ended, |query| Some(query.totals.cpu_us))),
         ("rows", counts(ended, |query| Some(query.totals.rows))),
-        ("rows_read", counts(ended, |query| Some(query.totals.scanned_rows))),
-        ("bytes_read", counts(ended, |query| Some(query.totals.scanned_bytes))),
-        ("memory_bytes", counts(ended, |query| Some(query.totals.memory_bytes))),
+        ("rows_read", counts(ended, |query| Some(unconcealed(query)?.scanned_rows))),
+        ("bytes_read", counts(ended, |query| Some(unconcealed(query)?.scanned_bytes))),
+        ("memory_bytes", counts(ended, |query| Some(unconcealed(query)?.memory_bytes))),
         ("retries", counts(ended, |query| Some(query.totals.retries.into()))),
         ("shape", texts(ended, |query| Some(&query.text))),
     ])

@@ -2,7 +2,6 @@
 //! that users see, so a query that is not shown holds nothing for long.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -45,8 +44,6 @@ struct Entry {
     began: Instant,
     cancel: CancellationToken,
     record: Mutex<QueryRecord>,
-    /// Its plan's estimates and counts include rows that policies hide from its user.
-    is_plan_concealed: AtomicBool,
 }
 
 /// A query's place among the live ones, which it leaves on drop.
@@ -130,12 +127,7 @@ impl Records {
             fragments: Vec::new(),
             attempts: Vec::new(),
         };
-        let entry = Arc::new(Entry {
-            began: Instant::now(),
-            cancel,
-            record: Mutex::new(record),
-            is_plan_concealed: false.into(),
-        });
+        let entry = Arc::new(Entry { began: Instant::now(), cancel, record: Mutex::new(record) });
         state.live.insert(id.sequence, entry.clone());
         Live { id, records: self.clone(), entry, history: self.history.pending(), is_write }
     }
@@ -181,7 +173,7 @@ impl Records {
             Detail::None | Detail::Of(_) => usize::MAX,
         };
         let shown = |entry: &Arc<Entry>| match entry.show(*detail)? {
-            record if user.is_some() && entry.is_plan_concealed.load(Ordering::SeqCst) => {
+            record if user.is_some() && record.totals.is_concealed => {
                 Some(QueryRecord { fragments: Vec::new(), attempts: Vec::new(), ..record })
             }
             record => Some(record),
@@ -238,6 +230,7 @@ impl Entry {
 
     fn show(&self, detail: Detail) -> Option<QueryRecord> {
         let mut record = self.up_to_date();
+        record.totals = record.totals.shown();
         match detail {
             Detail::Of(id) if id != record.id => None,
             Detail::Of(_) | Detail::Latest => Some(record.clone()),
@@ -258,7 +251,7 @@ impl Live {
 
     /// From all but admins.
     pub fn conceal_plan(&self) {
-        self.entry.is_plan_concealed.store(true, Ordering::SeqCst);
+        self.record().totals.is_concealed = true;
     }
 
     pub fn elapsed_us(&self) -> u64 {

@@ -27,6 +27,10 @@ pub fn without_constants(sql: &str) -> String {
     for (lexeme, place) in skim::lexemes(sql) {
         let is_spaced = place.start > std::mem::replace(&mut end, place.end) && !text.is_empty();
         let is_constant = matches!(lexeme, Lexeme::Literal | Lexeme::Parameter(_));
+        // The rest of a number such as `1e9` or `1_000`.
+        if !is_spaced && text.ends_with('?') && matches!(lexeme, Lexeme::Word(_)) {
+            continue;
+        }
         if is_constant && text.ends_with("?,") {
             text.pop();
         } else {

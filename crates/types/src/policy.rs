@@ -106,7 +106,9 @@ impl PolicyCondition {
             let key = &source.binding.key;
             (key, tables.get(key).map(|state| &*state.table), &source.columns)
         });
-        for (key, now, columns) in [(&table.name, Some(table), &self.columns)].into_iter().chain(others) {
+        // In a snapshot, the table may lack later columns.
+        let read = Vec::from_iter(self.columns.iter().filter(|seen| seen.read_as.is_some()).cloned());
+        for (key, now, columns) in [(&table.name, Some(table), &read)].into_iter().chain(others) {
             if let Some(what) = SeenColumn::lacked(columns, key, now) {
                 return Err(Code::DependentObjects.error(format!(
                     "policy \"{policy}\" of table \"{}\" depends on {what}, which cannot be dropped or changed: drop the \

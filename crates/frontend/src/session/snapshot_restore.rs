@@ -70,7 +70,7 @@ impl Session {
         Ok(self.newest().await?.tables[&name].table.clone())
     }
 
-    /// With its owner, and without grants.
+    /// With its owner, and without grants. Row-level security stays on, since `pg_read_all_data` needs no grant.
     async fn create_like(
         &mut self,
         then: &Table,
@@ -94,6 +94,10 @@ impl Session {
         let (object, owner) = (Object::Table(table.id), saved.access.table(then.id).owner.clone());
         if owner.as_ref().is_some_and(|owner| present.access.roles.contains_key(owner)) {
             self.writes().edit(Edit::Access(AccessEdit::Owner { object, owner }));
+        }
+        if let Some(security) = &saved.access.table(then.id).row_security {
+            let (is_enabled, is_forced) = (Some(security.is_enabled), Some(security.is_forced));
+            self.edit_access(AccessEdit::RowSecurity { table: table.id, is_enabled, is_forced });
         }
         Ok(table)
     }

@@ -65,6 +65,8 @@ impl Session {
                 _ = self.relation_named(&snapshot, name, Some(RelationKind::MaterializedView))?
             }
         }
+        // Its own transaction could read it before the commit refuses it.
+        self.frontend.coordinator.catalog().cached().as_edited(self.edits())?.check_no_view_of_history()?;
         Ok(done(statement.tag()))
     }
 
