@@ -137,6 +137,16 @@ def test_a_prune_spares_a_backup_under_way_and_clears_an_interrupted_one(start_c
         assert isinstance(ask(db, back_up), list) and restores(db, folder)
 
 
+def test_no_backup_goes_for_the_sake_of_one_that_may_yet_give_up(db, tmp_path):
+    """A paused backup has written `finished`, and has yet to see that an earlier prune gave it up."""
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    [(late, *_)] = ask(db, f"BACKUP TO '{tmp_path}'")
+    (tmp_path / "backups" / late / "abandoned").touch()
+    assert ask(db, f"PRUNE BACKUPS FROM '{tmp_path}' KEEP 1")[0][:2] == (0, 2)
+    (tmp_path / "backups" / late / "finished").unlink()
+    assert restores(db, tmp_path)
+
+
 def test_a_backup_does_without_the_files_that_a_paused_prune_will_delete(db, tmp_path):
     db.execute(f"BACKUP TABLE a TO '{tmp_path}'")
     doomed = data_files(tmp_path)

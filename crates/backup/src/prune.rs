@@ -71,7 +71,8 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
             State::Finished(manifest) => {
                 let count = newer.entry((manifest.cluster.clone(), manifest.only_tables())).or_insert(0);
                 if !matches!(pruning, Pruning::Keep(most) if *count >= most.get()) {
-                    (*count, pruned.kept) = (*count + 1, pruned.kept + 1);
+                    *count += usize::from(!under_way::is_abandoned(&repository, backup).await?);
+                    pruned.kept += 1;
                     for (folder, listing) in manifest.listings() {
                         needed.iter_mut().for_each(|all| {
                             _ = all.entry(folder.clone()).or_default().insert(listing.clone())

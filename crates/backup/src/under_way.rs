@@ -11,7 +11,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Result};
 use tokio::time::sleep;
 
 use crate::repository::Repository;
@@ -34,18 +34,19 @@ pub(crate) async fn keep_signing(repository: &Repository, backup: &str) -> Infal
     }
 }
 
+/// If so, it may yet take its `finished` back, and no older backup must go for its sake.
+pub(crate) async fn is_abandoned(repository: &Repository, backup: &str) -> Result<bool> {
+    let path_of = |name| format!("backups/{backup}/{name}");
+    // In this order, since a prune deletes `abandoned` last.
+    Ok(repository.has(&path_of("abandoned")).await? || !repository.has(&path_of("begun")).await?)
+}
+
 /// `hash` is that of its manifest.
 pub(crate) async fn finish(repository: &Repository, backup: &str, hash: String) -> Result<()> {
     let path_of = |name| format!("backups/{backup}/{name}");
-    // In this order, since a prune deletes `abandoned` last.
-    let is_abandoned = async || {
-        Ok::<_, Error>(
-            repository.has(&path_of("abandoned")).await? || !repository.has(&path_of("begun")).await?,
-        )
-    };
-    if !is_abandoned().await? {
+    if !is_abandoned(repository, backup).await? {
         repository.put(&path_of("finished"), hash.into()).await?;
-        if !is_abandoned().await? {
+        if !is_abandoned(repository, backup).await? {
             return Ok(());
         }
         repository.delete([path_of("finished")]).await?;

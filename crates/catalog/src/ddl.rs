@@ -47,6 +47,8 @@ impl Snapshot {
                     Arc::make_mut(&mut view).tables.insert(state.table.name.clone(), state.clone());
                 }
                 Edit::Drop(id) => {
+                    // Or the transaction would find its successor under the name that it has freed.
+                    self.check_not_truncated(id)?;
                     if let Some(state) = view.visible_table(id).cloned() {
                         let view = Arc::make_mut(&mut view);
                         view.tables.remove(&state.table.name);

@@ -239,7 +239,16 @@ impl Snapshot {
 
     fn note_deletes(&mut self, id: TableId, since_s: u64) {
         if self.images_of(id).iter().any(|image| image.deleted_since_s.is_none()) {
-            self.past_mut(id).images.iter_mut().for_each(|it| _ = it.deleted_since_s.get_or_insert(since_s));
+            let saved = self.saved.clone();
+            for image in &mut self.past_mut(id).images {
+                // Its files had no deleted row when it was saved, even if a VACUUM has dated its successor's earlier.
+                let saved_s = saved.among(&image.numbers).first().map_or(0, |it| it.unix_us / 1_000_000);
+                image.deleted_since_s.get_or_insert(if Some(since_s) == AT_ONCE {
+                    saved_s as u64
+                } else {
+                    since_s
+                });
+            }
         }
     }
 

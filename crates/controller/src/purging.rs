@@ -42,9 +42,13 @@ impl Controller {
     /// Returns once no sealed file of these tables has a row that was deleted before the call. If the future is dropped,
     /// the purges go on.
     pub async fn vacuum(&self, tables: &[TableId]) -> Result<()> {
+        // A change of layout may meanwhile have given a table another id.
+        let present = |snapshot: &Snapshot, id: TableId| {
+            snapshot.visible_table(id).map(|_| id).or_else(|| Some(snapshot.successor_of(id)?.id))
+        };
         for &table in tables {
             let beginning = |snapshot: &Snapshot| {
-                Ok(snapshot.visible_table(table).map(|_| match snapshot.feature_version {
+                Ok(present(snapshot, table).map(|table| match snapshot.feature_version {
                     SNAPSHOTS_SINCE_FEATURE_VERSION.. => Change::Saved(SavedChange::Vacuum(table)),
                     _ => Change::BeginPurge(table),
                 }))
@@ -54,8 +58,8 @@ impl Controller {
         let (mut least, mut progressed_at) = (usize::MAX, Instant::now());
         loop {
             let snapshot = self.catalog.latest().await?;
-            let visible = tables.iter().filter(|table| snapshot.visible_table(**table).is_some());
-            match visible.map(|table| snapshot.buckets_to_purge(*table)).sum() {
+            let visible = tables.iter().filter_map(|table| present(&snapshot, *table));
+            match visible.map(|table| snapshot.buckets_to_purge(table)).sum() {
                 0 => return Ok(()),
                 left if left < least => (least, progressed_at) = (left, Instant::now()),
                 left if progressed_at.elapsed() >= STALL_MAX => {
