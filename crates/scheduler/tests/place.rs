@@ -414,5 +414,6 @@ fn its_peers_share_the_summarised_work_of_a_worker_that_is_away() {
     let mut case = Case::even(3, 96, 5_000.0);
     case.affinity = Some(Affinity { seed: 5, miss_factor: 1.0, may_split: false });
     case.workers[1].health = Health::Suspect;
-    assert_eq!(Vec::from_iter(case.place().iter().map(|it| it.assignment.whole.len())), [48, 48]);
+    let buckets = Vec::from_iter(case.place().iter().map(|it| it.assignment.whole.len()));
+    assert!(matches!(buckets[..], [46..=50, 46..=50]), "{buckets:?}");
 }

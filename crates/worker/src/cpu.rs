@@ -397,7 +397,7 @@ mod tests {
             let urgency = Urgency {
                 deadline_in_us,
                 is_background: true,
-                is_batch_if_long: false,
+                is_batch_if_long: true,
                 share: Share::of_role(""),
             };
             cpu.open_account(urgency, Arc::new(used_us.into()))
