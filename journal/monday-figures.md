@@ -3,7 +3,45 @@
 [The workload](../bench/monday/README.md) had been run only on a busy host, mostly with one seed, and never at its real size. These runs had a release build and
 a virtual machine with 32 cores of an AMD EPYC and 128 GiB. The seeds were new. **Each figure is from a single run.** Times are in seconds, and a line that fails is in bold.
 
-**No run passed.** `quick` failed with each of six seeds, and the real size was overloaded throughout.
+**No run passed.** `quick` failed with every seed, and the real size was overloaded throughout.
+
+## After [batch work, slots and even homes](peaks.md)
+
+This build is 79c883bc with the sharing of an absent worker's buckets, so it also has the later summaries and kernels.
+
+```sh
+taskset -c 1-5 bench/run monday quick --seed 311 --with feed,jobs,analysts,faults --check 8
+```
+
+These are of full length. **Six ran side by side** on 30 cores: each seed once as it is, and once with overdue queries taken cheapest first, which is not in the product.
+All were ended after 425 s, before their verdicts, so **no answer was checked,** and commits, jobs and ad hoc queries have no figures. Seed 312 had printed nothing, so it was probably still waiting for statements.
+
+| Seed | 311 | Cheapest first | 313 | Cheapest first |
+|---|---|---|---|---|
+| All pages: p95, p99 | **infinite** | **33.5, infinite** | **19.5, 32.1** | **16.3, 29.4** |
+| `trend`: p95 | **45.5** | **36.0** | **34.6** | **31.4** |
+| Pages that failed | **209 of 3,983** | **153** | **20 of 3,974** | **10** |
+| The median page; pages within 3 s | 13.2; 41% | 11.0; 41% | 3.7; 49% | 1.9; 53% |
+| Cores: workers, coordinators | 2.58, 0.90 | 2.57, 0.90 | 2.55, 0.90 | 2.56, 0.89 |
+| The driver's own delay, p99 | 14.3 | 8.4 | 5.1 | 3.2 |
+
+Seed 1 did far better on six cores of another host, for 100 s with a peak of 30 s and a cut of 10. We do not know how much of that is the seed, the processor, or the sixth core.
+None of 1,558 pages failed, and none of 120 answers was wrong. The p95 was 0.34 for commits, 38.8 for ad hoc queries and 6.2 for dashboards never seen, and the slowest job took 48.5.
+Two lines failed: pages had a p95 of **6.98**, and `trend` of **10.17**, with a p99 of **16.07**. Outside the peak, its backlog and the refill, no 10 s had a p95 over 2.2.
+
+```sh
+bench/run monday monday --seed 301 --warm-up 20 --duration 30 --rate 3 --with feed,jobs,analysts,restart
+```
+
+**The real size is still overloaded at a quarter of its rate,** in this very short run with cold summaries and unchecked answers. The median page took 1.3 to 2.2, the p95 was infinite, and 19 of 109 pages failed, some by the restart.
+The workers were 80 to 100% busy. No commit took over 0.8 before the restart, and workers answered again within about 15 s of it. Tiles of over 1 s of CPU were a tenth of all, and took four fifths of the pages' time.
+
+A build without the later summaries and kernels, which also set costly queries aside, had five more runs of 30 to 130 s with that seed.
+
+- One tile at a time, a page took 2,279 ms of CPU, where the peak allows about 850, and a commit took 1,239. `top_others`, `breakdown` and `two_facts` had a fifth each.
+- At 3 pages a second with the feed alone, the p95 was 9 to 21 in each 10 s. Three workers were full and the rest half idle. We take those for the giant bucket's voters. One tile got `53200`. A second such run had a flat profile.
+- At 12 with everything, about half of the pages failed, and commits were 20 late or more. Four statements got `53200`, since their worker had outgrown its limits.
+- With next to no pages, jobs and analysts kept about 10 cores busy, and took 2 to 15 each.
 
 ## `quick`, at 340b5efa
 

@@ -60,9 +60,26 @@ A tenth of the tiles take two thirds of the time. So f920fe10 sent up to the cos
 was mostly under 2 s, where it had been up to 24. But 1,408 tiles were refused, and not 262, in a run that also got 8% less CPU. Their one queue stayed at its limit of 20 s, and refused cheap and costly alike.
 A refused tile also leaves no summary.
 
+## Tried, and left out: the cheapest first among overdue queries
+
+Once queries are a second overdue, the pacer let each give way for 60 times its time on the cluster, up to 3 s. That [gained a little with both seeds](monday-figures.md), in one run each, and made no line pass.
+It had no run of the tests of shares or overload, so it is not in the product. It is worth taking up.
+
+## The other benchmarks
+
+One small run each on six cores. The later build also has other changes to the executor and to summaries.
+
+| | Before | After |
+|---|---|---|
+| `crowding --seconds 8`: p95 in ms beside nothing, trends, jobs and a load | not run | 7, 14, 16, 15 |
+| The same beside the flood, where the aim is 150. [Earlier runs](short-beside-long.md) had 9 to 261 | not run | **192** |
+| `herding burst --workers 5 --rows 1000000`: the busiest worker's CPU over the mean; p95 | 1.18; 0.14 s | 1.04; 0.25 s |
+| `skew --workers 4 --rows 6000000`: split over even | 0.91 to 1.96 | 0.86 to 2.44 |
+| `fanout --workers 6 --rows 2000000`: 7 MB and 56 MB | 11 and 36 ms | 20 and 40 ms |
+
 ## What we got wrong
 
 We took the real size's restart of 207 s for the workers'. In a later run, no worker's process was listed in the 50 s after the kill. The benchmark first takes some 60,000 files out of the kernel's cache, and did so on a thread
-that shares the interpreter's lock with its overloaded driver. It now uses a process, which also makes its evictions every 10 s more thorough.
+that shares the interpreter's lock with its overloaded driver. It now uses a process, which also makes its evictions every 10 s more thorough. The workers then answered within about 15 s.
 
 In an overload, commits were up to 30 s late, while their statements took a mean of 13 to 59 ms on the coordinators. We suspect the driver, which opens a connection for each tile that waits, but did not show it.
