@@ -4,7 +4,7 @@
 WITH known AS (
   SELECT oid, typname FROM pg_type WHERE ltrim(typname, '_') IN (
     'bool', 'int2', 'int4', 'int8', 'float4', 'float8', 'numeric', 'text', 'varchar', 'bpchar', 'name', 'char', 'bytea',
-    'date', 'time', 'timestamp', 'timestamptz', 'interval', 'uuid', 'json', 'jsonb', 'oid', 'record',
+    'date', 'time', 'timestamp', 'timestamptz', 'interval', 'uuid', 'json', 'jsonb', 'jsonpath', 'oid', 'record',
     'any', 'anyelement', 'anyarray', 'anynonarray', 'anycompatible', 'anycompatiblearray')
 ), calls (name, arguments, repeated, result, volatility) AS (
   SELECT proname, proargtypes::oid[], provariadic, prorettype, provolatile FROM pg_proc

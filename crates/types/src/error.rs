@@ -109,6 +109,17 @@ pub enum Code {
     UndefinedFile,
     DuplicateFile,
     FileError,
+    InvalidEncoding,
+    InvalidNthValue,
+    InvalidSample,
+    InvalidSampleSeed,
+    InvalidJsonSubscript,
+    NonNumericJsonItem,
+    JsonSingletonRequired,
+    JsonArrayNotFound,
+    JsonMemberNotFound,
+    JsonNumberNotFound,
+    JsonObjectNotFound,
 }
 
 impl Code {
@@ -187,6 +198,17 @@ impl Code {
             Code::FileError => "58030",
             Code::NullValue => "22004",
             Code::SnapshotTooOld => "72000",
+            Code::InvalidEncoding => "22021",
+            Code::InvalidNthValue => "22016",
+            Code::InvalidSample => "2202H",
+            Code::InvalidSampleSeed => "2202G",
+            Code::InvalidJsonSubscript => "22033",
+            Code::NonNumericJsonItem => "22036",
+            Code::JsonSingletonRequired => "22038",
+            Code::JsonArrayNotFound => "22039",
+            Code::JsonMemberNotFound => "2203A",
+            Code::JsonNumberNotFound => "2203B",
+            Code::JsonObjectNotFound => "2203C",
         }
     }
 

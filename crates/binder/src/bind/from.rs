@@ -155,8 +155,8 @@ impl Binder<'_> {
         use ast::TableFactor as Is;
         let first_own = ColumnId(self.columns_made);
         let (mut relation, scope) = match factor {
-            Is::Table { sample: Some(_), .. } | Is::Derived { sample: Some(_), .. } => {
-                return Err(unsupported("TABLESAMPLE"));
+            Is::Table { sample: Some(_), args: Some(_), .. } | Is::Derived { sample: Some(_), .. } => {
+                return Err(super::samples::not_a_table());
             }
             Is::Table {
                 name,
@@ -166,9 +166,13 @@ impl Binder<'_> {
                 version: None,
                 with_ordinality: false,
                 partitions,
+                sample,
                 ..
             } if with_hints.is_empty() && partitions.is_empty() => {
-                let (relation, scope) = self.named_relation(name, alias.as_ref())?;
+                let (mut relation, scope) = self.named_relation(name, alias.as_ref())?;
+                if let Some(sample) = sample {
+                    relation.sample = Some(self.sample(sample, &relation, &scope)?.into());
+                }
                 return Ok((FromItem::of(relation), scope));
             }
             Is::Table {

@@ -12,6 +12,7 @@ mod names;
 pub mod policies;
 mod query;
 mod relations;
+mod samples;
 mod scope;
 mod select;
 mod sets;

@@ -250,7 +250,13 @@ impl Binder<'_> {
         let (inputs, outputs) = (self.copies(&query.columns), self.copies(&query.columns));
         let values = inputs.iter().map(|column| column.value()).collect();
         let source = Source::Query(Box::new(query));
-        let relation = Relation { source, alias: "subquery".to_owned(), columns: inputs, is_lateral: false };
+        let relation = Relation {
+            source,
+            alias: "subquery".to_owned(),
+            columns: inputs,
+            is_lateral: false,
+            sample: None,
+        };
         Query::of(Body::Select(Box::new(Select::of(values, Some(FromItem::of(relation))))), outputs)
     }
 }

@@ -163,7 +163,7 @@ impl Binder<'_> {
         };
         scope.relations[0].fields = fields.map(|fields| fields.into_iter().map(as_listed).collect());
         scope.relations[0].never_null = never_null;
-        Ok((Relation { source, alias, columns, is_lateral: false }, scope))
+        Ok((Relation { source, alias, columns, is_lateral: false, sample: None }, scope))
     }
 
     /// One whose columns are all in sight.
@@ -177,7 +177,7 @@ impl Binder<'_> {
         let (alias, scope) =
             aliased(name, columns.iter().map(|it| (it.name.clone(), it.value())).collect(), alias)?;
         columns.iter_mut().zip(&scope.columns).for_each(|(column, (name, _))| column.name.clone_from(name));
-        Ok((Relation { source, alias, columns, is_lateral: false }, scope))
+        Ok((Relation { source, alias, columns, is_lateral: false, sample: None }, scope))
     }
 
     /// Its arguments see what stands to its left, with or without LATERAL.

@@ -31,6 +31,10 @@ pub fn cast(value: Value, to: Type, kind: CastKind, zone: &Zone) -> Result<Value
     let texts = Type { dimensions: to.dimensions, ..Type::TEXT };
     let converted = match (from.base, to.base) {
         (own, other) if own == other && own != Numeric && from.dimensions == to.dimensions => value,
+        (_, JsonPath) if to.is_array() || kind == CastKind::OrNull => {
+            return not_impl_err!("this cast to {to}");
+        }
+        (_, JsonPath) => Value::kernel("jsonpath_in", vec![value], to)?,
         // These are made of its text as it is shown.
         (Bpchar, other) if from.is_array() && !to.is_array() || matches!(other, Bytea | Json | Jsonb) => {
             plain(padded(value)?, to, kind)

@@ -10,7 +10,7 @@ use super::line::*;
 use super::{Call, Function, Value, padded};
 use crate::types::{Base, Type};
 
-pub const LINES: &[&[Function]] = &[OPERATORS, READERS, EDITORS, BUILDERS];
+pub const LINES: &[&[Function]] = &[OPERATORS, READERS, PATHS, EDITORS, BUILDERS];
 
 const OPERATORS: &[Function] = &[
     kernel("->", &[JSON, TEXT], JSON, "json_get"),
@@ -71,6 +71,22 @@ const READERS: &[Function] = &[
         .with_columns(&[("key", Type::TEXT), ("value", Type::TEXT)]),
     set("jsonb_each_text", &[JSONB], RECORD, members)
         .with_columns(&[("key", Type::TEXT), ("value", Type::TEXT)]),
+];
+
+const WITH_PATH: Slots = &[JSONB, JSONPATH, JSONB, BOOL];
+const PATH_DEFAULTS: &[(&str, Option<&str>)] =
+    &[("target", None), ("path", None), ("vars", Some("{}")), ("silent", Some("false"))];
+
+const PATHS: &[Function] = &[
+    kernel("@?", &[JSONB, JSONPATH], BOOL, "jsonb_path_exists"),
+    kernel("@@", &[JSONB, JSONPATH], BOOL, "jsonb_path_match"),
+    missing("@@", &[TEXT, TEXT], BOOL).stable(),
+    same("jsonb_path_exists", WITH_PATH, BOOL).with_defaults(PATH_DEFAULTS),
+    same("jsonb_path_match", WITH_PATH, BOOL).with_defaults(PATH_DEFAULTS),
+    same("jsonb_path_query_array", WITH_PATH, JSONB).with_defaults(PATH_DEFAULTS),
+    same("jsonb_path_query_first", WITH_PATH, JSONB).with_defaults(PATH_DEFAULTS),
+    set("jsonb_path_query", WITH_PATH, JSONB, |call| call.rows("jsonb_path_query"))
+        .with_defaults(PATH_DEFAULTS),
 ];
 
 const EDITORS: &[Function] = &[

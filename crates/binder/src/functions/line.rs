@@ -32,6 +32,7 @@ pub const INTERVAL: Slot = Slot::Is(Type::INTERVAL);
 pub const UUID: Slot = Slot::Is(Type::UUID);
 pub const JSON: Slot = Slot::Is(Type::JSON);
 pub const JSONB: Slot = Slot::Is(Type::JSONB);
+pub const JSONPATH: Slot = Slot::Is(Type::JSONPATH);
 pub const OID: Slot = Slot::Is(Type::OID);
 pub const RECORD: Slot = Slot::Is(Type::RECORD);
 pub const ANY: Slot = Slot::Any;

@@ -35,6 +35,7 @@ use crate::types::Type;
 pub use call::{lower_call, lower_set};
 pub use casts::{cast, common_form, in_common_form, in_form, padded, read_column};
 pub use keys::{compared, has_key, key, one_of_group, row};
+pub use windows::ignoring_nulls;
 
 /// Each with its heading in the manual.
 pub const FAMILIES: &[(&str, &[&[Function]])] = &[

@@ -34,6 +34,7 @@ const TEXTS_LINES: &[Function] = &[
     scalar("format", &[TEXT, ANY], TEXT, format).variadic().stable(),
     kernel("gen_random_uuid", &[], UUID, "uuid").volatile(),
     same("initcap", &[TEXT], TEXT),
+    same("normalize", &[TEXT, TEXT], TEXT),
     same("left", &[TEXT, INT4], TEXT),
     same("lower", &[TEXT], TEXT),
     same("lpad", &[TEXT, INT4], TEXT),

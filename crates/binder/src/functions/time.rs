@@ -119,8 +119,17 @@ const FUNCTIONS: &[Function] = &[
     same("to_char", &[INTERVAL, TEXT], TEXT).stable(),
     kernel("to_date", &[TEXT, TEXT], DATE, "parse_timestamp").stable(),
     same("to_timestamp", &[FLOAT8], TIMESTAMPTZ),
-    kernel("to_timestamp", &[TEXT, TEXT], TIMESTAMPTZ, "parse_timestamp").stable(),
+    scalar("to_timestamp", &[TEXT, TEXT], TIMESTAMPTZ, by_template).stable(),
 ];
+
+/// A text without an offset is in the session's zone.
+fn by_template(call: Call) -> Result<Value> {
+    let read = |kernel| Value::kernel(kernel, call.arguments.clone(), call.result);
+    match call.arguments[1].as_text() {
+        Some(template) if !template.to_ascii_uppercase().contains("TZ") => read("parse_timestamp"),
+        _ => Value::kernel("coalesce", vec![read("parse_instant")?, read("parse_timestamp")?], call.result),
+    }
+}
 
 const OVERLAPS: &[Function] = &[
     overlaps(&[TIME, TIME, TIME, TIME]),

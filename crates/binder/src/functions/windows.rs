@@ -1,7 +1,6 @@
 //! The functions that only a window can call.
 
-use berth_sql::error::wrap;
-use berth_types::Code;
+use berth_sql::functions::picking::{IGNORING_NULLS, position_too_small};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, when};
@@ -28,6 +27,33 @@ pub const LINES: &[&[Function]] = &[&[
     window("nth_value", &[ELEMENT, INT4], ELEMENT, nth_value),
 ]];
 
+/// What is called in the place of a function with IGNORE NULLS, if it picks a row's value.
+pub fn ignoring_nulls(function: &Function) -> Option<&'static Function> {
+    const LAG: Function = window("lag_ignoring_nulls", &[COMPATIBLE, INT4, COMPATIBLE], COMPATIBLE, by_name);
+    static ALL: [Function; 5] = [
+        LAG,
+        LAG.or("lead_ignoring_nulls"),
+        LAG.or("first_value_ignoring_nulls"),
+        LAG.or("last_value_ignoring_nulls"),
+        LAG.or("nth_value_ignoring_nulls"),
+    ];
+    ALL.iter().find(|line| line.name.strip_suffix(IGNORING_NULLS) == Some(function.name))
+}
+
+/// DataFusion reads a distance once, for all rows.
+fn has_distance_by_row(call: &Call) -> bool {
+    let distance = &call.arguments[1].expr;
+    distance.any_column_refs()
+        || distance.contains_outer()
+        || distance.is_volatile()
+        || berth_sql::rewrite::has_call(distance)
+}
+
+fn by_row(call: Call) -> Result<Value> {
+    let name = format!("{}_by_row", call.function.name);
+    call.window(&name)
+}
+
 /// The kernel has the function's name.
 fn by_name(call: Call) -> Result<Value> {
     let name = call.function.name;
@@ -37,12 +63,15 @@ fn by_name(call: Call) -> Result<Value> {
 /// DataFusion would count from the frame's end.
 fn nth_value(call: Call) -> Result<Value> {
     if let Expr::Literal(ScalarValue::Int32(Some(..=0)), _) = call.arguments[1].expr {
-        return Err(wrap(Code::InvalidSetting.error("argument of nth_value must be greater than zero")));
+        return Err(position_too_small());
     }
-    by_name(call)
+    if has_distance_by_row(&call) { by_row(call) } else { by_name(call) }
 }
 
 fn shifted(mut call: Call) -> Result<Value> {
+    if has_distance_by_row(&call) {
+        return by_row(call);
+    }
     // DataFusion takes a NULL offset for none.
     if call.arguments[1].is_null() {
         call.arguments = vec![Value::constant(ScalarValue::try_from(&call.arguments[0].form)?, call.result)];

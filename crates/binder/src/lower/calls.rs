@@ -18,7 +18,7 @@ use crate::types::Type;
 impl<'a> Lowerer<'a> {
     pub(super) fn aggregate(&mut self, call: &'a Aggregate, of: Type) -> Result<Value> {
         let was_grouped = std::mem::take(&mut self.innermost().is_grouped);
-        let value = self.over_many_rows(call, of, false)?;
+        let value = self.over_many_rows(call.function, call, of, false)?;
         self.innermost().is_grouped = was_grouped;
         self.with_aggregates_made(value)
     }
@@ -34,7 +34,8 @@ impl<'a> Lowerer<'a> {
     }
 
     pub(super) fn window(&mut self, window: &'a Window, of: Type) -> Result<Value> {
-        let value = self.over_many_rows(&window.call, of, true)?;
+        let ignoring = functions::ignoring_nulls(window.call.function).filter(|_| window.ignores_nulls);
+        let value = self.over_many_rows(ignoring.unwrap_or(window.call.function), &window.call, of, true)?;
         let partition = window.partition.iter().map(|key| Ok(self.window_key(key)?.expr));
         let partition_by = partition.collect::<Result<Vec<_>>>()?;
         let mut keys =
@@ -59,7 +60,8 @@ impl<'a> Lowerer<'a> {
                 partition_by: partition_by.clone(),
                 order_by: order_by.clone(),
                 window_frame: window_frame.clone(),
-                null_treatment: window.ignores_nulls.then_some(NullTreatment::IgnoreNulls),
+                null_treatment: (window.ignores_nulls && ignoring.is_none())
+                    .then_some(NullTreatment::IgnoreNulls),
                 ..call.params
             };
             Ok(Transformed::yes(self.made(Stage::Window, call.into(), None)))
@@ -77,7 +79,13 @@ impl<'a> Lowerer<'a> {
     }
 
     /// An expression over calls that have the clauses of `call`.
-    fn over_many_rows(&mut self, call: &'a Aggregate, of: Type, is_window: bool) -> Result<Value> {
+    fn over_many_rows(
+        &mut self,
+        function: &'static Function,
+        call: &'a Aggregate,
+        of: Type,
+        is_window: bool,
+    ) -> Result<Value> {
         let mut arguments = self.exprs(&call.arguments)?;
         if call.is_distinct && call.function.name == "count" {
             arguments = arguments.into_iter().map(functions::key).collect::<Result<_>>()?;
@@ -93,7 +101,7 @@ impl<'a> Lowerer<'a> {
             order.push(sorted(functions::key(value)?, key));
         }
         let options = sorts_itself.then_some(SortOptions { descending, nulls_first });
-        let value = functions::lower_call(call.function, arguments, of, options, self.optimiser.zone())?;
+        let value = functions::lower_call(function, arguments, of, options, self.optimiser.zone())?;
         let filter = self.optional_condition(&call.filter)?;
         let expr = value.expr.transform_up(|mut part| {
             if let logical::Expr::AggregateFunction(own) = &mut part {

@@ -82,13 +82,17 @@ impl<'a> Lowerer<'a> {
     fn relation(&mut self, relation: &'a Relation, left: Option<&LogicalPlan>) -> Result<LogicalPlan> {
         let level = self.level + usize::from(relation.is_lateral);
         let mut rows = match &relation.source {
-            Source::Table(state) => return self.table(&state.0, &[&relation.columns]),
+            Source::Table(state) => {
+                let rows = self.table(&state.0, &[&relation.columns])?;
+                return self.sampled(rows, relation.sample.as_deref());
+            }
             Source::Restricted(state, by) => {
                 let rows = self.table(&state.0, &[&relation.columns, &by.columns])?;
                 self.open.push(Open { input: rows.schema().clone(), ..Open::new(self.level) });
                 let condition = self.condition(&by.condition)?;
                 self.open.pop();
-                return filtered(rows, Some(condition)).map(berth_sql::fence::barrier);
+                let rows = berth_sql::fence::barrier(filtered(rows, Some(condition))?);
+                return self.sampled(rows, relation.sample.as_deref());
             }
             Source::Given(source) => {
                 let name = self.unique_name(&relation.alias);

@@ -13,6 +13,7 @@ mod from;
 mod grouping;
 mod query;
 mod row_lists;
+mod samples;
 mod select;
 mod series;
 mod subquery;

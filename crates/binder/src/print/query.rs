@@ -8,8 +8,8 @@ use berth_types::{Error, Name, Result};
 use super::expr::direction;
 use super::{Printer, free_name, leading, name_of};
 use crate::tree::{
-    Body, Column, Distinct, Expr, FromItem, Grouping, JoinKind, Kind, Query, Relation, Select, SetOperator,
-    Source, With,
+    Body, Column, Distinct, Expr, FromItem, Grouping, JoinKind, Kind, Lot, Query, Relation, Select,
+    SetOperator, Source, With,
 };
 
 impl Printer {
@@ -237,10 +237,16 @@ impl Printer {
         let list = Vec::from_iter(names[..listed].iter().map(|name| identifier(name))).join(", ");
         self.columns.extend(shown.iter().zip(names).map(|(id, name)| (*id, (alias.clone(), name))));
         self.relations.insert(alias.clone(), shown);
-        Ok(match own_name {
+        let text = match own_name {
             Some(name) if name == alias => text,
             _ if lists_columns => format!("{text} AS {} ({list})", leading(&alias)),
             _ => format!("{text} AS {}", leading(&alias)),
+        };
+        let Some(sample) = &relation.sample else { return Ok(text) };
+        let text = format!("{text} TABLESAMPLE {} ({})", sample.method, self.count(&sample.percent)?);
+        Ok(match &sample.lot {
+            Lot::Random(_) => text,
+            Lot::Repeatable { written, .. } => format!("{text} REPEATABLE ({written})"),
         })
     }
 }

@@ -275,6 +275,31 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// Whether it reads columns of the items before it.
     pub is_lateral: bool,
+    /// Only a table has one.
+    pub sample: Option<Box<Sample>>,
+}
+
+/// TABLESAMPLE.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Sample {
+    pub method: &'static str,
+    pub percent: Expr,
+    pub lot: Lot,
+}
+
+/// What decides whether a row is in a sample.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Lot {
+    Random(Expr),
+    Repeatable {
+        /// The seed's text.
+        written: String,
+        seed: Expr,
+        /// The primary key, or else all columns.
+        identity: Vec<Expr>,
+        /// If rows may be equal, the columns by which such rows are stored together.
+        twins_share: Option<Vec<Expr>>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq)]

@@ -1,8 +1,8 @@
 //! Walks of the bound tree.
 
 use super::{
-    Aggregate, Body, Distinct, Expr, FrameBound, FromItem, Kind, Query, Relation, Source, SubqueryKind,
-    Subscript,
+    Aggregate, Body, Distinct, Expr, FrameBound, FromItem, Kind, Lot, Query, Relation, Sample, Source,
+    SubqueryKind, Subscript,
 };
 
 /// Writes each walk once, for `&` and for `&mut`.
@@ -88,12 +88,24 @@ macro_rules! walks {
                 queries: &mut Vec<&'a $($mut)? Query>,
             ) {
                 match self {
-                    FromItem::Relation(relation) => match &$($mut)? relation.source {
-                        Source::View(_, query) | Source::Query(query) => queries.push(query),
-                        Source::Functions { calls, .. } => expressions.extend(calls),
-                        Source::Restricted(_, by) => expressions.push(&$($mut)? by.condition),
-                        Source::Table(_) | Source::With(_) | Source::Given(_) => {}
-                    },
+                    FromItem::Relation(relation) => {
+                        let Relation { source, sample, .. } = &$($mut)? **relation;
+                        match source {
+                            Source::View(_, query) | Source::Query(query) => queries.push(query),
+                            Source::Functions { calls, .. } => expressions.extend(calls),
+                            Source::Restricted(_, by) => expressions.push(&$($mut)? by.condition),
+                            Source::Table(_) | Source::With(_) | Source::Given(_) => {}
+                        }
+                        let Some(sample) = sample else { return };
+                        let Sample { percent, lot, .. } = &$($mut)? **sample;
+                        match lot {
+                            Lot::Random(draw) => expressions.extend([percent, draw]),
+                            Lot::Repeatable { seed, identity, twins_share, .. } => {
+                                expressions.extend([percent, seed].into_iter().chain(identity));
+                                expressions.extend(twins_share.$iter().flatten());
+                            }
+                        }
+                    }
                     FromItem::Join(join) => {
                         let join = &$($mut)? **join;
                         join.left.$parts(expressions, queries);

@@ -40,7 +40,7 @@ impl Type {
             Char => Category::Internal,
             Date | Time | Timestamp | Timestamptz => Category::DateTime,
             Interval => Category::Timespan,
-            Bytea | Uuid | Json | Jsonb => Category::User,
+            Bytea | Uuid | Json | Jsonb | JsonPath => Category::User,
             Int2Vector | OidVector => Category::Array,
             Record => Category::Pseudo,
         }

@@ -27,9 +27,10 @@ impl Type {
     /// `text`, so that no client asks for it in another form.
     pub fn sent(field: &Field) -> (Pg, i32) {
         match Type::of_field(field) {
-            Type { base: Base::Record | Base::Reg(_) | Base::Int2Vector | Base::OidVector, .. } => {
-                (berth_sql::values::pg_type(field.data_type()), -1)
-            }
+            Type {
+                base: Base::Record | Base::Reg(_) | Base::Int2Vector | Base::OidVector | Base::JsonPath,
+                ..
+            } => (berth_sql::values::pg_type(field.data_type()), -1),
             of => (of.pg(), of.typmod()),
         }
     }
@@ -40,7 +41,7 @@ impl Type {
         let kind = match self.base {
             Numeric if self.item().form() == berth_types::NUMERIC => None,
             Bytea | Time | Interval | Uuid | Json | Jsonb => None,
-            Record => return None,
+            Record | JsonPath => return None,
             Timestamptz => Some(ColumnType::TimestampTz),
             _ => Some(ColumnType::from_arrow(&self.item().form())?),
         };

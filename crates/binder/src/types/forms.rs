@@ -27,7 +27,7 @@ impl Type {
                 }
                 _ => Textual::Numeric.arrow(),
             },
-            Text | Varchar | Bpchar | Name | Char | Int2Vector | OidVector => DataType::Utf8View,
+            Text | Varchar | Bpchar | Name | Char | Int2Vector | OidVector | JsonPath => DataType::Utf8View,
             Bytea => Textual::Bytea.arrow(),
             Date => DataType::Date32,
             Time => Textual::Time.arrow(),

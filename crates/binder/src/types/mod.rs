@@ -55,6 +55,8 @@ pub enum Base {
     OidVector,
     /// An anonymous row. Its fields' types are those of the expression that makes it.
     Record,
+    /// It is its text, as PostgreSQL shows it. No column has this type.
+    JsonPath,
 }
 
 /// What a `regclass` or one of its kin names.
@@ -101,6 +103,7 @@ impl Type {
     pub const UUID: Type = Type::of(Base::Uuid);
     pub const JSON: Type = Type::of(Base::Json);
     pub const JSONB: Type = Type::of(Base::Jsonb);
+    pub const JSONPATH: Type = Type::of(Base::JsonPath);
     pub const OID: Type = Type::of(Base::Oid);
     pub const REGCLASS: Type = Type::of(Base::Reg(Object::Class));
     pub const REGTYPE: Type = Type::of(Base::Reg(Object::Type));

@@ -8,7 +8,7 @@ use postgres_types::Type as Pg;
 use super::{Base, Object, Type, TypeModifier};
 
 /// Each with the type of its arrays.
-static TYPES: [(Base, Pg, Pg); 30] = [
+static TYPES: [(Base, Pg, Pg); 31] = [
     (Base::Bool, Pg::BOOL, Pg::BOOL_ARRAY),
     (Base::Int2, Pg::INT2, Pg::INT2_ARRAY),
     (Base::Int4, Pg::INT4, Pg::INT4_ARRAY),
@@ -30,6 +30,7 @@ static TYPES: [(Base, Pg, Pg); 30] = [
     (Base::Uuid, Pg::UUID, Pg::UUID_ARRAY),
     (Base::Json, Pg::JSON, Pg::JSON_ARRAY),
     (Base::Jsonb, Pg::JSONB, Pg::JSONB_ARRAY),
+    (Base::JsonPath, Pg::JSONPATH, Pg::JSONPATH_ARRAY),
     (Base::Oid, Pg::OID, Pg::OID_ARRAY),
     (Base::Reg(Object::Class), Pg::REGCLASS, Pg::REGCLASS_ARRAY),
     (Base::Reg(Object::Type), Pg::REGTYPE, Pg::REGTYPE_ARRAY),

@@ -146,6 +146,15 @@ fn every_scalar_function_keeps_to_its_bound() {
         ("counted_percentile_disc", "counted_percentile_disc(c10_1, false, c2_0, c11_0)"),
         ("jsonb_insert", "jsonb_insert(c14_0, '{2,g,-2147483648}', c14_1, true)"),
         ("jsonb_set", "jsonb_set(c14_3, array_repeat('0'::text, 60), c14_1)"),
+        ("jsonb_path_exists", "c14_3 @? '$.** ? (@ < 0)'"),
+        ("jsonb_path_match", "c14_2 @@ '$[*] > $[0]'"),
+        ("jsonb_path_query", "jsonb_path_query(c14_0, '$.**.**')"),
+        ("jsonb_path_query_array", "jsonb_path_query_array(c14_0, '$.**.**')"),
+        ("jsonb_path_query_first", "jsonb_path_query_first(c14_1, '$.g * $.g')"),
+        ("jsonpath_in", "('1e1000 + ' || id)::jsonpath"),
+        ("normalize", "normalize(repeat(chr(65018), 100) || id, NFKD)"),
+        ("parse_instant", "to_timestamp('9999 -15', 'YYYY TZH')"),
+        ("sample_share", "sample_share(100::float8)"),
         ("units_between", "date_diff('month', c7_2, TIMESTAMP '200000-01-01')"),
     ] {
         statements.insert(name.to_owned(), vec![format!("{BOUND}SELECT {value} FROM x")]);
@@ -178,6 +187,14 @@ fn every_aggregate_and_window_function_keeps_to_its_bound() {
         let calls = dice.calls(&signatures(function.as_ref()));
         statements
             .insert(format!("{name} over"), calls.iter().map(|call| over(name, call, &mut dice)).collect());
+    }
+    // These are reached by what is written as them.
+    for name in ["lag", "lead", "nth_value", "first_value", "last_value"] {
+        let has_distance = !["first_value", "last_value"].contains(&name);
+        let call = format!("{name}(c0_5{})", if has_distance { ", 1 + abs(id)::integer" } else { "" });
+        let statement = |nulls| vec![format!("{BOUND}SELECT {call} {nulls} OVER (ORDER BY id) FROM x")];
+        statements.insert(format!("{name}_ignoring_nulls over"), statement("IGNORE NULLS"));
+        statements.extend(has_distance.then(|| (format!("{name}_by_row over"), statement(""))));
     }
     check_functions(statements, &["grouping"]);
 }

@@ -56,6 +56,8 @@ pub struct Wire {
     pub charge: Option<Charge>,
     overdraft: Option<SemaphorePermit<'static>>,
     pub encrypted: bool,
+    /// An error if the last message was a statement that is not UTF-8, which then must not be run.
+    pub encoding: Result<()>,
     /// Nothing more can be read from it, and the session must end.
     pub broken: bool,
 }
@@ -92,6 +94,7 @@ impl Wire {
             charge: None,
             overdraft: None,
             encrypted: false,
+            encoding: Ok(()),
             broken: false,
         }
     }
@@ -219,7 +222,9 @@ impl Wire {
                     self.input.advance(5);
                     self.copy_bytes_left = len;
                 }
-                Some(len) if len <= most => check_encoding(kind, body.get(..len).unwrap_or_default())?,
+                Some(len) if len <= most => {
+                    self.encoding = check_encoding(kind, body.get(..len).unwrap_or_default())
+                }
                 _ => {
                     return Err(format!(
                         "a message may have {most} bytes at most: use COPY to send many rows"
@@ -328,12 +333,14 @@ impl Wire {
 }
 
 /// pgwire would replace what is not UTF-8, and an INSERT would store the damage.
-fn check_encoding(kind: u8, body: &[u8]) -> Result<(), String> {
+fn check_encoding(kind: u8, body: &[u8]) -> Result<()> {
     let mut strings = body.split(|byte| *byte == 0).take(2);
     if matches!(kind, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE)
         && strings.any(|text| std::str::from_utf8(text).is_err())
     {
-        return Err("the statement is not UTF-8, which is the only client encoding".to_owned());
+        return Err(
+            Code::InvalidEncoding.error("the statement is not UTF-8, which is the only client encoding")
+        );
     }
     Ok(())
 }

@@ -20,14 +20,14 @@ const SCALARS: &[(CostBound, &str)] = &[
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
          time_mi_time time_of_fields overlaps justify_days justify_hours justify_interval
-         as_difference interval_blocks_as_days",
+         as_difference interval_blocks_as_days sample_share sample_lot",
     ),
     (
         CostBound::Linear,
         "coalesce nullif nvl nvl2 only_row limit_count offset_count arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape add_in_zone
-         make_date make_time interval_trunc bits_as_integer units_between
+         make_date make_time interval_trunc bits_as_integer units_between sample_identity
          date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
@@ -39,7 +39,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number",
     ),
     (CostBound::Expands, "ask_catalog tell_catalog as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
-         quote_literal quote_nullable format_literal
+         quote_literal quote_nullable format_literal jsonpath_in normalize parse_instant
          format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
     (
         CostBound::Sorts,
@@ -55,7 +55,8 @@ const SCALARS: &[(CostBound, &str)] = &[
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
     (CostBound::ReadsStored, "stored_as"),
     (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat jsonb_set jsonb_insert
-         jsonb_delete_path jsonb_delete_item json_strip_nulls"),
+         jsonb_delete_path jsonb_delete_item json_strip_nulls jsonb_path_exists jsonb_path_match jsonb_path_query
+         jsonb_path_query_array jsonb_path_query_first"),
 (CostBound::ComparesJson, "jsonb_contains jsonb_exists_any jsonb_exists_all jsonb_delete"),
 (CostBound::Aligns, "levenshtein translate"),
     (CostBound::ComparesItems, "array_has_all array_has_any"),
@@ -83,7 +84,8 @@ const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value 
     covar_pop corr regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy
     approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
     sum_in_order sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
-    row_number rank dense_rank percent_rank cume_dist ntile lag lead";
+    row_number rank dense_rank percent_rank cume_dist ntile lag lead lag_by_row lead_by_row nth_value_by_row
+    lag_ignoring_nulls lead_ignoring_nulls first_value_ignoring_nulls last_value_ignoring_nulls nth_value_ignoring_nulls";
 
 pub(super) fn bound(scalar_function: &str) -> Option<CostBound> {
     static BY_NAME: LazyLock<HashMap<&str, CostBound>> = LazyLock::new(|| {

@@ -31,3 +31,4 @@ pub mod windows;
 pub use analyser::{check, check_type, like_functions, needs_bound, rewrite};
 pub use call::scalar;
 pub use call::{RESULT_BYTES_MAX, linear};
+pub(crate) use pattern::Pattern as RegexCost;

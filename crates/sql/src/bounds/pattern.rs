@@ -18,7 +18,7 @@ const AUTOMATA_BYTES_MAX: f64 = 48e6;
 const AUTOMATA_STEPS_MAX: f64 = 3e8;
 
 #[derive(Debug, Default, Clone, Copy, PartialEq)]
-pub(super) struct Pattern {
+pub(crate) struct Pattern {
     /// With each counted repetition written out. The slowest search visits each at every byte of the text.
     pub atoms: f64,
     pub groups: f64,

@@ -22,8 +22,10 @@ pub mod labelled;
 pub mod modifiers;
 pub mod number;
 mod only_row;
+pub mod picking;
 pub mod records;
 pub mod row_counts;
+mod samples;
 pub mod scalar;
 pub mod subscripts;
 pub mod text;
@@ -101,10 +103,12 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     row_counts::OFFSET_COUNT,
     subscripts::SUBSCRIPT,
     templates::PARSE,
+    templates::PARSE_INSTANT,
     templates::TO_CHAR,
     text::bit_strings::AS_INTEGER,
     text::md5::MD5,
     text::to_number::DIGITS,
+    text::unicode::NORMALIZE,
     time::FROM_EPOCH,
     time::ROUND,
     zone::ADD,
@@ -142,6 +146,8 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         &regex::FUNCTIONS,
         &json::FUNCTIONS,
         &json::editing::FUNCTIONS,
+        &json::path::FUNCTIONS,
+        &samples::FUNCTIONS,
     ];
     let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
     scalars.chain(bounds::like_functions()).map(bounds::scalar).collect()
@@ -180,5 +186,9 @@ pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
 }
 
 pub fn window_functions() -> Vec<Arc<WindowUDF>> {
-    SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible).collect()
+    SessionStateDefaults::default_window_functions()
+        .into_iter()
+        .chain(picking::functions())
+        .map(windows::irreversible)
+        .collect()
 }

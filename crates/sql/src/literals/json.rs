@@ -97,6 +97,17 @@ pub fn member<'a>(text: &'a str, key: &str) -> Result<Option<&'a str>> {
     serde_json::Deserializer::from_str(text).deserialize_map(Member(IsKey(key))).map_err(invalid)
 }
 
+pub fn kind_of(value: &str) -> &'static str {
+    match value.trim_ascii().as_bytes().first() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => "null",
+        _ => "number",
+    }
+}
+
 pub fn quoted(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }

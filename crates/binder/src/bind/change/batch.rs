@@ -31,7 +31,13 @@ impl Rewriter<'_, '_> {
             Source::Functions { calls: types.iter().enumerate().map(items).collect(), has_ordinality: true };
         let columns = types.iter().chain([&Type::INT8]).map(|of| self.binder.new_column("parameter", *of));
         let columns = Vec::from_iter(columns);
-        let relation = Relation { source, alias: "runs".into(), columns: columns.clone(), is_lateral: false };
+        let relation = Relation {
+            source,
+            alias: "runs".into(),
+            columns: columns.clone(),
+            is_lateral: false,
+            sample: None,
+        };
         let mut rows = Rows::new(Some(FromItem::of(relation)), Scope::default());
         rows.parameters = columns.iter().map(|it| rows.add(self.binder, &it.name, it.value())).collect();
         rows.run = rows.parameters.pop();

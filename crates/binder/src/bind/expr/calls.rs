@@ -16,6 +16,19 @@ use crate::functions::{Function, Lowering, overloads};
 use crate::tree::{Expr, Kind};
 use crate::types::{Base, Category, Context, Type};
 
+/// That of `normalize(text)` or `normalize(text, NFD)`, where it is a word and no column.
+fn normal_form(arguments: &[FunctionArg]) -> Option<&'static str> {
+    match arguments {
+        [_] => Some("NFC"),
+        [_, FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(word)))] => {
+            ["NFC", "NFD", "NFKC", "NFKD"]
+                .into_iter()
+                .find(|form| form.eq_ignore_ascii_case(&word.to_string()))
+        }
+        _ => None,
+    }
+}
+
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
         if let Some(value) = self.call_over_rows(call)? {
@@ -37,11 +50,18 @@ impl Binder<'_> {
             let fields = self.fields(Field::all(written)?)?;
             return self.row(fields);
         }
+        if name == "normalize"
+            && let Some(form) = normal_form(written)
+        {
+            let mut arguments = self.arguments(&written[..1])?;
+            arguments.push(super::text(form).into());
+            return self.call(&name, arguments);
+        }
         let defaults =
             overloads(&name).iter().map(|line| line.defaults).find(|defaults| !defaults.is_empty());
         let arguments = match defaults {
             Some(defaults) => self.arguments_with_defaults(&name, written, defaults)?,
-            // The words in `xmlparse(content '<a/>')` or `normalize(s, NFC)` are no mistake of the client's.
+            // The words in `xmlparse(content '<a/>')` are no mistake of the client's.
             None => self.arguments(written).map_err(|error| lacked(&name).unwrap_or(error))?,
         };
         match &*name {

@@ -104,6 +104,13 @@ impl Binder<'_> {
                 self.note_instant(&value, span);
                 value
             }
+            // The client sends a path as text.
+            Bound::Unknown(Unknown::Parameter(number))
+                if to == Type::JSONPATH
+                    && *self.parameters[number].get_or_insert(Type::TEXT) == Type::TEXT =>
+            {
+                return cast(Expr { kind: Kind::Parameter(number), of: Type::TEXT }, to, CastKind::Explicit);
+            }
             // An earlier place may have given it another type, since it was first seen.
             Bound::Unknown(Unknown::Parameter(number)) => {
                 let is_named = matches!(to.base, Base::Reg(_)) && !to.is_array();
@@ -153,7 +160,7 @@ fn no_cast(from: Type, to: Type) -> Error {
 
 fn check_operator(of: Type, kind: &str) -> Result<()> {
     match of.base {
-        Base::Json => {
+        Base::Json | Base::JsonPath => {
             Err(Code::UndefinedFunction.error(format!("could not identify {kind} operator for type {of}")))
         }
         _ => Ok(()),

@@ -70,7 +70,7 @@ impl Binder<'_> {
             // The catalog is asked when the statement runs.
             Reg(_) if !to.is_array() => self.before_cast(text(written), to, true),
             // Each item is read as a constant is: a numeric has its own digits.
-            Numeric | Char | Reg(_)
+            Numeric | Char | Reg(_) | JsonPath
                 if to.dimensions == 1
                     && let Some(items) = array_text::items(&written) =>
             {
@@ -88,6 +88,8 @@ impl Binder<'_> {
             }
             Numeric if !to.is_array() => Ok(constant(literals::exact(&written)?, to)),
             Char if !to.is_array() => Ok(Expr { of: to, ..text(String::from_iter(written.chars().take(1))) }),
+            JsonPath if to.is_array() => Err(unsupported("this text as an array of JSON paths")),
+            JsonPath => Ok(Expr { of: to, ..text(berth_sql::functions::json::path::normalised(&written)?) }),
             _ if to.is_text() => Ok(Expr { of: to, ..text(written) }),
             _ => {
                 let texts: ArrayRef = Arc::new(StringViewArray::from(vec![written]));

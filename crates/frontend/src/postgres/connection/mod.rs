@@ -153,6 +153,9 @@ impl Connection {
             self.confirm();
         }
         let mut result = match message {
+            Received::Query(_) | Received::Parse(_) if self.wire.encoding.is_err() => {
+                self.wire.encoding.clone()
+            }
             Received::Query(query) => self.simple_query(&query.query).await,
             Received::Sync(_) => self.sync().await,
             Received::Parse(parse) => self.parse(parse).await,

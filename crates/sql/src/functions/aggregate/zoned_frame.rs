@@ -16,7 +16,6 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, IntervalMonthDayNano, TimestampMicrosecondType};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use berth_types::Code;
 use datafusion::common::{not_impl_datafusion_err, not_impl_err};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::expr::WindowFunction;
@@ -32,10 +31,19 @@ use crate::bounds::sizes::{self, SLOT_BYTES};
 use crate::error::wrap;
 use crate::functions::datetime::long_times::unpacked;
 use crate::functions::datetime::zone;
+use crate::functions::picking::{IGNORING_NULLS, position_too_small};
 use crate::literals::{Interval, Zone};
 
 /// The functions that have a frame and are no aggregates.
-pub const PICKING: [&str; 3] = ["first_value", "last_value", "nth_value"];
+pub const PICKING: [&str; 7] = [
+    "first_value",
+    "last_value",
+    "nth_value",
+    "nth_value_by_row",
+    "first_value_ignoring_nulls",
+    "last_value_ignoring_nulls",
+    "nth_value_ignoring_nulls",
+];
 
 /// The arguments before the function's own: its name, a NULL of its type, the zone, whether the order is descending, and
 /// what is added to the key for the frame's start and end, or NULL for no bound. Then comes the key.
@@ -122,17 +130,16 @@ impl AggregateUDFImpl for OverDays {
             _ => Err(misused()),
         };
         let (name, to_start, kind) = (text(0)?, added(4)?, call.return_field.data_type());
-        let value = match name {
+        let value = match name.trim_end_matches(IGNORING_NULLS) {
+            "nth_value_by_row" => {
+                return not_impl_err!("a position that is not a constant, over a frame of days");
+            }
             "first_value" => Value::Nth(1),
             "last_value" => Value::Nth(-1),
             "nth_value" => match constant(KEY + 2).ok_or_else(misused)?.cast_to(&DataType::Int64)? {
                 ScalarValue::Int64(Some(nth @ 1..)) => Value::Nth(nth),
                 ScalarValue::Int64(None) => Value::Nth(i64::MAX),
-                _ => {
-                    return Err(wrap(
-                        Code::InvalidData.error("argument of nth_value must be greater than zero"),
-                    ));
-                }
+                _ => return Err(position_too_small()),
             },
             _ => {
                 static ALL: LazyLock<Vec<Arc<AggregateUDF>>> =
@@ -156,6 +163,7 @@ impl AggregateUDFImpl for OverDays {
         };
         Ok(Box::new(Frames {
             value,
+            ignores_nulls: name.ends_with(IGNORING_NULLS),
             null: ScalarValue::try_from(kind)?,
             zone: Zone::named(text(2)?).map_err(wrap)?,
             is_descending: constant(3) == Some(&ScalarValue::Boolean(Some(true))),
@@ -188,6 +196,7 @@ struct Row {
 #[derive(Debug)]
 struct Frames {
     value: Value,
+    ignores_nulls: bool,
     null: ScalarValue,
     zone: Zone,
     is_descending: bool,
@@ -244,7 +253,9 @@ impl Frames {
 
     fn value_of(&mut self, frame: Range<usize>) -> Result<ScalarValue> {
         if let Value::Nth(nth) = self.value {
-            let at = if nth < 0 { frame.last() } else { frame.clone().nth(nth as usize - 1) };
+            let mut counted = frame
+                .filter(|at| !self.ignores_nulls || self.row(*at).arguments[0].logical_null_count() == 0);
+            let at = if nth < 0 { counted.next_back() } else { counted.nth(nth as usize - 1) };
             return at.map_or(Ok(self.null.clone()), |at| {
                 ScalarValue::try_from_array(&self.row(at).arguments[0], 0)
             });

@@ -4,6 +4,7 @@
 
 pub(super) mod editing;
 mod from_sql;
+pub mod path;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -18,7 +19,7 @@ use berth_types::{Code, JSON, JSONB, Result};
 use super::items::lists;
 use super::scalar::{Scalar, is_untyped};
 use crate::error::wrap;
-use crate::literals::json::{self, Parts, Sought, joined, member, parts, unquoted};
+use crate::literals::json::{self, Parts, Sought, joined, kind_of, member, parts, unquoted};
 pub use from_sql::{AS_JSON, AS_KEY};
 
 pub const FUNCTIONS: [Scalar; 17] = [
@@ -360,16 +361,5 @@ fn members_of(value: &str) -> Result<Vec<(String, &str)>> {
             Err(Code::InvalidSetting
                 .error(format!("expected a JSON object, found a JSON {}", kind_of(value))))
         }
-    }
-}
-
-fn kind_of(value: &str) -> &'static str {
-    match value.trim_ascii().as_bytes().first() {
-        Some(b'{') => "object",
-        Some(b'[') => "array",
-        Some(b'"') => "string",
-        Some(b't' | b'f') => "boolean",
-        Some(b'n') => "null",
-        _ => "number",
     }
 }

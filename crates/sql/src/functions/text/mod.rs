@@ -12,3 +12,4 @@ pub mod reading;
 pub mod regex;
 pub mod templates;
 pub mod to_number;
+pub mod unicode;

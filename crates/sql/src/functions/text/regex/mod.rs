@@ -25,7 +25,9 @@ use pattern::Span;
 use search::Parameter::{self, End, Flags, FlagsOrAll, Group, Nth, NthOrAll, Replacement, Start};
 use search::{Search, for_rows};
 
+pub(crate) use pattern::Pattern;
 pub use similar::TO_REGEX;
+pub(crate) use syntax::Flags as PatternFlags;
 
 const TEXT: DataType = DataType::Utf8View;
 const REPLACE_BY_FLAGS: &[Parameter] = &[Replacement, FlagsOrAll];

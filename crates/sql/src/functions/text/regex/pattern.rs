@@ -24,7 +24,7 @@ use super::tree::{Node, Preference, Quantifier};
 
 pub(super) type Span = Range<usize>;
 
-pub(super) struct Pattern {
+pub(crate) struct Pattern {
     regex: meta::Regex,
     states: States,
     whole: Part,
@@ -67,7 +67,7 @@ impl Pattern {
     }
 
     /// The first match that starts at `from` or later.
-    pub fn find(&self, text: &str, from: usize, scratch: &mut Scratch) -> Result<Option<Span>> {
+    pub(super) fn find(&self, text: &str, from: usize, scratch: &mut Scratch) -> Result<Option<Span>> {
         let Some(found) = self.regex.search(&Input::new(text).range(from..)) else { return Ok(None) };
         let mut span = found.range();
         let is_settled =
@@ -82,7 +82,7 @@ impl Pattern {
     }
 
     /// The span of each group of a match, after that of the match itself.
-    pub fn groups(&self, text: &str, span: Span, scratch: &mut Scratch) -> Result<Vec<Option<Span>>> {
+    pub(super) fn groups(&self, text: &str, span: Span, scratch: &mut Scratch) -> Result<Vec<Option<Span>>> {
         let mut cutter = Cutter { states: &self.states, text, scratch, groups: vec![None; self.groups + 1] };
         cutter.groups[0] = Some(span.clone());
         cutter.cut(&self.whole.cut, span)?;

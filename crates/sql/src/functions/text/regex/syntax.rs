@@ -15,7 +15,7 @@ const COUNT_MAX: u32 = 255;
 const RANGES_MAX: usize = 200_000;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Flags {
+pub(crate) struct Flags {
     pub ignores_case: bool,
     /// `.` and `[^x]` match no line break.
     stops_at_breaks: bool,

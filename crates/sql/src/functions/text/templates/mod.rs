@@ -53,16 +53,33 @@ pub const PARSE: Scalar = Scalar {
     name: "parse_timestamp",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
     gives: |_| ColumnType::Timestamp.arrow(),
-    compute: |arguments| {
-        let mut templates = Templates::new(time::Template::new);
-        let parse = |row| match row {
-            (Some(text), Some(template)) => templates.get(template)?.parse(text).map(Some),
-            _ => Ok(None),
-        };
-        let rows = arguments[0].as_string_view().iter().zip(arguments[1].as_string_view());
-        Ok(Arc::new(rows.map(parse).collect::<Result<TimestampMicrosecondArray>>()?))
-    },
+    compute: |arguments| Ok(Arc::new(parse(arguments, |local_us, _| Some(local_us))?)),
 };
+
+/// The instant, or NULL if the text has no offset.
+pub const PARSE_INSTANT: Scalar = Scalar {
+    name: "parse_instant",
+    gives: |_| ColumnType::TimestampTz.arrow(),
+    compute: |arguments| {
+        let instants = parse(arguments, |local_us, east_s| Some(local_us - east_s? * 1_000_000))?;
+        Ok(Arc::new(instants.with_data_type(ColumnType::TimestampTz.arrow())))
+    },
+    ..PARSE
+};
+
+fn parse(
+    arguments: &[ArrayRef],
+    result: fn(i64, Option<i64>) -> Option<i64>,
+) -> Result<TimestampMicrosecondArray> {
+    let mut templates = Templates::new(time::Template::new);
+    let parse = |row| match row {
+        (Some(text), Some(template)) => {
+            templates.get(template)?.parse(text).map(|(local_us, east_s)| result(local_us, east_s))
+        }
+        _ => Ok(None),
+    };
+    arguments[0].as_string_view().iter().zip(arguments[1].as_string_view()).map(parse).collect()
+}
 
 /// A period within which `to_char` of a timestamp never changes, if it shows no time of day.
 pub fn period_of_template(text: &str) -> Option<Unit> {

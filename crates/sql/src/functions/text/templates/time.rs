@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 use berth_types::Code;
-use chrono::{Datelike, Month, NaiveDate, NaiveDateTime, Timelike};
+use chrono::{Datelike, Days, Month, NaiveDate, NaiveDateTime, Timelike, Weekday};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
@@ -223,12 +223,15 @@ impl Template {
         Ok(())
     }
 
-    /// Microseconds since 1970. As in PostgreSQL, the text may end before the template does.
-    pub fn parse(&self, text: &str) -> Result<i64> {
+    /// Microseconds since 1970 on the local clock, and its seconds east of UTC if the text has them. As in PostgreSQL,
+    /// the text may end before the template does.
+    pub fn parse(&self, text: &str) -> Result<(i64, Option<i64>)> {
         let invalid = || wrap(Code::InvalidData.error(format!("'{text}' does not fit the template")));
         let (mut year, mut month, mut day, mut hour, mut minute, mut second, mut us) =
             (0, 1, 1, None, 0, 0, 0);
         let (mut rest, mut is_afternoon) = (text.trim_start(), None);
+        let (mut week, mut weekday, mut has_weeks, mut has_months) = (0, Weekday::Mon, false, false);
+        let (mut is_west, mut zone_hours, mut zone_minutes) = (false, None, None);
         for (position, item) in self.0.iter().enumerate() {
             let (name, field) = match item {
                 _ if rest.is_empty() => break,
@@ -241,24 +244,40 @@ impl Template {
                 Item::Field { name, field, .. } => (*name, *field),
             };
             rest = rest.trim_start();
+            if name == "TZH" {
+                is_west = rest.starts_with('-');
+                rest = rest.strip_prefix(['+', '-']).unwrap_or(rest);
+            }
+            has_weeks |= matches!(name, "IYYY" | "IW" | "ID");
+            has_months |= matches!(name, "YYYY" | "YY" | "MM" | "MON" | "MONTH" | "DD");
             // A number ends at its width only if another field follows at once.
             let is_packed = matches!(self.0.get(position + 1), Some(Item::Field { .. }));
             let length = match field {
                 Field::Number { width, .. } if is_packed => run(rest, u8::is_ascii_digit).min(width),
-                Field::Number { .. } => run(rest, u8::is_ascii_digit),
+                Field::Offset(_) if is_packed => run(rest, u8::is_ascii_digit).min(2),
+                Field::Number { .. } | Field::Offset(_) => run(rest, u8::is_ascii_digit),
                 _ => run(rest, u8::is_ascii_alphabetic),
             };
             let word;
             (word, rest) = rest.split_at(length);
             let value = || word.parse::<u32>().map_err(|_| invalid());
             match name {
-                "YYYY" => year = value()?,
+                "YYYY" | "IYYY" => year = value()?,
                 "YY" if length > 2 => year = value()?,
                 "YY" => year = value().map(|short| short + if short < 70 { 2000 } else { 1900 })?,
                 "MM" => month = value()?,
                 "MON" | "MONTH" => month = word.parse::<Month>().map_err(|_| invalid())?.number_from_month(),
                 "DD" => day = value()?,
-                "DY" | "DAY" => {}
+                "DY" | "DAY" => weekday = word.parse().map_err(|_| invalid())?,
+                "IW" => week = value()?,
+                "ID" => {
+                    weekday = u8::try_from(value()?.wrapping_sub(1))
+                        .ok()
+                        .and_then(|days| days.try_into().ok())
+                        .unwrap_or(Weekday::Sun)
+                }
+                "TZH" if value()? < 16 => zone_hours = Some(value()?),
+                "TZM" if value()? < 60 => zone_minutes = Some(value()?),
                 "HH24" => hour = Some(value()?),
                 "HH" | "HH12" => {
                     hour = Some(value()?);
@@ -269,7 +288,7 @@ impl Template {
                 "MI" => minute = value()?,
                 "SS" => second = value()?,
                 "MS" | "US" if length <= 6 => us = value()? * 10u32.pow(6 - length as u32),
-                "AM" | "PM" | "MS" | "US" => return Err(invalid()),
+                "AM" | "PM" | "MS" | "US" | "TZH" | "TZM" => return Err(invalid()),
                 _ => return not_impl_err!("reading {name} by a template"),
             }
         }
@@ -281,9 +300,18 @@ impl Template {
                 return Err(wrap(Code::InvalidDatetime.error(message)));
             }
         };
-        let date = i32::try_from(year).ok().and_then(|year| NaiveDate::from_ymd_opt(year, month, day));
+        if has_weeks && has_months {
+            return Err(wrap(Code::InvalidDatetime.error("invalid combination of date conventions")));
+        }
+        let date = i32::try_from(year).ok().and_then(|year| match week {
+            0 => NaiveDate::from_ymd_opt(year, month, day),
+            _ => NaiveDate::from_isoywd_opt(year, 1, weekday)?
+                .checked_add_days(Days::new(7 * u64::from(week - 1))),
+        });
+        let minutes = zone_hours.map(|hours| 60 * hours).into_iter().chain(zone_minutes).reduce(|a, b| a + b);
+        let east_s = minutes.map(|minutes| i64::from(minutes) * if is_west { -60 } else { 60 });
         let time = date.and_then(|date| date.and_hms_micro_opt(hour, minute, second, us));
-        Ok(time.ok_or_else(invalid)?.and_utc().timestamp_micros())
+        Ok((time.ok_or_else(invalid)?.and_utc().timestamp_micros(), east_s))
     }
 }
 
