@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, settings
 from s3 import S3
 
 
@@ -35,12 +35,14 @@ def uncached(monkeypatch):
 
 
 @pytest.fixture
-def start_cluster(tmp_path):
+def start_cluster(tmp_path, request):
     """Starts clusters of one test's own, taking `Cluster`'s arguments, and stops them when it ends."""
     numbers, started = itertools.count(), []
     with contextlib.ExitStack() as stack:
 
         def start(**options):
+            if request.node.get_closest_marker("without_history"):
+                options["flags"] = [*options.get("flags", ()), *settings(coordinator="query-history=false")]
             started.append(stack.enter_context(Cluster(tmp_path / f"cluster{next(numbers)}", **options)))
             return started[-1]
 

@@ -111,4 +111,5 @@ pub use snapshot::{
 };
 pub use store::EtcdConfig;
 pub use summary::ColumnSummary;
+pub use system_schema::HISTORY_MARK;
 pub use zones::ZoneShortage;

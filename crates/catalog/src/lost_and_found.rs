@@ -13,7 +13,7 @@ use itertools::Itertools;
 use crate::change::{Find, conflict};
 use crate::history::History;
 use crate::snapshot::Found;
-use crate::{NewGroup, SchemaEdit, SealState, Snapshot, free_name};
+use crate::{HISTORY_MARK, NewGroup, SchemaEdit, SealState, Snapshot, free_name};
 
 const SCHEMA: &str = "lost_and_found";
 const REPLICAS: usize = 3;
@@ -49,6 +49,11 @@ impl Snapshot {
         let earlier = self.visible_table(id).map(|state| Table::clone(&state.table));
         if self.was_found(id) && earlier.is_none() {
             return Err(conflict("no such table"));
+        }
+        if earlier.is_none() && kinds.ends_with(&HISTORY_MARK) {
+            // As if it had been entered and dropped. Coordinators make another.
+            Arc::make_mut(&mut self.losses[loss].found).insert(id, Found::default());
+            return Ok(());
         }
         let mut found = self.found(id).cloned().unwrap_or_default();
         found.buckets.extend(finds.iter().map(|find| (find.bucket, find.clone())));

@@ -60,7 +60,9 @@ impl Snapshot {
             let loss = self.loss_of(table, *bucket, survivor.commit);
             let loss = &mut self.losses[loss.ok_or_else(|| conflict("no loss has given that head up"))?];
             make_room(&mut after, loss.as_kept.tables[&table].columns, survivor)?;
-            loss.tables_with_later_rows.insert(before.name.clone());
+            if !before.is_system() {
+                loss.tables_with_later_rows.insert(before.name.clone());
+            }
             Arc::make_mut(&mut loss.adopted).entry(table).or_default().insert(*bucket, survivor.state.head);
 
             let retained =

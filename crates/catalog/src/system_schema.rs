@@ -3,11 +3,20 @@
 use std::sync::Arc;
 
 use berth_types::{
-    Code, Name, Policy, PolicyCondition, QUERY_HISTORY, Result, RowSecurity, SYSTEM, SeenColumn, Table,
-    TableState,
+    Code, ColumnType, Name, Policy, PolicyCondition, QUERY_HISTORY, Result, RowSecurity, SYSTEM, SeenColumn,
+    Table, TableState,
 };
 
 use crate::{EVERYONE, Snapshot};
+
+/// The types of the history's last columns, which are hidden and empty, so that a user's copy of it lacks them.
+/// After a loss, types are all that is known of a table.
+pub const HISTORY_MARK: [ColumnType; 4] = [
+    ColumnType::Decimal { precision: 37, scale: 31 },
+    ColumnType::Decimal { precision: 13, scale: 11 },
+    ColumnType::Decimal { precision: 29, scale: 23 },
+    ColumnType::Decimal { precision: 17, scale: 17 },
+];
 
 impl Snapshot {
     pub fn query_history(&self) -> Option<&Arc<Table>> {

@@ -4,11 +4,11 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 use arrow::compute::cast;
-use berth_catalog::Snapshot;
+use berth_catalog::{HISTORY_MARK, Snapshot};
 use berth_sql::values::column_for;
-use berth_types::{Error, PartitionInterval, QUERY_HISTORY, Result, SYSTEM, Table};
+use berth_types::{Column, Error, PartitionInterval, QUERY_HISTORY, Result, SYSTEM, Table};
 use berth_writer::TableSpec;
 use tokio::time::timeout;
 
@@ -78,10 +78,11 @@ impl Coordinator {
 fn definition(snapshot: &Snapshot) -> Result<TableSpec> {
     let schema = rows(&[]).schema();
     let columns = schema.fields().iter().filter_map(|field| column_for(field.name(), field.data_type()));
+    let mark = (schema.fields().len()..).zip(HISTORY_MARK).map(|(at, kind)| Column::dropped(at, kind));
     Ok(TableSpec {
         name: QUERY_HISTORY.into(),
         schema: Some(SYSTEM.into()),
-        columns: columns.collect(),
+        columns: columns.chain(mark).collect(),
         primary_key: vec!["started_at".into(), "id".into()],
         buckets: Some(snapshot.active_members().count().div_ceil(WORKERS_FOR_A_BUCKET).max(1) as u32),
         partition_by: Some("started_at".into()),
@@ -92,7 +93,13 @@ fn definition(snapshot: &Snapshot) -> Result<TableSpec> {
 }
 
 fn as_stored(ended: &RecordBatch, table: &Table) -> Result<RecordBatch> {
-    let columns = table.columns.iter().zip(ended.columns());
-    let columns = columns.map(|(column, values)| Ok((&column.name, cast(values, &column.kind.arrow())?)));
+    let columns = table.columns.iter().enumerate().map(|(at, column)| {
+        let kind = column.kind.arrow();
+        let values = match column.is_dropped {
+            true => new_null_array(&kind, ended.num_rows()),
+            false => cast(ended.column(at), &kind)?,
+        };
+        Ok((&column.name, values))
+    });
     columns.collect::<Result<Vec<_>, _>>().and_then(RecordBatch::try_from_iter).map_err(Error::internal)
 }

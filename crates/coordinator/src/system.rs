@@ -382,7 +382,9 @@ fn losses(rows: &[Loss]) -> RecordBatch {
         (
             "tables_found",
             texts(rows, |loss| {
-                loss.found.values().map(|it| it.name.clone()).reduce(|all, name| all + ", " + &name)
+                // A lost history of queries has no name.
+                let names = loss.found.values().map(|it| it.name.clone()).filter(|name| !name.is_empty());
+                names.reduce(|all, name| all + ", " + &name)
             }),
         ),
     ])
