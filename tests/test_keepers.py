@@ -305,6 +305,7 @@ def test_only_an_operator_ends_the_wait_for_keepers_that_are_gone(start_cluster)
     assert cluster.sql("SELECT count(*) FROM pg_namespace WHERE nspname = 'later'") == [(1,)]
 
 
+@pytest.mark.without_history
 def test_a_loss_on_every_disk_that_kept_the_log_is_told_and_outlives_restarts(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     coordinator, worker = cluster.coordinators[0], cluster.workers[0]

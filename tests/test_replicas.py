@@ -134,6 +134,7 @@ def test_a_worker_becomes_healthy_though_a_bucket_is_lost_for_good(start_cluster
     assert worker.metric("berth_replicas_lagging") > 0
 
 
+@pytest.mark.without_history
 def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(trickle):
     workers = trickle.cluster.workers
     trickle.await_commits(400)

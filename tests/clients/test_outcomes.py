@@ -67,6 +67,7 @@ class Wire:
         return self.replies()[:-1]
 
 
+@pytest.mark.without_history
 def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_cluster):
     cluster = start_cluster(workers=3)
     cluster.sql("CREATE TABLE t (n BIGINT) WITH (buckets = 1, replicas = 1)")

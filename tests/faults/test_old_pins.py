@@ -133,6 +133,7 @@ SQUARE = known_bug("beside a feed to the same bucket, n INSERTs, or n changes of
         pytest.param("INSERT INTO t VALUES (1000 + %s, 1)", marks=SQUARE),
     ],
 )
+@pytest.mark.without_history
 def test_a_long_transaction_beside_a_feed_takes_room_by_its_length(start_cluster, change):
     cluster = start_cluster(workers=1)
     with cluster.connect() as db, contextlib.closing(cluster.connect()) as block:
