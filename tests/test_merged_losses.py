@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from cluster import ask, berth, wait_until
 from keepers import accept_loss, answer, first_rows, found_tables, give_up_what_is_lost, spoil_kept_log, start, way_on
 
@@ -176,14 +178,16 @@ def test_a_lost_table_is_not_entered_until_every_worker_has_been_searched(start_
     assert first_rows(cluster, f"SELECT count(*), sum(x) FROM {found}") == [(100, 5050)]
 
 
-def test_a_loss_leaves_out_the_history_of_queries_but_not_a_copy_of_it(start_cluster):
+@pytest.mark.parametrize("made", ["before", "within"])
+def test_a_loss_leaves_out_the_history_of_queries_but_not_a_copy_of_it(start_cluster, made):
     cluster = start_cluster(workers=1, coordinators=2)
     recorded = ["SELECT 1", "TABLE system.query_history"] * 2
     copy = "CREATE TABLE copy WITH (buckets = 1) AS SELECT * FROM system.query_history LIMIT 0"
-    lost = [*recorded, copy, "INSERT INTO copy (id) VALUES ('mine')"]
-    lose_merged(cluster, [], lost, links=1)
+    # Two commits, whose merge shows that a heartbeat has told the worker of the versions that will be lost.
+    lost = [*recorded, copy, *["INSERT INTO copy (id) VALUES ('mine')"] * 2]
+    lose_merged(cluster, recorded if made == "before" else [], lost, links=1)
     (found,) = found_tables(cluster, 1)
-    assert [row[0] for row in first_rows(cluster, f"TABLE {found}")] == ["mine"]
+    assert [row[0] for row in first_rows(cluster, f"TABLE {found}")] == ["mine"] * 2
     first_rows(cluster, "SELECT id FROM system.query_history WHERE shape LIKE '%maybe_partial%'")
     wait_until(lambda: cluster.workers[0].metric("berth_links") == 1, "a lost history's rows to go")
     assert cluster.sql("SELECT tables_with_later_rows, tables_found FROM system.losses") == [(None, found)]
