@@ -104,7 +104,8 @@ struct Savepoint {
     cursors: Vec<Weak<Mutex<Rows>>>,
     read_only: Option<bool>,
     settings: Settings,
-    settings_after: Option<Settings>,
+    /// Boxed, since few transactions use SET LOCAL.
+    settings_after: Option<Box<Settings>>,
     /// With those before it.
     bytes: usize,
 }
@@ -376,9 +377,8 @@ impl Session {
             Control::Savepoint(name) => {
                 check_name_size(name)?;
                 let settings = [&self.settings].into_iter().chain(&transaction.settings_after);
-                // Its own size has those of both settings, but for their texts.
-                let texts = settings.map(|settings| settings.bytes() - size_of::<Settings>());
-                let bytes = size_of::<Savepoint>() + name.len() + texts.sum::<usize>();
+                let own_bytes = size_of::<Savepoint>() - size_of::<Settings>() + name.len();
+                let bytes = own_bytes + settings.map(Settings::bytes).sum::<usize>();
                 self.charge_kept(bytes)?;
                 let transaction = &mut self.transaction;
                 transaction.savepoints.push(Savepoint {
@@ -389,7 +389,7 @@ impl Session {
                     cursors: transaction.cursors.values().map(|it| Arc::downgrade(&it.rows)).collect(),
                     read_only: transaction.read_only,
                     settings: self.settings.clone(),
-                    settings_after: transaction.settings_after.clone(),
+                    settings_after: transaction.settings_after.clone().map(Box::new),
                 });
                 transaction.savepoints_made += 1;
                 done("SAVEPOINT")
@@ -434,7 +434,7 @@ impl Transaction {
         let Savepoint { cursors, read_only, settings, settings_after, .. } = &self.savepoints[position];
         self.cursors.retain(|_, it| cursors.iter().any(|older| older.as_ptr() == Arc::as_ptr(&it.rows)));
         (self.block, self.read_only, self.settings_after) =
-            (Block::Explicit, *read_only, settings_after.clone());
+            (Block::Explicit, *read_only, settings_after.as_deref().cloned());
         Ok(settings.clone())
     }
 }
