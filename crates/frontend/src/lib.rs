@@ -15,6 +15,7 @@ mod introspection;
 mod passwords;
 mod portable;
 mod postgres;
+mod providers;
 mod row_queues;
 mod rows;
 mod seats;
@@ -39,6 +40,7 @@ use tokio_util::task::TaskTracker;
 pub use audit::TARGET as AUDIT_TARGET;
 pub use introspection::INTROSPECTOR;
 pub use passwords::Verifier;
+pub use providers::ProvidersConfig;
 pub use users::{Role, User};
 
 /// A request's text is in memory as it came, as a message, as a statement and as a query.
@@ -51,11 +53,17 @@ pub struct Config {
     /// With it, clients on other machines must use TLS.
     pub tls: Option<Renewable>,
     pub connections_max: usize,
+    pub providers: ProvidersConfig,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { users: Vec::new(), tls: None, connections_max: 10_000 }
+        Config {
+            users: Vec::new(),
+            tls: None,
+            connections_max: 10_000,
+            providers: ProvidersConfig::default(),
+        }
     }
 }
 
@@ -80,7 +88,13 @@ impl Frontend {
         if config.users.is_empty() && config.tls.is_some() {
             return Err(Code::InvalidSetting.error("there is a certificate but no user: add one"));
         }
-        let users = users::Users::new(&config.users, coordinator.catalog().clone())?;
+        let names = config.users.iter().map(|user| user.name.clone());
+        let providers = providers::Providers::new(config.providers, names, coordinator.clone())?;
+        if config.users.is_empty() && !providers.is_empty() {
+            return Err(Code::InvalidSetting
+                .error("single sign-on needs credentials: without them, anybody is an admin"));
+        }
+        let users = users::Users::new(&config.users, coordinator.catalog().clone(), providers)?;
         let has_tls = config.tls.is_some();
         let security = move |own: &Identity| postgres::Security::new(has_tls.then_some(own)).map(Arc::new);
         let http_tls = |own: &Identity| tls::acceptor(own, &[b"h2", b"http/1.1"]);

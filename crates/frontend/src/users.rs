@@ -17,13 +17,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::audit;
 use crate::guesses::{Guesses, Turn};
 use crate::passwords::Verifier;
+use crate::providers::{self, Providers, is_provided};
 use crate::seats::Seats;
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// A provider cannot say that it has locked a user out.
+const PROVIDED_TOKEN_LIFE: Duration = Duration::from_secs(3600);
 /// For each user.
 const REVOKED_TOKENS_MAX: usize = 1024;
 /// So that guessers get no more of the cores.
@@ -91,6 +95,9 @@ pub struct Users {
     matched: Mutex<HashMap<Arc<str>, (Verifier, hmac::Tag)>>,
     revoked: Mutex<HashMap<Arc<str>, Revoked>>,
     pub seats: Seats,
+    pub providers: Providers,
+    /// Each name and address asks the directory one at a time, so that its guesses are counted. They share these by a hash.
+    binds: Vec<Semaphore>,
 }
 
 /// A name that is unknown gets a verifier too, so that the exchange does not tell which names exist.
@@ -98,6 +105,8 @@ pub struct Users {
 pub struct Account {
     pub login: Option<Login>,
     pub verifier: Verifier,
+    /// A provider is to check the password, and nothing matches the verifier.
+    pub is_provided: bool,
 }
 
 /// Tokens, by when they were issued. The oldest is forgotten by revoking all up to it.
@@ -121,7 +130,7 @@ impl Revoked {
 }
 
 impl Users {
-    pub fn new(users: &[User], catalog: Catalog) -> Result<Users> {
+    pub fn new(users: &[User], catalog: Catalog, providers: Providers) -> Result<Users> {
         let mut all = Users {
             of_file: HashMap::new(),
             catalog,
@@ -134,12 +143,14 @@ impl Users {
             matched: Mutex::default(),
             revoked: Mutex::default(),
             seats: Seats::default(),
+            providers,
+            binds: Vec::from_iter((0..QUEUES).map(|_| Semaphore::new(1))),
         };
         for User { name, password, role } in users {
             let verifier = Verifier::salted(password, all.salt(name)).map_err(|error| error.at(name))?;
             let login = Some(Login { name: name.as_str().into(), role: *role, principal: None });
             if *role == Role::Granted
-                || all.of_file.insert(name.clone(), Account { login, verifier }).is_some()
+                || all.of_file.insert(name.clone(), Account { login, verifier, is_provided: false }).is_some()
             {
                 return Err(Code::InvalidSetting
                     .error(format!("user {name} must be named once, as admin or read-only")));
@@ -172,20 +183,19 @@ impl Users {
         }
         let snapshot = self.catalog.sync().await?;
         let is_valid = |until_us| chrono::Utc::now().timestamp_micros() < until_us;
-        let role = snapshot
-            .access
-            .roles
-            .get(name)
-            .filter(|it| it.can_login && it.valid_until_us.is_none_or(is_valid));
-        Ok(match role.and_then(|role| Some((role, role.verifier.as_ref()?))) {
-            Some((role, verifier)) => {
-                let principal = Principal { name: name.into(), id: role.id };
-                let login =
-                    Login { name: name.into(), role: Role::of(role.is_admin), principal: Some(principal) };
-                Account { login: Some(login), verifier: Verifier::of(verifier)? }
-            }
-            None => Account { login: None, verifier: Verifier::unmatchable(self.salt(name)) },
-        })
+        let role = snapshot.access.roles.get(name);
+        let verifier = role.filter(|role| !is_provided(role)).and_then(|role| role.verifier.as_ref());
+        let is_provided = !self.providers.is_empty() && role.is_none_or(is_provided);
+        let role = role.filter(|it| it.can_login && it.valid_until_us.is_none_or(is_valid));
+        let login = role.filter(|_| is_provided || verifier.is_some()).map(|role| {
+            let principal = Principal { name: name.into(), id: role.id };
+            Login { name: name.into(), role: Role::of(role.is_admin), principal: Some(principal) }
+        });
+        let verifier = match verifier.filter(|_| login.is_some()) {
+            Some(verifier) => Verifier::of(verifier)?,
+            None => Verifier::unmatchable(self.salt(name)),
+        };
+        Ok(Account { login, verifier, is_provided })
     }
 
     /// Runs `check` when it is the client's turn. None from it is a wrong password.
@@ -200,7 +210,10 @@ impl Users {
     }
 
     pub async fn check_password(&self, name: &str, password: &str, client: IpAddr) -> Result<Login> {
-        let Account { login, verifier } = self.account(name).await?;
+        let Account { login, verifier, is_provided } = self.account(name).await?;
+        if is_provided {
+            return self.check_provided(Some(name), password, client).await;
+        }
         let message = format!("password\0{password}");
         let matched =
             self.matched.lock().get(name).filter(|(known, _)| *known == verifier).map(|(_, tag)| *tag);
@@ -230,6 +243,28 @@ impl Users {
         Ok(login)
     }
 
+    /// By a password for the directory, or a token of the issuer.
+    pub async fn check_provided(&self, name: Option<&str>, secret: &str, client: IpAddr) -> Result<Login> {
+        let check = async || -> Result<Option<Login>> {
+            let Some(name) = Box::pin(self.providers.check(name, secret)).await? else { return Ok(None) };
+            let account = self.account(&name).await?;
+            Ok(account.login.filter(|_| account.is_provided))
+        };
+        let name = name.unwrap_or_default();
+        // A token cannot be guessed.
+        if self.providers.takes_as_token(secret) {
+            return check().await?.ok_or_else(|| {
+                audit::failed_login(name, client);
+                Code::BadLogin.error("the token is not good, or its user may not log in")
+            });
+        }
+        let first = self.binds[self.hasher.hash_one((name, client)) as usize % QUEUES].acquire();
+        let slow = |_| Code::Unavailable.error("the identity provider is slow to check logins: try again");
+        let _first = timeout(providers::WAIT_MAX, first).await.map_err(slow)?;
+        let turn = self.turn(name, client).await?;
+        self.noted(turn, name, client, check().await?)
+    }
+
     async fn turn(&self, name: &str, client: IpAddr) -> Result<Turn> {
         self.guesses.turn(name, client).await.inspect_err(|_| audit::unchecked_login(name, client))
     }
@@ -251,8 +286,7 @@ impl Users {
 
     pub async fn check_token(&self, token: &str, client: IpAddr) -> Result<Login> {
         let is_good = |(login, issued): &(Login, Duration)| {
-            self.started.elapsed() < *issued + TOKEN_LIFE
-                && !self.revoked.lock().get(&login.name).is_some_and(|revoked| revoked.contains(*issued))
+            !self.revoked.lock().get(&login.name).is_some_and(|revoked| revoked.contains(*issued))
         };
         self.read_token(token).await?.filter(is_good).map(|(login, _)| login).ok_or_else(|| {
             audit::failed_login(&parts_of(token).map(|(_, _, name, _)| name).unwrap_or_default(), client);
@@ -267,12 +301,16 @@ impl Users {
         Ok(())
     }
 
-    /// Whose it is, and when it was issued, if it is one of ours.
+    /// Whose it is, and when it was issued, if it is one of ours and has not expired.
     async fn read_token(&self, token: &str) -> Result<Option<(Login, Duration)>> {
         let Some((claim, tag, name, issued)) = parts_of(token) else { return Ok(None) };
         let account = self.account(&name).await?;
         let is_ours = hmac::verify(&self.key, signed(claim, &account).as_bytes(), &tag).is_ok();
-        Ok(account.login.filter(|_| is_ours).map(|login| (login, issued)))
+        let life = if account.is_provided { PROVIDED_TOKEN_LIFE } else { TOKEN_LIFE };
+        Ok(account
+            .login
+            .filter(|_| is_ours && self.started.elapsed() < issued + life)
+            .map(|login| (login, issued)))
     }
 
     fn salt(&self, name: &str) -> Vec<u8> {
@@ -289,7 +327,9 @@ fn parts_of(token: &str) -> Option<(&str, Vec<u8>, String, Duration)> {
 }
 
 fn signed(claim: &str, account: &Account) -> String {
-    format!("token\0{claim}\0{}", account.verifier)
+    let role = account.login.as_ref().and_then(|login| login.own().role);
+    let verifier = (!account.is_provided).then(|| account.verifier.to_string());
+    format!("token\0{claim}\0{role:?}\0{verifier:?}")
 }
 
 pub fn refused(name: &str) -> Error {

@@ -12,7 +12,7 @@ use berth_rpc::Network;
 use berth_types::{Code, Version};
 
 use super::signals::StopSignals;
-use super::{Node, discovery, limits, listen, loss};
+use super::{Node, discovery, limits, listen, loss, providers};
 use crate::credentials::Holder;
 use crate::{files, host, settings};
 
@@ -63,6 +63,8 @@ pub struct Args {
     accept_loss_after: Option<u64>,
     #[command(flatten)]
     limits: limits::Args,
+    #[command(flatten)]
+    providers: providers::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -165,8 +167,11 @@ async fn open_catalog(args: &Args, network: Network) -> Result<Catalog> {
 }
 
 fn frontend_config(args: &Args) -> Result<berth_frontend::Config> {
-    let mut config =
-        berth_frontend::Config { connections_max: args.limits.connections_max, ..Default::default() };
+    let mut config = berth_frontend::Config {
+        connections_max: args.limits.connections_max,
+        providers: args.providers.config()?,
+        ..Default::default()
+    };
     if let Some(credentials) = args.node.credentials() {
         config.tls = Some(credentials.identity(Holder::Coordinator)?);
         config.users = credentials.users()?;

@@ -5,6 +5,7 @@ mod discovery;
 mod limits;
 mod logging;
 mod loss;
+mod providers;
 pub mod signals;
 pub mod worker;
 

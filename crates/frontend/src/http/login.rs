@@ -45,10 +45,18 @@ impl Frontend {
             return Err(Code::BadLogin.error("this coordinator needs TLS: use https:// or grpc+tls://"));
         }
         match basic {
-            Some((name, password)) => self.users.check_password(&name, &password, client.address).await,
+            Some((name, password)) => {
+                if self.users.providers.takes_as_token(&password) {
+                    head.extensions.insert(Bearer(password.clone()));
+                }
+                self.users.check_password(&name, &password, client.address).await
+            }
             None if scheme.eq_ignore_ascii_case("bearer") => {
                 head.extensions.insert(Bearer(secret.to_owned()));
-                self.users.check_token(secret, client.address).await
+                match self.users.providers.takes_as_token(secret) {
+                    true => self.users.check_provided(None, secret, client.address).await,
+                    false => self.users.check_token(secret, client.address).await,
+                }
             }
             None => Err(Code::BadLogin.error("log in with a name and a password, by basic authentication")),
         }

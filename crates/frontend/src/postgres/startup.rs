@@ -151,11 +151,18 @@ async fn log_in(
     scram.set_channel_binding_supported(wire.encrypted);
     let bound = scram.supports_channel_binding().then_some(SCRAM_SHA_256_PLUS_METHOD);
     let methods = bound.into_iter().chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
-    let Account { login, verifier } = frontend.users.account(user).await?;
+    let Account { login, verifier, is_provided } = frontend.users.account(user).await?;
     let failed = |error| {
         tracing::info!(user, %error, "a login failed");
         refused(user)
     };
+    if is_provided {
+        if !wire.encrypted && !is_on_this_machine(client) {
+            return Err(refused(user));
+        }
+        let secret = ask(wire, Authentication::CleartextPassword).await?.into_password().map_err(failed)?;
+        return frontend.users.check_provided(Some(user), &secret.password, client).await;
+    }
 
     let first =
         ask(wire, Authentication::SASL(methods)).await?.into_sasl_initial_response().map_err(failed)?;
@@ -185,7 +192,7 @@ async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessag
     wire.flush(GREETING_TIMEOUT).await?;
     match wire.receive().await? {
         Received::PasswordMessageFamily(answer) => Ok(answer),
-        _ => Err(Code::ProtocolViolation.error("expected a SCRAM-SHA-256 message")),
+        _ => Err(Code::ProtocolViolation.error("expected a password message")),
     }
 }
 

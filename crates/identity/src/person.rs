@@ -1,0 +1,6 @@
+//! What a provider vouches for.
+
+pub struct Person {
+    pub name: String,
+    pub groups: Vec<String>,
+}
