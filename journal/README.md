@@ -72,6 +72,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Many tables](many-tables.md): what idle tables cost, and default layouts.
 - [Batches of changes](batches.md): a driver's batch as a few queries, with each statement's count and error.
 - [Writes on workers](writes-on-workers.md): receipts as rows, adopted segments, and dropping partitions.
+- [The lake](lake.md): files as partitions, exports that cannot look finished, and which libraries read Iceberg.
+- [Layouts beside writers](online-layouts.md): catching up by the difference between two heads.
 - [Changing a layout](changing-a-layout.md): new buckets, key, order or replicas for a table that keeps all else.
 - [Reading files](reading-files.md): who reads a file that is loaded, and what is done in doubt.
 - [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
@@ -119,6 +121,11 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The oldest build](oldest-build.md): how builds before the last release are kept out of a cluster.
 - [True outcomes](true-outcomes.md): three reports of success that were false.
 - [Backups](backups.md): files named by their bytes, written by the workers, and restored as a load; and the recycle bin.
+- [Pruning backups](pruning-backups.md): without a lock; and what a backup need not read again.
+- [Snapshots](snapshots.md): why a snapshot is held heads and no pin, and how it meets purges.
+- [Policies](policies.md): a policy is an ordinary filter that its scan remembers.
+- [Single sign-on](single-sign-on.md): a provider's user is a role that the first login makes.
+- [The history of queries](query-history.md): an ordinary table that no statement waits for.
 - [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
 - [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.
 
@@ -127,6 +134,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The baseline](baseline.md): the commit that later figures are compared with.
 - [The engine beside 0.1.0](engine-figures.md): alternating runs against ClickHouse and DuckDB, with a held-out schema.
 - [Runs on one host](one-host.md): 4 and 600 workers beside DuckDB and Trino, with faults, small caches and feeds, up to 0.1.0.
+- [The fleet with TLS](fleet-with-tls.md): the target on many machines, with sealed files and the present executor.
 - [The fleet](fleet.md): 600 workers with a core each, on 75 machines.
 - [Deep](deep.md): data far larger than memory, on 60 machines.
 - [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
