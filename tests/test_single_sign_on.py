@@ -88,6 +88,7 @@ def test_a_directory_opens_only_its_own_users_and_only_by_their_passwords(cluste
         assert over_http(cluster, basic(name, password)) == 401, name
     assert reads(cluster, "local", "p") == ["fees"]
     assert reads(cluster, "ann") == ["calls"]
+    assert ask(cluster.connect(), f"SELECT * FROM read_csv('{directory.folder}/password')") == "42501"
     cluster.sql("GRANT berth_ldap TO local")
     assert [reads(cluster, "local", "p"), reads(cluster, "local")] == ["refused", ["calls"]]
 

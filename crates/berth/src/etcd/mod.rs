@@ -111,7 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(vouch) = args.vouch {
         return disk.vouch(vouch);
     }
-    args.node.begin(if args.probe { "catalog probe" } else { "catalog" })?;
+    args.node.begin(if args.probe { "catalog probe" } else { "catalog" }, &None)?;
     let members = Members::new(&args)?;
     if args.probe {
         return probe::run(&args, members).await;

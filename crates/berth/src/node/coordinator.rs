@@ -72,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", loss::accept(&args.node.data_dir, Version(kept))?);
         return Ok(());
     }
-    args.node.begin("coordinator")?;
+    args.node.begin("coordinator", &args.providers.ldap_bind_password_file)?;
     let threads = args.threads.map_or_else(host::cores, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)

@@ -64,7 +64,7 @@ pub struct Node {
 
 impl Node {
     /// What comes before anything else in a node's life.
-    pub fn begin(&self, role: &str) -> Result<()> {
+    pub fn begin(&self, role: &str, secret_file: &Option<PathBuf>) -> Result<()> {
         self.exit_with.map(host::exit_with).transpose()?;
         ensure!(
             self.listen.is_loopback() || self.node_credentials().is_some() || self.insecure,
@@ -75,7 +75,8 @@ impl Node {
         (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
             .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))?;
         self.logging.start()?;
-        let named = [&self.config, &self.credentials, &self.logging.log_file, &self.logging.audit_file];
+        let named =
+            [&self.config, &self.credentials, &self.logging.log_file, &self.logging.audit_file, secret_file];
         berth_lake::declare_own_files(named.into_iter().flatten().chain([&self.data_dir]).cloned());
         tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
         Ok(())

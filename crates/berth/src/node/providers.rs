@@ -30,7 +30,7 @@ pub struct Args {
     ldap_bind_dn: Option<String>,
     /// A file with the password of --ldap-bind-dn
     #[arg(long)]
-    ldap_bind_password_file: Option<PathBuf>,
+    pub ldap_bind_password_file: Option<PathBuf>,
     /// The issuer's URL, exactly as its tokens have it
     #[arg(long)]
     oidc_issuer: Option<String>,

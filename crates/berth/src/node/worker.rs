@@ -58,7 +58,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let node = &args.node;
-    node.begin("worker")?;
+    node.begin("worker", &None)?;
     args.pin_core.map(host::pin_to).transpose()?;
     args.nice
         .map(|nice| rustix::process::setpriority_process(None, nice))
