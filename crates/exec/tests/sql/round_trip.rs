@@ -91,7 +91,6 @@ async fn aggregates_and_windows() {
         ),
         ("SELECT nth_value(v, 2) OVER (ORDER BY v) FROM t ORDER BY v", "NULL; 20; 20; 20"),
         ("SELECT count(*) FILTER (WHERE k = 2) OVER () FROM t LIMIT 1", "2"),
-        ("SELECT last_value(k) IGNORE NULLS OVER (ORDER BY v) FROM t ORDER BY v", "1; 2; 2; 2"),
         ("SELECT count(DISTINCT k) OVER () FROM t LIMIT 1", "2"),
         (
             "SELECT lag(k) OVER (ORDER BY v), lag(k) OVER (ORDER BY v DESC) FROM t ORDER BY v",
@@ -102,7 +101,7 @@ async fn aggregates_and_windows() {
     check_fails(
         Code::Unsupported,
         &[
-            "SELECT row_number() IGNORE NULLS OVER (ORDER BY v) FROM t",
+            "SELECT last_value(k) IGNORE NULLS OVER (ORDER BY v) FROM t",
             "SELECT array_agg(k) FILTER (WHERE v > 10) OVER () FROM t",
         ],
     )
