@@ -254,9 +254,12 @@ impl Site {
 
     fn failure(&self, error: object_store::Error) -> Error {
         let place = &self.destination.place;
+        let is_own_fault = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source())
+            .filter_map(|cause| rustix::io::Errno::from_io_error(cause.downcast_ref()?))
+            .any(|errno| errno == rustix::io::Errno::IO);
         let error = place.failure(&place.address, error);
-        // Every worker would find the same of a folder.
-        if error.code == Code::Unavailable && !place.is_remote() {
+        // Every worker would find the same of a folder, unless this one's mount has failed.
+        if error.code == Code::Unavailable && !place.is_remote() && !is_own_fault {
             Code::FileError.error(error.message)
         } else {
             error
