@@ -36,7 +36,9 @@ pub fn real(path: &Path) -> PathBuf {
 
 /// `path` is [`real`].
 pub fn is_own(path: &Path) -> bool {
-    path.ancestors().any(|it| is_listed(it) || MARKS.iter().any(|mark| it.join(mark).exists()))
+    // An export must not make a mark either, which would close the folder above it.
+    let is_mark = |it: &Path| MARKS.iter().chain([&LOCAL_CLUSTER_MARK]).any(|mark| it.ends_with(mark));
+    path.ancestors().any(|it| is_listed(it) || is_mark(it) || MARKS.iter().any(|mark| it.join(mark).exists()))
         || SYSTEM.iter().any(|it| path.starts_with(it)) && !MOUNTS.iter().any(|it| path.starts_with(it))
 }
 
