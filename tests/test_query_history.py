@@ -111,11 +111,10 @@ def test_an_admin_may_empty_it_or_change_its_retention_but_not_its_columns(start
             assert history(cluster, "shape", verb) == [("SELECT ?",)]
 
 
-def test_with_one_replica_it_follows_a_cluster_down_to_one_worker(start_cluster):
+def test_it_follows_a_cluster_down_to_one_worker(start_cluster):
     cluster = start_cluster(workers=3)
     cluster.sql("SET application_name = early; SELECT 1")
     wait_until(lambda: history(cluster, "id", "early"), "its row")
-    cluster.sql("ALTER TABLE system.query_history SET (replicas = 1)")
     for worker in cluster.workers[1:]:
         cluster.sql(f"DRAIN WORKER '{worker.name}'")
     removed = "SELECT count(*) FROM system.workers WHERE state = 'removed'"

@@ -13,6 +13,7 @@ mod change;
 mod copy_in;
 mod cursors;
 mod defaults;
+mod drain;
 mod execute;
 mod file_load;
 mod files;
@@ -298,10 +299,7 @@ impl Session {
             Statement::Snapshot(statement) => self.snapshot_statement(statement, cancel).await?,
             Statement::Backup(location, statement) => self.backup_statement(location, statement).await?,
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
-            Statement::DrainWorker(name) => {
-                self.notices.extend(self.frontend.coordinator.controller().drain(name).await?);
-                done("DRAIN WORKER")
-            }
+            Statement::DrainWorker(name) => self.drain_worker(name).await?,
             Statement::FinishUpgrade => {
                 if !self.frontend.coordinator.finish_upgrade().await? {
                     self.notices.push("the cluster has this build's feature version already".into());

@@ -1,0 +1,39 @@
+//! DRAIN WORKER.
+
+use berth_catalog::Snapshot;
+use berth_types::{QUERY_HISTORY, Result, SYSTEM, Table};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use super::{Outcome, Parameters, Session, done};
+
+impl Session {
+    /// Boxed, since it may run another statement.
+    pub(super) fn drain_worker<'a>(&'a mut self, name: &'a str) -> BoxFuture<'a, Result<Outcome>> {
+        async move {
+            let coordinator = self.frontend.coordinator.clone();
+            let fewer = fewer_replicas_of_history(&*coordinator.catalog().latest().await?, name);
+            if let Some(replicas) = fewer {
+                let sql = format!("ALTER TABLE {SYSTEM}.{QUERY_HISTORY} SET (replicas = {replicas})");
+                // Outside this session's transaction, as the drain is.
+                let mut apart = Session::new(self.frontend.clone(), self.login.clone())?;
+                let (statement, interrupt) = (crate::sql::parse_off_thread(&sql).await?, self.interrupt());
+                apart.run_last(&statement, &Parameters::default(), &|_| Ok(()), &interrupt).await?;
+                apart.sync(&interrupt).await?;
+                self.notices.push(format!("so that fewer workers can hold it, this has been run: {sql}"));
+            }
+            self.notices.extend(coordinator.controller().drain(name).await?);
+            Ok(done("DRAIN WORKER"))
+        }
+        .boxed()
+    }
+}
+
+/// As many as there would be workers without that one, if the history of queries alone has more.
+fn fewer_replicas_of_history(snapshot: &Snapshot, leaving: &str) -> Option<usize> {
+    let (leaving, _) = snapshot.member_named(leaving)?;
+    let left = snapshot.active_members().filter(|(id, _)| *id != leaving).count();
+    let fits = |table: &Table| snapshot.groups[&table.group].map.replicas() <= left;
+    let others_fit = snapshot.users_tables().all(|state| fits(&state.table));
+    (left > 0 && others_fit && !fits(snapshot.query_history()?)).then_some(left)
+}
