@@ -8,6 +8,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 ## Scheduling
 
+- [Peaks](peaks.md): Monday's peak, and workers with little memory.
 - [Herding](herding.md): choosing replicas so that queries that arrive together do not pick the same ones.
 - [Skew](skew.md): cutting a bucket that is fifty times the rest.
 - [Join variants](join-variants.md): swapping a join's sides and spreading a hot key, once the inputs are known.
@@ -23,6 +24,10 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 ## Planning and running
 
+- [Cold tiles](cold-tiles.md): what a query costs when no summary serves it.
+- [Key bitmaps](key-bitmaps.md): a large dimension as bitmaps of its keys.
+- [Local keys](local-keys.md): groups for each id, and what else kept summaries from paying.
+- [Paths and samples](paths-and-samples.md): JSON paths, `TABLESAMPLE` and `IGNORE NULLS`.
 - [The binder](binder.md): why Berth resolves names and types itself, and how the system's tables go through it.
 - [Lowering](lowering.md): from the bound tree to DataFusion's plan, and subqueries that fail on rows nobody asks for.
 - [One table of functions](function-table.md): signatures, lowerings, and how `CHAR` and a result's types are carried.
@@ -72,6 +77,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Many tables](many-tables.md): what idle tables cost, and default layouts.
 - [Batches of changes](batches.md): a driver's batch as a few queries, with each statement's count and error.
 - [Writes on workers](writes-on-workers.md): receipts as rows, adopted segments, and dropping partitions.
+- [The real counts](real-counts.md): ten billion rows on a worker, and 5,000 tables on 600 workers through a lost zone.
+- [Long transactions](long-transactions.md): many changes beside a feed.
 - [The lake](lake.md): files as partitions, exports that cannot look finished, and which libraries read Iceberg.
 - [Layouts beside writers](online-layouts.md): catching up by the difference between two heads.
 - [Changing a layout](changing-a-layout.md): new buckets, key, order or replicas for a table that keeps all else.

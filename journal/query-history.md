@@ -19,3 +19,12 @@ Each coordinator remembered 32 MiB of queries, until it stopped. Nobody could sa
 - **A write's row waits for its transaction,** so that one that was rolled back is not recorded as finished.
 
 We expected the table to go unnoticed. It did not: tests, and so presumably operators' scripts, count replicas and links exactly. `system.replicas` and the workers' counts now leave it out.
+
+It met four more features, each of which was a bug:
+
+- A view that was not yet committed, or a policy's subquery, read all rows with its owner's rights. Both are refused.
+- `rows_read` counted rows that a policy hides, so a role could find a hidden value by bisection. Those counts are NULL under policies.
+- A history that was made within an accepted loss came back as a table in `lost_and_found`. Workers know only a lost table's types, so it now ends in four hidden columns that mark it.
+- Its three replicas kept a cluster from being drained below three workers. Such a drain now lowers them first. Dropping the table would have been simpler, and would have lost it.
+
+Its cost to dashboards, which should be under 2%, has not been measured by itself.
