@@ -493,7 +493,10 @@ impl QueryExecution {
             self.workers.coordinator.fleet.tracker().learn_speeds(samples);
         }
         for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
-            if estimated_us >= 1.0 {
+            // A variant with other partitions has an estimate of its own, whose error every run would apply again.
+            let is_as_planned = self.graph().fragment(fragment).partitioning
+                == self.planned.graph.fragment(fragment).partitioning;
+            if is_as_planned && estimated_us >= 1.0 {
                 let index = fragment.index();
                 let ns_per_row = self.sizes.ns_per_row[index] * observed_us / estimated_us;
                 if partials[index].hits == 0 {
