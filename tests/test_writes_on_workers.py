@@ -73,7 +73,7 @@ def test_changes_give_the_same_counts_and_rows(cluster, db, layout, override):
 @pytest.mark.parametrize("options", ["buckets = 16", "buckets = 64", "bucket_by = 'k', buckets = 32"])
 def test_a_large_write_makes_a_segment_or_two_for_each_bucket(cluster, db, options):
     before = segments(cluster)
-    db.execute("SET berth.hedging = off")
+    db.execute("SET berth.hedging = off; SET berth.skew_splitting = off")
     statement = f"CREATE TABLE t WITH ({options}) AS SELECT * FROM source"
     assert db.execute(statement).rowcount == ROWS
     buckets = int(options.split()[-1])
