@@ -1,5 +1,52 @@
 # The engine beside 0.1.0 and its peers
 
+## Beside the peers, at 8a42f52c
+
+This is a release build on a virtual machine with 32 cores of an AMD EPYC. Each command ran three times, and **every answer was right.** Figures are in the order of the runs.
+
+```sh
+V="bench/run versus --scale 1 --seed 83 --cores 4 --peer clickhouse"   # a cache of 5%, and three alternating passes
+taskset -c 16-19 $V --variants 8
+taskset -c 16-19 $V --variants 6 --workload charging                   # the first run on cores 20-23
+taskset -c 20-31 bench/run analytics --suites tpch --dir DIR           # DIR in memory (tmpfs)
+```
+
+**The machine was crowded.** [Three runs of Monday](monday-figures.md) had cores 0 to 14 throughout, and its runs of one tile at a time had 27 to 31 until TPC-H began.
+Its processors waited 1,915 s for the host's, against 14,697 s of work.
+
+| | 8a42f52c | Median | Median at 3bf19ea3, below |
+|---|---|---|---|
+| History: the mix's CPU over ClickHouse's | 0.488, 0.471, 0.525 | **0.49** | 0.65 |
+| History: Berth's CPU ms | 16.20, 14.91, 15.78 | 15.8 | 13.9 |
+| History: ClickHouse's CPU ms | 33.20, 31.64, 30.06 | 31.6 | 21.2 |
+| `market_by_month`, ns a row | 27.4, 25.6, 26.8 | 26.8 | 23.8 |
+| Charging: the mix's CPU over ClickHouse's | 0.675, 0.655, 0.689 | **0.68** | 0.82 |
+| Charging: Berth's CPU ms | 23.49, 21.49, 25.41 | 23.5 | 19.0 |
+| Charging: ClickHouse's CPU ms | 34.82, 32.82, 36.89 | 34.8 | 22.8 |
+| TPC-H at scale 10: time over DuckDB's, geometric mean | 0.51, 0.50, 0.53 | **0.51** | 0.62 |
+| TPC-H: CPU over DuckDB's | 0.33, 0.33, 0.33 | **0.33** | 0.42 |
+| TPC-H: all 22 queries, ms | 2,795, 3,599, 2,479 | 2,795 | 2,359 |
+
+**The ratios are better than at 3bf19ea3, but Berth's own times are worse.** ClickHouse took half as much CPU again as it did then, so this machine was probably slower.
+No earlier build ran beside this one, so these runs do not show how much of the change in a ratio is Berth's. History still misses its goals of 0.33 and 10 ns a row.
+TPC-H meets the 0.55 that the benchmark prints, and misses 0.45.
+
+| What costs most against the peer | |
+|---|---|
+| History: `text_search` | 1.05, 0.99, 1.04 |
+| History: `reach` | 1.01, 0.95, 1.04 |
+| Charging: the worst shape | 1.59, 1.44, 1.53 |
+| Charging: the second worst | 1.16, 1.11, 1.21 |
+| TPC-H 11, which was not among the worst before | 1.66, 2.23, 2.18 |
+| TPC-H 18 | 1.71, 1.23, 1.28 |
+| TPC-H 13 | 1.25, 1.27, 1.05 |
+| TPC-H 15 | 1.22, 0.77, 1.22 |
+| TPC-H 16 | 0.91, 1.27, 1.11 |
+
+The runs that loaded the data had one variant and one pass. They gave 0.31 for history and 0.73 for charging, and are not counted.
+
+## Beside 0.1.0, at 3bf19ea3
+
 Before is 5c98419e, and after is 3bf19ea3. Both were release builds with `CARGO_INCREMENTAL=0`. Each loaded its own copy of the data, and
 both ran under 3bf19ea3's scripts, through `BERTH_BINARY`. They ran in turn, three times each, on an otherwise idle virtual machine with
 32 cores of an AMD EPYC. The four benchmarks ran at the same time, on cores of their own. Berth's files for the last two were in memory (tmpfs).
@@ -68,5 +115,5 @@ TPC-H 20, the self-join and the join from a hot key moved no more than the runs 
   machine had been set up only with `scripts/setup --build`. That is no fault of either build.
 - The heavy queries ran at scale 2, not 10, and without the two exports of ten million rows.
 - History ran 8 of its 30 variants, and charging 6 of its 10, with threads for 4 cores rather than the default 12.
-- No commit after 3bf19ea3 has figures from this machine. At 340b5efa, time ran out: `versus`, `crowding` and `batches` were ended before they had any, and
+- The heavy queries have no figures from this machine after 3bf19ea3. At 340b5efa, time ran out: `versus`, `crowding` and `batches` were ended before they had any, and
   `commits`, `analytics`, `heavy` and `scaling` were not begun. [Monday was run](monday-figures.md).

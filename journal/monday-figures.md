@@ -5,6 +5,49 @@ a virtual machine with 32 cores of an AMD EPYC and 128 GiB. The seeds were new. 
 
 **No run passed.** `quick` failed with every seed, and the real size was overloaded throughout.
 
+## `quick`, at 8a42f52c
+
+```sh
+taskset -c 0-4 bench/run monday quick --seed 411 --with feed,jobs,analysts,faults,restart --check 40 --data DIR
+taskset -c 27-31 bench/run monday quick --seed 411 --singly --pages 200 --check 5 --data DIR
+```
+
+These are of full length, and **the worst runs of `quick` in this file.** The three ran side by side, each on five cores. The other 17 ran
+[the engine's benchmarks](engine-figures.md), their loads, and the second command for each seed in turn. All shared one disk, and the machine's processors waited
+1,915 s for the host's, against 14,697 s of work. The three were ended 875 s after their loads began, when the traffic was over but the check was not.
+So **they have no verdict on wrong or stale answers.** A wrapper had printed the other verdicts before the check.
+
+| Seed | 411 | 412 | 413 |
+|---|---|---|---|
+| p95 of each class, of dashboards never seen, of ad hoc queries, and after the restart | **infinite** | **infinite** | **infinite** |
+| Pages that failed | **828 of 3,904** | **1,063 of 3,929** | **904 of 3,902** |
+| Commits, p95 | **262** | **169** | **162** |
+| The slowest job | **given up** | **given up** | **given up** |
+| MB not yet sealed: start, end | 5.1, 0.8 | 5.1, 0.7 | 5.1, 0.9 |
+| Not yet summarised: start, end, mean | 38%, 35%, 36% | 58%, 39%, 39% | **45%, 45%, 41%** |
+| Disk for summaries | 7.3% | 7.5% | 7.5% |
+| The median page; pages within 3 s | 44.9; 13% | 44.5; 21% | 36.2; 6% |
+| Cores: workers, coordinators, etcd | 2.44, 0.94, 0.37 | 2.45, 0.95, 0.37 | 2.43, 0.99, 0.37 |
+| The driver's own delay, p99 | 39.3 | 37.3 | 31.0 |
+| `53000`: the wait for admission ran out | 1,913 | 3,085 | 2,663 |
+| `53000`: the queue is full | 967 | 2,724 | 1,684 |
+| `58000`: too few workers have confirmed that the catalog is up to date | 442 | 646 | 727 |
+| `58000`: two workers died while they ran one part | 332 | 288 | 348 |
+| `58000`: no reachable replica has a bucket at the query's version | 45 | 48 | 25 |
+| Given up by the client | 393 | 365 | 214 |
+
+| One tile at a time | 411 | 412 | 413 |
+|---|---|---|---|
+| CPU ms for a page, where the aim is 150 | 361 | 416 | 321 |
+| CPU ms for a commit | 212 | 217 | 179 |
+| CPU ms for a tile: `account`, `network`, `trend` | 22, 54, 135 | 25, 69, 110 | not kept, 47, 91 |
+| The costliest kinds | `breakdown` 22%, `top_others` 13% | `breakdown` 14%, `distinct` 13% | `breakdown` 15%, `top_others` 13% |
+| Tiles that failed; wrong answers, of those checked | 0; 0 of 65 | 0; 0 of 80 | 0; 0 of 105 |
+
+- The driver was itself over 30 s late at its p99, and the workers were not full. So the two cores that it shares with the coordinators and etcd were probably a limit.
+- **A regression is not ruled out.** A commit and a tile of one account cost over twice what they did at 5f3259ce, while ClickHouse, on the same machine, cost 1.5 times its earlier figure.
+  No earlier build ran beside this one, so the machine, the seeds and the build cannot be told apart.
+
 ## After [batch work, slots and even homes](peaks.md)
 
 This build is 79c883bc with the sharing of an absent worker's buckets, so it also has the later summaries and kernels.
