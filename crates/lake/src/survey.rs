@@ -90,11 +90,11 @@ pub fn survey(reach: &Reach, reading: &Reading, files: &[File], declared: &[Colu
         for (file, seen) in files.iter().zip(side_by_side(files, sight)?) {
             let known = union.columns.len();
             union.add(&seen.columns, 0).map_err(|error| mismatch(file, error))?;
-            let has_new = known > 0 && union.columns.len() > known;
-            let lacks_some = seen.columns.len() < union.columns.len();
+            let new = union.columns.len() - known;
+            let shares_no_name = known > 0 && new > 0 && new == seen.columns.len();
             // Such a first line may as well be a row.
-            if reading.format == FileFormat::Csv && options.header.is_none() && has_new && lacks_some {
-                let why = "its first line does not name the earlier files' columns: say with HEADER whether every file has one";
+            if reading.format == FileFormat::Csv && options.header.is_none() && shares_no_name {
+                let why = "its first line names none of the earlier files' columns: say with HEADER whether every file has one";
                 return Err(Code::DatatypeMismatch.error(why).at(&file.address));
             }
             rows.push(seen.rows);
