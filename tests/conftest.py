@@ -1,4 +1,5 @@
 import contextlib
+import fcntl
 import itertools
 import os
 
@@ -57,3 +58,14 @@ def s3(tmp_path, monkeypatch):
         for name, value in server.environment.items():
             monkeypatch.setenv(name, value)
         yield server
+
+
+@pytest.fixture(autouse=True)
+def one_archived_etcd_at_a_time(request):
+    """An archive of etcd's data has its members' addresses in it, so two tests cannot start it at once."""
+    if request.path.parent.name != "compat" or "etcd" not in request.node.name:
+        yield
+        return
+    with open(__file__) as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
