@@ -84,4 +84,5 @@ pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 /// | 4 | what the fixes after 33dacdf store and send |
 /// | 5 | what the fixes after 864d94a store and send |
 /// | 6 | the log's keepers, changes of layout, resolved definitions, and a scale for each `NUMERIC` |
-pub const FEATURE_VERSION: u32 = 6;
+/// | 7 | what the fixes after 0.2.0 store and send |
+pub const FEATURE_VERSION: u32 = 7;
