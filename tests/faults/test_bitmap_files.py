@@ -1,8 +1,6 @@
 """Deleted rows stay deleted once a seal has put their positions in a file: through repair, rot, backups and upgrades."""
 
 import contextlib
-import os
-from pathlib import Path
 from unittest import mock
 
 import psycopg
@@ -10,6 +8,7 @@ import pyarrow.parquet
 import pytest
 
 import cluster as clusters
+import releases
 import upgrade
 from cluster import BERTH, Cluster, berth, comes_true, wait_until
 from keepers import answer
@@ -101,10 +100,9 @@ def test_a_bitmap_file_is_refilled_mended_backed_up_and_purged(start_cluster, tm
     table.check()
 
 
-@pytest.mark.skipif("BERTH_RELEASED" not in os.environ, reason="it needs the binary that BERTH_RELEASED names")
 def test_the_bitmaps_of_the_release_become_files_only_once_the_upgrade_is_finished(tmp_path):
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", Path(os.environ["BERTH_RELEASED"])):
+        with mock.patch.object(clusters, "BERTH", releases.V0_1):
             cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=3, flags=FLAGS))
         table = Table(cluster)
         for node in (node for nodes in upgrade.steps(cluster) for node in nodes):

@@ -1,19 +1,18 @@
-"""The catalog goes back at each step of an upgrade from 5c98419e, which knows no keepers. `BERTH_RELEASED` names it."""
+"""The catalog goes back at each step of an upgrade from 5c98419e, which knows no keepers."""
 
 import contextlib
 import itertools
-import os
 import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from unittest import mock
 
 import psycopg
 import pytest
 
 import cluster as clusters
+import releases
 import upgrade
 from cluster import BERTH, ask, comes_true, wait_until
 from keepers import (
@@ -31,10 +30,7 @@ from keepers import (
 )
 from known_bugs import expect, known_bug
 
-RELEASED = Path(os.environ.get("BERTH_RELEASED", ""))
-pytestmark = pytest.mark.skipif(
-    "BERTH_RELEASED" not in os.environ, reason="it needs the binary that BERTH_RELEASED names"
-)
+RELEASED = releases.V0_1
 # So many changes take the log past two checkpoints.
 TRIMMED_AFTER = 3500
 both_catalogs = pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])

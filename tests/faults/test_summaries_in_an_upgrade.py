@@ -1,13 +1,10 @@
 """The release knows nothing of summaries on disk, so going back to it must leave none that a purge would have erased."""
 
 import contextlib
-import os
-from pathlib import Path
 from unittest import mock
 
-import pytest
-
 import cluster as clusters
+import releases
 import upgrade
 from cluster import BERTH, Cluster, comes_true, wait_until
 from keepers import answer
@@ -15,10 +12,9 @@ from keepers import answer
 LABEL = "Zq8 a label K3vW9pL"
 
 
-@pytest.mark.skipif("BERTH_RELEASED" not in os.environ, reason="it needs the binary that BERTH_RELEASED names")
 def test_summaries_reach_the_disk_only_once_the_upgrade_is_finished(tmp_path):
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", Path(os.environ["BERTH_RELEASED"])):
+        with mock.patch.object(clusters, "BERTH", releases.V0_1):
             cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=1))
         cluster.sql(
             f"CREATE TABLE t WITH (buckets = 2) AS SELECT n, '{LABEL}' AS label, md5(n::text) AS padding "

@@ -1,14 +1,10 @@
-"""Rolling upgrades to this build: from a copy of it under another name, and from the release before.
-
-`BERTH_RELEASED` names a binary of 5c98419e, and `BERTH_FCC8F3C` one that is too old to run beside this build."""
+"""Rolling upgrades to this build: from a copy of it under another name, and from earlier releases."""
 
 import contextlib
-import os
 import subprocess
 import time
 from datetime import UTC, datetime
 from decimal import Decimal
-from pathlib import Path
 from unittest import mock
 
 import psycopg
@@ -16,6 +12,7 @@ import pytest
 
 import check
 import cluster as clusters
+import releases
 import run
 import upgrade
 from cluster import BERTH, ask, build_of, fill, total, wait_until
@@ -32,19 +29,21 @@ def renamed(tmp_path_factory):
     path.unlink()
 
 
-def binary(variable):
-    if variable not in os.environ:
-        pytest.skip(f"it needs the binary that {variable} names")
-    return Path(os.environ[variable])
+@pytest.fixture
+def released():
+    return releases.V0_1
 
 
 @pytest.fixture
-def released():
-    return binary("BERTH_RELEASED")
+def last_released():
+    return releases.V0_2
+
+
+both_releases = pytest.mark.parametrize("released", [releases.V0_1, releases.V0_2], ids=["0.1.0", "0.2.0"])
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("old", ["renamed", "released"])
+@pytest.mark.parametrize("old", ["renamed", "released", "last_released"])
 def test_an_upgrade_and_its_rollback_fail_no_statement(tmp_path, old, request):
     options = run.Options(workers=6, coordinators=2, buckets=48, clients=8, writers=3, abandon="")
     upgrade.record(tmp_path / "run", options, request.getfixturevalue(old), pause_s=1)
@@ -200,6 +199,7 @@ MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE
 
 @pytest.mark.parametrize("migration", MIGRATIONS, ids=["swap", "retype"])
 @pytest.mark.parametrize("writer", [0, 1], ids=["old", "new"])
+@both_releases
 def test_no_migration_strands_the_open_rows_of_the_other_build(half_upgraded, migration, writer):
     _, *both = half_upgraded
     both[writer].execute("BEGIN; INSERT INTO t VALUES (2, 2)")
@@ -210,6 +210,7 @@ def test_no_migration_strands_the_open_rows_of_the_other_build(half_upgraded, mi
 
 
 @pytest.mark.parametrize("writer", [0, 1], ids=["old", "new"])
+@both_releases
 def test_a_migration_loses_nothing_that_the_other_build_commits_meanwhile(half_upgraded, writer):
     _, *both = half_upgraded
     migrator = both[1 - writer]
@@ -230,6 +231,7 @@ def test_views_and_declared_types_of_the_release_before_mean_the_same(half_upgra
     assert ask(new, "SELECT name = 'OSL'::char(5) FROM ports") == [(True,)]
 
 
+@both_releases
 def test_the_release_before_reads_the_views_and_defaults_that_this_build_made(half_upgraded):
     _, old, new = half_upgraded
     new.execute("SET TIME ZONE 'Asia/Tokyo'")
@@ -290,6 +292,7 @@ def test_a_layout_is_changed_only_once_the_upgrade_is_finished(half_upgraded):
             node.kill()
 
 
+@both_releases
 def test_a_paused_coordinator_of_the_release_before_commits_nothing_after_the_upgrade(earlier):
     cluster, upgrade_half = earlier
     with cluster.connect(0) as old:
@@ -328,7 +331,7 @@ def test_no_migration_strands_the_open_rows_of_a_paused_coordinator_before_the_u
 @pytest.fixture
 def too_old(tmp_path):
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", binary("BERTH_FCC8F3C")):
+        with mock.patch.object(clusters, "BERTH", releases.FCC8F3C):
             cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
         stack.callback(lambda: [node.kill() for node in cluster.coordinators + cluster.workers])
         cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
