@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import ask, comes_true, wait_until
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db, numbers  # noqa: F401
 from test_layout_online import held_up
 from test_snapshots import as_of
@@ -51,7 +50,6 @@ def test_a_transaction_does_not_find_the_successor_of_a_table_that_it_has_droppe
     assert ask(dropper, then) == "40001"
 
 
-@known_bug("after BEGIN, the check of an INSERT's keys is not carried over to a new layout")
 def test_plain_inserts_of_keys_on_both_sides_of_the_switch_are_carried_over(db, connect):
     db.execute("CREATE TABLE t (id INT PRIMARY KEY) WITH (buckets = 1)")
     writer = connect()
@@ -59,5 +57,14 @@ def test_plain_inserts_of_keys_on_both_sides_of_the_switch_are_carried_over(db, 
     db.execute(CHANGE)
     outcome = ask(writer, "INSERT INTO t VALUES (2)")
     writer.execute("COMMIT")
-    assert (outcome, ask(db, SUM)) in [(None, [(3,)]), ("40001", [(None,)])]
-    expect(outcome is None)
+    assert (outcome, ask(db, SUM)) == (None, [(3,)])
+
+
+def test_keys_that_are_carried_over_are_still_checked_and_rolled_back(db, connect):
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY) WITH (buckets = 1)")
+    writer = connect()
+    writer.execute("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s; INSERT INTO t VALUES (2)")
+    db.execute(CHANGE)
+    assert ask(writer, "INSERT INTO t VALUES (1)") == "23505"
+    writer.execute("ROLLBACK TO s; INSERT INTO t VALUES (4); COMMIT")
+    assert ask(db, SUM) == [(5,)]

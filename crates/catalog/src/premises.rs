@@ -4,7 +4,7 @@
 //! compare-and-swap, so they are not in the log. They speak of committed versions only, never of the transaction's own
 //! edits, which would otherwise vouch for themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_types::{Code, Column, Error, Modifier, Result, Table, TableId, Version};
@@ -226,13 +226,12 @@ impl Premise {
 
     /// What else a transaction with these premises relies on, if it has read tables: each at the version given.
     /// It may have copied their rows to what takes their place.
-    pub fn of_reads(premises: &[Premise], reads: &BTreeMap<TableId, (Arc<Table>, Version)>) -> Vec<Premise> {
+    pub fn of_reads(premises: &[Premise], first_read: impl Fn(&Table) -> Option<Version>) -> Vec<Premise> {
         let of_one = |premise: &Premise| {
             let Premise::Definition(table, Fate::Renamed | Fate::Lessened | Fate::Purged) = premise else {
                 return None;
             };
-            let same = reads.values().filter(|(read, _)| read.id == table.id || read.name == table.name);
-            Some(Premise::Unwritten { table: table.id, since: same.map(|(_, version)| *version).min()? })
+            Some(Premise::Unwritten { table: table.id, since: first_read(table)? })
         };
         premises.iter().filter_map(of_one).collect()
     }
@@ -459,6 +458,18 @@ impl<'a> Survey<'a> {
 }
 
 impl Snapshot {
+    /// The table that has taken the place of `old`, if only changes of layout are known to lie between the two.
+    pub fn relaid(&self, old: &Table) -> Option<&Arc<Table>> {
+        let new = self.successor_of(old.id)?;
+        let mut later = new;
+        // A step that kept the layout was a TRUNCATE or a restore.
+        for &id in self.retained[&new.id].replaces.iter().take_while(|id| **id != old.id) {
+            later = Some(&self.retained_table(id)?.table).filter(|between| !between.is_laid_out_as(later))?;
+        }
+        let Table { id, group, layout, sort_by, .. } = Table::clone(new);
+        (!later.is_laid_out_as(old) && **new == Table { id, group, layout, sort_by, ..old.clone() }).then_some(new)
+    }
+
     fn dropped_at(&self, table: TableId) -> Option<Version> {
         Some(self.retained.get(&table)?.dropped.as_ref()?.0)
     }

@@ -18,9 +18,16 @@ pub struct Sessions(Arc<Mutex<HashMap<i32, Arc<Entry>>>>);
 
 struct Entry {
     secret: i32,
-    running: Mutex<CancellationToken>,
+    running: Mutex<Running>,
     terminated: CancellationToken,
     activity: Mutex<Activity>,
+}
+
+#[derive(Default)]
+struct Running {
+    statement: CancellationToken,
+    /// A statement may end without having looked at its token, so a cancel holds for the rest of the request.
+    is_cancelled: bool,
 }
 
 pub struct Registration {
@@ -62,7 +69,9 @@ impl Sessions {
         if signal.terminates {
             entry.terminated.cancel();
         }
-        entry.running.lock().cancel();
+        let mut running = entry.running.lock();
+        running.is_cancelled = true;
+        running.statement.cancel();
         true
     }
 
@@ -82,11 +91,16 @@ impl Registration {
     }
 
     pub fn now_running(&self, cancel: &CancellationToken) {
-        *self.entry.running.lock() = cancel.clone();
-        // A termination may have come between two statements of one request.
-        if self.entry.terminated.is_cancelled() {
+        let mut running = self.entry.running.lock();
+        running.statement = cancel.clone();
+        if running.is_cancelled || self.entry.terminated.is_cancelled() {
             cancel.cancel();
         }
+    }
+
+    /// The cancels so far were not meant for this request.
+    pub fn begins_request(&self) {
+        self.entry.running.lock().is_cancelled = false;
     }
 
     pub fn terminated(&self) -> &CancellationToken {

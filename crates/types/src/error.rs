@@ -120,12 +120,14 @@ pub enum Code {
     JsonMemberNotFound,
     JsonNumberNotFound,
     JsonObjectNotFound,
+    UndefinedSavepoint,
 }
 
 impl Code {
     pub fn sqlstate(self) -> &'static str {
         match self {
             Code::Syntax => "42601",
+            Code::UndefinedSavepoint => "3B001",
             Code::InvalidStatement => "42000",
             Code::UndefinedTable => "42P01",
             Code::UndefinedColumn => "42703",

@@ -143,31 +143,30 @@ impl Handle {
     ) -> Result<i64> {
         let statement = self.statement().await?;
         let (mut messages, mut count) = (Messages::default(), 0);
-        let (mut dictionaries, mut charge) = (session.quota.empty_charge(), session.quota.empty_charge());
+        let mut dictionaries = session.quota.empty_charge();
         let _parsed = session.quota.charge(statement.bytes(&self.sql))?;
+        // Each row waits for the next, since the last may turn out to be a transaction by itself.
+        let mut last: Option<(Parameters, Charge)> = None;
         while let Some(upload) = &mut upload
             && let Some(batch) = next_batch(upload, &mut messages, &mut dictionaries).await?
         {
             for row in (0..batch.num_rows()).filter(|_| batch.num_columns() > 0) {
-                let parameters = values(&row_as_text(&batch, row, &mut charge)?, &mut charge)?;
-                count += row_count(session.run(&statement, &parameters, &session.interrupt()).await?);
-                // Flight SQL has no way to pass them on.
-                session.notices.clear();
-                charge.shrink_to(0);
+                if let Some((parameters, _charge)) = last.take() {
+                    count += row_count(session.run(&statement, &parameters, &session.interrupt()).await?);
+                    // Flight SQL has no way to pass them on.
+                    session.notices.clear();
+                }
+                let mut charge = session.quota.empty_charge();
+                last = Some((values(&row_as_text(&batch, row, &mut charge)?, &mut charge)?, charge));
             }
         }
         if !has_columns(&messages) && !self.has_no_row {
             self.use_parameters(&session, used)?;
-            count = row_count(
-                session
-                    .run_last(
-                        &statement,
-                        &values(&self.parameters, &mut charge)?,
-                        &|_| Ok(()),
-                        &session.interrupt(),
-                    )
-                    .await?,
-            );
+            let mut charge = session.quota.empty_charge();
+            last = Some((values(&self.parameters, &mut charge)?, charge));
+        }
+        if let Some((parameters, _charge)) = last {
+            count += row_count(session.run_last(&statement, &parameters, &|_| Ok(()), &session.interrupt()).await?);
         }
         session.sync(&session.interrupt()).await.map(|()| count as i64)
     }

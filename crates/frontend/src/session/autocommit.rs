@@ -91,7 +91,7 @@ impl Session {
                 Ok(outcome) => {
                     // A commit's timeout is counted from its own start.
                     let interrupt = self.interrupt().with_cancel_of(interrupt);
-                    let writes = self.take_writes(true);
+                    let writes = self.take_writes();
                     let listed = std::mem::take(&mut self.transaction.listed_writes);
                     self.commit_writes(writes, listed, &interrupt).await.map(|()| outcome)
                 }
@@ -100,7 +100,7 @@ impl Session {
             // A change of layout would lose its copy, and knows itself when to give up.
             let has_time = Instant::now() < give_up_at || self.transaction.relayout.is_some();
             match committed {
-                Err(error) if error.code == Code::Conflict && has_time => self.start_again(notices),
+                Err(error) if error.code == Code::Conflict && has_time && self.transaction.is_one_statement => self.start_again(notices),
                 outcome => {
                     self.has_committed_early = outcome.is_ok();
                     return outcome;
@@ -125,6 +125,7 @@ impl Session {
 
     fn start_again(&mut self, notices: usize) {
         self.notices.truncate(notices);
+        self.transaction.reads.undo_statement();
         self.forget_writes();
     }
 }

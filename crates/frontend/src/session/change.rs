@@ -13,7 +13,7 @@ use berth_writer::{Delegation, Effects, Receipt, Relayed, StatementStart, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
-use super::{Block, Outcome, Parameters, Session};
+use super::{Outcome, Parameters, Session};
 use crate::rows::Rows;
 use crate::sql::{Change, Statement};
 
@@ -134,10 +134,8 @@ impl Session {
             return Ok(None);
         };
         self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
-        // Outside a block the commit follows at once, and finds a duplicate as well.
-        if change.may_duplicate_key && count > 0 && self.block() == Block::Explicit {
-            let version = self.pin().await?;
-            self.writes().view(version).await?;
+        if change.may_duplicate_key && count > 0 {
+            self.note_new_keys(statement.returns).await?;
         }
         Ok(Some(match schema {
             Some(schema) => Outcome::Rows(Rows::held(schema, returned, charge)),
@@ -151,7 +149,12 @@ impl Session {
         times: &[Range<i64>],
         view: &View,
     ) -> Result<()> {
-        let first_read = self.transaction.reads.get(&table.id).map(|(_, version)| *version);
+        let now = self.frontend.coordinator.catalog().cached();
+        // Nobody else can write to a table that only this transaction sees.
+        let committed = now.visible_table(table.id).map(|state| &state.table);
+        let first_read = committed.and_then(|table| self.transaction.reads.first_earlier_read(table, &now));
+        // It relies on an earlier statement, which would not be run again.
+        self.transaction.is_one_statement &= first_read.is_none();
         self.writes().drop_partitions(table, times, view, first_read).await
     }
 

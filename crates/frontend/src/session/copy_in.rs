@@ -9,7 +9,7 @@ use berth_sql::values::Form;
 use berth_types::{Column, Constant, Error, Name, Result, Table};
 use tokio_util::sync::CancellationToken;
 
-use super::{Block, Session};
+use super::Session;
 use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
 use crate::sql::Reads;
 
@@ -119,13 +119,8 @@ impl CopyIn {
         self.ended = true;
         self.drain(session).await?;
         session.charge_kept(0)?;
-        // Outside a block the commit follows at once, and finds a duplicate as well.
-        if self.mode == Mode::Insert
-            && !self.table.primary_key.is_empty()
-            && session.block() == Block::Explicit
-        {
-            let version = session.pin().await?;
-            session.writes().view(version).await?;
+        if self.mode == Mode::Insert && !self.table.primary_key.is_empty() {
+            session.note_new_keys(false).await?;
         }
         Ok(if self.is_repeat { 0 } else { self.rows })
     }

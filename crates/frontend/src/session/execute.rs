@@ -23,7 +23,7 @@ pub struct Kept {
 }
 
 impl Session {
-    pub(super) fn prepare(&mut self, name: &str, types: &[String], sql: &str) -> Result<Outcome> {
+    pub(super) async fn prepare(&mut self, name: &str, types: &[String], sql: &str) -> Result<Outcome> {
         if self.prepared.contains_key(name) {
             return Err(
                 Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))
@@ -38,6 +38,10 @@ impl Session {
             self.quota.charge(name.len() + types.concat().len() + size_of_val(types) + sql.len())?;
         let types = types.iter().map(|written| without_modifier(written)).collect();
         let kept = Kept { types, sql: sql.to_owned(), inferred: OnceLock::new(), _charge };
+        // Its parameters keep these types, whatever becomes of its tables.
+        if skim::parameter_count(sql) > kept.types.len() {
+            self.inferred(&kept).await?;
+        }
         self.prepared.insert(name.to_owned(), kept);
         Ok(done("PREPARE"))
     }

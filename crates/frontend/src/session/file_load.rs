@@ -234,11 +234,10 @@ impl Session {
             format!("INSERT INTO {} (table_name, file, version, place) VALUES {rows}", quote_table(ledger));
         let listed = std::mem::take(&mut self.transaction.listed_writes);
         self.run_own(&sql, &Parameters::default(), loading.interrupt).await?;
-        self.end_batch(true).await?;
-        let writes = self.take_writes(false);
+        let writes = self.take_writes();
         self.commit_writes(writes, listed, loading.interrupt).await?;
         self.forget_writes();
-        self.transaction.reads.clear();
+        self.transaction.reads = Default::default();
         self.transaction.seen.clear();
         Ok(())
     }

@@ -18,6 +18,7 @@ mod execute;
 mod file_load;
 mod files;
 mod indexes;
+mod keys;
 mod layout;
 mod listed_writes;
 mod outcomes;
@@ -25,6 +26,7 @@ mod plain_insert;
 mod policies;
 mod premises;
 mod prepared;
+mod reads;
 mod recycle_bin;
 mod relayout;
 mod role_settings;
@@ -54,7 +56,7 @@ use crate::interrupt::Interrupt;
 use crate::introspection::{Asker, Effect, concerns_cluster, concerns_others, lists_tables};
 use crate::rows::Rows;
 use crate::settings::{ROLE, Settings};
-use crate::sql::{Change, Control, Query, Reads, Statement};
+use crate::sql::{BackupStatement, Change, Control, Query, Reads, Statement};
 use crate::users::{Login, Role};
 use crate::{Frontend, audit};
 
@@ -156,6 +158,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.transaction.times =
             Some(self.transaction.times.map_or_else(Times::now, Times::of_next_statement));
+        self.transaction.reads.end_statement();
         self.expect_write(statement);
         let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
         let outcome = match statement {
@@ -223,7 +226,10 @@ impl Session {
         {
             return Ok(outcome);
         }
-        self.end_batch(matches!(statement, Statement::Control(Control::Commit))).await?;
+        self.transaction.batch_table = None;
+        if self.must_check_keys_before(statement) {
+            self.check_keys().await?;
+        }
         let cancel = &interrupt.cancel;
         Ok(match statement {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
@@ -269,6 +275,9 @@ impl Session {
                 self.discard_temporary();
                 done("DISCARD TEMP")
             }
+            Statement::DiscardAll if self.block() != Block::Implicit || self.holds_resources() => {
+                return Err(Code::ActiveTransaction.error("DISCARD ALL cannot run inside a transaction block"));
+            }
             Statement::DiscardAll => {
                 self.reset_settings()?;
                 self.refresh_login(false).await?;
@@ -286,7 +295,7 @@ impl Session {
             Statement::Move { cursor, rows } => self.skip(cursor, *rows).await?,
             Statement::Close(cursor) => self.close(cursor.as_deref())?,
             Statement::Idle(tag) => done(tag),
-            Statement::Prepare { name, types, sql } => self.prepare(name, types, sql)?,
+            Statement::Prepare { name, types, sql } => self.prepare(name, types, sql).await?,
             Statement::Execute { name, arguments } => {
                 let (statement, _charge) = self.to_execute(name, arguments).await?;
                 self.expect_write(&statement);
@@ -297,7 +306,12 @@ impl Session {
             Statement::Purge(name) => self.purge(name).await?,
             Statement::Access(statement) => self.access_statement(statement).await?,
             Statement::Snapshot(statement) => self.snapshot_statement(statement, cancel).await?,
-            Statement::Backup(location, statement) => self.backup_statement(location, statement).await?,
+            Statement::Backup(location, statement) => {
+                if let BackupStatement::Take { tables, .. } = statement {
+                    self.note_backup(tables).await?;
+                }
+                self.backup_statement(location, statement).await?
+            }
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => self.drain_worker(name).await?,
             Statement::FinishUpgrade => {
@@ -533,7 +547,7 @@ impl Session {
             self.transaction.listed_writes.listed(answer.record.take());
         }
         for table in answer.tables.drain(..) {
-            self.transaction.reads.entry(table.id).or_insert((table, answer.version));
+            self.note_read(&table, answer.version);
         }
         Ok(answer)
     }

@@ -11,11 +11,11 @@ use arrow::datatypes::DataType;
 use berth_catalog::Privileges;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Form, reading_bytes};
-use berth_types::{Code, Column, Result, Table, Textual};
+use berth_types::{Code, Column, Modifier, Result, Table, Textual};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
-use super::{Block, Outcome, Parameters, Session};
+use super::{Outcome, Parameters, Session};
 use crate::copy::{CELL_BYTES, convert};
 use crate::sql::{Cell, PlainInsert};
 
@@ -49,8 +49,7 @@ impl Session {
         };
         let count = rows.num_rows() as u64;
         self.writes().append(&table, rows).await?;
-        self.transaction.has_unchecked_keys |=
-            self.block() == Block::Explicit && !table.primary_key.is_empty();
+        self.transaction.has_unchecked_keys |= !table.primary_key.is_empty();
         self.transaction.batch_table = Some((insert.table.clone(), table.clone()));
         Ok(Some(self.changed("INSERT 0", &table, count)))
     }
@@ -136,7 +135,7 @@ fn value(
         Cell::Quoted(text) => ScalarValue::Utf8View(Some(text.clone())),
         // It would lose its spaces.
         Cell::Parameter(index)
-            if parameters.declared.get(*index) == Some(&Some(berth_planner::Type::BPCHAR)) =>
+            if parameters.declared.get(*index) == Some(&Some(berth_planner::Type::BPCHAR)) && !matches!(column.modifier, Some(Modifier::Char(_))) =>
         {
             return None;
         }

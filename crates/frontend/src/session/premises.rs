@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use berth_catalog::{Premise, Snapshot, memory_for_edits};
-use berth_types::Result;
+use berth_types::{Name, Result, Table, Version};
 
 use super::{Block, Session};
 use crate::users::Role;
@@ -82,19 +82,37 @@ impl Session {
         charge.grow_to(bytes.saturating_sub(if self.login.role == Role::Admin { UNCHARGED_BYTES } else { 0 }))
     }
 
-    /// For the commit. A statement that `is_alone` in its transaction has told nobody of its effect yet, and so may as
+    pub(super) fn note_read(&mut self, table: &Table, version: Version) {
+        let edits = self.transaction.writes.as_ref().map_or(&[][..], berth_writer::Transaction::edits);
+        self.transaction.reads.note(table, version, edits, self.settings.query.as_of.is_some());
+    }
+
+    /// Before a backup of these tables, or else of all.
+    pub(super) async fn note_backup(&mut self, names: &[Name]) -> Result<()> {
+        let now = self.frontend.coordinator.catalog().latest().await?;
+        if names.is_empty() {
+            self.transaction.reads.note_all(now.version);
+        }
+        for name in names {
+            match self.settings.query.search_path().find(name, &now.tables) {
+                Some(state) => self.note_read(&state.table, now.version),
+                // It may be there by the time that the backup begins.
+                None => self.transaction.reads.note_all(now.version),
+            }
+        }
+        Ok(())
+    }
+
+    /// For the commit. A statement that is alone in its transaction has told nobody of its effect yet, and so may as
     /// well come after the rows that were written while it ran.
-    pub(super) fn take_writes(&mut self, is_alone: bool) -> Option<berth_writer::Transaction> {
+    pub(super) fn take_writes(&mut self) -> Option<berth_writer::Transaction> {
         let mut writes = self.transaction.writes.take()?;
-        if is_alone {
+        self.transaction.has_unchecked_keys = false;
+        if self.transaction.is_one_statement {
             writes.follow_other_writers();
         }
-        // Another may since have given a table that it read both a new id and a new name.
         let now = self.frontend.coordinator.catalog().cached();
-        let as_now =
-            |(&id, (_, version)): (_, &(_, _))| Some((id, (now.successor_of(id)?.clone(), *version)));
-        writes.rely_on_reads(&self.transaction.reads);
-        writes.rely_on_reads(&self.transaction.reads.iter().filter_map(as_now).collect());
+        writes.rely_on_reads(|table| self.transaction.reads.first_read(table, &now));
         let exists = |principal| Premise::Author { principal, is_admin: false, groups: Vec::new() };
         writes.rely_on(self.login.principal.clone().map(exists));
         writes.rely_on(self.user.principal.clone().filter(|_| self.user.name != self.login.name).map(exists));

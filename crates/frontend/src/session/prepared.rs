@@ -1,4 +1,6 @@
-//! Prepared statements. One is planned ahead only if the client asks about it or leaves a type open.
+//! Prepared statements. One is planned ahead only if the client names it, asks about it or leaves a type open.
+//!
+//! Invariant: every run binds the parameters by the types that their values were read by.
 
 use std::sync::OnceLock;
 
@@ -29,9 +31,16 @@ pub struct Prepared {
     pub bytes: usize,
     /// None where the client left the type to us.
     declared: Vec<Option<types::Type>>,
-    types: OnceLock<Vec<Type>>,
+    settled: OnceLock<Settled>,
     /// How many characters of its text are before its query.
     query_start: Option<usize>,
+}
+
+/// The parameters' types as they were first worked out. The client goes by them, whatever becomes of the tables.
+struct Settled {
+    /// None where nothing in the query decides.
+    bound: Vec<Option<types::Type>>,
+    told: Vec<Type>,
 }
 
 /// Those of one run of a statement.
@@ -80,7 +89,7 @@ impl Prepared {
         let parsed_bytes = statement.as_ref().map_or(0, |statement| statement.bytes(text));
         let bytes = parsed_bytes + excerpt.len() + 64 * count;
         let query_start = query.and_then(|query| Some(text[..text.rfind(&*query.text)?].chars().count()));
-        Ok(Prepared { query_start, statement, excerpt, bytes, declared, types: OnceLock::new() })
+        Ok(Prepared { query_start, statement, excerpt, bytes, declared, settled: OnceLock::new() })
     }
 
     /// With its position in the text that the client has sent.
@@ -93,8 +102,8 @@ impl Prepared {
 
     /// What nothing in the query decides is text, as in PostgreSQL.
     pub async fn parameter_types(&self, session: &Session) -> Result<&[Type]> {
-        if let Some(types) = self.types.get() {
-            return Ok(types);
+        if let Some(settled) = self.settled.get() {
+            return Ok(&settled.told);
         }
         let mut inferred = Vec::new();
         if let Some(query) =
@@ -104,20 +113,37 @@ impl Prepared {
                 session.audited(session.describe(&query.text, query.reads, &self.declared).await);
             inferred = description.map_err(|error| self.located(error))?.parameters;
         }
-        let types = self.declared.iter().enumerate().map(|(index, declared)| {
-            declared.or_else(|| *inferred.get(index)?).map_or(Type::TEXT, types::Type::pg)
-        });
-        Ok(self.types.get_or_init(|| types.collect()))
+        let types = self.declared.iter().enumerate();
+        let bound = Vec::from_iter(types.map(|(index, declared)| declared.or_else(|| *inferred.get(index)?)));
+        let told = bound.iter().map(|of| of.map_or(Type::TEXT, types::Type::pg)).collect();
+        Ok(&self.settled.get_or_init(|| Settled { bound, told }).told)
+    }
+
+    fn bound_types(&self) -> &[Option<types::Type>] {
+        // System tables never change, and only a parameter that is open can bring the name of a `regtype` or the like.
+        let query = self.statement.as_ref().and_then(Statement::query);
+        let settled = self.settled.get().filter(|_| query.is_some_and(|it| it.reads != Reads::SystemTables));
+        settled.map_or(&self.declared, |settled| &settled.bound)
+    }
+
+    /// Settles its parameters' types, and fails if its query could not be described.
+    pub async fn check(&self, session: &Session) -> Result<()> {
+        if self.declared.contains(&None) {
+            self.parameter_types(session).await?;
+        } else if self.statement.as_ref().and_then(Statement::query).is_some() {
+            self.columns(session).await?;
+        }
+        Ok(())
     }
 
     pub async fn columns(&self, session: &Session) -> Result<Option<SchemaRef>> {
         let Some(statement) = &self.statement else { return Ok(None) };
-        session.audited(session.columns(statement, &self.declared).await).map_err(|error| self.located(error))
+        session.audited(session.columns(statement, self.bound_types()).await).map_err(|error| self.located(error))
     }
 
     /// `values` have its [parameters' types](Prepared::parameter_types).
     pub fn with_values(&self, values: Vec<ScalarValue>) -> Parameters {
-        Parameters::new(values, self.declared.clone())
+        Parameters::new(values, self.bound_types().to_vec())
     }
 }
 

@@ -8,7 +8,7 @@
 //!
 //! Under READ COMMITTED each statement reads the newest version. Under REPEATABLE READ the first pins one for them all.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -16,10 +16,11 @@ use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_coordinator::Charge;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Name, Result, Table, TableId, Version};
+use berth_types::{Code, Error, Name, Result, Table};
 use tokio::sync::Mutex;
 
 use super::listed_writes::Writes;
+use super::reads::TablesRead;
 use super::{Outcome, Session, done};
 use crate::audit;
 use crate::interrupt::Interrupt;
@@ -62,7 +63,7 @@ pub struct Transaction {
     pub read_only: Option<bool>,
     /// From its first statement on, which may be BEGIN.
     pub times: Option<Times>,
-    /// Its only statement is running, and is run again if it conflicts.
+    /// Its last statement is running, relies on none before it, and is run again if it conflicts.
     pub is_one_statement: bool,
     /// It is that of a request with several statements, which stands for a BEGIN before a cursor or a lock.
     is_script: bool,
@@ -78,8 +79,7 @@ pub struct Transaction {
     pub edits_charge: Option<Charge>,
     /// For its first rows and its savepoints.
     kept_charge: Option<Charge>,
-    /// The tables that it has read, each with the first version that it read of it.
-    pub reads: BTreeMap<TableId, (Arc<Table>, Version)>,
+    pub reads: TablesRead,
     /// The committed versions that the running statement has consulted.
     pub seen: Vec<Arc<Snapshot>>,
     savepoints: Vec<Savepoint>,
@@ -87,7 +87,7 @@ pub struct Transaction {
     pub cursors: Cursors,
     /// The table of the last statement, if that was a plain INSERT.
     pub batch_table: Option<(Name, Arc<Table>)>,
-    /// Plain INSERTs have added keys that nobody has checked yet.
+    /// It has added keys that nobody has checked yet.
     pub has_unchecked_keys: bool,
     /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
     pub settings_before: Option<Settings>,
@@ -165,6 +165,7 @@ impl Session {
         let Transaction { writes, version, has_read, .. } = &mut self.transaction;
         (*writes, *version, *has_read) = (None, None, false);
         (self.transaction.batch_table, self.transaction.edits_charge) = (None, None);
+        self.transaction.has_unchecked_keys = false;
         self.transaction.listed_writes.undo(0, None);
     }
 
@@ -232,23 +233,10 @@ impl Session {
         match self.block() {
             Block::Implicit => self.commit(interrupt).await,
             _ if self.transaction.has_unchecked_keys => {
-                interrupt.guard(Box::pin(self.end_batch(false))).await
+                interrupt.guard(Box::pin(self.check_keys())).await
             }
             _ => Ok(()),
         }
-    }
-
-    /// After the last of a run of plain INSERTs. A commit finds a duplicate key by itself.
-    pub(super) async fn end_batch(&mut self, commits: bool) -> Result<()> {
-        self.transaction.batch_table = None;
-        if std::mem::take(&mut self.transaction.has_unchecked_keys) && !commits {
-            let version = self.pin().await?;
-            if let Err(error) = self.writes().view(version).await {
-                self.note_written(Err(&error));
-                return Err(error);
-            }
-        }
-        Ok(())
     }
 
     pub fn fail(&mut self) {
@@ -267,7 +255,7 @@ impl Session {
 
     async fn commit(&mut self, interrupt: &Interrupt) -> Result<()> {
         let expected = self.temporary_tables_at_stake();
-        let writes = self.take_writes(false);
+        let writes = self.take_writes();
         let Transaction {
             settings_before,
             settings_after,
@@ -410,7 +398,7 @@ impl Session {
 impl Transaction {
     fn savepoint(&self, name: &str) -> Result<usize> {
         let position = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
-        position.ok_or_else(|| Code::UndefinedObject.error(format!("savepoint \"{name}\" does not exist")))
+        position.ok_or_else(|| Code::UndefinedSavepoint.error(format!("savepoint \"{name}\" does not exist")))
     }
 
     /// Those since `savepoint`, or else all. An error leaves them as they were.

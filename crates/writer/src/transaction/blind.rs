@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use berth_catalog::{Premise, Snapshot};
+use berth_catalog::{Pinned, Premise, Snapshot};
 use berth_types::{Code, Error, Result, Table};
 use futures::FutureExt;
 use futures::future::FusedFuture;
@@ -31,15 +31,27 @@ impl Transaction {
                     if error.code == Code::Conflict && !interrupt.is_terminated() =>
                 {
                     self.label = label;
+                    let now = self.context().catalog.cached();
                     self = tokio::select! {
                         biased;
                         error = &mut interrupt => return Err(error),
-                        again = Box::pin(self.in_new_layouts(premises)) => again?.ok_or(error)?,
+                        again = Box::pin(self.in_new_layouts(premises, &now)) => again?.ok_or(error)?,
                     };
                 }
                 (outcome, _) => return outcome,
             }
         }
+    }
+
+    /// Fails if a key that it has added is live in `base`, or was added twice.
+    pub async fn check_keys(&mut self, base: Arc<Pinned>) -> Result<()> {
+        if self.written().any(|table| base.relaid(table).is_some()) && self.is_blind() && !self.is_repeat() {
+            let premises = self.conditions.premises.clone();
+            if let Some(again) = Box::pin(self.in_new_layouts(premises, &base)).await? {
+                *self = again;
+            }
+        }
+        self.view(base).await.map(drop)
     }
 
     /// Adds an append that has just been counted to its load.
@@ -60,7 +72,7 @@ impl Transaction {
         let is_changing = |table: &Arc<Table>| {
             let now = self.context().catalog.cached();
             now.drafts().any(|draft| draft.table.id != table.id && draft.table.name == table.name)
-                || relaid(&now, table).is_some()
+                || now.relaid(table).is_some()
         };
         self.edits.is_empty()
             && self.first_rows.len() + self.spare_rows.len() + 1 == self.appends
@@ -80,12 +92,11 @@ impl Transaction {
 
     /// The same transaction, for the tables that have taken the places of its own. None if there are no such, or if it
     /// relies on anything that cannot be said of them.
-    async fn in_new_layouts(self, mut premises: Vec<Premise>) -> Result<Option<Transaction>> {
-        let now = self.context().catalog.cached();
-        if self.written().all(|table| relaid(&now, table).is_none()) {
+    async fn in_new_layouts(&mut self, mut premises: Vec<Premise>, now: &Snapshot) -> Result<Option<Transaction>> {
+        if self.written().all(|table| now.relaid(table).is_none()) {
             return Ok(None);
         }
-        let as_now = |table: &Arc<Table>| relaid(&now, table).unwrap_or(table).clone();
+        let as_now = |table: &Arc<Table>| now.relaid(table).unwrap_or(table).clone();
         for premise in &mut premises {
             match premise {
                 Premise::Columns(table) | Premise::Rows { table, .. } => *table = as_now(table),
@@ -97,7 +108,7 @@ impl Transaction {
             }
         }
         let mut again = Transaction::new(self.writer.clone());
-        (again.label, again.labelled) = (self.label, self.labelled.clone());
+        (again.label, again.labelled, again.statement) = (self.label, self.labelled.clone(), self.statement);
         again.rely_on(premises);
         let kept = Vec::from_iter(self.kept_rows().map(|(table, rows)| (as_now(table), rows.clone())));
         for (table, rows) in kept {
@@ -105,12 +116,4 @@ impl Transaction {
         }
         Ok(Some(again))
     }
-}
-
-/// The table that has taken its place, if that differs in its layout and in nothing else.
-fn relaid<'a>(now: &'a Snapshot, old: &Table) -> Option<&'a Arc<Table>> {
-    now.successor_of(old.id).filter(|new| {
-        let Table { id, group, layout, sort_by, .. } = Table::clone(new);
-        !new.is_laid_out_as(old) && ***new == Table { id, group, layout, sort_by, ..old.clone() }
-    })
 }

@@ -145,8 +145,8 @@ impl Transaction {
     }
 
     /// See [`Premise::of_reads`].
-    pub fn rely_on_reads(&mut self, reads: &BTreeMap<TableId, (Arc<Table>, Version)>) {
-        self.rely_on(Premise::of_reads(&self.conditions.premises, reads));
+    pub fn rely_on_reads(&mut self, first_read: impl Fn(&Table) -> Option<Version>) {
+        self.rely_on(Premise::of_reads(&self.conditions.premises, first_read));
     }
 
     /// Lets its DDL so far take away the rows that others commit first.

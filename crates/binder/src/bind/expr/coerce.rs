@@ -104,10 +104,9 @@ impl Binder<'_> {
                 self.note_instant(&value, span);
                 value
             }
-            // The client sends a path as text.
+            // The client sends a path as text. The parameter stays open, since a declared text is no path.
             Bound::Unknown(Unknown::Parameter(number))
-                if to == Type::JSONPATH
-                    && *self.parameters[number].get_or_insert(Type::TEXT) == Type::TEXT =>
+                if to == Type::JSONPATH && self.parameters[number].is_none_or(|of| of == Type::TEXT) =>
             {
                 return cast(Expr { kind: Kind::Parameter(number), of: Type::TEXT }, to, CastKind::Explicit);
             }

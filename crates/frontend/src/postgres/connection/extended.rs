@@ -89,9 +89,20 @@ impl Portals {
 
 impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
-        let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
+        // Only the tag of an INSERT waits to see what follows.
+        if !self.session.has_unchecked_keys() {
+            self.confirm();
+        }
+        let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await;
+        let statement = prepared.as_ref().ok().and_then(|prepared| prepared.statement.as_ref());
+        self.confirm_checked(self.must_check_keys_before(statement)).await?;
+        let (prepared, name) = (prepared?, parse.name.unwrap_or_default());
         self.check_allowed(&prepared)?;
-        let name = parse.name.unwrap_or_default();
+        // Drivers take the name of a statement that they could not describe for free.
+        if !name.is_empty() {
+            let interrupt = self.interrupt();
+            self.wire.watch(interrupt.guard(prepared.check(&self.session))).await?;
+        }
         self.statements.insert(name.clone(), prepared, &self.session.quota)?;
         self.gathered.iter_mut().for_each(|gathered| gathered.note_parsed(&name));
         self.wire.send(ParseComplete::new());

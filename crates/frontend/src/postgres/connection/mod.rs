@@ -49,6 +49,8 @@ pub struct Connection {
     skipping: bool,
     /// Nothing has come since the client was told that it is in no transaction.
     at_rest: bool,
+    /// The client has had the answers to all that it has sent, so a cancel now has nothing to stop.
+    is_answered: bool,
     /// The values of the reported settings, as the client knows them.
     reported: Vec<String>,
 }
@@ -73,6 +75,7 @@ impl Connection {
             fetching: None,
             skipping: false,
             at_rest: false,
+            is_answered: false,
             reported: Vec::new(),
         }
     }
@@ -142,15 +145,25 @@ impl Connection {
     /// Fails only if the connection is broken.
     async fn handle(&mut self, message: Received) -> Result<()> {
         let ends_request = matches!(message, Received::Query(_) | Received::Sync(_));
+        if std::mem::take(&mut self.is_answered) {
+            self.registration.begins_request();
+        }
         if self.ends_batch(&message) {
             let result = self.run_gathered().await;
             self.conclude(result, false).await?;
         }
-        if !matches!(message, Received::Sync(_)) {
-            if self.skipping {
-                return Ok(());
+        match message {
+            Received::Sync(_) => {}
+            _ if self.skipping => return Ok(()),
+            // The Sync sends all, and the last tag only once the commit has succeeded.
+            Received::Flush(_) if self.wire.has_sync_next() => return Ok(()),
+            // It confirms once it knows its statement.
+            Received::Parse(_) if self.wire.encoding.is_ok() => {}
+            _ => {
+                if let failed @ Err(_) = self.confirm_checked(self.ends_inserts(&message)).await {
+                    return self.conclude(failed, ends_request).await;
+                }
             }
-            self.confirm();
         }
         let mut result = match message {
             Received::Query(_) | Received::Parse(_) if self.wire.encoding.is_err() => {
@@ -163,7 +176,10 @@ impl Connection {
             Received::Describe(describe) => self.describe(describe).await,
             Received::Execute(execute) => self.execute(execute).await,
             Received::Close(close) => self.close(close),
-            Received::Flush(_) => self.flush().await,
+            Received::Flush(_) => {
+                self.is_answered = !self.wire.has_input();
+                self.flush().await
+            }
             // The rest of a COPY that has failed.
             Received::CopyData(_) | Received::CopyDone(_) | Received::CopyFail(_) => Ok(()),
             _ => Err(self.wire.fatal(Code::ProtocolViolation, "unexpected message")),
@@ -172,6 +188,27 @@ impl Connection {
             result = self.run_gathered().await.map(|()| self.confirm()).and(result);
         }
         self.conclude(result, ends_request).await
+    }
+
+    /// Whether the keys of the INSERTs so far must be checked before this message is handled.
+    fn ends_inserts(&self, message: &Received) -> bool {
+        let Received::Bind(bind) = message else { return true };
+        let named = self.statements.get(bind.statement_name.as_deref().unwrap_or_default());
+        self.must_check_keys_before(named.as_ref().ok().and_then(|named| named.prepared.statement.as_ref()))
+    }
+
+    fn must_check_keys_before(&self, next: Option<&Statement>) -> bool {
+        next.is_none_or(|next| self.session.must_check_keys_before(next))
+    }
+
+    /// If it `checks_keys`, the error for a duplicate takes the place of the last statement's tag.
+    async fn confirm_checked(&mut self, checks_keys: bool) -> Result<()> {
+        if checks_keys && self.unconfirmed.is_some() && self.session.has_unchecked_keys() {
+            let interrupt = self.interrupt();
+            self.wire.watch(interrupt.guard(Box::pin(self.session.check_keys()))).await?;
+        }
+        self.confirm();
+        Ok(())
     }
 
     /// Tells the client of an error, and sends what is due.
@@ -209,7 +246,10 @@ impl Connection {
         }
         let mut is_script = false;
         while let Some(text) = statements.next() {
-            self.confirm();
+            // Only the tag of an INSERT waits to see what follows.
+            if !self.session.has_unchecked_keys() {
+                self.confirm();
+            }
             is_script |= statements.peek().is_some();
             if is_script {
                 self.session.note_script();
@@ -219,7 +259,9 @@ impl Connection {
                 interrupt.guard(self.flush()).await?;
             }
             self.registration.begins(sql::as_shown(text));
-            let statement = interrupt.guard(sql::parse_off_thread(text)).await?;
+            let statement = interrupt.guard(sql::parse_off_thread(text)).await;
+            self.confirm_checked(self.must_check_keys_before(statement.as_ref().ok())).await?;
+            let (statement, interrupt) = (statement?, self.resume(interrupt));
             let started = self
                 .start(&statement, None, &Parameters::default(), statements.peek().is_none(), &interrupt)
                 .await
@@ -358,7 +400,7 @@ impl Connection {
     }
 
     async fn ready(&mut self) -> Result<()> {
-        self.skipping = false;
+        (self.skipping, self.is_answered) = (false, true);
         self.at_rest = self.session.block() == Block::Implicit;
         for (index, (name, value)) in self.session.settings.reported().enumerate() {
             match self.reported.get_mut(index) {
