@@ -107,7 +107,10 @@ def test_a_lone_update_is_run_again(cluster, db, connect, way):
             for _ in range(20):
                 assert pipeline(connection, "UPDATE t SET n = n + 1", "Flush") == ["UPDATE 1"]
             return
-        address, login = cluster.coordinators[0].http.replace("http", "grpc"), {"username": url.username, "password": url.password}
+        address, login = (
+            cluster.coordinators[0].http.replace("http", "grpc"),
+            {"username": url.username, "password": url.password},
+        )
         with flight.connect(address, login, autocommit=True) as client, client.cursor() as cursor:
             for _ in range(20):
                 cursor.executemany(f"UPDATE {schema}.t SET n = n + 1 WHERE k = $1", [[1]])

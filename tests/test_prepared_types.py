@@ -2,7 +2,6 @@
 
 import pytest
 
-from cluster import ask
 from test_ddl_layout import connect, db  # noqa: F401
 
 # ruff: noqa: F811
@@ -11,7 +10,9 @@ DAYS = "('2026-01-01'), ('2026-01-02'), ('2026-01-03')"
 
 
 def answer(result):
-    return (result.error_field(ord("C")) or (result.get_value(0, 0) if result.ntuples else result.command_status)).decode()
+    return (
+        result.error_field(ord("C")) or (result.get_value(0, 0) if result.ntuples else result.command_status)
+    ).decode()
 
 
 @pytest.mark.parametrize("way", ["described", "parsed", "sql"])

@@ -467,7 +467,8 @@ impl Snapshot {
             later = Some(&self.retained_table(id)?.table).filter(|between| !between.is_laid_out_as(later))?;
         }
         let Table { id, group, layout, sort_by, .. } = Table::clone(new);
-        (!later.is_laid_out_as(old) && **new == Table { id, group, layout, sort_by, ..old.clone() }).then_some(new)
+        (!later.is_laid_out_as(old) && **new == Table { id, group, layout, sort_by, ..old.clone() })
+            .then_some(new)
     }
 
     fn dropped_at(&self, table: TableId) -> Option<Version> {

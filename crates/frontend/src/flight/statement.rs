@@ -166,7 +166,9 @@ impl Handle {
             last = Some((values(&self.parameters, &mut charge)?, charge));
         }
         if let Some((parameters, _charge)) = last {
-            count += row_count(session.run_last(&statement, &parameters, &|_| Ok(()), &session.interrupt()).await?);
+            count += row_count(
+                session.run_last(&statement, &parameters, &|_| Ok(()), &session.interrupt()).await?,
+            );
         }
         session.sync(&session.interrupt()).await.map(|()| count as i64)
     }

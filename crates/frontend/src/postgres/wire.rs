@@ -7,7 +7,8 @@ use berth_types::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::extendedquery::{
-    MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_CLOSE, MESSAGE_TYPE_BYTE_FLUSH, MESSAGE_TYPE_BYTE_PARSE, MESSAGE_TYPE_BYTE_SYNC,
+    MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_CLOSE, MESSAGE_TYPE_BYTE_FLUSH, MESSAGE_TYPE_BYTE_PARSE,
+    MESSAGE_TYPE_BYTE_SYNC,
 };
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
@@ -137,7 +138,9 @@ impl Wire {
     /// Whether a Sync has arrived, with nothing but Flush and Close before it.
     pub fn has_sync_next(&self) -> bool {
         let mut rest = &self.input[..];
-        while let Some(&[MESSAGE_TYPE_BYTE_FLUSH | MESSAGE_TYPE_BYTE_CLOSE, len @ ..]) = rest.first_chunk::<5>() {
+        while let Some(&[MESSAGE_TYPE_BYTE_FLUSH | MESSAGE_TYPE_BYTE_CLOSE, len @ ..]) =
+            rest.first_chunk::<5>()
+        {
             rest = rest.get(1 + u32::from_be_bytes(len) as usize..).unwrap_or_default();
         }
         rest.first() == Some(&MESSAGE_TYPE_BYTE_SYNC)

@@ -100,7 +100,11 @@ impl Session {
             // A change of layout would lose its copy, and knows itself when to give up.
             let has_time = Instant::now() < give_up_at || self.transaction.relayout.is_some();
             match committed {
-                Err(error) if error.code == Code::Conflict && has_time && self.transaction.is_one_statement => self.start_again(notices),
+                Err(error)
+                    if error.code == Code::Conflict && has_time && self.transaction.is_one_statement =>
+                {
+                    self.start_again(notices)
+                }
                 outcome => {
                     self.has_committed_early = outcome.is_ok();
                     return outcome;

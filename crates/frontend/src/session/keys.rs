@@ -16,8 +16,12 @@ impl Session {
     pub fn must_check_keys_before(&self, statement: &Statement) -> bool {
         self.has_unchecked_keys()
             && match statement {
-                Statement::Control(Control::Commit) | Statement::Change(Change { plain: Some(_), .. }) => false,
-                Statement::Change(Change { tag: "INSERT 0", returns: false, .. }) => self.block() != Block::Implicit,
+                Statement::Control(Control::Commit) | Statement::Change(Change { plain: Some(_), .. }) => {
+                    false
+                }
+                Statement::Change(Change { tag: "INSERT 0", returns: false, .. }) => {
+                    self.block() != Block::Implicit
+                }
                 // A label may yet show that the keys are those of the transaction's own first try.
                 Statement::CopyFrom { load, .. } => load.label.is_none(),
                 Statement::LoadFiles(load) => load.label.is_none(),

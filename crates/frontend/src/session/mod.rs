@@ -276,7 +276,9 @@ impl Session {
                 done("DISCARD TEMP")
             }
             Statement::DiscardAll if self.block() != Block::Implicit || self.holds_resources() => {
-                return Err(Code::ActiveTransaction.error("DISCARD ALL cannot run inside a transaction block"));
+                return Err(
+                    Code::ActiveTransaction.error("DISCARD ALL cannot run inside a transaction block")
+                );
             }
             Statement::DiscardAll => {
                 self.reset_settings()?;

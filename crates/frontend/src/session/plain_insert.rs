@@ -135,7 +135,8 @@ fn value(
         Cell::Quoted(text) => ScalarValue::Utf8View(Some(text.clone())),
         // It would lose its spaces.
         Cell::Parameter(index)
-            if parameters.declared.get(*index) == Some(&Some(berth_planner::Type::BPCHAR)) && !matches!(column.modifier, Some(Modifier::Char(_))) =>
+            if parameters.declared.get(*index) == Some(&Some(berth_planner::Type::BPCHAR))
+                && !matches!(column.modifier, Some(Modifier::Char(_))) =>
         {
             return None;
         }

@@ -138,7 +138,9 @@ impl Prepared {
 
     pub async fn columns(&self, session: &Session) -> Result<Option<SchemaRef>> {
         let Some(statement) = &self.statement else { return Ok(None) };
-        session.audited(session.columns(statement, self.bound_types()).await).map_err(|error| self.located(error))
+        session
+            .audited(session.columns(statement, self.bound_types()).await)
+            .map_err(|error| self.located(error))
     }
 
     /// `values` have its [parameters' types](Prepared::parameter_types).

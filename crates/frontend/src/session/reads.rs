@@ -67,13 +67,22 @@ impl TablesRead {
         self.first_among(self.earlier.iter(), table, now)
     }
 
-    fn first_among<'a>(&self, reads: impl Iterator<Item = (&'a TableId, &'a Read)>, table: &Table, now: &Snapshot) -> Option<Version> {
+    fn first_among<'a>(
+        &self,
+        reads: impl Iterator<Item = (&'a TableId, &'a Read)>,
+        table: &Table,
+        now: &Snapshot,
+    ) -> Option<Version> {
         let seen = |(&id, read): (&TableId, &Read)| {
             if id == table.id || now.successor_of(id).is_some_and(|successor| successor.id == table.id) {
                 return Some(read.version);
             }
             // Another has swapped this table in. However old its rows are, the read saw none of them.
-            (read.name == table.name).then_some(if read.is_committed_name { Version(0) } else { read.version })
+            (read.name == table.name).then_some(if read.is_committed_name {
+                Version(0)
+            } else {
+                read.version
+            })
         };
         reads.filter_map(seen).chain(self.all).min()
     }

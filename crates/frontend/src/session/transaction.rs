@@ -232,9 +232,7 @@ impl Session {
         self.has_committed_early = false;
         match self.block() {
             Block::Implicit => self.commit(interrupt).await,
-            _ if self.transaction.has_unchecked_keys => {
-                interrupt.guard(Box::pin(self.check_keys())).await
-            }
+            _ if self.transaction.has_unchecked_keys => interrupt.guard(Box::pin(self.check_keys())).await,
             _ => Ok(()),
         }
     }

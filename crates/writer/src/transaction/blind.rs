@@ -92,7 +92,11 @@ impl Transaction {
 
     /// The same transaction, for the tables that have taken the places of its own. None if there are no such, or if it
     /// relies on anything that cannot be said of them.
-    async fn in_new_layouts(&mut self, mut premises: Vec<Premise>, now: &Snapshot) -> Result<Option<Transaction>> {
+    async fn in_new_layouts(
+        &mut self,
+        mut premises: Vec<Premise>,
+        now: &Snapshot,
+    ) -> Result<Option<Transaction>> {
         if self.written().all(|table| now.relaid(table).is_none()) {
             return Ok(None);
         }
