@@ -16,6 +16,7 @@
 //! | what the rows of an INSERT, UPDATE, DELETE or MERGE mean | `change` |
 //! | which values a column takes, and how it stores them | `storing` |
 //! | what must be evaluated once, since it may come out in more than one way | `once` |
+//! | what can raise an error, and so must not be computed for other rows | `failure` |
 //! | which queries share an optimised plan, and how long one that reads the clock holds | `shapes`, `clock` |
 //! | how text is read as a number, a date or an interval | `literals` |
 //! | how a value is sent to a client, or received from one | `values` |
@@ -41,6 +42,7 @@ mod case;
 pub mod change;
 mod clock;
 pub mod error;
+pub mod failure;
 pub mod fence;
 pub mod functions;
 pub mod literals;

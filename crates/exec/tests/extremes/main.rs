@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod heap;
+mod never;
 mod trial;
 mod values;
 

@@ -2,8 +2,9 @@
 
 use std::rc::Rc;
 
-use arrow::datatypes::DataType;
+use berth_sql::failure::Failure;
 use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::cost::Volume;
@@ -158,24 +159,20 @@ impl Distributor<'_> {
 
     /// Whether it may be computed for rows that are in no pair. Sums fail only at the very ends of their types.
     fn is_safe_early(&self, value: &Expr) -> bool {
-        const SAFE: [&str; 7] =
+        const SUMS: [&str; 7] =
             ["+", "-", "date_pli", "date_part", "exact_date_part", "date_trunc", "duration_in_days"];
-        match value {
-            Expr::Column(_) | Expr::Literal(..) => true,
-            Expr::Cast(cast) => {
-                self.columns
-                    .kind_of(&cast.expr)
-                    .is_some_and(|kind| !kind.is_string() && !is_narrowing(&kind, cast.field.data_type()))
-                    && self.is_safe_early(&cast.expr)
-            }
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
-                self.is_safe_early(left) && self.is_safe_early(right)
-            }
-            Expr::ScalarFunction(call) => {
-                SAFE.contains(&call.name()) && call.args.iter().all(|argument| self.is_safe_early(argument))
-            }
+        let is_sum = |part: &Expr| match part {
+            Expr::Cast(cast) => cast.field.data_type().is_temporal(),
+            Expr::BinaryExpr(sum) => matches!(sum.op, Operator::Plus | Operator::Minus),
+            Expr::ScalarFunction(call) => SUMS.contains(&call.name()),
             _ => false,
-        }
+        };
+        let is_safe = |part: &Expr| match Failure::of_part(part, self.columns) {
+            Failure::Never => true,
+            Failure::ByOverflow => is_sum(part),
+            Failure::Maybe => false,
+        };
+        value.exists(|part| Ok(!is_safe(part))).is_ok_and(|found| !found)
     }
 
     /// The side as it would be sent: without the rows that cannot change the join's output.
@@ -203,11 +200,6 @@ impl Distributor<'_> {
             false => input,
         }
     }
-}
-
-fn is_narrowing(from: &DataType, to: &DataType) -> bool {
-    let is_exact = to.is_integer() || to.is_decimal();
-    is_exact && (from.is_floating() || to.primitive_width() < from.primitive_width())
 }
 
 fn compared(condition: &mut Expr) -> Vec<&mut Expr> {

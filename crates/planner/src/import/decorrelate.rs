@@ -22,7 +22,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use berth_sql::search::has_domain;
+use berth_sql::failure::Failure;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::functions_window::expr_fn::row_number;
@@ -72,15 +72,20 @@ impl Correlated {
 }
 
 /// If outer columns are only in filters and inner joins at its top, those conditions can simply move.
-pub fn pull_up(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated> {
-    fn without(tree: &Tree, pulled: &mut Vec<Expr>, correlated: &mut Correlated) -> Option<Tree> {
+pub fn pull_up(tree: &Tree, correlated: &mut Correlated, columns: &Columns) -> Option<Decorrelated> {
+    fn without(
+        tree: &Tree,
+        pulled: &mut Vec<Expr>,
+        correlated: &mut Correlated,
+        columns: &Columns,
+    ) -> Option<Tree> {
         if !correlated.contains(tree) {
             return Some(tree.clone());
         }
         if !matches!(tree.op, Op::Filter(_) | Op::Compute(_) | Op::Join(Join { kind: JoinType::Inner, .. })) {
             return None;
         }
-        let inputs = tree.inputs.iter().map(|input| without(input, pulled, correlated));
+        let inputs = tree.inputs.iter().map(|input| without(input, pulled, correlated, columns));
         let inputs = inputs.collect::<Option<Vec<_>>>()?;
         let own = provided(&inputs);
         let mut keep_own = |mut conditions: Vec<Expr>| {
@@ -96,13 +101,15 @@ pub fn pull_up(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated>
             Op::Join(join) => {
                 Op::Join(Join::new(join.kind, None, keep_own(join.all_conditions()), &inputs[0], &inputs[1]))
             }
-            Op::Compute(values) if uses(&tree.op).is_subset(&own) && !may_refuse(values) => tree.op.clone(),
+            Op::Compute(values) if uses(&tree.op).is_subset(&own) && !may_refuse(values, columns) => {
+                tree.op.clone()
+            }
             _ => return None,
         };
         Some(Node::new(op, inputs))
     }
     let mut conditions = Vec::new();
-    Some(Decorrelated { tree: without(tree, &mut conditions, correlated)?, conditions })
+    Some(Decorrelated { tree: without(tree, &mut conditions, correlated, columns)?, conditions })
 }
 
 /// For an aggregate over `inner = outer` conditions: the same grouped by the inner sides, to be left joined.
@@ -123,7 +130,7 @@ pub fn group_by_keys(
         Op::Aggregate(aggregate) if aggregate.keys().is_empty() => aggregate,
         _ => return Ok(None),
     };
-    let Some(Decorrelated { tree: input, conditions }) = pull_up(&tree.inputs[0], correlated) else {
+    let Some(Decorrelated { tree: input, conditions }) = pull_up(&tree.inputs[0], correlated, columns) else {
         return Ok(None);
     };
     let (mut keys, mut equalities) = (Vec::new(), Vec::new());
@@ -141,7 +148,7 @@ pub fn group_by_keys(
         keys.push((key, inner.as_ref().clone()));
         equalities.push(outer.as_ref().clone().eq(key.expr()));
     }
-    if keys.is_empty() || !input.has(&uses(&tree.op)) || may_refuse(&aggregate.calls) {
+    if keys.is_empty() || !input.has(&uses(&tree.op)) || may_refuse(&aggregate.calls, columns) {
         return Ok(None);
     }
     let (calls, defaults) = with_defaults(&aggregate.calls, columns)?;
@@ -224,7 +231,7 @@ impl DomainPushdown<'_> {
         }
         let carried = match &tree.op {
             // As a join's conditions, and not above a product of all rows and all arguments.
-            Op::Filter(_) if let Some(pulled) = pull_up(tree, &mut self.correlated) => {
+            Op::Filter(_) if let Some(pulled) = pull_up(tree, &mut self.correlated, self.columns) => {
                 joined(JoinType::Inner, None, pulled.conditions, pulled.tree, self.values.clone())
             }
             Op::Filter(conditions)
@@ -372,8 +379,12 @@ fn with_defaults(calls: &[(Col, Expr)], columns: &mut Columns) -> Result<(Values
 }
 
 /// If so, the values must be computed only for the rows that an outer row asks for.
-fn may_refuse(values: &Values) -> bool {
-    values.iter().any(|(_, value)| value.exists(|part| Ok(has_domain(part))).unwrap_or(true))
+fn may_refuse(values: &Values, columns: &Columns) -> bool {
+    // An aggregate's own state is far wider than its argument.
+    let may_fail = |part: &Expr| {
+        Ok(!matches!(part, Expr::AggregateFunction(_)) && Failure::of_part(part, columns) != Failure::Never)
+    };
+    values.iter().any(|(_, value)| value.exists(may_fail).unwrap_or(true))
 }
 
 fn uses_outer_column(node: &Node) -> bool {

@@ -13,10 +13,12 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use berth_sql::failure::Failure;
 use berth_sql::rewrite::SubqueryCall;
 use berth_sql::search::{any_expression, any_operator};
 use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::utils::merge_schema;
 
 use super::Relation;
 use super::decorrelate::{carry, is_correlated};
@@ -87,25 +89,16 @@ impl Outer {
 
 /// False only if no row can make the subquery, or one inside it, raise an error.
 pub fn may_fail(subquery: &LogicalPlan) -> bool {
-    use Operator::*;
-    let is_safe = |part: &Expr| match part {
-        _ if let Some((call, _)) = SubqueryCall::of(part) => {
-            (call.is_exists || call.plan.max_rows().is_some_and(|rows| rows <= 1)) && !may_fail(&call.plan)
-        }
-        Expr::Alias(_) | Expr::Column(_) | Expr::Literal(..) | Expr::Placeholder(_) => true,
-        Expr::Case(_) | Expr::InList(_) | Expr::IsNotNull(_) | Expr::IsNull(_) | Expr::Not(_) => true,
-        Expr::BinaryExpr(test) => {
-            matches!(
-                test.op,
-                And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom
-            )
-        }
-        Expr::AggregateFunction(call) => {
-            ["bool_and", "bool_or", "count", "max", "min"].contains(&call.func.name())
-        }
-        _ => false,
+    let has_unsafe_part = |operator: &LogicalPlan| {
+        let schema = merge_schema(&operator.inputs());
+        any_expression(operator, |part| match SubqueryCall::of(part) {
+            Some((call, _)) => {
+                !call.is_exists && call.plan.max_rows().is_none_or(|rows| rows > 1) || may_fail(&call.plan)
+            }
+            None => Failure::of_part(part, &schema) != Failure::Never,
+        })
     };
-    any_operator(subquery, |operator| any_expression(operator, |part| !is_safe(part))).unwrap_or(true)
+    any_operator(subquery, has_unsafe_part).unwrap_or(true)
 }
 
 pub fn is_large(tree: &Node) -> bool {

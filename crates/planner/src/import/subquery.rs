@@ -118,7 +118,7 @@ impl Importer<'_> {
         scope: &mut Scope,
     ) -> Result<(Decorrelated, Vec<Col>)> {
         let (Relation { tree, columns }, outer) = self.inner(Body::of(call), arguments, scope)?;
-        match decorrelate::pull_up(&tree, &mut self.correlated()) {
+        match decorrelate::pull_up(&tree, &mut self.correlated(), self.columns) {
             Some(pulled) => Ok((pulled, columns)),
             None => Ok((self.for_each_value(&tree, outer, scope)?, columns)),
         }

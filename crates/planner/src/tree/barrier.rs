@@ -6,7 +6,8 @@
 //!
 //! Invariant: only a condition that is [leakproof](is_leakproof) comes beside a guard, or below a barrier.
 
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use berth_sql::failure::Failure;
+use datafusion::logical_expr::Expr;
 
 use super::{Columns, Node, Op, Scan, Tree};
 
@@ -25,20 +26,9 @@ pub fn behind_barrier(rows: Tree) -> Tree {
     }
 }
 
-/// Whether it only compares columns and constants, and so cannot fail for any row.
+/// Whether nothing but its result can tell of a row.
 pub fn is_leakproof(condition: &Expr, columns: &Columns) -> bool {
-    use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
-    match condition {
-        Expr::Literal(..) => true,
-        Expr::BinaryExpr(BinaryExpr {
-            left,
-            op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
-            right,
-        }) => is_leakproof(left, columns) && is_leakproof(right, columns),
-        Expr::Not(inner) | Expr::IsNull(inner) | Expr::IsNotNull(inner) => is_leakproof(inner, columns),
-        Expr::InList(list) => list.list.iter().chain([&*list.expr]).all(|it| is_leakproof(it, columns)),
-        other => columns.unchanged(other).is_some(),
-    }
+    Failure::of(condition, columns) == Failure::Never
 }
 
 impl Scan {

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef};
+use berth_sql::failure;
 use berth_sql::functions::arrays::dimensions;
-use berth_sql::functions::number::arithmetic::decimal::holding;
 use berth_sql::functions::number::casts;
 use berth_sql::functions::text::print::AS_TEXT;
 use berth_sql::functions::text::reading::STORED;
 use berth_sql::numeric::Numeric;
-use berth_sql::numeric::forms::digits;
 use berth_types::NUMERIC;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ExprSchema, Result, internal_datafusion_err};
@@ -125,28 +124,12 @@ impl Columns {
 
     /// `expr` without the casts around it that keep every value or fail.
     pub fn uncast<'e>(&self, expr: &'e Expr) -> &'e Expr {
-        self.under_casts(expr, is_lossless)
+        failure::uncast(expr, self)
     }
 
     /// `expr` without the casts around it that make a number wider, and so never fail.
     pub fn unwidened<'e>(&self, expr: &'e Expr) -> &'e Expr {
-        // A numeric of the variable form has the scale of the fixed one that it is made of.
-        let scale = |value: &Expr| {
-            self.kind_of(value).and_then(|kind| digits(&holding(&kind)?)).map(|(_, places)| places)
-        };
-        match casts::under_to_numeric(expr).map(|fixed| (fixed, self.under_casts(fixed, is_widening))) {
-            Some((fixed, narrowest)) if scale(fixed) == scale(narrowest) => narrowest,
-            _ => self.under_casts(expr, is_widening),
-        }
-    }
-
-    fn under_casts<'e>(&self, mut expr: &'e Expr, is_passed: fn(&DataType, &DataType) -> bool) -> &'e Expr {
-        while let Expr::Cast(cast) = expr
-            && self.kind_of(&cast.expr).is_some_and(|from| is_passed(&from, cast.field.data_type()))
-        {
-            expr = &cast.expr;
-        }
-        expr
+        failure::unwidened(expr, self)
     }
 
     /// `expr` as a value of `kind`, with a cast only if it needs one.
@@ -188,37 +171,5 @@ impl ExprSchema for Columns {
     fn field_from_column(&self, column: &Column) -> Result<&FieldRef> {
         let field = column.name.parse().ok().and_then(|index: usize| self.0.get(index));
         field.ok_or_else(|| internal_datafusion_err!("column {column} was never numbered"))
-    }
-}
-
-fn is_widening(from: &DataType, to: &DataType) -> bool {
-    let whole_digits = |kind: &DataType| match *kind {
-        DataType::Int16 => Some(5),
-        DataType::Int32 => Some(10),
-        DataType::Int64 => Some(19),
-        DataType::Decimal128(precision, scale) => Some(i16::from(precision) - i16::from(scale)),
-        _ => None,
-    };
-    let fits = whole_digits(from).zip(whole_digits(to)).is_some_and(|(from, to)| from <= to);
-    from.is_numeric() && is_lossless(from, to) && (fits || to.is_floating())
-}
-
-/// Whether the cast keeps every value or fails. It must never round, nor move an instant.
-fn is_lossless(from: &DataType, to: &DataType) -> bool {
-    use DataType::*;
-    let is_utc = |zone: &Option<Arc<str>>| matches!(zone.as_deref(), None | Some("+00:00" | "UTC"));
-    match (from, to) {
-        _ if from == to => true,
-        _ if from.is_integer() && to.is_integer() => true,
-        (_, Decimal128(_, scale)) if from.is_integer() => *scale >= 0,
-        (Decimal128(_, from), Decimal128(_, to)) => to >= from,
-        (Int8 | Int16, Float32) | (Int8 | Int16 | Int32 | Float32, Float64) => true,
-        (Utf8 | LargeUtf8 | Utf8View, Utf8 | LargeUtf8 | Utf8View) => true,
-        // Arrow's casts to nanoseconds wrap or give NULL outside the years 1677 to 2262.
-        (Date32, Timestamp(partition, zone)) => is_utc(zone) && *partition != TimeUnit::Nanosecond,
-        (Timestamp(from, old_zone), Timestamp(to, new_zone)) => {
-            from == to && is_utc(old_zone) && is_utc(new_zone)
-        }
-        _ => false,
     }
 }
