@@ -67,6 +67,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Checksums fail on {{ $labels.instance }}. Its replicas repair themselves, but its disk may be dying."
+      - alert: BerthDeletedRowsNotFound
+        expr: berth_stray_tombstones_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot find rows that were deleted, so replicas may differ. Its log names the table."
       - alert: BerthDiskFailed
         expr: berth_disk_failed > 0
         for: 1m

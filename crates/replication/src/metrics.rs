@@ -115,6 +115,7 @@ impl Collector for Metrics {
             ("berth_disk_read_bytes", "Their bytes", disk.waited_bytes),
             ("berth_disk_wait_microseconds", "Their time, in the queue and on the disk", disk.waited_us),
             ("berth_segments_damaged", "Segments that failed a check", usage.damaged_segments),
+            ("berth_stray_tombstones", "Deleted rows that a replica could not find", usage.stray_tombstones),
             ("berth_segment_merges", "Merges done by compaction", usage.merges),
             ("berth_seals", "Published seals that replicas here have installed", usage.seals),
             ("berth_written_bytes", "Bytes written to packs and sealed files", usage.written_bytes),

@@ -12,13 +12,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use crate::changes::MergedTail;
-use crate::log::Place;
-use crate::log::frame::Label;
 use crate::memtable::Memtable;
 use crate::merging::{FanIn, Lots};
 use crate::proof::{Entry, Proof};
 use crate::replica::Replica;
-use crate::segment::Summary;
 use crate::stored::Segment;
 use crate::{Arrival, Part, Purpose, Store, Vote};
 
@@ -127,11 +124,7 @@ impl Store {
 
     fn merge_in_memory(&self, sources: &[Arc<Segment>]) -> Result<Arc<Segment>> {
         let (bytes, id) = (self.merge(sources)?, Memtable::id(sources.iter().map(|source| source.label.id)));
-        let summary = Summary::verify(&bytes).ok_or_else(|| Error::internal("a memtable cannot be read"))?;
-        let label = Label { id, length: bytes.len() as u32, ..sources[0].label };
-        let segment = self.segment(label, &Place::Memory(bytes), summary);
-        segment.charge(label.length as usize);
-        Ok(segment)
+        self.segment_in_memory(&sources[0], id, bytes)
     }
 
     fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach, merges: bool) -> Result<bool> {

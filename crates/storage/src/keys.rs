@@ -1,6 +1,7 @@
 //! The key columns of some rows, and a hash table over those of a change.
 
 use std::mem::replace;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, DynComparator, make_comparator};
 use arrow::compute::{SortOptions, cast};
@@ -23,7 +24,10 @@ pub(crate) struct Keys {
 
 /// The keys of a change, in a hash table.
 pub(crate) struct Probe {
+    /// What tells its rows apart: their [digests](crate::digests) if they have any, and else their key columns.
     pub keys: Keys,
+    /// The key columns as they are stored. Beside digests they only narrow a search, and equal rows may differ in them.
+    pub values: Vec<ArrayRef>,
     /// The first row with each key, which stands for all that have it.
     pub distinct: Vec<u32>,
     /// By row, the next with the same key.
@@ -56,10 +60,20 @@ impl Keys {
 }
 
 impl Probe {
+    /// `columns` are [`Key::all_columns`], and then those of the digests, if any.
+    pub fn of_change(key: &Key, mut columns: Vec<ArrayRef>) -> Result<Probe> {
+        let digests = columns.split_off(key.all_columns().count());
+        if digests.is_empty() {
+            return Probe::new(Keys::new(key, columns)?);
+        }
+        Ok(Probe { values: columns, ..Probe::new(Keys::new(key, digests)?)? })
+    }
+
     pub fn new(keys: Keys) -> Result<Probe> {
         let (comparison, rows) = (Comparison::new(&keys, &keys)?, keys.hashes.len());
         let [first, next, duplicates] = [rows.next_power_of_two(), rows, rows].map(|count| vec![NONE; count]);
-        let mut probe = Probe { keys, distinct: Vec::new(), duplicates, first, next };
+        let mut probe =
+            Probe { values: keys.columns.clone(), keys, distinct: Vec::new(), duplicates, first, next };
         for row in 0..rows as u32 {
             let hash = probe.keys.hashes[row as usize];
             match probe.find(hash, |earlier| comparison.is_equal(earlier, row)) {
@@ -90,7 +104,9 @@ impl Probe {
     pub fn bytes(&self) -> u64 {
         let Keys { columns, version, hashes } = &self.keys;
         let table = 4 * (self.first.len() + self.next.len() + self.distinct.len() + self.duplicates.len());
-        columns.iter().chain(version).map(arrow_bytes).sum::<u64>() + (table + 8 * hashes.len()) as u64
+        let beside = self.values.iter().filter(|_| !Arc::ptr_eq(&self.values[0], &columns[0]));
+        columns.iter().chain(version).chain(beside).map(arrow_bytes).sum::<u64>()
+            + (table + 8 * hashes.len()) as u64
     }
 
     /// Each row's place in the order that zones have, for a key column that has such an order and no NULL.
@@ -98,7 +114,7 @@ impl Probe {
         fn numbers<T: ArrowPrimitiveType<Native: Into<i128>>>(values: &ArrayRef) -> Vec<i128> {
             values.as_primitive::<T>().values().iter().map(|value| (*value).into()).collect()
         }
-        let values = Some(&self.keys.columns[column]).filter(|values| values.null_count() == 0)?;
+        let values = Some(&self.values[column]).filter(|values| values.null_count() == 0)?;
         Some(match ColumnType::from_arrow(values.data_type())? {
             ColumnType::Real | ColumnType::Double | ColumnType::Boolean => return None,
             ColumnType::SmallInt => numbers::<Int16Type>(values),

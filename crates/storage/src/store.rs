@@ -72,6 +72,7 @@ pub struct Store {
     pub(crate) probe_file: Mutex<Option<File>>,
     shapes: Mutex<FxHashMap<TableId, Vec<Arc<Shape>>>>,
     pub(crate) damaged_segments: AtomicU64,
+    pub(crate) stray_tombstones: AtomicU64,
 }
 
 /// A segment on its way in.
@@ -128,6 +129,8 @@ pub struct Usage {
     /// These count from start-up.
     pub cache_misses: u64,
     pub damaged_segments: u64,
+    /// Committed tombstones of tables without a key that found no row.
+    pub stray_tombstones: u64,
     pub merges: u64,
     pub seals: u64,
     pub written_bytes: u64,
@@ -156,12 +159,28 @@ impl Store {
             probe_file: Mutex::default(),
             shapes: Mutex::default(),
             damaged_segments: AtomicU64::new(0),
+            stray_tombstones: AtomicU64::new(0),
         }
     }
 
     pub(crate) fn segment(&self, label: Label, place: &Place, summary: Summary) -> Arc<Segment> {
         let shape = self.shared_shape(label.key.table, &summary.shape);
         Arc::new(Segment::new(label, place.clone(), summary, shape, self.cache.clone()))
+    }
+
+    /// What a merge has made of `source` and others, as a segment that is not stored.
+    pub(crate) fn segment_in_memory(
+        &self,
+        source: &Segment,
+        id: SegmentId,
+        bytes: Bytes,
+    ) -> Result<Arc<Segment>> {
+        let summary =
+            Summary::verify(&bytes).ok_or_else(|| Error::internal("a merged segment cannot be read"))?;
+        let label = Label { id, length: bytes.len() as u32, ..source.label };
+        let segment = self.segment(label, &Place::Memory(bytes), summary);
+        segment.charge(label.length as usize);
+        Ok(segment)
     }
 
     /// It reads nothing.
@@ -537,6 +556,7 @@ impl Store {
             key_cache_bytes: self.key_cache.bytes(),
             cache_misses: self.cache.misses.load(Relaxed),
             damaged_segments: self.damaged_segments(),
+            stray_tombstones: self.stray_tombstones.load(Relaxed),
             merges: self.merges.load(Relaxed),
             ..Usage::default()
         };

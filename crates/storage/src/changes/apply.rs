@@ -1,6 +1,7 @@
 //! What a link's segments do to the parts below them, one segment after another.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use berth_types::{Effect, Operation, Result, Violation};
 use roaring::RoaringBitmap;
@@ -54,13 +55,29 @@ impl<'a> Derivation<'a> {
 
     /// An insert must have no key twice, and none that is live.
     pub fn find_duplicate(&self, insert: &Lookup) -> Result<Option<Violation>> {
-        let mut duplicate = insert.probe.duplicates.iter().copied().find(|row| *row != NONE);
+        let mut duplicate = insert.repeated_row();
         for part in &self.parts {
             if duplicate.is_none() && insert.may_meet(part) {
                 duplicate = self.store.live_matches(part, &insert.matches(&part.segment)?)?.first().copied();
             }
         }
-        Ok(duplicate.map(|row| Violation::Duplicate(insert.probe.keys.describe(row))))
+        Ok(duplicate.map(|row| Violation::Duplicate(insert.describe(row))))
+    }
+
+    /// For segments that have passed their [check](super::check), in which each tombstone without a key found a row.
+    pub fn replay(&mut self, segments: &[Arc<Segment>]) -> Result<()> {
+        for segment in segments {
+            let strays = segment.rows - self.apply(segment)?;
+            // The head stays readable. The replica that lacks the row may be the one that is right.
+            if strays > 0 && segment.deletes_by_value() && !segment.has_strays.swap(true, Relaxed) {
+                self.store.stray_tombstones.fetch_add(strays, Relaxed);
+                tracing::error!(
+                    "{strays} deleted rows are not found in {}, so its replicas may differ: check its rows",
+                    segment.label.key
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns how many of the segment's rows deleted one.
@@ -101,7 +118,7 @@ impl<'a> Derivation<'a> {
                         positions.push(found.position);
                         rows.push(*row);
                     }
-                    *row = lookup.probe.duplicates[*row as usize];
+                    *row = lookup.next_equal(*row);
                 }
                 if !rows.is_empty() {
                     let deleted = Arc::make_mut(part.deleted.get_or_insert_default());

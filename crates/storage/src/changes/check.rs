@@ -174,8 +174,7 @@ impl Store {
             }
             let is_overtaken = self.is_overtaken(&segment, effect, &tombstones, &read)?;
             let deleted = derivation.apply(&segment)?;
-            let is_by_value = effect.operation == Operation::Delete && !effect.key.is_unique;
-            if is_by_value && (is_overtaken || deleted < segment.rows) {
+            if segment.deletes_by_value() && (is_overtaken || deleted < segment.rows) {
                 return Ok(Err(Violation::Conflict));
             }
         }

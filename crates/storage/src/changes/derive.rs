@@ -66,7 +66,7 @@ impl Store {
             let below = self.apply_all(&lowest, &below, &first)?;
             let mut derivation = Derivation::new(self, &below);
             drop(below);
-            later.iter().flatten().try_for_each(|segment| derivation.apply(segment).map(drop))?;
+            later.iter().try_for_each(|segments| derivation.replay(segments))?;
             Ok(derivation.finish())
         };
         let warn = |error: &Error| tracing::warn!(%error, "cannot work out the deleted rows of {key}");
@@ -122,7 +122,7 @@ impl Store {
             return Ok(Contents::derived(parts, Traces { hits: Vec::new(), markers }, &self.derived));
         }
         let mut derivation = Derivation::new(self, below);
-        segments.iter().try_for_each(|segment| derivation.apply(segment).map(drop))?;
+        derivation.replay(segments)?;
         Ok(derivation.finish())
     }
 

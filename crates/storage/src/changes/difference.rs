@@ -120,8 +120,7 @@ impl Store {
             let first_row = segment.group(*group).first_row as u32;
             let lookup =
                 derivation.lookup(segment, segment.effect.as_ref().expect("a marker has an effect"))?;
-            let next_alike =
-                |row: &u32| Some(lookup.probe.duplicates[*row as usize]).filter(|it| *it != NONE);
+            let next_alike = |row: &u32| Some(lookup.next_equal(*row)).filter(|it| *it != NONE);
             let is_new = |row: u32| row.checked_sub(first_row).is_some_and(|row| rows.contains(row));
             for (part, revived) in parts.iter().zip(&mut revived).filter(|(part, _)| lookup.may_meet(part)) {
                 goes_on()?;

@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use super::apply::Derivation;
 use super::lookup::key_columns;
 use super::merge::key_of;
-use crate::keys::{Keys, Probe};
+use crate::keys::Probe;
 use crate::segment::{Shape, arrow_bytes};
 use crate::stored::Segment;
 use crate::written::Record;
@@ -137,7 +137,7 @@ impl Store {
         let whole = |at: usize| concat(&Vec::from_iter(pieces.iter().map(|it| &*it[at] as &dyn Array)));
         let columns = (0..shape.kinds.len()).map(whole).collect::<Result<Vec<ArrayRef>, _>>();
         let columns = columns.map_err(Error::internal)?;
-        let distinct = UInt32Array::from(Probe::new(Keys::new(&key, columns.clone())?)?.distinct);
+        let distinct = UInt32Array::from(Probe::of_change(&key, columns.clone())?.distinct);
         let columns = take_arrays(&columns, &distinct, None).map_err(Error::internal)?;
         Ok((sources, shape.encode_sorted(&columns, Some(Effect { operation: Operation::Delete, key }))?))
     }

@@ -31,7 +31,7 @@ use crate::digests::{digest_columns, digests};
 use crate::gate::Pass;
 use crate::index::{KeyHash, STRIPE_ROWS, Subject};
 use crate::key_cache::{Cached, Match, Name};
-use crate::keys::{Comparison, Keys, Probe};
+use crate::keys::{Comparison, Keys, NONE, Probe};
 use crate::segment::GROUP_BYTES_MAX;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
@@ -64,8 +64,8 @@ pub(super) struct Lookup<'a> {
     store: &'a Store,
     change: &'a Arc<Segment>,
     key: &'a Key,
-    pub probe: Arc<Probe>,
-    /// The same rows by their [digests](crate::digests) alone.
+    probe: Arc<Probe>,
+    /// The [digests](crate::digests) of a change that has whole rows, for targets that have no more than that.
     digested: OnceCell<Result<Probe>>,
     /// The key columns that have an order and no NULL, those that segments are sorted by first.
     ranked: Vec<Ranked>,
@@ -112,7 +112,7 @@ impl<'a> Lookup<'a> {
             Some(Cached::Probe(probe)) => probe,
             _ => {
                 let columns = store.whole_columns(change, &key_columns(change, key))?;
-                let probe = Arc::new(Probe::new(Keys::new(key, columns)?)?);
+                let probe = Arc::new(Probe::of_change(key, columns)?);
                 store.key_cache.insert(name, Cached::Probe(probe.clone()));
                 probe
             }
@@ -139,6 +139,21 @@ impl<'a> Lookup<'a> {
         rows.sort_by(|one, other| ranks_of(*one).cmp(ranks_of(*other)));
         let (digested, hashes) = Default::default();
         Ok(Lookup { store, change, key, probe, digested, ranked, rows, subject, questions, hashes, _pass })
+    }
+
+    /// The change's next row with the same key, or [`NONE`]. From a [`Match::row`], it leads to all that have the key.
+    pub fn next_equal(&self, row: u32) -> u32 {
+        self.probe.duplicates[row as usize]
+    }
+
+    /// A row whose key an earlier one has too.
+    pub fn repeated_row(&self) -> Option<u32> {
+        self.probe.duplicates.iter().copied().find(|row| *row != NONE)
+    }
+
+    /// Its primary key, for a message.
+    pub fn describe(&self, row: u32) -> String {
+        self.probe.keys.describe(row)
     }
 
     /// By what a part knows of its segment, which it takes a few misses of the processor's cache to look at.
@@ -209,7 +224,7 @@ impl<'a> Lookup<'a> {
         let ranked =
             |column: &usize| self.ranked.iter().find(|it| it.position == *column).expect("they are ranked");
         for Ranked { index, ranks, .. } in columns.map(ranked) {
-            let values = match self.probe.keys.columns[*index].as_string_view_opt() {
+            let values = match self.probe.values[*index].as_string_view_opt() {
                 Some(text) => Vec::from_iter(text_hashes(text).map(|hash| fingerprint(hash).into())),
                 None => Vec::from_iter(ranks.iter().map(|rank| *rank as i64)),
             };
@@ -271,11 +286,8 @@ impl<'a> Lookup<'a> {
                 }
             };
             let columns = self.key.all_columns().map(column).collect::<Result<Vec<_>>>()?;
-            let (probe, columns) = match digest_columns(self.change) {
-                Some(_) => (self.digested()?, digests(&columns)?),
-                None => (&*self.probe, columns),
-            };
-            self.compare(probe, columns, |found| group.first_row + rows.nth(found), &mut matches)?;
+            let columns = if digest_columns(self.change).is_some() { digests(&columns)? } else { columns };
+            self.compare(&self.probe, columns, |found| group.first_row + rows.nth(found), &mut matches)?;
         }
         if let Some(subject) = self.subject.as_ref().filter(|_| target.rows >= INDEXED_ROWS_MIN)
             && self.questions.as_ref().is_none_or(|questions| !questions.borrow().covers(target))
@@ -308,10 +320,10 @@ impl<'a> Lookup<'a> {
     }
 
     fn digested(&self) -> Result<&Probe> {
-        let probe = || match self.probe.keys.columns.split_at(self.key.columns.len()) {
-            (whole, []) => Probe::new(Keys::new(self.key, digests(whole)?)?),
-            (_, digests) => Probe::new(Keys::new(self.key, digests.to_vec())?),
-        };
+        if digest_columns(self.change).is_some() {
+            return Ok(&self.probe);
+        }
+        let probe = || Probe::new(Keys::new(self.key, digests(&self.probe.values)?)?);
         self.digested.get_or_init(probe).as_ref().map_err(Error::clone)
     }
 
@@ -421,7 +433,7 @@ impl<'a> Lookup<'a> {
     }
 
     fn values<'b>(&self, Ranked { index, ranks, values, .. }: &'b Ranked) -> Option<&'b Arc<KeySet>> {
-        let set = || match self.probe.keys.columns[*index].as_string_view_opt() {
+        let set = || match self.probe.values[*index].as_string_view_opt() {
             Some(text) => KeySet::of_texts(text_hashes(text)),
             None => KeySet::of(&Vec::from_iter(ranks.iter().filter_map(|rank| i64::try_from(*rank).ok()))),
         };

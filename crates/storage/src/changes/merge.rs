@@ -12,13 +12,16 @@
 //! their bytes: two replicas may delete different ones of equal rows, and must not take each other's half for their own.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{concat, concat_batches, take};
 use berth_types::{Effect, Error, Head, Key, Operation, ReplicaKey, Result, SegmentId, hash};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashSet;
 
+use super::apply::Derivation;
 use super::lookup::key_columns;
 use super::markers::are_alike;
 use crate::contents::{Hits, Part, Traces};
@@ -119,7 +122,10 @@ impl Store {
         let markers = Vec::from_iter(traces.markers.extract_if(.., |it| sources.contains(&it.label.id)));
         let mut tail = MergedTail { kept, sources, merged: Vec::new(), floor, parts, traces };
         if let Some((bytes, targets)) = self.merge_tombstones(run, &merged_hits)? {
-            let change = tail.push(bytes);
+            let change = tail.push(bytes.clone());
+            if let Some(source) = run.iter().find(|segment| segment.deletes_by_value()) {
+                self.check_merged(&self.segment_in_memory(source, change, bytes)?, &tail, &targets)?;
+            }
             tail.traces.hits.push(Arc::new(Hits { change, targets }));
         }
         if !markers.is_empty() {
@@ -171,6 +177,19 @@ impl Store {
             shape.encode_sorted(&columns, Some(Effect { operation: Operation::Delete, key }))?,
             targets,
         )))
+    }
+
+    /// Each of the merged `tombstones` must find a row of its own in `targets`. The merge's contents are not derived from
+    /// them, so nothing else would tell before a restart.
+    fn check_merged(&self, tombstones: &Arc<Segment>, tail: &MergedTail, targets: &Targets) -> Result<()> {
+        let ids = FxHashSet::from_iter(targets.iter().map(|(id, _)| id));
+        let targets = tail.floor.segments().chain(&tail.kept).filter(|it| ids.contains(&it.label.id));
+        let whole = Contents::of(targets.map(|target| Part::new(target.clone(), None)));
+        Derivation::new(self, &whole).replay(std::slice::from_ref(tombstones))?;
+        if tombstones.has_strays.load(Relaxed) {
+            return Err(Error::internal("a merge would not delete what its sources do"));
+        }
+        Ok(())
     }
 
     fn merge_rows(&self, parts: &[Part]) -> Result<Option<Bytes>> {

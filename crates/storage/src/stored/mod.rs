@@ -58,6 +58,8 @@ pub(crate) struct Segment {
     /// See [`Store::verify_staged`](crate::Store::verify_staged).
     pub verified: AtomicBool,
     pub warmed: AtomicBool,
+    /// Some of its tombstones have found no row, and that has been reported.
+    pub has_strays: AtomicBool,
     /// Of an insert that was found to have no key twice: the zones of its key's columns, each with its column.
     pub key_zones: OnceLock<Box<[(usize, Zone)]>>,
     /// As Arrow, once a seal has written or measured it.
@@ -140,6 +142,7 @@ impl Segment {
             damaged: AtomicBool::new(false),
             verified: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
+            has_strays: AtomicBool::new(false),
             key_zones: OnceLock::new(),
             longest_row_bytes: OnceLock::new(),
             sort_zone: outline.sort_zone,
@@ -181,6 +184,11 @@ impl Segment {
 
     pub fn deletes_rows(&self) -> bool {
         self.effect.as_ref().is_some_and(|effect| effect.operation != Operation::Insert)
+    }
+
+    /// Whether it is tombstones of a table without a key.
+    pub fn deletes_by_value(&self) -> bool {
+        self.effect.as_ref().is_some_and(|it| it.operation == Operation::Delete && !it.key.is_unique)
     }
 
     /// Whether it is tombstones with versions.

@@ -6,8 +6,12 @@ pub const TABLE_NAME: &str = "wide";
 
 /// Rows that differ only in their `value` differ only in columns that a digest stands for.
 pub fn encode(table: &Table, write: Write, rows: &[Row]) -> bytes::Bytes {
+    encode_with_notes(table, write, rows, batch(rows).columns())
+}
+
+pub fn encode_with_notes(table: &Table, write: Write, rows: &[Row], columns: &[ArrayRef]) -> bytes::Bytes {
     let notes = StringViewArray::from_iter_values(rows.iter().map(|row| format!("{:070}", row.2)));
-    let columns = [batch(rows).columns(), &[Arc::new(notes)]].concat();
+    let columns = [columns, &[Arc::new(notes)]].concat();
     let rows = RecordBatch::try_from_iter(columns.into_iter().map(|column| ("", column))).unwrap();
     if write == Write::Append {
         segment::encode(table, &rows)

@@ -1,6 +1,7 @@
 //! Three replicas of a bucket whose rows change, under restarts, damage, repair, seals and upkeep at different moments,
 //! against a model of what each head holds and of which commits must be refused.
 
+mod afresh;
 mod cases;
 mod catalog;
 mod digests;
@@ -266,6 +267,7 @@ impl World {
     fn encode(&self, write: Write, rows: &[Row]) -> bytes::Bytes {
         let (operation, key) = match write {
             _ if self.table.name == digests::TABLE_NAME => return digests::encode(&self.table, write, rows),
+            _ if self.table.name == afresh::TABLE_NAME => return afresh::encode(&self.table, write, rows),
             Write::Append if self.kind == Kind::Keyless => {
                 return segment::encode(&self.table, &batch(rows)).unwrap();
             }
