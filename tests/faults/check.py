@@ -110,7 +110,7 @@ def exact_expiry(record):
 
 
 def exact_large_writes(record):
-    return hauling.breaches(record.events["hauling"])
+    return hauling.breaches(record.events["hauling"], *(event["at"] for event in record.events["upgraded"]))
 
 
 def exact_through_layouts(record):

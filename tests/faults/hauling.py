@@ -6,6 +6,7 @@ of one turn, which counts the statements that were confirmed and none that was r
 
 import contextlib
 import itertools
+import math
 import threading
 
 import psycopg
@@ -14,6 +15,8 @@ from clients import STATEMENT_TIMEOUT_S
 
 ROWS = 20_000
 PAUSE_S = 1
+READ_ERRORS = {"lost", "53000", "57P01", "58000"}
+WRITE_ERRORS = {"40001", "53000", "53100", "57014", "57P01", "58000"}
 
 CREATE = f"""CREATE TABLE hauls WITH (buckets = 18, partition_by = 'day') AS
              SELECT n AS lot, n AS id, 0 AS turn, DATE '2026-03-01' + n % 40 AS day, md5(n::text) AS note
@@ -40,15 +43,22 @@ def _run(coordinators, recorder, stop):
     for node, statement in zip(itertools.cycle(coordinators), itertools.cycle(STATEMENTS)):
         if stop.wait(PAUSE_S):
             return
-        with contextlib.suppress(psycopg.Error), node.connect() as connection:
-            connection.execute(f"SET berth.writes = workers; SET statement_timeout = '{STATEMENT_TIMEOUT_S}s'")
-            _look(connection, recorder)
-            recorder.write("hauling", sent=statement)
-            try:
-                connection.execute(f"BEGIN; {statement}; COMMIT")
-                recorder.write("hauling", outcome="confirmed")
-            except psycopg.Error as error:
-                recorder.write("hauling", outcome=error.sqlstate or "lost", message=str(error)[:400])
+        try:
+            with node.connect() as connection:
+                connection.execute(f"SET berth.writes = workers; SET statement_timeout = '{STATEMENT_TIMEOUT_S}s'")
+                _look(connection, recorder)
+                _write(connection, recorder, statement)
+        except psycopg.Error as error:
+            recorder.write("hauling", unread=error.sqlstate or "lost", message=str(error)[:400])
+
+
+def _write(connection, recorder, statement):
+    recorder.write("hauling", sent=statement)
+    try:
+        connection.execute(f"BEGIN; {statement}; COMMIT")
+        recorder.write("hauling", outcome="confirmed")
+    except psycopg.Error as error:
+        recorder.write("hauling", outcome=error.sqlstate or "lost", message=str(error)[:400])
 
 
 @contextlib.contextmanager
@@ -69,21 +79,26 @@ def take_census(cluster, recorder):
         _look(connection, recorder)
 
 
-def breaches(events):
+def breaches(events, upgraded_at=-math.inf):
     """`events` are in order, and none overlaps another. 0A000 is for a cluster whose upgrade is not finished."""
+    if events and not any(event.get("outcome") == "confirmed" for event in events):
+        yield "harness", "the record has no confirmed write to hauls", None
     least = most = 0
     for event in events:
         match event:
             case {"sent": _}:
                 most += 1
+                refusals = WRITE_ERRORS | ({"0A000"} if event["at"] < upgraded_at else set())
             case {"outcome": "confirmed"}:
                 least += 1
             case {"outcome": "lost" | "40003"}:
                 pass
             case {"outcome": refusal}:
                 most -= 1
-                if refusal not in ("40001", "53000", "53100", "57014", "57P01", "58000", "0A000"):
+                if refusal not in refusals:
                     yield "clear error", f"a write to hauls got {refusal}: {event['message']}", None
+            case {"unread": error} if error not in READ_ERRORS:
+                yield "clear error", f"a read of hauls got {error}: {event['message']}", None
             case {"rows": [[turn, rows, sound]]} if rows == sound == ROWS:
                 if not least <= turn <= most:
                     yield "fresh answer", f"hauls is at turn {turn}, and should be from {least} to {most}", None

@@ -66,6 +66,7 @@ def record(folder, options, old, pause_s=5):
         roll(cluster, recorder, reversed(steps(cluster)), old, pause_s)
         roll(cluster, recorder, steps(cluster), new, pause_s)
         cluster.sql("FINISH UPGRADE")
+        recorder.write("upgraded")
         time.sleep(pause_s)
 
     run.record(folder, options, old_cluster, upgrade)
