@@ -1,6 +1,7 @@
 """What the tests of the lake share: a cluster beside an S3 server, and a proxy that makes that server misbehave."""
 
 import contextlib
+import functools
 import http.client
 import http.server
 import socket
@@ -15,11 +16,13 @@ from pyiceberg.catalog.sql import SqlCatalog
 from cluster import Cluster
 from s3 import S3
 
-REFUSALS = {"throttle": (503, "SlowDown"), "no bucket": (404, "NoSuchBucket")}
+REFUSALS = {"throttle": (503, "SlowDown"), "no bucket": (404, "NoSuchBucket"), "late": (504, "GatewayTimeout")}
 
 
 class Proxy(http.server.ThreadingHTTPServer):
-    """`fault(method, path)` may give "cut" or one of `REFUSALS`. `requests` has each method, path and bytes sent."""
+    """`fault(method, path)` may give "cut", one of `REFUSALS`, "lost" for a reply that never comes, or the body of a
+    200 for which the store does nothing. `requests` has each method, path and bytes sent.
+    `refused` has a function for each refused request, which has the store carry it out after all."""
 
     request_queue_size = 256
 
@@ -30,7 +33,13 @@ class Proxy(http.server.ThreadingHTTPServer):
         self.reset()
 
     def reset(self):
-        self.fault, self.requests = lambda method, path: None, []
+        self.fault, self.requests, self.refused = lambda method, path: None, [], []
+
+    def ask_store(self, *request):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.store.port)) as store:
+            store.request(*request)
+            reply = store.getresponse()
+            return reply.status, {name.lower(): value for name, value in reply.getheaders()}, reply.read()
 
     def handle_error(self, *_):
         """A node that gives a request up closes its connection."""
@@ -42,17 +51,19 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
 
     def forward(self):
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        ask_store = functools.partial(self.server.ask_store, self.command, self.path, sent or None, dict(self.headers))
         fault = self.server.fault(self.command, self.path)
         if fault in REFUSALS:
             status, code = REFUSALS[fault]
+            self.server.refused.append(ask_store)
             headers, body = {}, f"<Error><Code>{code}</Code><Message>Refused</Message></Error>".encode()
+        elif isinstance(fault, bytes):
+            status, headers, body = 200, {}, fault
         else:
-            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.store.port)) as store:
-                store.request(self.command, self.path, sent or None, dict(self.headers))
-                reply = store.getresponse()
-                status, body = reply.status, reply.read()
-                headers = {name.lower(): value for name, value in reply.getheaders()}
+            status, headers, body = ask_store()
         self.server.requests.append((self.command, self.path, len(body)))
+        if fault == "lost":
+            return self.connection.shutdown(socket.SHUT_RDWR)
         self.send_response_only(status)
         for name, value in ({"content-length": len(body)} | headers).items():
             if name != "transfer-encoding":

@@ -1,4 +1,4 @@
-"""Backups are listed, limited to some tables and pruned, and read nothing again that they have verified."""
+"""Backups are listed, limited to some tables and pruned, and verify the files that they share."""
 
 import json
 import os
@@ -77,7 +77,7 @@ def test_a_backup_of_some_tables_never_passes_for_one_of_everything(db, start_cl
         assert target.sql(f"RESTORE {what} FROM '{folder}'")[0][0] == chosen
 
 
-def test_a_verified_file_is_read_again_only_if_asked_for_or_after_a_month(cluster, db, tmp_path):
+def test_a_verified_file_is_trusted_only_if_asked_for_and_for_a_month(cluster, db, tmp_path):
     def rot():
         path = largest(tmp_path)
         before = path.stat()
@@ -89,13 +89,20 @@ def test_a_verified_file_is_read_again_only_if_asked_for_or_after_a_month(cluste
     cluster.vacuum("a")  # So that every replica gives the same files.
     assert copied()
     rot()
-    assert not copied() and not restores(db, tmp_path)
+    assert not copied("NO VERIFY") and not restores(db, tmp_path)
     assert copied("VERIFY") and restores(db, tmp_path)
+    rot()
+    assert copied() and restores(db, tmp_path)
+    for flags in [], ["--verify"]:
+        rot()
+        for each, is_mended in (["--no-verify"], False), (flags, True):
+            berth("backup", "--url", cluster.url, "--to", tmp_path, "--table", "a", *each)
+            assert restores(db, tmp_path) == is_mended
     rot()
     for path in tmp_path.glob("notes/*/*/verified"):
         notes = json.loads(path.read_text())
         path.write_text(json.dumps({name: it | {"unix_s": it["unix_s"] - 30 * 86400} for name, it in notes.items()}))
-    assert copied() and restores(db, tmp_path)
+    assert copied("NO VERIFY") and restores(db, tmp_path)
 
 
 def test_nothing_is_pruned_for_the_sake_of_a_backup_that_is_not_whole(db, tmp_path):

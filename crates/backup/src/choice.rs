@@ -1,7 +1,9 @@
 //! Which backup a restore takes, and its manifest.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
+use berth_catalog::Snapshot;
 use berth_types::{Code, Name, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::Deserialize;
@@ -10,12 +12,52 @@ use crate::format::{FORMAT_MAX, Manifest, PARTIAL, hash_of};
 use crate::repository::Repository;
 
 const REQUESTS_AT_ONCE: usize = 16;
+/// An earlier build orders backups by their versions alone.
+const GENERATIONS_SINCE_FEATURE_VERSION: u32 = 7;
 
 /// The names of all backups, oldest first.
 pub(crate) async fn by_version(repository: &Repository) -> Result<Vec<String>> {
     let mut names = repository.folders("backups").await?;
-    names.sort_by_key(|name| name.rsplit_once("-v").and_then(|(_, version)| version.parse::<u64>().ok()));
+    names.sort_by_key(|name| Rank::of(name));
     Ok(names)
+}
+
+/// A backup's place in its cluster's history, as the end of its name says: `-v8841`, or `-g1-v8841`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// Raised when a cluster has been put back to an earlier state, since its versions then repeat.
+    generation: u64,
+    version: u64,
+}
+
+impl Rank {
+    fn of(name: &str) -> Rank {
+        let number = |letter| name.split('-').find_map(|part| part.strip_prefix(letter)?.parse().ok());
+        Rank { generation: number('g').unwrap_or(0), version: number('v').unwrap_or(0) }
+    }
+
+    /// For a backup of `snapshot`, which must have been pinned after the `earlier` backups were listed.
+    pub async fn after(repository: &Repository, earlier: &[String], snapshot: &Snapshot) -> Result<Rank> {
+        let generation = earlier.last().map_or(0, |name| Rank::of(name).generation);
+        let rank = Rank { generation, version: snapshot.version.0 };
+        if snapshot.check_feature_version(GENERATIONS_SINCE_FEATURE_VERSION).is_ok() {
+            for name in earlier.iter().rev().take_while(|name| Rank::of(name) > rank) {
+                if origin(repository, name.clone()).await? == Origin::Cluster(snapshot.cluster.to_string()) {
+                    return Ok(Rank { generation: generation.saturating_add(1), ..rank });
+                }
+            }
+        }
+        Ok(rank)
+    }
+}
+
+impl fmt::Display for Rank {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.generation {
+            0 => write!(f, "-v{}", self.version),
+            generation => write!(f, "-g{generation}-v{}", self.version),
+        }
+    }
 }
 
 /// Without those of some tables that lack `table`. To restore everything, they count only if there is no other.
@@ -35,7 +77,7 @@ async fn candidates(repository: &Repository, table: Option<&Name>) -> Result<Vec
     Ok(if names.is_empty() { all } else { names })
 }
 
-/// The finished backup of the highest version, since the times in the names are those of any coordinator's clock.
+/// The finished backup of the highest [`Rank`], since the times in the names are those of any coordinator's clock.
 /// Versions of different clusters say nothing about each other, and so the caller must choose among those.
 pub(crate) async fn newest(
     repository: &Repository,

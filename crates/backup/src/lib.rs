@@ -13,8 +13,8 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `format`, `repository` | what the files say, and reading and writing them |
-//! | `s3` | which store an address and its options name |
+//! | `format`, `repository`, `local` | what the files say, and reading, writing and listing them |
+//! | `s3`, `s3_replies` | which store an address and its options name, and which of its replies to believe |
 //! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
 //! | `list`, `prune`, `under_way` | which backups there are, and removing some beside one that is being taken |
@@ -32,11 +32,13 @@ mod dispatch;
 mod download;
 mod format;
 mod list;
+pub mod local;
 mod notes;
 mod prune;
 mod repository;
 mod restore;
 pub mod s3;
+mod s3_replies;
 mod take;
 mod under_way;
 mod upload;

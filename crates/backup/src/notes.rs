@@ -50,9 +50,16 @@ impl Notes {
         for name in repository.files(&place).await?.into_keys() {
             let path = format!("{place}/{name}");
             if name == VERIFIED {
-                notes.verified = read_or_default(repository, &path).await?;
+                // Without it, the files are only read again.
+                notes.verified = read_note(repository, &path).await?.unwrap_or_default();
             } else if name.starts_with(DOOMED) {
-                notes.doomed.extend(read_or_default::<Vec<String>>(repository, &path).await?);
+                let doomed = read_note::<Vec<String>>(repository, &path).await?.map_err(|_| {
+                    repository.damage(
+                        &path,
+                        "it lists what a prune may yet delete, so remove it once no prune runs",
+                    )
+                })?;
+                notes.doomed.extend(doomed);
             }
         }
         Ok(notes)
@@ -80,9 +87,13 @@ impl Notes {
     }
 }
 
-async fn read_or_default<T: DeserializeOwned + Default>(repository: &Repository, path: &str) -> Result<T> {
+/// A note that was taken away meanwhile is empty.
+async fn read_note<T: DeserializeOwned + Default>(
+    repository: &Repository,
+    path: &str,
+) -> Result<serde_json::Result<T>> {
     match repository.get(path).await {
-        Err(missing) if missing.code == Code::DataCorrupted => Ok(T::default()),
-        read => Ok(serde_json::from_slice(&read?).unwrap_or_default()),
+        Err(missing) if missing.code == Code::DataCorrupted => Ok(Ok(T::default())),
+        read => Ok(serde_json::from_slice(&read?)),
     }
 }

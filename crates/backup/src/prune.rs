@@ -60,6 +60,10 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         return Err(Code::UndefinedObject.error(format!("there is no such backup in {}", location.address)));
     }
     let (mut going, mut needed, mut newer) = (Vec::new(), Ok(Needed::new()), BTreeMap::new());
+    let most = match pruning {
+        Pruning::Keep(most) => most.get(),
+        Pruning::Backup(_) => usize::MAX,
+    };
     for backup in known.iter().rev() {
         match state_of(&repository, backup).await? {
             State::Unfinished => under_way::abandon(&repository, backup, is_named(backup)).await?,
@@ -69,9 +73,19 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
                 continue;
             }
             State::Finished(manifest) => {
-                let count = newer.entry((manifest.cluster.clone(), manifest.only_tables())).or_insert(0);
-                if !matches!(pruning, Pruning::Keep(most) if *count >= most.get()) {
-                    *count += usize::from(!under_way::is_abandoned(&repository, backup).await?);
+                let staying: &mut Vec<&String> =
+                    newer.entry((manifest.cluster.clone(), manifest.only_tables())).or_default();
+                // Names begin with the time. Where that and the versions disagree, either may be the wrong one.
+                let later = staying.iter().filter(|name| **name > backup).count();
+                if later < most {
+                    if staying.len() >= most {
+                        pruned.notices.push(format!(
+                            "backup {backup} stays too, since it has a later time than one with a later version"
+                        ));
+                    }
+                    if !under_way::is_abandoned(&repository, backup).await? {
+                        staying.push(backup);
+                    }
                     pruned.kept += 1;
                     for (folder, listing) in manifest.listings() {
                         needed.iter_mut().for_each(|all| {
@@ -102,10 +116,11 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         pruned.removed += 1;
     }
     pruned.freed_bytes = garbage.iter().map(|garbage| garbage.bytes).sum();
-    let id = rand::random();
+    let (id, once) = (rand::random(), Repository::without_retries(location)?);
     // Not one is dropped midway because another has failed, which would leave its note behind.
     for garbage in garbage.chunks(FOLDERS_AT_ONCE) {
-        let deletes = Vec::from_iter(garbage.iter().map(|garbage| garbage.delete(&repository, &known, id)));
+        let deletes =
+            Vec::from_iter(garbage.iter().map(|garbage| garbage.delete(&repository, &once, &known, id)));
         futures::future::join_all(deletes).await.into_iter().collect::<Result<()>>()?;
     }
     Ok(pruned)
@@ -141,15 +156,24 @@ impl Garbage {
         Ok(Garbage { folder, bytes, names: files.into_keys().collect(), is_all: needed.is_empty() })
     }
 
-    /// `known` are the backups that it was found for.
-    async fn delete(&self, repository: &Repository, known: &[String], prune: u64) -> Result<()> {
+    /// `known` are the backups that it was found for. `once` is the same location, without retries.
+    async fn delete(
+        &self,
+        repository: &Repository,
+        once: &Repository,
+        known: &[String],
+        prune: u64,
+    ) -> Result<()> {
         let note = doomed_path(&self.folder, prune);
         repository.put(&note, json(&self.names)).await?;
         let new = repository.folders("backups").await?.into_iter().find(|backup| !known.contains(backup));
         if new.is_none() {
             let paths = self.names.iter().map(|name| format!("{}/{name}", self.folder));
             let paths = Vec::from_iter(paths.chain(self.is_all.then(|| verified_path(&self.folder))));
-            repository.delete(paths).await?;
+            if once.delete(paths.clone()).await.is_err() {
+                // The store may yet carry that request out, so the note stays.
+                return repository.delete(paths).await;
+            }
         }
         repository.delete([note]).await?;
         new.map_or(Ok(()), |backup| {

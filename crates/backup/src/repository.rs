@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,17 +10,18 @@ use berth_protocol::backups::Location;
 use berth_rpc::AnyError;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
-use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
-use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::format::{hash_of, hex, is_named_by};
-use crate::s3;
+use crate::s3_replies::SILENCE_MAX;
+use crate::{local, s3};
 
 /// For one request, with its body. The largest is the download of a sealed file.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(300);
@@ -42,6 +43,9 @@ pub(crate) struct Stat {
     tag: Option<String>,
 }
 
+/// By its name. A folder has no stat.
+type Entry = (String, Option<Stat>);
+
 impl Repository {
     /// Makes a folder that is not there, for its owner alone.
     pub fn create(location: &Location) -> Result<Repository> {
@@ -53,10 +57,19 @@ impl Repository {
     }
 
     pub fn open(location: &Location) -> Result<Repository> {
+        Repository::open_with(location, RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() })
+    }
+
+    /// After a success here, no earlier try of that request can still be on its way.
+    pub fn without_retries(location: &Location) -> Result<Repository> {
+        Repository::open_with(location, RetryConfig { max_retries: 0, ..RetryConfig::default() })
+    }
+
+    fn open_with(location: &Location, retry: RetryConfig) -> Result<Repository> {
         let Location { address, options } = location;
         let store: Arc<dyn ObjectStore> = if let Some(rest) = address.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            let s3 = in_s3(bucket, options).map_err(|error| unusable(location, error))?;
+            let s3 = in_s3(bucket, options, retry).map_err(|error| unusable(location, error))?;
             Arc::new(PrefixStore::new(s3, prefix))
         } else if address.starts_with('/') && options.is_empty() {
             let folder = LocalFileSystem::new_with_prefix(address);
@@ -74,25 +87,34 @@ impl Repository {
 
     /// The files that are directly in `folder`.
     pub async fn files(&self, folder: &str) -> Result<BTreeMap<String, Stat>> {
-        let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
-        let files = listed.map_err(|error| self.failure(folder, error))?.objects.into_iter();
-        let stat = |file: object_store::ObjectMeta| {
-            let modified_ns = file.last_modified.timestamp_nanos_opt().unwrap_or_default();
-            Some((
-                file.location.filename()?.to_owned(),
-                Stat { bytes: file.size, modified_ns, tag: file.e_tag },
-            ))
-        };
-        Ok(files.filter_map(stat).collect())
+        Ok(self.entries(folder).await?.into_iter().filter_map(|(name, stat)| Some((name, stat?))).collect())
     }
 
     /// Ascending.
     pub async fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
-        let folders = listed.map_err(|error| self.failure(folder, error))?.common_prefixes;
-        let mut names = Vec::from_iter(folders.iter().filter_map(Path::filename).map(str::to_owned));
+        let entries = self.entries(folder).await?.into_iter();
+        let mut names = Vec::from_iter(entries.filter_map(|(name, stat)| stat.is_none().then_some(name)));
         names.sort();
         Ok(names)
+    }
+
+    async fn entries(&self, folder: &str) -> Result<Vec<Entry>> {
+        if !self.address.starts_with("s3://") {
+            let path = format!("{}/{folder}", self.address);
+            let list = move || {
+                local_entries(path.as_ref())
+                    .map_err(|cause| Code::Unavailable.error(format!("cannot list {path}: {cause}")))
+            };
+            return tokio::task::spawn_blocking(list).await.map_err(Error::internal)?;
+        }
+        let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
+        let listed = listed.map_err(|error| self.failure(folder, error))?;
+        let files = listed.objects.into_iter().map(|file| {
+            let modified_ns = file.last_modified.timestamp_nanos_opt().unwrap_or_default();
+            (file.location, Some(Stat { bytes: file.size, modified_ns, tag: file.e_tag }))
+        });
+        let all = files.chain(listed.common_prefixes.into_iter().map(|folder| (folder, None)));
+        Ok(all.filter_map(|(path, stat)| Some((path.filename()?.to_owned(), stat))).collect())
     }
 
     pub async fn has(&self, path: &str) -> Result<bool> {
@@ -106,13 +128,23 @@ impl Repository {
     pub async fn stream(&self, path: &str) -> Result<BoxStream<'static, Result<Bytes>>> {
         let found = self.store.get(&path.into()).await.map_err(|error| self.failure(path, error))?;
         let (this, path) = (self.clone(), path.to_owned());
-        Ok(found.into_stream().map_err(move |error| this.failure(&path, error)).boxed())
+        let pieces = stream::try_unfold((found.into_stream(), this, path), async |(mut rest, this, path)| {
+            let Ok(piece) = timeout(SILENCE_MAX, rest.try_next()).await else {
+                return Err(Code::Unavailable.error(format!("{}/{path} has stopped coming", this.address)));
+            };
+            let piece = piece.map_err(|error| this.failure(&path, error))?;
+            Ok(piece.map(|piece| (piece, (rest, this, path))))
+        });
+        Ok(pieces.boxed())
     }
 
     /// Unchecked.
     pub async fn get(&self, path: &str) -> Result<Bytes> {
-        let bytes = async { self.store.get(&path.into()).await?.bytes().await };
-        bytes.await.map_err(|error| self.failure(path, error))
+        let (mut pieces, mut bytes) = (self.stream(path).await?, Vec::new());
+        while let Some(piece) = pieces.try_next().await? {
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(bytes.into())
     }
 
     /// A file that is named by its bytes.
@@ -202,9 +234,23 @@ impl Repository {
     }
 }
 
-fn in_s3(bucket: &str, options: &s3::Options) -> Result<impl ObjectStore, AnyError> {
+fn local_entries(folder: &std::path::Path) -> std::io::Result<Vec<Entry>> {
+    let described = local::walk(folder, 1).map(|entry| {
+        let (path, metadata) = entry?;
+        let stat = Stat {
+            bytes: metadata.len(),
+            modified_ns: metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec()),
+            tag: Some(metadata.ino().to_string()),
+        };
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        Ok((name, (!metadata.is_dir()).then_some(stat)))
+    });
+    described.collect()
+}
+
+fn in_s3(bucket: &str, options: &s3::Options, retry: RetryConfig) -> Result<impl ObjectStore, AnyError> {
     let builder = s3::builder(bucket, options, ClientOptions::new().with_timeout(REQUEST_TIME_MAX))?;
-    Ok(builder.with_retry(RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() }).build()?)
+    Ok(builder.with_retry(retry).build()?)
 }
 
 fn unusable(location: &Location, cause: impl std::fmt::Display) -> Error {

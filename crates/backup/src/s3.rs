@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 
 use berth_rpc::AnyError;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, S3CopyIfNotExists};
 use object_store::{Certificate, ClientConfigKey, ClientOptions};
+
+use crate::s3_replies::CheckingConnector;
 
 /// By the names of their variables, in lower case.
 pub type Options = BTreeMap<String, String>;
@@ -92,7 +94,10 @@ fn builder_among(
     };
     let inherited = variables.iter().filter_map(|(name, value)| Some((name.parse().ok()?, value)));
     let settings = inherited.filter(|(key, _)| !is_replaced(*key)).chain(given.iter().copied());
-    let builder = AmazonS3Builder::new().with_client_options(client.with_allow_http(true));
+    let builder = AmazonS3Builder::new()
+        .with_client_options(client.with_allow_http(true))
+        .with_http_connector(CheckingConnector)
+        .with_copy_if_not_exists(S3CopyIfNotExists::Multipart);
     let builder = settings.fold(builder, |builder, (key, value)| builder.with_config(key, value));
     check_host(&builder, bucket)?;
     Ok(builder.with_bucket_name(bucket))

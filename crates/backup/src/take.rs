@@ -8,6 +8,7 @@ use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
 use berth_types::{Bucket, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
 
+use crate::choice::{Rank, by_version};
 use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTable, hash_of, json};
 use crate::repository::Repository;
@@ -45,6 +46,7 @@ pub async fn take(
     scope: Scope<'_>,
 ) -> Result<Report> {
     let repository = Repository::create(location)?;
+    let earlier = by_version(&repository).await?;
     catalog.latest().await?;
     let snapshot = catalog.pin().await?;
     scope.tables_in(&snapshot)?;
@@ -52,7 +54,9 @@ pub async fn take(
         chrono::Utc::now().format("%Y%m%dT%H%M%S%.3fZ").to_string(),
         scope.tables.first().map_or("", |_| PARTIAL),
     );
-    let name = format!("{time}{part}-v{}", snapshot.version);
+    let rank = Rank::after(&repository, &earlier, &snapshot).await?;
+    // Backups that begin together have one time and one version.
+    let name = format!("{time}{part}-{:08x}{rank}", rand::random::<u32>());
     under_way::sign(&repository, &name).await?;
     repository.put(&format!("backups/{name}/begun"), snapshot.cluster.to_string().into()).await?;
     tracing::info!(backup = name, to = location.address, "began a backup");

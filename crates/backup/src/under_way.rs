@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use berth_types::{Code, Result};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::repository::Repository;
 
@@ -58,13 +58,21 @@ pub(crate) async fn finish(repository: &Repository, backup: &str, hash: String) 
 /// Makes sure that an unfinished backup will never finish, or fails because it is under way.
 /// If an operator has `named` it, that is taken as word that an earlier build is not at work on it.
 pub(crate) async fn abandon(repository: &Repository, backup: &str, is_named: bool) -> Result<()> {
-    let (folder, mut first_sign) = (format!("backups/{backup}"), None);
+    let (folder, began, mut first_sign) = (format!("backups/{backup}"), Instant::now(), None);
     let under_way = || Code::Busy.error(format!("backup {backup} is under way: prune when it has ended"));
     loop {
         repository.put(CLOCK, Vec::new()).await?;
         let now = repository.files("notes").await?.remove("clock").ok_or_else(under_way)?;
         let mut files = repository.files(&folder).await?;
-        let Some(last_ns) = files.values().map(|stat| stat.modified_ns).max() else { break };
+        let Some(last_ns) = files.values().map(|stat| stat.modified_ns).max() else {
+            // In a file system, a backup's folder appears before its first file.
+            let is_there = repository.folders("backups").await?.iter().any(|name| name == backup);
+            if !is_there || began.elapsed() > SILENCE_MAX {
+                break;
+            }
+            sleep(SIGN_EVERY).await;
+            continue;
+        };
         let silence = Duration::from_nanos((now.modified_ns - last_ns).max(0) as u64);
         match files.remove("alive") {
             _ if files.contains_key("abandoned") => break,

@@ -7,9 +7,15 @@ use berth_types::{Code, Result};
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::ObjectStore;
 
+use crate::place::{Place, unreadable};
+
 /// Each with the folder that has its log, and how the names of some files in there end.
-const FORMATS: [(&str, &str, &str); 3] =
-    [("Delta Lake", "_delta_log", ""), ("Iceberg", "metadata", ".metadata.json"), ("Hudi", ".hoodie", "")];
+/// Iceberg's manifests count too, since any number of them may be listed before its metadata.
+const FORMATS: [(&str, &str, &[&str]); 3] = [
+    ("Delta Lake", "_delta_log", &[""]),
+    ("Iceberg", "metadata", &[".metadata.json", "-m0.avro"]),
+    ("Hudi", ".hoodie", &[""]),
+];
 /// A `metadata` folder with none of Iceberg's files among so many is somebody else's.
 const NAMES_LOOKED_AT_MAX: usize = 10_000;
 
@@ -25,10 +31,11 @@ fn refuse(format: &str, folder: impl std::fmt::Display) -> Result<()> {
 
 /// Fails if this very folder is such a table.
 pub fn check_folder(folder: &Path) -> Result<()> {
-    for (format, log, ending) in FORMATS {
-        let mut entries =
-            folder.join(log).read_dir().into_iter().flatten().flatten().take(NAMES_LOOKED_AT_MAX);
-        if entries.any(|entry| entry.file_name().to_string_lossy().ends_with(ending)) {
+    for (format, log, endings) in FORMATS {
+        let log = folder.join(log);
+        let listed = log.read_dir().and_then(|entries| entries.take(NAMES_LOOKED_AT_MAX).collect());
+        let entries = if_permitted(listed.map_err(|cause| unreadable(&log.to_string_lossy(), cause)))?;
+        if entries.iter().any(|entry| ends_in_any(&entry.file_name().to_string_lossy(), endings)) {
             return refuse(format, folder.display());
         }
     }
@@ -41,7 +48,7 @@ pub fn check_keys<'a>(bucket: &str, keys: impl Iterator<Item = &'a str>) -> Resu
         let mut parts = key.rsplitn(3, '/').skip(1);
         let (parent, table) = (parts.next(), parts.next().unwrap_or_default());
         if let Some((format, ..)) =
-            FORMATS.iter().find(|(_, log, ending)| parent == Some(log) && key.ends_with(ending))
+            FORMATS.iter().find(|(_, log, endings)| parent == Some(log) && ends_in_any(key, endings))
         {
             return refuse(format, format_args!("s3://{bucket}/{table}"));
         }
@@ -51,6 +58,7 @@ pub fn check_keys<'a>(bucket: &str, keys: impl Iterator<Item = &'a str>) -> Resu
 
 /// Fails if `key` lies in such a table. What may not be listed cannot be told, and S3's users often may list only their prefix.
 pub async fn check_above(
+    place: &Place,
     store: &dyn ObjectStore,
     bucket: &str,
     key: &object_store::path::Path,
@@ -62,6 +70,21 @@ pub async fn check_above(
             listings.push(store.list(Some(&folder)).take(NAMES_LOOKED_AT_MAX).try_collect::<Vec<_>>());
         }
     }
-    let listed = future::join_all(listings).await;
-    check_keys(bucket, listed.iter().flatten().flatten().map(|object| object.location.as_ref()))
+    for listed in future::join_all(listings).await {
+        let objects = if_permitted(listed.map_err(|error| place.failure(&place.address, error)))?;
+        check_keys(bucket, objects.iter().map(|object| object.location.as_ref()))?;
+    }
+    Ok(())
+}
+
+/// Empty if the folder is not there, or may not be listed. After any other failure, nobody knows what it has.
+fn if_permitted<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
+    match listed {
+        Err(error) if matches!(error.code, Code::UndefinedFile | Code::Forbidden) => Ok(Vec::new()),
+        listed => listed,
+    }
+}
+
+fn ends_in_any(name: &str, endings: &[&str]) -> bool {
+    endings.iter().any(|ending| name.ends_with(ending))
 }

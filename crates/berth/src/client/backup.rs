@@ -24,9 +24,12 @@ pub struct BackupArgs {
     /// Only this table, as it would be written in SQL. It may be given several times
     #[arg(long = "table")]
     tables: Vec<String>,
-    /// Read every file back, even those that earlier backups have verified, and repair the damaged ones
-    #[arg(long)]
+    /// Read back every file that it shares with earlier backups, and repair the damaged ones. This is the default
+    #[arg(long, overrides_with = "no_verify")]
     verify: bool,
+    /// Trust the files that a backup has verified in the last 15 to 30 days. For a store that guards against rot itself
+    #[arg(long)]
+    no_verify: bool,
 }
 
 #[derive(clap::Args)]
@@ -75,7 +78,13 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     let (address, options) = location(&args.to)?;
     let tables =
         if args.tables.is_empty() { String::new() } else { format!(" TABLE {}", args.tables.join(", ")) };
-    let verify = if args.verify { " VERIFY" } else { "" };
+    let verify = if args.no_verify {
+        " NO VERIFY"
+    } else if args.verify {
+        " VERIFY"
+    } else {
+        ""
+    };
     let (statement, began) = (format!("BACKUP{tables} TO {address}{verify}{options}"), Instant::now());
     let mut session = Session::open(&args.target.url).await?;
     let mut tries = 1;

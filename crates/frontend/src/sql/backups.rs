@@ -7,13 +7,13 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::reader::Reader;
 use super::{BackupStatement, SnapshotStatement, Statement, snapshots};
 
-/// `BACKUP [TABLE name, ...] TO 'address' [VERIFY] [WITH (option = 'value', ...)]`
+/// `BACKUP [TABLE name, ...] TO 'address' [[NO] VERIFY] [WITH (option = 'value', ...)]`
 pub fn backup(reader: &mut Reader) -> Result<Statement> {
     let tables =
         if reader.eat_any(&["table", "tables"]) { reader.list(Reader::table_name)? } else { Vec::new() };
     reader.expect("to")?;
     let address = reader.value()?;
-    let verifies = reader.eat("verify");
+    let verifies = reader.eat("verify") || !reader.eat("no verify");
     Ok(Statement::Backup(location(reader, address)?, BackupStatement::Take { tables, verifies }))
 }
 

@@ -9,8 +9,12 @@
 //! ```
 //!
 //! Invariant: whenever only some of the parts have their names, the file that no reader can read is beside them.
+//!
+//! A coordinator may wake after its folder was removed and exported again, with the same names. So it deletes no part
+//! that has a name, and touches the marker only while that has its own id. Its staged files went with the folder.
 
 mod columns;
+mod site;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -21,20 +25,18 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path as Key;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
+use self::site::Site;
 pub use self::writer::Writer;
-use crate::UNFINISHED;
-use crate::place::{Place, Store, unreadable, whole_reply};
+use crate::place::{Place, unreadable};
 
 const STAGED: &str = "_staged-";
 /// By this file a worker knows that it sees the coordinator's folder, and that the export is still on.
 const BEGUN: &str = "begun";
-const RENAMED_AT_ONCE: usize = 32;
+/// In each file's footer, with the export's id.
+const ID_KEY: &str = "berth.export";
 /// By then every worker has heard that the query is over.
 const SWEPT_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
@@ -42,7 +44,7 @@ const SWEPT_AGAIN_AFTER: Duration = Duration::from_secs(10);
 #[derive(Clone, Serialize, Deserialize)]
 struct Destination {
     place: Place,
-    /// The name of the folder for staged files.
+    /// The name of the folder for staged files, which is also the export's id.
     staging: String,
     compression: Compression,
 }
@@ -52,16 +54,6 @@ enum Compression {
     Zstd,
     Snappy,
     None,
-}
-
-/// A destination, as one node reaches it.
-#[derive(Clone)]
-struct Site {
-    destination: Destination,
-    store: Store,
-    /// The folder, or the one file.
-    target: Key,
-    staging: Key,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,10 +68,9 @@ struct Receipt {
 pub struct Export {
     /// None once there is nothing to remove.
     site: Option<Site>,
-    has_marker: bool,
     has_made_folder: bool,
-    /// The parts that may have got their names.
-    named: Vec<Key>,
+    /// Whether some parts may have got their names.
+    is_naming: bool,
 }
 
 /// Of what a [`Writer`] gives.
@@ -113,18 +104,9 @@ impl Export {
         let Place { address, .. } = &site.destination.place;
         let has_made_folder = !site.destination.place.is_remote()
             && !tokio::fs::try_exists(address).await.map_err(|it| unreadable(address, it))?;
-        let mut export =
-            Export { site: Some(site.clone()), has_marker: false, has_made_folder, named: Vec::new() };
+        let export = Export { site: Some(site.clone()), has_made_folder, is_naming: false };
         if !site.is_one_file() {
-            let (marker, text) = (
-                site.target.clone().join(UNFINISHED),
-                "This export is running, or has failed. Its files are not all here.\n",
-            );
-            match site.store.put_opts(&marker, text.into(), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => return Err(site.taken()),
-                put => put.map_err(|error| site.failure(error))?,
-            };
-            export.has_marker = true;
+            site.put_marker().await?;
             // Another may have come and finished since the first look.
             site.check_empty(true).await?;
         }
@@ -172,50 +154,38 @@ impl Export {
         if receipts.is_empty() || site.is_one_file() && receipts.len() > 1 {
             return Err(Error::internal(format!("an export has {} files", receipts.len())));
         }
-        let digits = receipts.len().to_string().len().max(5);
-        let name = |number: usize| site.target.clone().join(format!("part-{number:0digits$}.parquet"));
-        let names = match site.is_one_file() {
-            true => site.check_empty(false).await.map(|()| vec![site.target.clone()])?,
-            false => {
-                self.named = (0..receipts.len()).map(name).collect();
-                self.named.clone()
-            }
-        };
         let staged = Vec::from_iter(receipts.iter().map(|receipt| site.staging.clone().join(&*receipt.name)));
-        let renames = Vec::from_iter(staged.iter().zip(&names).map(|(from, to)| site.name(from, to)));
-        stream::iter(renames)
-            .buffer_unordered(RENAMED_AT_ONCE)
-            .try_collect::<()>()
-            .await
-            .map_err(|error| site.failure(error))?;
+        self.is_naming = true;
+        match site.is_one_file() {
+            true => site.name_the_file(&staged[0]).await?,
+            false => site.name_the_parts(&staged).await?,
+        }
         site.sweep(false).await;
         // All the rows are there now, and stay whatever happens.
         self.site = None;
         tokio::spawn(site.clone().sweep_later(false));
         if !site.is_one_file() {
-            let ending = async {
-                let marker = site.target.clone().join(UNFINISHED);
-                whole_reply(|| site.store.delete(&marker)).await?;
-                site.store.put(&site.target.clone().join("_SUCCESS"), "".into()).await
-            };
-            ending.await.map_err(|error| {
+            let unknown = |error| {
                 Code::OutcomeUnknown
                     .error(format!("all rows were written, but then: {}", site.failure(error)))
-            })?;
+            };
+            if !site.remove_own_marker().await.map_err(unknown)? {
+                let address = &site.destination.place.address;
+                return Err(Code::UndefinedFile.error(format!("{address} was removed during the export")));
+            }
+            site.store.put(&site.target.clone().join("_SUCCESS"), "".into()).await.map_err(unknown)?;
         }
         Ok(receipts.iter().map(|receipt| receipt.rows).sum())
     }
 
     fn remove(&mut self) -> Option<tokio::task::JoinHandle<()>> {
-        let (site, named) = (self.site.take()?, std::mem::take(&mut self.named));
-        let Export { has_marker, has_made_folder, .. } = *self;
+        let site = self.site.take()?;
+        let Export { is_naming, has_made_folder, .. } = *self;
         Some(tokio::spawn(async move {
             // A rename that was given up may yet happen, so then the marker stays.
-            let marker = (has_marker && named.is_empty()).then(|| site.target.clone().join(UNFINISHED));
-            site.store
-                .delete_stream(stream::iter(named.into_iter().chain(marker).map(Ok)).boxed())
-                .count()
-                .await;
+            if !is_naming && !site.is_one_file() {
+                _ = site.remove_own_marker().await;
+            }
             site.sweep(has_made_folder).await;
             tokio::spawn(site.sweep_later(has_made_folder));
         }))
@@ -225,104 +195,5 @@ impl Export {
 impl Drop for Export {
     fn drop(&mut self) {
         self.remove();
-    }
-}
-
-impl Site {
-    async fn new(destination: Destination) -> Result<Site> {
-        let place = destination.place.clone();
-        let locate = move || match place.object(&place.address)? {
-            Some(object) => Ok(object),
-            None => {
-                let key = Key::from_absolute_path(place.real_path(&place.address)?);
-                let key = key.map_err(|cause| {
-                    Code::InvalidSetting.error(format!("cannot use {}: {cause}", place.address))
-                })?;
-                Ok::<(Store, _), Error>((Arc::new(LocalFileSystem::new().with_fsync(true)), key))
-            }
-        };
-        let (store, target) = tokio::task::spawn_blocking(locate).await.map_err(Error::internal)??;
-        let mut site = Site { staging: target.clone(), destination, store, target };
-        let folder = site.target.parts().take(site.target.parts().count() - usize::from(site.is_one_file()));
-        site.staging = Key::from_iter(folder).join(&*site.destination.staging);
-        Ok(site)
-    }
-
-    fn is_one_file(&self) -> bool {
-        self.destination.place.address.ends_with(".parquet") && self.target.parts().next().is_some()
-    }
-
-    fn failure(&self, error: object_store::Error) -> Error {
-        let place = &self.destination.place;
-        let is_own_fault = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source())
-            .filter_map(|cause| rustix::io::Errno::from_io_error(cause.downcast_ref()?))
-            .any(|errno| errno == rustix::io::Errno::IO);
-        let error = place.failure(&place.address, error);
-        // Every worker would find the same of a folder, unless this one's mount has failed.
-        if error.code == Code::Unavailable && !place.is_remote() && !is_own_fault {
-            Code::FileError.error(error.message)
-        } else {
-            error
-        }
-    }
-
-    /// S3 can only copy, which leaves the staged file to the sweep.
-    async fn name(&self, staged: &Key, name: &Key) -> object_store::Result<()> {
-        match self.destination.place.is_remote() {
-            true => whole_reply(|| self.store.copy(staged, name)).await,
-            false => self.store.rename(staged, name).await,
-        }
-    }
-
-    fn taken(&self) -> Error {
-        let address = &self.destination.place.address;
-        Code::DuplicateFile.error(format!(
-            "{address} is not empty, and an export replaces nothing: remove it, or choose another place"
-        ))
-    }
-
-    async fn check_empty(&self, has_marker: bool) -> Result<()> {
-        if self.is_one_file() || !self.destination.place.is_remote() {
-            match self.store.head(&self.target).await {
-                Ok(_) => return Err(self.taken()),
-                Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(self.failure(error)),
-            }
-        }
-        let counts = |key: &Key| {
-            let name = key.prefix_match(&self.target).and_then(|mut rest| rest.next());
-            name.is_some_and(|name| {
-                !(name.as_ref().starts_with(STAGED) || has_marker && name.as_ref() == UNFINISHED)
-            })
-        };
-        let other = whole_reply(|| async {
-            self.store
-                .list(Some(&self.target))
-                .try_filter(|it| future::ready(counts(&it.location)))
-                .try_next()
-                .await
-        });
-        other.await.map_err(|error| self.failure(error))?.map_or(Ok(()), |_| Err(self.taken()))
-    }
-
-    /// Removes what is staged, as far as it can: no reader looks there. If told to, also the folder, if that is empty.
-    async fn sweep(&self, removes_folder: bool) {
-        if self.destination.place.is_remote() {
-            let staged = || self.store.list(Some(&self.staging)).map_ok(|object| object.location).boxed();
-            _ = whole_reply(|| self.store.delete_stream(staged()).try_for_each(|_| future::ok(()))).await;
-        } else {
-            _ = tokio::fs::remove_dir_all(format!("/{}", self.staging)).await;
-            if removes_folder {
-                _ = tokio::fs::remove_dir(format!("/{}", self.target)).await;
-            }
-        }
-    }
-
-    async fn sweep_later(self, removes_folder: bool) {
-        tokio::time::sleep(SWEPT_AGAIN_AFTER).await;
-        // Unless a late worker has made it again, the folder is somebody else's by now.
-        let is_back =
-            removes_folder && tokio::fs::try_exists(format!("/{}", self.staging)).await.unwrap_or(false);
-        self.sweep(is_back).await;
     }
 }

@@ -10,11 +10,12 @@ use object_store::buffered::BufWriter;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use tokio::io::AsyncWriteExt;
 
 use super::columns::Columns;
-use super::{BEGUN, Compression, Receipt, Site, receipts_schema};
+use super::{BEGUN, Compression, ID_KEY, Receipt, Site, receipts_schema};
 
 const FILE_BYTES: usize = 512 << 20;
 /// S3 renames by a copy, and copies no more at once.
@@ -120,8 +121,9 @@ impl Writer {
             Compression::Snappy => basic::Compression::SNAPPY,
             Compression::None => basic::Compression::UNCOMPRESSED,
         });
+        let id = KeyValue::new(ID_KEY.into(), destination.staging.clone());
         let options = ArrowWriterOptions::new()
-            .with_properties(properties.build())
+            .with_properties(properties.set_key_value_metadata(Some(vec![id])).build())
             .with_skip_arrow_metadata(true)
             .with_parquet_schema(self.columns.parquet.clone());
         let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.columns.arrow.clone(), options);

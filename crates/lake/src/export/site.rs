@@ -1,0 +1,220 @@
+//! What an export does to its place: claims it, names its files, and clears away the rest.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use berth_backup::local;
+use berth_types::{Code, Error, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
+use object_store::{ObjectStoreExt, PutMode};
+
+use super::{Destination, STAGED, SWEPT_AGAIN_AFTER};
+use crate::UNFINISHED;
+use crate::place::{Store, unreadable, whole_reply};
+
+/// After the id, a footer has only a few bytes for each column.
+const ID_WITHIN_LAST_BYTES: u64 = 64 << 10;
+const RENAMED_AT_ONCE: usize = 32;
+
+/// A destination, as one node reaches it.
+#[derive(Clone)]
+pub(super) struct Site {
+    pub destination: Destination,
+    pub store: Store,
+    /// The folder, or the one file.
+    pub target: Key,
+    pub staging: Key,
+}
+
+impl Site {
+    pub async fn new(destination: Destination) -> Result<Site> {
+        let place = destination.place.clone();
+        let locate = move || match place.object(&place.address)? {
+            Some(object) => Ok(object),
+            None => {
+                let key = Key::from_absolute_path(place.real_path(&place.address)?);
+                let key = key.map_err(|cause| {
+                    Code::InvalidSetting.error(format!("cannot use {}: {cause}", place.address))
+                })?;
+                Ok::<(Store, _), Error>((Arc::new(LocalFileSystem::new().with_fsync(true)), key))
+            }
+        };
+        let (store, target) = tokio::task::spawn_blocking(locate).await.map_err(Error::internal)??;
+        let mut site = Site { staging: target.clone(), destination, store, target };
+        let folder = site.target.parts().take(site.target.parts().count() - usize::from(site.is_one_file()));
+        site.staging = Key::from_iter(folder).join(&*site.destination.staging);
+        Ok(site)
+    }
+
+    pub fn is_one_file(&self) -> bool {
+        self.destination.place.address.ends_with(".parquet") && self.target.parts().next().is_some()
+    }
+
+    pub fn failure(&self, error: object_store::Error) -> Error {
+        let place = &self.destination.place;
+        let is_own_fault = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source())
+            .filter_map(|cause| rustix::io::Errno::from_io_error(cause.downcast_ref()?))
+            .any(|errno| errno == rustix::io::Errno::IO);
+        let error = place.failure(&place.address, error);
+        // Every worker would find the same of a folder, unless this one's mount has failed.
+        if error.code == Code::Unavailable && !place.is_remote() && !is_own_fault {
+            Code::FileError.error(error.message)
+        } else {
+            error
+        }
+    }
+
+    fn marker(&self) -> Key {
+        self.target.clone().join(UNFINISHED)
+    }
+
+    pub async fn put_marker(&self) -> Result<()> {
+        let id = &self.destination.staging;
+        let text = format!("This export is running, or has failed. Its files are not all here.\n{id}\n");
+        let put = self.store.put_opts(&self.marker(), text.into(), PutMode::Create.into()).await;
+        self.check_created(&self.marker(), put.map(drop)).await
+    }
+
+    /// False if there is none, or it is another export's.
+    pub async fn remove_own_marker(&self) -> object_store::Result<bool> {
+        let marker = self.marker();
+        let is_own = self.is_own(&marker).await?;
+        if is_own {
+            whole_reply(|| self.store.delete(&marker)).await?;
+        }
+        Ok(is_own)
+    }
+
+    /// Whether the marker or the Parquet file of that name is there, and has this export's id.
+    async fn is_own(&self, key: &Key) -> object_store::Result<bool> {
+        let end = whole_reply(|| async {
+            let size = self.store.head(key).await?.size;
+            match size {
+                0 => Ok(Bytes::new()),
+                _ => self.store.get_range(key, size.saturating_sub(ID_WITHIN_LAST_BYTES)..size).await,
+            }
+        });
+        match end.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            end => Ok(String::from_utf8_lossy(&end?).contains(&self.destination.staging)),
+        }
+    }
+
+    /// If the reply to a request that creates a file is lost, its repeat fails on that very file.
+    async fn check_created(&self, key: &Key, outcome: object_store::Result<()>) -> Result<()> {
+        let Err(error) = outcome else { return Ok(()) };
+        // In a file system no reply is lost, and a file may be there though its sync has failed.
+        let is_own = if self.destination.place.is_remote() { self.is_own(key).await } else { Ok(false) };
+        match (is_own, error) {
+            (Ok(true), _) => Ok(()),
+            (Ok(false), object_store::Error::AlreadyExists { .. }) => Err(self.taken()),
+            (Err(error), object_store::Error::AlreadyExists { .. }) | (_, error) => Err(self.failure(error)),
+        }
+    }
+
+    /// Only if the name is free, in one step.
+    pub async fn name_the_file(&self, staged: &Key) -> Result<()> {
+        let copied = self.store.copy_if_not_exists(staged, &self.target).await;
+        self.check_created(&self.target, copied).await
+    }
+
+    pub async fn name_the_parts(&self, staged: &[Key]) -> Result<()> {
+        let digits = staged.len().to_string().len().max(5);
+        let name = |number: usize| self.target.clone().join(format!("part-{number:0digits$}.parquet"));
+        let names = Vec::from_iter((0..staged.len()).map(name));
+        let renames = Vec::from_iter(staged.iter().zip(&names).map(|(from, to)| self.name(from, to)));
+        let renamed = stream::iter(renames).buffer_unordered(RENAMED_AT_ONCE).try_collect().await;
+        renamed.map_err(|error| self.failure(error))
+    }
+
+    /// S3 can only copy, which leaves the staged file to the sweep.
+    async fn name(&self, staged: &Key, name: &Key) -> object_store::Result<()> {
+        match self.destination.place.is_remote() {
+            true => whole_reply(|| self.store.copy(staged, name)).await,
+            false => self.store.rename(staged, name).await,
+        }
+    }
+
+    fn taken(&self) -> Error {
+        let address = &self.destination.place.address;
+        Code::DuplicateFile.error(format!(
+            "{address} is not empty, and an export replaces nothing: remove it, or choose another place"
+        ))
+    }
+
+    pub async fn check_empty(&self, has_marker: bool) -> Result<()> {
+        if self.is_one_file() || !self.destination.place.is_remote() {
+            match self.store.head(&self.target).await {
+                Ok(_) => return Err(self.taken()),
+                Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.failure(error)),
+            }
+        }
+        // By the first name below the place.
+        let counts = move |name: &str| !(name.starts_with(STAGED) || has_marker && name == UNFINISHED);
+        let has_other = match self.destination.place.is_remote() {
+            true => self.has_object(counts).await?,
+            false => self.has_file(counts).await?,
+        };
+        if has_other { Err(self.taken()) } else { Ok(()) }
+    }
+
+    async fn has_object(&self, counts: impl Fn(&str) -> bool) -> Result<bool> {
+        let counts = |key: &Key| {
+            key.prefix_match(&self.target)
+                .and_then(|mut rest| rest.next())
+                .is_some_and(|it| counts(it.as_ref()))
+        };
+        let first = whole_reply(|| async {
+            self.store
+                .list(Some(&self.target))
+                .try_filter(|it| future::ready(counts(&it.location)))
+                .try_next()
+                .await
+        });
+        Ok(first.await.map_err(|error| self.failure(error))?.is_some())
+    }
+
+    async fn has_file(&self, counts: impl Fn(&str) -> bool + Send + 'static) -> Result<bool> {
+        let folder = PathBuf::from(format!("/{}", self.target));
+        let look = move || {
+            for entry in local::walk(&folder, usize::MAX) {
+                let (path, metadata) = entry?;
+                let name = path.iter().nth(folder.iter().count()).unwrap_or_default().to_string_lossy();
+                // A rival's marker has such a name while it is written. Only one of the two gets the real name.
+                let is_being_written =
+                    name.strip_prefix(UNFINISHED).is_some_and(|rest| rest.starts_with('#'));
+                if !metadata.is_dir() && !is_being_written && counts(&name) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        let found = tokio::task::spawn_blocking(look).await.map_err(Error::internal)?;
+        found.map_err(|cause| unreadable(&self.destination.place.address, cause))
+    }
+
+    /// Removes what is staged, as far as it can: no reader looks there. If told to, also the folder, if that is empty.
+    pub async fn sweep(&self, removes_folder: bool) {
+        if self.destination.place.is_remote() {
+            let staged = || self.store.list(Some(&self.staging)).map_ok(|object| object.location).boxed();
+            _ = whole_reply(|| self.store.delete_stream(staged()).try_for_each(|_| future::ok(()))).await;
+        } else {
+            _ = tokio::fs::remove_dir_all(format!("/{}", self.staging)).await;
+            if removes_folder {
+                _ = tokio::fs::remove_dir(format!("/{}", self.target)).await;
+            }
+        }
+    }
+
+    pub async fn sweep_later(self, removes_folder: bool) {
+        tokio::time::sleep(SWEPT_AGAIN_AFTER).await;
+        // Unless a late worker has made it again, the folder is somebody else's by now.
+        let is_back =
+            removes_folder && tokio::fs::try_exists(format!("/{}", self.staging)).await.unwrap_or(false);
+        self.sweep(is_back).await;
+    }
+}

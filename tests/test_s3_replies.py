@@ -1,0 +1,111 @@
+"""A reply of S3 that is lost, cut or not what was asked for is never taken for a success, or for an empty folder."""
+
+import threading
+
+import pytest
+
+from cluster import ask
+from lakes import cluster_with_s3, parquet, text
+
+ERROR = b"<Error><Code>InternalError</Code><Message>Try again</Message></Error>"
+PROLOGUE = b'<?xml version="1.0" encoding="UTF-8"?>\n  '
+TRUNCATED = b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with cluster_with_s3(tmp_path_factory.mktemp("replies"), workers=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def place(cluster, tmp_path):
+    yield cluster.store.path(tmp_path.name), cluster.store.url(tmp_path.name)
+    cluster.proxy.reset()
+
+
+def spoil_once(cluster, wanted_method, part_of_path, fault):
+    """Returns a list that is empty once the fault has happened."""
+    left = [fault]
+    is_wanted = lambda method, path: left and method == wanted_method and part_of_path in path
+    cluster.proxy.fault = lambda *request: left.pop() if is_wanted(*request) else None
+    return left
+
+
+@pytest.mark.parametrize("body", [ERROR, TRUNCATED, b"<html></html>"], ids=["error", "no token", "page"])
+def test_a_listing_goes_on_past_a_page_that_is_none(cluster, db, place, body):
+    folder, address = place
+    for number in range(1001):
+        text(folder / f"_hidden{number:04}", "")
+    text(folder / "0.csv", "n\n1\n"), text(folder / "z.csv", "n\n2\n")
+    left = spoil_once(cluster, "GET", "continuation-token", body)
+    assert (ask(db, f"SELECT sum(n) FROM read_csv('{address}')"), left) == ([(3,)], [])
+
+
+@pytest.mark.parametrize(
+    ("name", "method", "part_of_path", "fault"),
+    [
+        ("out", "PUT", "part-00000", b""),
+        ("out", "PUT", "part-00000", PROLOGUE),
+        ("out", "PUT", "UNFINISHED", "lost"),
+        ("one.parquet", "PUT", "one.parquet", PROLOGUE),
+        ("one.parquet", "POST", "one.parquet?uploadId", "lost"),
+    ],
+)
+def test_an_export_is_whole_though_one_reply_is_not(cluster, db, place, name, method, part_of_path, fault):
+    address = f"{place[1]}/{name}"
+    left = spoil_once(cluster, method, part_of_path, fault)
+    assert (ask(db, f"COPY (SELECT 7 AS n) TO '{address}' (FORMAT parquet)"), left) == (None, [])
+    assert ask(db, f"SELECT n FROM read_parquet('{address}')") == [(7,)]
+
+
+@pytest.mark.parametrize("fault", ["cut", ERROR], ids=["cut", "error"])
+def test_a_part_of_a_delta_table_is_refused_though_the_listing_of_its_log_fails_once(cluster, db, place, fault):
+    folder, address = place
+    text(folder / "_delta_log/1.json", "{}"), parquet(folder / "day=1/a.parquet", {"n": [1]})
+    left = spoil_once(cluster, "GET", f"{folder.name}%2F_delta_log", fault)
+    assert (ask(db, f"SELECT n FROM read_parquet('{address}/day=1')"), left) == ("0A000", [])
+
+
+def test_a_log_that_cannot_be_listed_is_not_taken_for_absent(db, tmp_path):
+    parquet(tmp_path / "day=1/a.parquet", {"n": [1]})
+    (tmp_path / "_delta_log").symlink_to("_delta_log")
+    assert ask(db, f"SELECT n FROM read_parquet('{tmp_path}/day=1')") == "58030"
+
+
+def test_an_iceberg_table_is_known_by_its_manifests_too(db, place):
+    folder, address = place
+    text(folder / "metadata/0a1b-m0.avro", "x"), parquet(folder / "data/a.parquet", {"n": [1]})
+    assert ask(db, f"SELECT n FROM read_parquet('{address}/data')") == "0A000"
+
+
+def test_a_restore_takes_no_failed_listing_for_an_empty_one(cluster, db, place):
+    db.execute("CREATE TABLE saved AS SELECT 1 AS n")
+    db.execute(f"BACKUP TABLE saved TO '{place[1]}'")
+    left = spoil_once(cluster, "GET", "list-type", ERROR)
+    db.execute(f"RESTORE TABLE saved AS again FROM '{place[1]}'")
+    assert (ask(db, "TABLE again"), left) == ([(1,)], [])
+
+
+def test_a_delete_that_is_carried_out_late_spares_the_next_backup(cluster, db, place):
+    db.execute("CREATE TABLE pruned WITH (buckets = 1) AS SELECT 1 AS n")
+    back_up = f"BACKUP TABLE pruned TO '{place[1]}'"
+    [(name, *_)] = ask(db, back_up)
+    is_doomed = lambda: any(place[0].glob("notes/*/*/doomed-*"))
+    cluster.proxy.fault = lambda method, _: method == "POST" and not cluster.proxy.refused and is_doomed() and "late"
+    db.execute(f"PRUNE BACKUP '{name}' FROM '{place[1]}'")
+    db.execute(back_up)
+    [delete] = cluster.proxy.refused
+    delete()
+    db.execute(f"RESTORE TABLE pruned AS spared FROM '{place[1]}'")
+    assert ask(db, "TABLE spared") == [(1,)]
+
+
+def test_a_backup_to_a_silent_store_ends(cluster, db, place):
+    db.execute("CREATE TABLE unheard WITH (buckets = 1) AS SELECT 1 AS n; SET statement_timeout = '90s'")
+    ended = threading.Event()
+    cluster.proxy.fault = lambda _, path: "/tables/" in path and ended.wait() and "lost"
+    try:
+        assert ask(db, f"BACKUP TABLE unheard TO '{place[1]}'") == "58000"
+    finally:
+        ended.set()
