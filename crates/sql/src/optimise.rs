@@ -17,9 +17,10 @@ use crate::fence;
 use crate::functions::number::arithmetic::chain;
 use crate::literals::Zone;
 use crate::once::Draws;
+use crate::rewrite::names::Names;
 use crate::rewrite::subquery::Hider;
 use crate::rewrite::{has_call, prepare, set_operations, shared, shared_views};
-use crate::rules::applicable::optimiser_for;
+use crate::rules::optimiser::{self, RuleSet};
 use crate::search::any_operator;
 use crate::session::{SESSION, analyse};
 use crate::times::Times;
@@ -34,6 +35,7 @@ pub struct Optimiser {
     times: Times,
     /// For the analyser, with the zone.
     analysis: Arc<ConfigOptions>,
+    rules: RuleSet,
 }
 
 #[derive(Clone)]
@@ -52,7 +54,11 @@ impl Optimiser {
         if *zone != Zone::default() {
             crate::rules::set_time_zone(Arc::make_mut(&mut analysis), zone);
         }
-        Optimiser { zone: zone.clone(), times, analysis }
+        Optimiser { zone: zone.clone(), times, analysis, rules: RuleSet::All }
+    }
+
+    pub fn with_rules(self, rules: RuleSet) -> Optimiser {
+        Optimiser { rules, ..self }
     }
 
     pub fn zone(&self) -> &Zone {
@@ -65,11 +71,12 @@ impl Optimiser {
         let reusable = !is_folded_too_early(&plan, |_| false)?;
         let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone())
             .with_query_execution_start_time(self.times.transaction());
-        let run_rules = |plan| optimiser_for(&plan, SESSION.optimizer())?.optimize(plan, &context, |_, _| {});
+        let run_rules = |plan| optimiser::run(plan, self.rules, &context);
         let finish = |plan| run_rules(fence::add(analyse(plan, &self.analysis)?)?);
         let finish_hidden = |plan| chain::as_calls(finish(plan)?);
-        let (hider, draws) = (Hider::new(&finish_hidden), Draws::default());
-        let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);
+        let (hider, draws, names) =
+            (Hider::new(&finish_hidden, self.rules), Draws::default(), Names::default());
+        let optimise = |plan| finish(hider.hide(prepare(names.make_unique(plan)?, &draws)?)?.data);
         let (plan, mut shared, views) = shared::extract(plan, is_one_run, &optimise)?;
         let plan = optimise(plan)?;
         shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;

@@ -26,6 +26,11 @@ impl Source {
         let positions = (0..state.table.columns.len()).collect();
         Source::new(state, positions)
     }
+
+    /// `schema` differs from its own only in names.
+    pub(crate) fn named_as(&self, schema: SchemaRef) -> Source {
+        Source { schema, ..self.clone() }
+    }
 }
 
 impl TableSource for Source {

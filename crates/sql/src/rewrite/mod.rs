@@ -15,6 +15,7 @@
 mod inner_order;
 mod lateral;
 pub mod membership;
+pub mod names;
 mod outer_zeros;
 pub mod set_operations;
 pub mod shared;

@@ -161,9 +161,21 @@ impl Extractor<'_> {
 
     fn shared(&mut self, query: LogicalPlan) -> Result<LogicalPlan> {
         let optimised = (self.optimise)(query)?;
-        let node = Arc::new(SharedRef { index: self.plans.len(), schema: optimised.schema().clone() });
+        let reference = SharedRef::plan(self.plans.len(), optimised.schema().clone());
         self.plans.push(optimised);
-        Ok(LogicalPlan::Extension(Extension { node }))
+        Ok(reference)
+    }
+}
+
+impl SharedRef {
+    pub fn of(plan: &LogicalPlan) -> Option<&SharedRef> {
+        let LogicalPlan::Extension(extension) = plan else { return None };
+        extension.node.as_any().downcast_ref()
+    }
+
+    /// Each use has its own names for the columns.
+    pub(super) fn plan(index: usize, schema: DFSchemaRef) -> LogicalPlan {
+        LogicalPlan::Extension(Extension { node: Arc::new(SharedRef { index, schema }) })
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, lit};
@@ -53,6 +53,11 @@ fn narrowed(view: LogicalPlan, uses: &[Wanted]) -> Result<LogicalPlan> {
         let mut each = Vec::new();
         for wanted in uses {
             let own = conjunction(wanted.conditions.get(position)?.iter().cloned())?;
+            let own = own.transform_up(|part| match part {
+                Expr::Column(_) => Ok(Transformed::yes(schema.qualified_field(*position).into())),
+                other => Ok(Transformed::no(other)),
+            });
+            let own = own.ok()?.data;
             if !each.contains(&own) {
                 each.push(own);
             }
@@ -75,9 +80,7 @@ fn narrowed(view: LogicalPlan, uses: &[Wanted]) -> Result<LogicalPlan> {
 }
 
 fn find_uses(plan: &LogicalPlan, wanted: Wanted, uses: &mut Uses) -> Result<()> {
-    if let LogicalPlan::Extension(extension) = plan
-        && let Some(reference) = extension.node.as_any().downcast_ref::<SharedRef>()
-    {
+    if let Some(reference) = SharedRef::of(plan) {
         uses.entry(reference.index).or_default().push(wanted);
         return Ok(());
     }

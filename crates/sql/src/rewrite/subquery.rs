@@ -32,6 +32,7 @@ use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, has_call, is_volatile, may_differ};
 use crate::rules::constant_rows::constant_row;
+use crate::rules::optimiser::RuleSet;
 use crate::search::{any_expression, has_domain, outer_columns};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
@@ -39,12 +40,13 @@ const SHOWN_NESTING_MAX: usize = 3;
 
 pub struct Hider<'a> {
     optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+    rules: RuleSet,
     calls: Cell<usize>,
 }
 
 impl<'a> Hider<'a> {
-    pub fn new(optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>) -> Hider<'a> {
-        Hider { optimise, calls: Cell::new(0) }
+    pub fn new(optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>, rules: RuleSet) -> Hider<'a> {
+        Hider { optimise, rules, calls: Cell::new(0) }
     }
 
     /// Works from the inside out, so that a reference past a subquery has become an argument within it.
@@ -141,6 +143,9 @@ impl<'a> Hider<'a> {
             _ => false,
         };
         if is_simple
+            && self.rules == RuleSet::All
+            // DataFusion names the answer of its join after a column of the subquery.
+            && !subquery.subquery.schema().fields().is_empty()
             && nesting(&subquery.subquery)? < SHOWN_NESTING_MAX
             && !tested.is_some_and(|tested| tested.contains_outer() || tested.column_refs().is_empty())
             && !tested.is_some_and(Expr::is_volatile)
@@ -295,13 +300,7 @@ fn placeholder(argument: Expr, outer: &DFSchema, arguments: &mut Vec<Expr>) -> R
 fn is_simple_test(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
     match plan {
         LogicalPlan::Projection(projection) if !plan.contains_outer_reference() => {
-            // DataFusion adds the correlated columns to this projection, where a name may not come twice.
-            let input = projection.input.schema();
-            let hides = |(table, field): (Option<_>, &Arc<Field>)| {
-                table.is_none() && input.has_column_with_unqualified_name(field.name())
-            };
-            Ok(!projection.schema.iter().any(hides)
-                && is_simple_filter(&projection.input, |condition| refers_only_to(condition, outer))?)
+            is_simple_filter(&projection.input, |condition| refers_only_to(condition, outer))
         }
         _ => Ok(!is_correlated(plan)?),
     }
@@ -387,10 +386,7 @@ fn is_simple_filter(plan: &LogicalPlan, is_simple: impl Fn(&Expr) -> bool) -> Re
     let LogicalPlan::Filter(filter) = plan else { return Ok(!is_correlated(plan)?) };
     let mut correlated =
         split_conjunction(&filter.predicate).into_iter().filter(|part| part.contains_outer());
-    // DataFusion gives all the columns of such conditions one table name, and then cannot tell like names apart.
-    let is_clear = |column: &&Column| filter.input.schema().field_with_unqualified_name(&column.name).is_ok();
-    Ok(correlated.all(|part| is_simple(part) && part.column_refs().iter().all(is_clear))
-        && !is_correlated(&filter.input)?)
+    Ok(correlated.all(is_simple) && !is_correlated(&filter.input)?)
 }
 
 fn refers_only_to(condition: &Expr, outer: &DFSchema) -> bool {

@@ -14,10 +14,7 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 use crate::search::any_operator;
 
-/// The optimiser's rules that act on dependencies. Other rules rebuild them, so [`DropDependencies`] goes before each.
-pub const RULES_USING_DEPENDENCIES: [&str; 4] =
-    ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
-
+/// Other rules rebuild dependencies, so this goes before each rule that acts on them.
 #[derive(Debug)]
 pub struct DropDependencies;
 

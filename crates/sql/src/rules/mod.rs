@@ -2,16 +2,17 @@
 //!
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
 //! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `keys`), then
-//! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
-//! where they would not.
+//! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning: `optimiser` lists its rules and stops them
+//! where they would not, and `audit` checks what they make.
 
-pub mod applicable;
+mod audit;
 pub mod bounding;
 pub mod casts;
 pub mod checks;
 mod comparisons;
 pub(crate) mod constant_rows;
 pub mod dependencies;
+mod filters;
 pub(crate) mod foreign;
 mod keys;
 mod large_constants;
@@ -19,6 +20,7 @@ mod numerics;
 pub mod optimiser;
 pub mod session_zone;
 mod short_circuit;
+mod simplify;
 mod volatile;
 pub mod zoned_frames;
 

@@ -1,120 +1,185 @@
-//! DataFusion's optimiser, with its rules kept from the plans on which they would change an answer.
+//! The optimiser's rules, in their order. Only those that are listed here run.
 //!
-//! Such a rule is wrapped in a [`Guard`], which gets each node first, and may skip the rule or correct its result.
+//! A rule that is sound only on some plans has a [`Guard`], which gets each node first, and may skip the rule or correct
+//! its result. All may rely on [unique names](crate::rewrite::names), and what each makes is [audited](super::audit).
 //!
 //! Upstream bug: each guard below says what its rule gets wrong.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::common::cse::NormalizeEq;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
-use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::utils::{can_hash, split_conjunction};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, binary_expr, cast,
+    BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, Operator, Projection, SkipType, cast,
 };
-use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::{self as upstream, ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
+use super::audit::{self, Audit, Joins};
 use super::constant_rows::InlineConstantRows;
-use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
-use super::{comparisons, numerics, short_circuit, volatile};
-use crate::functions::datetime::intervals::INTERVAL;
-use crate::functions::datetime::long_times::{BLOCKS_AS_DAYS, is_long};
+use super::dependencies::DropDependencies;
+use super::simplify::Simplify;
+use super::{filters, volatile};
 use crate::functions::datetime::time::CompareAsDates;
 use crate::once::is_volatile;
-use crate::search::{any_expression, any_operator, rewrite_node};
+use crate::search::{any_expression, any_operator};
 
-type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+type Shared = Arc<dyn OptimizerRule + Send + Sync>;
 type Rewrite<'a> = &'a dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>;
 /// Gets one node, and the rule to call on it if it sees fit.
 type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
 
-pub fn rules() -> Vec<Rule> {
-    let mut rules: Vec<Rule> = Vec::new();
-    for rule in Optimizer::new().rules {
-        if RULES_USING_DEPENDENCIES.contains(&rule.name()) {
-            rules.push(Arc::new(DropDependencies));
-        }
-        let guard: Guard = match rule.name() {
-            "simplify_expressions" => |plan, rewrite| {
-                let plan = short_circuit::keep_choices(with_plain_days(plan)?)?;
-                keep_lists_apart(plan, rewrite)?
-                    .map_data(comparisons::in_lists)?
-                    .map_data(numerics::as_stored)
-            },
-            "extract_equijoin_predicate" => keep_null_safe_keys_out,
-            "eliminate_cross_join" => {
-                rules.push(Arc::new(InlineConstantRows));
-                keep_wide_keys
-            }
-            "single_distinct_aggregation_to_group_by" => keep_types,
-            "common_sub_expression_eliminate" => {
-                |plan, rewrite| match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {
-                    true => Ok(Transformed::no(plan)),
-                    false => keep_zones_apart(plan, rewrite),
-                }
-            }
-            "eliminate_group_by_constant" => keep_keys_of_floats,
+/// Which rules run.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum RuleSet {
+    #[default]
+    All,
+    /// Those without which a plan could not run. Tests compare the answers of both sets.
+    Required,
+}
+
+static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
+    use Subject::*;
+    let all = [
+        rule(upstream::rewrite_set_comparison::RewriteSetComparison::new()).of(Subquery),
+        rule(upstream::optimize_unions::OptimizeUnions::new()).of(Union),
+        rule(Simplify).required().with_joins(Joins::Rewritten),
+        rule(DropDependencies).required(),
+        rule(upstream::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()).required(),
+        rule(DropDependencies).of(Join),
+        rule(upstream::eliminate_join::EliminateJoin::new()).of(Join).with_joins(Joins::Fewer).guarded(
             // Under a DISTINCT it makes a semi join, and a draw for each pair becomes one for each row.
-            "eliminate_join" => |plan, rewrite| match is_volatile(&plan)? {
+            |plan, rewrite| match is_volatile(&plan)? {
                 true => Ok(Transformed::no(plan)),
                 false => keep_marks_named(plan, rewrite),
             },
-            "push_down_filter" => {
-                rules.push(Arc::new(CompareAsDates));
-                |plan, rewrite| {
-                    if comparisons::would_cross_zeros(&plan) {
-                        return Ok(Transformed::no(plan));
-                    }
-                    let plan = short_circuit::across_filters(plan)?;
-                    volatile::stay_in_place(comparisons::in_filters(plan)?, &|plan| {
-                        stay_above_totals(plan, rewrite)
-                    })
-                }
+        ),
+        // These two see only the subqueries that `rewrite::subquery` has found simple.
+        rule(upstream::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()).of(Subquery),
+        rule(upstream::scalar_subquery_to_join::ScalarSubqueryToJoin::new()).of(Subquery),
+        rule(upstream::decorrelate_lateral_join::DecorrelateLateralJoin::new())
+            .of(Subquery)
+            .with_joins(Joins::Rewritten),
+        rule(upstream::extract_equijoin_predicate::ExtractEquijoinPredicate::new())
+            .of(Join)
+            .guarded(keep_null_safe_keys_out),
+        rule(DropDependencies),
+        rule(upstream::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
+        rule(upstream::eliminate_filter::EliminateFilter::new()).with_joins(Joins::Fewer),
+        rule(InlineConstantRows).of(Join).with_joins(Joins::Fewer),
+        rule(upstream::eliminate_cross_join::EliminateCrossJoin::new())
+            .of(Join)
+            .guarded(where_keys_fit_any_order),
+        rule(upstream::eliminate_limit::EliminateLimit::new()).with_joins(Joins::Fewer),
+        rule(upstream::propagate_empty_relation::PropagateEmptyRelation::new()).with_joins(Joins::Fewer),
+        rule(upstream::eliminate_outer_join::EliminateOuterJoin::new()).of(Join),
+        rule(upstream::push_down_limit::PushDownLimit::new()).guarded(where_counts_fit),
+        rule(CompareAsDates).with_joins(Joins::Rewritten),
+        rule(upstream::push_down_filter::PushDownFilter::new()).guarded(filters::push_down),
+        rule(upstream::single_distinct_to_groupby::SingleDistinctToGroupBy::new()).guarded(keep_types),
+        rule(upstream::eliminate_group_by_constant::EliminateGroupByConstant::new())
+            .guarded(keep_keys_of_floats),
+        rule(upstream::common_subexpr_eliminate::CommonSubexprEliminate::new()).guarded(|plan, rewrite| {
+            match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {
+                true => Ok(Transformed::no(plan)),
+                false => keep_zones_apart(plan, rewrite),
             }
-            _ => {
-                rules.push(rule);
-                continue;
-            }
+        }),
+        rule(DropDependencies),
+        rule(upstream::optimize_projections::OptimizeProjections::new()).with_joins(Joins::Fewer),
+    ];
+    all.into_iter().map(Arc::new).collect()
+});
+
+pub fn rules() -> Vec<Shared> {
+    RULES.iter().map(|rule| rule.clone() as Shared).collect()
+}
+
+/// Leaves out the rules that can find nothing to do. Most copy each node of the plan to learn that.
+pub fn run(plan: LogicalPlan, set: RuleSet, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let mut present = [false; 3];
+    any_operator(&plan, |operator| {
+        let subjects: &[Subject] = match operator {
+            LogicalPlan::Subquery(_) => &[Subject::Subquery, Subject::Join],
+            LogicalPlan::Join(_) => &[Subject::Join],
+            LogicalPlan::Union(_) => &[Subject::Union],
+            _ => &[],
         };
-        rules.push(Arc::new(Guarded { rule, guard }));
-    }
-    rules
+        subjects.iter().for_each(|subject| present[*subject as usize] = true);
+        Ok(false)
+    })?;
+    let chosen = Vec::from_iter(RULES.iter().filter(|rule| {
+        (rule.is_required || set == RuleSet::All) && rule.subject.is_none_or(|it| present[it as usize])
+    }));
+    let optimiser = Optimizer::with_rules(chosen.iter().map(|rule| Arc::clone(rule) as Shared).collect());
+    let (mut audit, mut in_turn, mut verdict) = (Audit::of(&plan)?, chosen.iter().cycle(), Ok(()));
+    let optimised = optimiser.optimize(plan, config, |plan, _| {
+        if let (Some(rule), Ok(()), true) = (in_turn.next(), &verdict, present[Subject::Join as usize]) {
+            verdict = audit.after(rule.name(), rule.joins, plan);
+        }
+    });
+    verdict.and(optimised)
 }
 
 #[derive(Debug)]
-struct Guarded {
-    rule: Rule,
+struct Rule {
+    inner: Shared,
     guard: Guard,
+    /// It finds nothing to do in a plan without one.
+    subject: Option<Subject>,
+    is_required: bool,
+    joins: Joins,
 }
 
-impl OptimizerRule for Guarded {
+#[derive(Debug, Clone, Copy)]
+enum Subject {
+    Subquery,
+    Join,
+    Union,
+}
+
+fn rule(inner: impl OptimizerRule + Send + Sync + 'static) -> Rule {
+    let guard: Guard = |plan, rewrite| rewrite(plan);
+    Rule { inner: Arc::new(inner), guard, subject: None, is_required: false, joins: Joins::Kept }
+}
+
+impl Rule {
+    fn of(self, subject: Subject) -> Rule {
+        Rule { subject: Some(subject), ..self }
+    }
+
+    fn guarded(self, guard: Guard) -> Rule {
+        Rule { guard, ..self }
+    }
+
+    fn required(self) -> Rule {
+        Rule { is_required: true, ..self }
+    }
+
+    fn with_joins(self, joins: Joins) -> Rule {
+        Rule { joins, ..self }
+    }
+}
+
+impl OptimizerRule for Rule {
     fn name(&self) -> &str {
-        self.rule.name()
+        self.inner.name()
     }
 
     fn apply_order(&self) -> Option<ApplyOrder> {
-        self.rule.apply_order()
+        self.inner.apply_order()
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        (self.guard)(plan, &|plan| self.rule.rewrite(plan, config))
+        let before = plan.schema().clone();
+        let rewritten = (self.guard)(plan, &|plan| self.inner.rewrite(plan, config))?;
+        audit::outputs(self.name(), &before, rewritten.data.schema())?;
+        Ok(rewritten)
     }
-}
-
-/// A condition that names no column would move below an aggregate that gives a row even for no input, or below a barrier.
-fn stay_above_totals(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
-    fn filters_totals(plan: &LogicalPlan) -> bool {
-        let LogicalPlan::Filter(filter) = plan else { return false };
-        match filter.input.as_ref() {
-            LogicalPlan::Aggregate(totals) => matches!(totals.group_expr[..], [] | [Expr::GroupingSet(_)]),
-            other => crate::fence::is_barrier(other) || filters_totals(other),
-        }
-    }
-    if filters_totals(&plan) { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
 /// Whether NULLs match is one flag for all the keys of a join, and later rules add keys and merge joins
@@ -132,14 +197,22 @@ fn keep_null_safe_keys_out(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transf
     }
 }
 
-/// The rule takes a run of joins apart, and drops any key that fits none of the joins that it builds, as
-/// `a.k = b.x + c.y` may not. It is given the whole plan.
-fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
-    let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
-    let is_wide_join =
-        |node: &LogicalPlan| matches!(node, LogicalPlan::Join(join) if join.on.iter().any(is_wide));
-    let has_bad_key = |node: &LogicalPlan| Ok(is_wide_join(node) || volatile::has_volatile_equality(node));
-    if any_operator(&plan, has_bad_key)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+/// The rule takes a run of inner joins apart, and drops any key that fits none of the joins that it builds. Only a key of
+/// one column against one column is sure to fit: `a.k = b.x + c.y` may not, and `a.k = 1` never does. It is given the
+/// whole plan.
+fn where_keys_fit_any_order(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let fits = |key: &Expr, side: &LogicalPlan| {
+        key.column_refs().len() == 1 && key.get_type(side.schema()).is_ok_and(|kind| can_hash(&kind))
+    };
+    let is_sound = |node: &LogicalPlan| match node {
+        LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+            join.null_equality == NullEquality::NullEqualsNothing
+                && join.on.iter().all(|(left, right)| fits(left, &join.left) && fits(right, &join.right))
+        }
+        _ => true,
+    };
+    let is_unfit = |node: &LogicalPlan| Ok(!is_sound(node) || volatile::has_volatile_equality(node));
+    if any_operator(&plan, is_unfit)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
 /// The boolean column of a mark join takes its table name from the columns of the join's right side. The rule may
@@ -208,102 +281,16 @@ fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<Logical
     })
 }
 
-/// The simplifier adds a constant interval to a constant time with Arrow, which may be a microsecond off for a long one.
-fn with_plain_days(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let may_be_long = |operand: &Expr| match operand {
-        Expr::Literal(value, _) => is_long(value),
-        Expr::ScalarFunction(call) => call.name() != BLOCKS_AS_DAYS.name,
-        _ => true,
-    };
-    let varies = |part: &Expr| {
-        Ok(part.is_volatile_node()
-            || matches!(
-                part,
-                Expr::Column(_)
-                    | Expr::OuterReferenceColumn(..)
-                    | Expr::ScalarSubquery(_)
-                    | Expr::Exists(_)
-                    | Expr::InSubquery(_)
-                    | Expr::AggregateFunction(_)
-                    | Expr::WindowFunction(_)
-            ))
-    };
-    let is_folded = |part: &Expr| {
-        matches!(part, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
-            if (may_be_long(left) || may_be_long(right)) && !part.exists(varies).unwrap_or(true))
-    };
-    if !any_expression(&plan, is_folded)? {
-        return Ok(plan);
-    }
-    let plain = rewrite_node(plan, |mut expr, schema| {
-        let mut changed = false;
-        if is_folded(&expr)
-            && let Expr::BinaryExpr(BinaryExpr { left, right, .. }) = &mut expr
+/// The rule adds counts up, and writes the sum as a `bigint`.
+fn where_counts_fit(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let (mut next, mut sum) = (&plan, 0usize);
+    while let LogicalPlan::Limit(limit) = next {
+        if let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
+            (limit.get_skip_type()?, limit.get_fetch_type()?)
         {
-            let kinds = [left.get_type(schema)?, right.get_type(schema)?];
-            for (operand, kind) in [left, right].into_iter().zip(&kinds) {
-                if *kind == INTERVAL && kinds[0] != kinds[1] && may_be_long(operand) {
-                    (**operand, changed) = (BLOCKS_AS_DAYS.call(vec![std::mem::take(operand)]), true);
-                }
-            }
+            sum = sum.saturating_add(skip).saturating_add(fetch.unwrap_or(0));
         }
-        Ok(Transformed::new_transformed(expr, changed))
-    });
-    plain.data()
-}
-
-/// The simplifier intersects and subtracts two IN lists on one value as if they were sets: `x IN (1, 2)
-/// AND x IN (3, 4)` becomes false even where `x` is NULL. It does not see a list through an alias.
-fn keep_lists_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
-    const SCREEN: &str = "\0list";
-    if !any_expression(&plan, may_join_lists)? {
-        return rewrite(plan);
+        next = &limit.input;
     }
-    let screened = rewrite_node(plan, |expr, _| match (may_join_lists(&expr), expr) {
-        (true, Expr::BinaryExpr(BinaryExpr { left, op, right })) => {
-            Ok(Transformed::yes(binary_expr(*left, op, right.alias(SCREEN))))
-        }
-        (_, other) => Ok(Transformed::no(other)),
-    })?;
-    let unscreen = |expr| match expr {
-        Expr::Alias(alias) if alias.name == SCREEN => Ok(Transformed::yes(*alias.expr)),
-        other => Ok(Transformed::no(other)),
-    };
-    rewrite(screened.data)?.map_data(|plan| plan.map_expressions(|expr| expr.transform_up(unscreen)).data())
-}
-
-fn may_join_lists(expr: &Expr) -> bool {
-    matches!(expr, Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
-        if may_become_list(right) && !left.column_refs().is_disjoint(&right.column_refs()))
-}
-
-/// It may first take away what is round a list, as in `NOT (...)` and `(...) <> false`.
-fn may_become_list(expr: &Expr) -> bool {
-    let is_chain = |part: &Expr| match part {
-        Expr::InList(_) => true,
-        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => {
-            part.column_refs().len() == 1
-        }
-        _ => false,
-    };
-    match expr {
-        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => is_chain(expr),
-        _ => expr.exists(|part| Ok(is_chain(part))).unwrap_or(true),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Guards go by name, and a rule that DataFusion renamed would run without one.
-    #[test]
-    fn every_guard_finds_its_rule() {
-        let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
-        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 8);
-        assert_eq!(
-            rules.iter().filter(|rule| *rule == "DropDependencies").count(),
-            RULES_USING_DEPENDENCIES.len()
-        );
-    }
+    if i64::try_from(sum).is_ok() { rewrite(plan) } else { Ok(Transformed::no(plan)) }
 }
