@@ -111,7 +111,6 @@ impl Audit {
 
 #[cfg(test)]
 mod tests {
-    use datafusion::common::JoinType;
     use datafusion::logical_expr::{LogicalPlanBuilder, col, lit};
 
     use super::*;
