@@ -6,7 +6,6 @@ import pytest
 from psycopg import errors
 
 from cluster import ask
-from known_bugs import expect, known_bug
 
 ROWS = 50_000
 
@@ -92,7 +91,6 @@ def test_rollback_to_goes_on_after_a_timeout_while_own_rows_are_linked(cluster, 
     assert db.execute("SELECT k FROM t WHERE k < 4 ORDER BY k").fetchall() == [(-1,), (0,), (3,)]
 
 
-@known_bug("a timeout while rows are being staged ends a large transaction", race=True)
 def test_rollback_to_goes_on_after_a_timeout_while_rows_are_staged(cluster, db):
     begin_large(db)
     db.execute("SAVEPOINT s; SET LOCAL statement_timeout = 1000")
@@ -105,9 +103,8 @@ def test_rollback_to_goes_on_after_a_timeout_while_rows_are_staged(cluster, db):
     finally:
         for worker in cluster.workers:
             worker.resume()
-    refusal = ask(db, "ROLLBACK TO s")
-    db.execute("ROLLBACK")
-    expect(refusal is None, refusal)
+    assert ask(db, "ROLLBACK TO s; COMMIT") is None
+    assert count(db) == ROWS
 
 
 def test_a_cursor_with_hold_keeps_the_rows_of_its_own_commit(db):

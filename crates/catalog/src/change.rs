@@ -162,6 +162,12 @@ pub enum Edit {
         cause: crate::Cause,
         unix_us: i64,
     },
+    /// Says that a restore has filled this table with the rows that `source` had at a version, or else with another
+    /// cluster's.
+    Rewind {
+        table: TableId,
+        source: Option<(TableId, Version)>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -68,6 +68,7 @@ impl Snapshot {
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
                 }
                 Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) | Edit::Save { .. } => {}
+                Edit::Rewind { .. } => {}
                 Edit::Undrop(ref table) => {
                     // Or newer rows would be read by an older definition.
                     if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
@@ -153,6 +154,7 @@ impl Snapshot {
                 self.check_definition(old)?;
                 self.copy_acl(old.id, new);
                 self.dismiss_waiters(old.id);
+                self.pass_rewinds_on(old.id, new);
                 let earlier = [old.id].into_iter().chain(self.retained[&old.id].replaces.clone());
                 self.retained.get_mut(&new).map(Arc::make_mut).ok_or_else(draft_is_gone)?.replaces =
                     earlier.take(REPLACED_IDS_MAX).collect();
@@ -170,6 +172,10 @@ impl Snapshot {
             Edit::Undrop(ref table) => self.undrop(table),
             Edit::Labels(ref labels) => {
                 self.restore_labels(labels);
+                Ok(())
+            }
+            Edit::Rewind { table, source } => {
+                self.rewind(table, source);
                 Ok(())
             }
             Edit::Unchanged { .. } | Edit::Save { .. } => Ok(()),

@@ -71,6 +71,7 @@ fn needed_by_edit(edit: &Edit) -> u32 {
     match edit {
         Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
+        Edit::Rewind { .. } => crate::Label::REWINDS_SINCE_FEATURE_VERSION,
         Edit::Save { .. } => crate::SNAPSHOTS_SINCE_FEATURE_VERSION,
         Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
         Edit::Labels(labels) if labels.iter().any(|label| label.3.is_some()) => {

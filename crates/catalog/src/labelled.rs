@@ -1,9 +1,9 @@
 //! Which commits had which [labels](crate::labels): strong ones, or the weak ones that old logs and backups have.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use berth_types::{Code, Result, Version};
+use berth_types::{Code, Result, TableId, Version};
 
 use crate::labels::digest_of_tables;
 use crate::{LABELS_MAX, Label, Snapshot};
@@ -13,13 +13,59 @@ pub(crate) const TABLES_SINCE_FEATURE_VERSION: u32 = 6;
 impl Snapshot {
     /// The version of the commit that had this label, unless too many labelled ones have followed it.
     pub fn committed_as(&self, label: Label) -> Option<Version> {
-        self.labels.find(label).map(|(version, _)| version).or_else(|| self.weak_labels.find(label))
+        let last =
+            self.labels.find(label).map(|(version, _)| version).or_else(|| self.weak_labels.find(label));
+        last.filter(|_| last > label.4)
+    }
+
+    /// The label of a load into `table`, as a [reload](Label::is_reload) if restores have undone all its commits there.
+    pub fn label_after_restores(&self, mut label: Label, table: TableId) -> Result<Label> {
+        label.4 = None;
+        if !self.labels.rewinds.has(table) {
+            return Ok(label);
+        }
+        let commits = self.labels.commits(label);
+        let undone = Vec::from_iter(commits.iter().map(|it| self.labels.rewinds.have_undone(table, *it)));
+        if undone.contains(&Some(false)) {
+            return Ok(label);
+        }
+        if undone.contains(&None) {
+            return Err(Code::DuplicateObject.error(
+                "this load was committed before its table was restored, and the restored rows may or may not include \
+                 it: if they do not, load under a new label or RESUME table",
+            ));
+        }
+        label.4 = commits.last().copied();
+        Ok(label)
+    }
+
+    pub fn is_restore(&self, commit: Version) -> bool {
+        self.labels.rewinds.is_restore(commit)
+    }
+
+    /// Whether a restore has given the table back rows that an earlier one had taken away.
+    pub fn has_undone_a_restore(&self, table: TableId) -> bool {
+        self.labels.rewinds.have_gone_forward(table)
+    }
+
+    pub(crate) fn rewind(&mut self, table: TableId, source: Option<(TableId, Version)>) {
+        let rewinds = &mut Arc::make_mut(&mut self.labels).rewinds;
+        rewinds.add(table, source, self.version);
+        rewinds.trim(self.retained.len(), |table| self.retained.contains_key(table));
+    }
+
+    pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
+        if self.labels.rewinds.has(old) {
+            let rewinds = &mut Arc::make_mut(&mut self.labels).rewinds;
+            rewinds.pass_on(old, new);
+            rewinds.trim(self.retained.len(), |table| self.retained.contains_key(table));
+        }
     }
 
     /// The label of a commit that loads the tables of these names, as far as every coordinator can read it.
-    pub fn label_for(&self, Label(high, low, strong, _): Label, tables: &[String]) -> Label {
+    pub fn label_for(&self, Label(high, low, strong, _, undone): Label, tables: &[String]) -> Label {
         let is_recorded = strong.is_some() && self.feature_version >= TABLES_SINCE_FEATURE_VERSION;
-        Label(high, low, strong, is_recorded.then(|| digest_of_tables(tables)))
+        Label(high, low, strong, is_recorded.then(|| digest_of_tables(tables)), undone)
     }
 
     /// Fails if the commit that had this label is known to have loaded other tables, so that this is no repeat of it.
@@ -31,9 +77,16 @@ impl Snapshot {
         }
     }
 
-    /// For a backup. Oldest first.
+    /// For a backup, oldest first. It lacks those of the loads of one table that a restore has undone.
     pub fn labels(&self) -> Vec<Label> {
-        self.weak_labels.all().chain(self.labels.all()).collect()
+        let restored = self.tables.values().map(|it| &it.table).filter(|it| self.labels.rewinds.has(it.id));
+        let restored: HashMap<u64, TableId> =
+            restored.map(|it| (digest_of_tables(std::slice::from_ref(&it.name)), it.id)).collect();
+        let is_undone = |label: Label| {
+            let table = label.3.and_then(|tables| restored.get(&tables));
+            table.is_some_and(|table| self.label_after_restores(label, *table).is_ok_and(Label::is_reload))
+        };
+        self.weak_labels.all().chain(self.labels.all().filter(|label| !is_undone(*label))).collect()
     }
 
     pub(crate) fn add_label(&mut self, label: Label) {
@@ -42,7 +95,7 @@ impl Snapshot {
 
     /// There is room for them beside the cluster's own.
     pub(crate) fn restore_labels(&mut self, labels: &[Label]) {
-        let known = HashSet::<Label>::from_iter(self.labels());
+        let known = HashSet::<Label>::from_iter(self.weak_labels.all().chain(self.labels.all()));
         let new = labels.iter().filter(|label| !known.contains(label));
         new.for_each(|&label| self.push_label(label, 2 * LABELS_MAX));
     }
@@ -66,7 +119,7 @@ mod tests {
     }
 
     fn weak(Label(high, low, ..): Label) -> Label {
-        Label(high, low, None, None)
+        Label(high, low, None, None, None)
     }
 
     fn add(snapshot: &mut Snapshot, role: &str, count: usize) {
@@ -114,7 +167,7 @@ mod tests {
     #[test]
     fn a_label_with_the_weak_digest_of_another_does_not_pass_for_it() {
         let (mut snapshot, Label(high, low, ..)) = (Snapshot::default(), label("etl", 0));
-        snapshot.add_label(Label(high, low, label("ann", 7).2, None));
+        snapshot.add_label(Label(high, low, label("ann", 7).2, None, None));
         assert!(!has(&snapshot, "etl", 0));
     }
 
@@ -123,7 +176,7 @@ mod tests {
         let mut snapshot = Snapshot::default();
         let stored = rmp_serde::to_vec_named(&weak(label("etl", 0))).unwrap();
         let (high, low): Digest = rmp_serde::from_slice(&stored).unwrap();
-        assert_eq!(rmp_serde::from_slice::<Label>(&stored).unwrap(), Label(high, low, None, None));
+        assert_eq!(rmp_serde::from_slice::<Label>(&stored).unwrap(), Label(high, low, None, None, None));
         snapshot.add_label(weak(label("etl", 0)));
         add(&mut snapshot, "ann", 1);
         let mut restored = Snapshot::default();

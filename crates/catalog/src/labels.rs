@@ -6,6 +6,8 @@
 //! Up to feature version 2 all roles' labels lay in one queue, by a *weak* digest that can be forged. That queue is
 //! still searched, but only a restore adds to it.
 
+mod rewinds;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -18,14 +20,16 @@ pub const LABELS_MAX: usize = 10_000;
 /// Each is in every checkpoint.
 pub(crate) const OF_ALL_ROLES_MAX: usize = 10 * LABELS_MAX;
 
-/// A client's name for a commit: its weak digest, and then its role and its strong one. Last, since feature version 6,
-/// a digest of the tables that were loaded under it.
+/// A client's name for a commit: its weak digest, and then its role and its strong one. Then, since feature version 6,
+/// a digest of the tables that were loaded under it. After that, since 7, the last commit with this name, if a restore has
+/// undone it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label(
     pub(crate) u64,
     pub(crate) u64,
     #[serde(default, skip_serializing_if = "Option::is_none")] pub(crate) Option<(RoleDigest, Digest)>,
     #[serde(default, skip_serializing_if = "Option::is_none")] pub(crate) Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub(crate) Option<Version>,
 );
 
 pub(crate) type Digest = (u64, u64);
@@ -43,6 +47,8 @@ pub(crate) struct Labels {
     count: usize,
     /// Those that are forgotten too.
     ever: usize,
+    #[serde(default, skip_serializing_if = "rewinds::Rewinds::is_empty")]
+    pub rewinds: rewinds::Rewinds,
 }
 
 /// With its commit, how many labels there had been before it, and its tables.
@@ -50,11 +56,24 @@ pub(crate) struct Labels {
 struct Entry(Digest, Version, usize, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>);
 
 impl Label {
+    pub const REWINDS_SINCE_FEATURE_VERSION: u32 = 7;
+
     /// Without a role, it is that of a user of the file.
     pub fn new(role: Option<&str>, name: &str) -> Label {
         let spelt = role.map_or(name.to_owned(), |role| format!("{role}\0{name}"));
         let weak = |seed| spelt.bytes().fold(mix(seed), |digest, byte| mix(digest ^ u64::from(byte)));
-        Label(weak(1 << 8), weak(2 << 8), Some((role.map_or(0, |role| strong(role).0), strong(name))), None)
+        Label(
+            weak(1 << 8),
+            weak(2 << 8),
+            Some((role.map_or(0, |role| strong(role).0), strong(name))),
+            None,
+            None,
+        )
+    }
+
+    /// Whether it loads again what a restore has undone.
+    pub fn is_reload(self) -> bool {
+        self.4.is_some()
     }
 
     /// Whether the two stand for one name, though either may have only one of its digests.
@@ -80,7 +99,7 @@ impl WeakLabels {
     }
 
     pub fn all(&self) -> impl Iterator<Item = Label> {
-        self.0.iter().map(|&((high, low), _)| Label(high, low, None, None))
+        self.0.iter().map(|&((high, low), _)| Label(high, low, None, None, None))
     }
 
     pub fn push(&mut self, Label(high, low, ..): Label, version: Version, most: usize) {
@@ -99,12 +118,19 @@ impl Labels {
         self.by_role.get(&role)?.iter().rfind(|entry| entry.0 == digest).map(|entry| (entry.1, entry.3))
     }
 
+    /// All that had it, oldest first.
+    pub fn commits(&self, label: Label) -> Vec<Version> {
+        let Some((role, digest)) = label.2 else { return Vec::new() };
+        let entries = self.by_role.get(&role).into_iter().flat_map(|own| own.iter());
+        entries.filter(|entry| entry.0 == digest).map(|entry| entry.1).collect()
+    }
+
     /// Oldest first, and without their weak digests.
     pub fn all(&self) -> impl Iterator<Item = Label> {
         let by_role = self.by_role.iter();
         let mut all = Vec::from_iter(by_role.flat_map(|(&role, own)| own.iter().map(move |it| (role, it))));
         all.sort_unstable_by_key(|(_, entry)| entry.2);
-        all.into_iter().map(|(role, entry)| Label(0, 0, Some((role, entry.0)), entry.3))
+        all.into_iter().map(|(role, entry)| Label(0, 0, Some((role, entry.0)), entry.3, None))
     }
 
     pub fn push(

@@ -294,7 +294,7 @@ impl<'a> Survey<'a> {
             }
             Edit::Schema { name, .. } => _ = self.schemas.insert(name.clone()),
             Edit::Access(edit) => self.add_access(edit),
-            Edit::Save { .. } => {}
+            Edit::Save { .. } | Edit::Rewind { .. } => {}
             // The first two are followed by a drop.
             Edit::Recycle { .. } | Edit::Replace { .. } | Edit::Expire { .. } | Edit::Labels(_) => {}
         }

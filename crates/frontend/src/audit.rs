@@ -75,7 +75,9 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             Edit::Labels(labels) => format!("restore {} labels", labels.len()),
             Edit::Access(edit) => describe_access(edit, table)?,
             Edit::Save { .. } => "create an automatic snapshot".to_owned(),
-            Edit::Recycle { .. } | Edit::Expire { .. } | Edit::Unchanged { .. } => return None,
+            Edit::Recycle { .. } | Edit::Expire { .. } | Edit::Unchanged { .. } | Edit::Rewind { .. } => {
+                return None;
+            }
         })
     };
     edits.iter().filter_map(describe).collect()

@@ -278,7 +278,7 @@ impl Replica {
         let mut private = FxHashMap::<Head, (Head, usize)>::default();
         for link in self.entries.iter().map(|entry| &entry.link) {
             let (base, below) = private.get(&link.parent).copied().unwrap_or((link.parent, 0));
-            if base.then_privately(link.commit, below + link.segments.len()) == link.head {
+            if link.head.is_branch_of(base.then_privately(link.commit, below + link.segments.len())) {
                 private.insert(link.head, (base, below + link.segments.len()));
             }
         }

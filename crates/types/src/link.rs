@@ -47,6 +47,10 @@ pub enum Depth {
 }
 
 impl Head {
+    /// How many [branches](Head::on_branch) a transaction may have.
+    pub const BRANCHES_MAX: u32 = 1 << 20;
+    pub const BRANCHES_SINCE_FEATURE_VERSION: u32 = 7;
+
     /// The head after `commit` is added to this one.
     pub fn then(self, commit: CommitId) -> Head {
         Head(mix(mix(mix(self.0) ^ commit.writer.0) ^ commit.sequence).max(1))
@@ -55,5 +59,15 @@ impl Head {
     /// The private head at which a transaction reads so many of its own segments on top of this one.
     pub fn then_privately(self, commit: CommitId, segments: usize) -> Head {
         self.then(commit).then(CommitId { sequence: segments as u64, ..commit })
+    }
+
+    /// After a transaction has undone segments that it had read, the same count stands for others. So its private heads
+    /// move to the next *branch*.
+    pub fn on_branch(self, branch: u32) -> Head {
+        Head(self.0 ^ u64::from(branch))
+    }
+
+    pub fn is_branch_of(self, first: Head) -> bool {
+        self.0 ^ first.0 < u64::from(Head::BRANCHES_MAX)
     }
 }

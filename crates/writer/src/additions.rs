@@ -23,7 +23,7 @@ pub(crate) struct Additions {
     ordinals: FxHashMap<ReplicaKey, u64>,
     /// Drafts that a rollback has undone. None of their rows is entered.
     undone: BTreeSet<TableId>,
-    /// Entered for a private link that did not reach its quorum, or not yet. They travel with the next links.
+    /// Entered for a flush or a private link that did not reach its quorum, or not yet. They travel with the next links.
     pub unsent: Vec<StagedSegment>,
 }
 
@@ -131,7 +131,7 @@ impl Additions {
         }
     }
 
-    /// Leaves out the segments of this statement and later ones, which no private head has. Their ordinals stay taken.
+    /// Leaves out the segments of this statement and later ones. Their ordinals stay taken.
     pub fn retract(&mut self, statement: u32) {
         self.tables.retain(|_, table| {
             table.buckets.retain(|_, bucket| {
@@ -139,6 +139,10 @@ impl Additions {
                 !bucket.segments.is_empty()
             });
             !table.buckets.is_empty()
+        });
+        self.unsent.retain(|StagedSegment { key, ordinal, .. }| {
+            let bucket = self.tables.get(&key.table).and_then(|table| table.buckets.get(&key.bucket));
+            bucket.is_some_and(|bucket| bucket.segments.iter().rev().any(|it| it.ordinal == *ordinal))
         });
     }
 

@@ -34,6 +34,7 @@ mod relayout;
 mod rewrite;
 mod rows;
 mod runner;
+mod savepoints;
 mod segments;
 mod sizing;
 mod staging;
@@ -63,7 +64,7 @@ pub use rewrite::Rewrite;
 pub use runner::Committed;
 pub use sizing::{better_buckets, better_key};
 pub use staging::{Peers, Staging};
-pub use transaction::{CopyCheck, Savepoint, StatementStart, Transaction};
+pub use transaction::{CopyCheck, Savepoint, Transaction};
 pub use view::View;
 
 #[derive(Debug, Clone)]

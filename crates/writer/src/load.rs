@@ -3,6 +3,9 @@
 //!
 //! A buffer's fair share shrinks as other loads begin. One that is left over its share is flushed even if its client
 //! sends nothing more, so idle loads together keep a third of the memory at most.
+//!
+//! Invariant: neither an error nor a dropped future loses a row that the load had taken before, unless it could not be
+//! encoded. So its transaction can go on from any savepoint.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
@@ -11,7 +14,7 @@ use std::time::Duration;
 use berth_catalog::{Snapshot, VersionGuard};
 use berth_types::{CommitId, Error, Result, TableId};
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
@@ -23,6 +26,7 @@ use crate::pacing::await_seals;
 use crate::receipt::Receipt;
 use crate::rows::Rows;
 use crate::runner::{self, Committed, Contents, Terms};
+use crate::savepoints::{Rollback, Savepoints};
 use crate::staging::Staging;
 use crate::view::PrivateHeads;
 
@@ -42,7 +46,8 @@ pub(crate) struct BulkLoad {
     fair_share: FairShare,
     buffer: Rows,
     reserved: Vec<Reserved>,
-    flushes: JoinSet<Result<()>>,
+    /// The outer error is one that has lost the flush's rows.
+    flushes: JoinSet<Result<Result<()>>>,
     /// Locked by the flush that is staging.
     staged: Arc<Mutex<Staged>>,
     /// From the first flush on.
@@ -50,17 +55,35 @@ pub(crate) struct BulkLoad {
     flushes_begun: u32,
     private_heads: PrivateHeads,
     series: Arc<AtomicU64>,
+    savepoints: Savepoints,
+    /// Why some of its rows are missing for good.
+    loss: Option<Error>,
 }
 
 #[derive(Default)]
 struct Staged {
     additions: Additions,
     staging: Staging,
+    /// For the unsent segments of flushes that have failed.
+    reserved: Vec<Reserved>,
+}
+
+impl Staged {
+    /// If they are too many to travel with links.
+    async fn stage_unsent(&mut self, context: &Context, commit: CommitId) -> Result<()> {
+        let unsent = &mut self.additions.unsent;
+        if unsent.iter().map(|segment| segment.bytes.len()).sum::<usize>() > SMALL_BYTES_MAX {
+            self.staging.stage_from_coordinator(context, commit, unsent.clone()).await?;
+            unsent.clear();
+        }
+        self.reserved.clear();
+        Ok(())
+    }
 }
 
 impl TendedLoad {
-    pub fn new(context: Arc<Context>) -> TendedLoad {
-        let load = Arc::new(Mutex::new(BulkLoad::new(context)));
+    pub fn new(context: Arc<Context>, savepoints: Savepoints) -> TendedLoad {
+        let load = Arc::new(Mutex::new(BulkLoad::new(context, savepoints)));
         TendedLoad { _tending: AbortOnDropHandle::new(tokio::spawn(tend(Arc::downgrade(&load)))), load }
     }
 
@@ -80,16 +103,15 @@ async fn tend(load: Weak<Mutex<BulkLoad>>) {
         {
             load.open = Some(open);
             if let Err(error) = load.flush().await {
-                // It is an earlier flush's, and the transaction must still hear of it. Its rows are of no more use.
-                (load.buffer, load.reserved) = Default::default();
-                load.flushes.spawn(async { Err(error) });
+                // It is an earlier flush's, and the transaction must still hear of it.
+                load.flushes.spawn(async { Ok(Err(error)) });
             }
         }
     }
 }
 
 impl BulkLoad {
-    fn new(context: Arc<Context>) -> BulkLoad {
+    fn new(context: Arc<Context>, savepoints: Savepoints) -> BulkLoad {
         BulkLoad {
             fair_share: context.memory.fair_share(),
             context,
@@ -101,6 +123,8 @@ impl BulkLoad {
             flushes_begun: 0,
             private_heads: PrivateHeads::default(),
             series: Arc::default(),
+            savepoints,
+            loss: None,
         }
     }
 
@@ -113,7 +137,7 @@ impl BulkLoad {
 
     async fn append_piece(&mut self, rows: Rows) -> Result<()> {
         while let Some(flushed) = self.flushes.try_join_next() {
-            flushed.map_err(Error::internal)??;
+            self.note_flush(flushed)?;
         }
         if self.buffer.bytes() + rows.bytes() > self.fair_share.buffer_bytes() {
             self.flush().await?;
@@ -126,6 +150,8 @@ impl BulkLoad {
         let reserved = match reserved {
             Some(reserved) => reserved,
             None => {
+                // This frees what flushes that have failed still hold.
+                self.flush_all_but_a_little().await?;
                 self.flush().await?;
                 self.fair_share.reserve(rows.bytes()).await?
             }
@@ -168,33 +194,30 @@ impl BulkLoad {
         Ok(())
     }
 
-    /// Leaves out the rows of this statement and later ones, which have not been read.
-    pub async fn retract(&mut self, statement: u32) -> Result<()> {
-        self.await_flushes(0).await?;
-        self.buffer.retract(statement);
-        self.staged.lock().await.additions.retract(statement);
-        // So that the memory of those rows is given back.
-        self.flush().await?;
-        self.reserved.clear();
+    /// It may be repeated, until rows are added.
+    pub async fn roll_back(&mut self, rollback: &Rollback) -> Result<()> {
+        // The segments of a flush that has failed are sent again, if they are still wanted.
+        while let Some(flushed) = self.flushes.join_next().await {
+            _ = self.note_flush(flushed);
+        }
+        self.check_whole()?;
+        let additions = &mut self.staged.lock().await.additions;
+        additions.retract(*rollback.statement);
+        additions.undo(rollback.drafts.clone());
+        self.buffer.retract(*rollback.statement);
+        self.private_heads.move_to(rollback.branch);
+        // They were made in the order of the runs, at most one for each.
+        self.reserved.truncate(self.buffer.run_count());
         Ok(())
     }
 
-    /// Makes segments of all its rows, but for those of the `undone` drafts.
-    pub async fn enter_all(&mut self, undone: Vec<TableId>) -> Result<()> {
+    /// Makes segments of all its rows.
+    pub async fn enter_all(&mut self) -> Result<()> {
         self.flush_all_but_a_little().await?;
-        let open = self.take_open().await?;
-        let commit = self.open.insert(open).0.id;
-        let encoded = self.context.small_encoder.encode(std::mem::take(&mut self.buffer)).await?;
-        self.reserved.clear();
-        let flush = self.next_flush();
-        let Staged { additions, staging } = &mut *self.staged.lock().await;
-        additions.undo(undone);
-        // Or they would pile up while one overlay after another fails.
-        if additions.unsent.iter().map(|segment| segment.bytes.len()).sum::<usize>() > SMALL_BYTES_MAX {
-            staging
-                .stage_from_coordinator(&self.context, commit, std::mem::take(&mut additions.unsent))
-                .await?;
-        }
+        let rows = self.buffer.clone().kept_apart_at(self.savepoints.statements());
+        let (encoded, flush) = (self.context.small_encoder.encode(rows).await?, self.next_flush());
+        let additions = &mut self.staged.lock().await.additions;
+        (self.buffer, self.reserved) = Default::default();
         let entered = additions.enter(flush, encoded);
         additions.unsent.extend(entered);
         Ok(())
@@ -217,17 +240,19 @@ impl BulkLoad {
 
     pub async fn commit(
         &mut self,
-        undone: Vec<TableId>,
+        rollback: Option<Rollback>,
         terms: Terms,
         interrupt: impl Future<Output = Error>,
     ) -> Result<Committed> {
         let (context, mut _guard) = (self.context.clone(), None);
         let contents = async {
+            if let Some(rollback) = &rollback {
+                self.roll_back(rollback).await?;
+            }
             self.flush_all_but_a_little().await?;
             let (open, guard) = self.take_open().await?;
             _guard = Some(guard);
-            let mut staged = std::mem::take(&mut self.staged.lock().await.additions);
-            staged.undo(undone);
+            let staged = std::mem::take(&mut self.staged.lock().await.additions);
             await_seals(&self.context.catalog, &staged.deltas(&self.context.catalog.cached(), 0)).await;
             Ok(Contents {
                 open: Some(open),
@@ -245,7 +270,10 @@ impl BulkLoad {
         if self.buffer.bytes() > SMALL_BYTES_MAX {
             self.flush().await?;
         }
-        self.await_flushes(0).await
+        self.await_flushes(0).await?;
+        let open = self.take_open().await?;
+        let commit = self.open.insert(open).0.id;
+        self.staged.lock().await.stage_unsent(&self.context, commit).await
     }
 
     fn next_flush(&mut self) -> u32 {
@@ -262,12 +290,17 @@ impl BulkLoad {
         self.await_flushes(BUFFERS_PER_LOAD - 2).await?;
         let (rows, reserved) = (std::mem::take(&mut self.buffer), std::mem::take(&mut self.reserved));
         let (context, staged, flush) = (self.context.clone(), self.staged.clone(), self.next_flush());
+        let rows = rows.kept_apart_at(self.savepoints.statements());
         self.flushes.spawn(async move {
-            let _reserved = reserved;
             let encoded = context.load_encoder.encode(rows).await?;
             let mut staged = staged.lock().await;
             let segments = staged.additions.enter(flush, encoded);
-            staged.staging.stage_from_coordinator(&context, commit, segments).await
+            let outcome = staged.staging.stage_from_coordinator(&context, commit, segments.clone()).await;
+            if outcome.is_err() {
+                staged.additions.unsent.extend(segments);
+                staged.reserved.extend(reserved);
+            }
+            Ok(outcome)
         });
         Ok(())
     }
@@ -283,8 +316,17 @@ impl BulkLoad {
         while self.flushes.len() > left
             && let Some(flushed) = self.flushes.join_next().await
         {
-            flushed.map_err(Error::internal)??;
+            self.note_flush(flushed)?;
         }
-        Ok(())
+        self.check_whole()
+    }
+
+    fn note_flush(&mut self, flushed: Result<Result<Result<()>>, JoinError>) -> Result<()> {
+        let kept = flushed.unwrap_or_else(|panic| Err(Error::internal(panic)));
+        kept.inspect_err(|error| self.loss = Some(error.clone()))?
+    }
+
+    fn check_whole(&self) -> Result<()> {
+        self.loss.clone().map_or(Ok(()), Err)
     }
 }

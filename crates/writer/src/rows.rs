@@ -18,6 +18,8 @@ const ARRAY_BYTES: usize = 256;
 pub(crate) struct Rows {
     runs: Vec<Run>,
     bytes: usize,
+    /// The statements that a rollback may go back to, ascending. No run is joined across one.
+    savepoints: Vec<u32>,
 }
 
 #[derive(Clone)]
@@ -107,7 +109,7 @@ impl Rows {
 
     fn of_batch(empty: Run, batch: RecordBatch) -> Rows {
         let bytes = cost_of(&batch);
-        Rows { runs: vec![Run { batches: vec![batch], ..empty }], bytes }
+        Rows { runs: vec![Run { batches: vec![batch], ..empty }], bytes, savepoints: Vec::new() }
     }
 
     /// The same rows in the same order, each piece with about `bytes_max` at most, or with one row. Values that many rows
@@ -148,6 +150,10 @@ impl Rows {
         self
     }
 
+    pub fn kept_apart_at(self, savepoints: Vec<u32>) -> Rows {
+        Rows { savepoints, ..self }
+    }
+
     /// Leaves out the rows of this statement, and of later ones.
     pub fn retract(&mut self, statement: u32) {
         self.runs.retain(|run| run.statement < statement);
@@ -156,6 +162,10 @@ impl Rows {
 
     pub fn has_read(&self) -> bool {
         self.runs.iter().any(Run::is_delete)
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -170,9 +180,12 @@ impl Rows {
     pub fn into_runs(mut self) -> Vec<Run> {
         let open = self.runs.last().map(|run| run.statement);
         self.runs.sort_by_key(|run| (run.table.id, run.statement, !run.is_delete()));
+        let savepoints_before = |run: &Run| self.savepoints.partition_point(|it| *it <= run.statement);
         self.runs.dedup_by(|later, earlier| {
-            let is_adjacent =
-                later.statement == earlier.statement || !later.is_delete() && Some(later.statement) != open;
+            let is_adjacent = later.statement == earlier.statement
+                || !later.is_delete()
+                    && Some(later.statement) != open
+                    && savepoints_before(earlier) == savepoints_before(later);
             let is_alike = std::mem::discriminant(&later.write) == std::mem::discriminant(&earlier.write)
                 && (Arc::ptr_eq(&later.table, &earlier.table) || later.table == earlier.table);
             if is_adjacent && is_alike {

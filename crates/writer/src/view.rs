@@ -37,7 +37,10 @@ impl View {
 
 /// The newest of each bucket.
 #[derive(Default, Clone)]
-pub(crate) struct PrivateHeads(BTreeMap<ReplicaKey, PrivateHead>);
+pub(crate) struct PrivateHeads {
+    newest: BTreeMap<ReplicaKey, PrivateHead>,
+    branch: u32,
+}
 
 #[derive(Clone, Copy)]
 struct PrivateHead {
@@ -48,6 +51,13 @@ struct PrivateHead {
 }
 
 impl PrivateHeads {
+    /// On another [branch](Head::on_branch), each bucket is linked from its committed head again.
+    pub fn move_to(&mut self, branch: u32) {
+        if branch != self.branch {
+            *self = PrivateHeads { newest: BTreeMap::new(), branch };
+        }
+    }
+
     /// Moves on to heads that have all of `writes` on top of `base`, and returns what must be linked for them.
     pub fn advance(
         &mut self,
@@ -58,8 +68,8 @@ impl PrivateHeads {
         let advance = |mut write: BucketWrite| {
             let base = base.table(write.key.table)?.buckets[write.key.bucket as usize].head;
             let segments = write.segments.len();
-            let head = base.then_privately(commit, segments);
-            let before = self.0.insert(write.key, PrivateHead { head, base, segments });
+            let head = base.then_privately(commit, segments).on_branch(self.branch);
+            let before = self.newest.insert(write.key, PrivateHead { head, base, segments });
             // A statement's segments come after those of the statements before it.
             let before = before.filter(|before| before.base == base);
             write.segments.drain(..before.map_or(0, |before| before.segments));
@@ -80,7 +90,7 @@ impl PrivateHeads {
             let state = Arc::make_mut(state);
             for added in &delta.buckets {
                 let bucket = &mut state.buckets[added.bucket as usize];
-                bucket.head = self.0[&ReplicaKey { table: delta.table, bucket: added.bucket }].head;
+                bucket.head = self.newest[&ReplicaKey { table: delta.table, bucket: added.bucket }].head;
                 bucket.rows += added.rows;
                 bucket.bytes += added.bytes;
                 state.rows += added.rows;

@@ -175,12 +175,12 @@ impl Session {
             return ControlFlow::Continue(());
         }
         if runs.len() == 1 || !progress.goes_singly {
-            let start = self.begin_statement();
+            let start = self.transaction.save_writes();
             let error = match self.run_together(batch, signature, runs, progress).await {
                 Ok(()) => return ControlFlow::Continue(()),
                 Err(error) => error,
             };
-            if !may_be_of_one_run(&error) || self.undo_statement(start).await.is_err() {
+            if !may_be_of_one_run(&error) || self.transaction.undo_writes(start.as_ref()).is_err() {
                 progress.error = Some(error);
                 return ControlFlow::Break(());
             }

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
 use berth_sql::storing::{Form, Target, stored_column};
 use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
-use berth_writer::{Delegation, Effects, Receipt, Relayed, StatementStart, View};
+use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
@@ -52,7 +52,7 @@ impl Session {
         parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
-        let start = self.begin_statement();
+        let start = self.transaction.save_writes();
         let temporary = self.settings.query.search_path().temporary.clone();
         let (notices, mut losses, mut site) = (self.notices.len(), 0, self.site_for(statement, parameters));
         loop {
@@ -69,25 +69,13 @@ impl Session {
                 Some(outcome) => return outcome,
                 None => site = Site::Workers,
             }
-            self.undo_statement(start).await?;
+            self.transaction.undo_writes(start.as_ref())?;
             // The temporary schema is undone too, if the statement made it.
             if self.settings.query.search_path().temporary != temporary {
                 self.search_first(temporary.clone());
             }
             self.notices.truncate(notices);
         }
-    }
-
-    pub(super) fn begin_statement(&mut self) -> Option<StatementStart> {
-        self.transaction.writes.as_mut().map(berth_writer::Transaction::begin_statement)
-    }
-
-    pub(super) async fn undo_statement(&mut self, start: Option<StatementStart>) -> Result<()> {
-        match start {
-            Some(start) => self.writes().undo_statement(start).await?,
-            None => self.transaction.writes = None,
-        }
-        Ok(())
     }
 
     fn site_for(&self, statement: &Statement, parameters: &Parameters) -> Site {

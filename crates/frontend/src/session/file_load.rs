@@ -1,18 +1,17 @@
 //! COPY from a place. Its files are listed once, and loaded in *parts*, each an `INSERT ... SELECT` of one transaction.
 //! So what workers hold between their stages, and what a lost one costs, does not grow with the load.
 //!
-//! With a *ledger*, each part is a commit of its own, which also inserts the names of its files there. The ledger's key
-//! is the file, so whatever fails or runs twice, no file is loaded twice.
+//! With a [ledger], each part is a commit of its own.
 
-use std::collections::HashMap;
+mod ledger;
+
 use std::sync::Arc;
 
-use arrow::array::AsArray;
 use berth_catalog::{Label, Privileges};
 use berth_coordinator::StatementFiles;
-use berth_lake::{BadRows, File, Files, REJECTS};
+use berth_lake::{BadRows, Files, REJECTS};
 use berth_planner::Type;
-use berth_types::{Code, Column, Error, FileCall, FileFormat, Name, Result, Table};
+use berth_types::{Code, Column, Error, FileCall, Name, Result, Table};
 
 use super::{Outcome, Parameters, Session};
 use crate::interrupt::Interrupt;
@@ -20,8 +19,6 @@ use crate::sql::{FileLoad, parse_off_thread, quote, quote_table};
 
 /// Of files, for each worker. Unpacked, it is about a gigabyte.
 const PART_BYTES: u64 = 256 << 20;
-const LEDGER: &str = "table_name TEXT, file TEXT, version TEXT NOT NULL, place TEXT NOT NULL, \
-                      loaded_at TIMESTAMPTZ DEFAULT now(), PRIMARY KEY (table_name, file)";
 
 /// A load that is under way.
 struct Loading<'a> {
@@ -67,7 +64,7 @@ impl Session {
             self.create_unless_there(rejects, &columns.join(", "), interrupt).await?;
         }
         if let Some(ledger) = &load.ledger {
-            files = self.not_yet_loaded(&files, ledger, &loading).await?;
+            files = self.not_yet_loaded(files, ledger, &loading).await?;
         }
         let workers = self.frontend.coordinator.catalog().cached().workers.clone();
         let part_bytes = load.part_bytes.unwrap_or(PART_BYTES * workers.len() as u64);
@@ -86,9 +83,10 @@ impl Session {
                 "{load} -- {percent}% loaded: {done_files} of {all_files} files, {} rows",
                 loading.rows
             );
+            let rows_before = loading.rows;
             self.load_part(&part, &mut loading).await?;
             if let Some(ledger) = &load.ledger {
-                self.commit_part(&part, ledger, &loading).await?;
+                self.commit_part(&part, loading.rows - rows_before, ledger, &loading).await?;
             }
             (done_files, done_bytes) = (done_files + part.files().len(), done_bytes + part.bytes());
         }
@@ -174,73 +172,6 @@ impl Session {
         let snapshot = self.snapshot().await?;
         self.table_named(&snapshot, name)
     }
-
-    async fn not_yet_loaded(&mut self, files: &Files, ledger: &Name, loading: &Loading<'_>) -> Result<Files> {
-        let table = self.create_unless_there(ledger, LEDGER, loading.interrupt).await?;
-        if !table.primary_key.iter().map(|at| &table.columns[*at].name).eq(["table_name", "file"])
-            || table.is_temporary()
-        {
-            return Err(
-                Code::WrongObjectType.error(format!("{ledger} was not made by RESUME: name a new table"))
-            );
-        }
-        let (name, own_place, snapshot) = (&loading.table.name, loading.place(), self.snapshot().await?);
-        let is_empty = snapshot.table(loading.table.id).is_some_and(|state| state.rows == 0);
-        let sql = format!(
-            "SELECT table_name, file, version, place FROM {} WHERE table_name = {} OR place = {}",
-            quote_table(ledger),
-            literal(name),
-            literal(own_place)
-        );
-        self.transaction.listed_writes.lead = None;
-        let outcome = self.run_own(&sql, &Parameters::default(), loading.interrupt).await;
-        self.transaction.listed_writes.lead = Some(String::new());
-        let Outcome::Rows(mut rows) = outcome? else { return Err(Error::internal("a query has no rows")) };
-        let mut left: HashMap<&str, &File> = files.files().map(|file| (&*file.address, file)).collect();
-        while let Some(batch) = rows.next(u64::MAX).await? {
-            for row in 0..batch.num_rows() {
-                let [listed, address, version, place] = [0, 1, 2, 3]
-                    .map(|at| batch.column(at).as_string_view_opt().map_or("", |it| it.value(row)));
-                if !snapshot.tables.contains_key(listed) || listed == name && is_empty {
-                    return Err(Code::InvalidStatement.error(format!(
-                        "{ledger} lists files as loaded into {listed}, which is empty or has gone: update their table_name \
-                         if it was renamed, or delete them to load again"
-                    )));
-                }
-                if listed != name {
-                    continue;
-                }
-                // If files were merged meanwhile, the new ones have rows that are loaded. Each snapshot has its own place.
-                let is_of_load = place == own_place || loading.load.from.format == FileFormat::Iceberg;
-                let fate = match left.remove(address) {
-                    Some(file) if version_of(file) != version => "changed",
-                    None if is_of_load => "vanished",
-                    _ => continue,
-                };
-                return Err(Code::FileError
-                    .error(format!("{address} has {fate} since it was loaded, as {ledger} shows")));
-            }
-        }
-        Ok(files.only(|file| left.contains_key(&*file.address)))
-    }
-
-    async fn commit_part(&mut self, part: &Files, ledger: &Name, loading: &Loading<'_>) -> Result<()> {
-        let row = |file: &File| {
-            let values = [&loading.table.name, &file.address, &version_of(file), loading.place()];
-            format!("({})", values.map(literal).join(", "))
-        };
-        let rows = Vec::from_iter(part.files().map(row)).join(", ");
-        let sql =
-            format!("INSERT INTO {} (table_name, file, version, place) VALUES {rows}", quote_table(ledger));
-        let listed = std::mem::take(&mut self.transaction.listed_writes);
-        self.run_own(&sql, &Parameters::default(), loading.interrupt).await?;
-        let writes = self.take_writes();
-        self.commit_writes(writes, listed, loading.interrupt).await?;
-        self.forget_writes();
-        self.transaction.reads = Default::default();
-        self.transaction.seen.clear();
-        Ok(())
-    }
 }
 
 impl Loading<'_> {
@@ -273,10 +204,6 @@ fn columns_of(table: &Table, names: &[String]) -> Result<Vec<Column>> {
         [] => Ok(table.visible_columns().map(|(_, column)| column.clone()).collect()),
         _ => names.iter().enumerate().map(named).collect(),
     }
-}
-
-fn version_of(file: &File) -> String {
-    format!("{} {}", file.bytes, file.version)
 }
 
 fn literal(text: &str) -> String {

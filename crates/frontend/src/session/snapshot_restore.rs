@@ -30,11 +30,15 @@ impl Session {
                 "restoring \"{name}\" in a transaction that has changed it is not supported"
             )));
         }
-        let now = present.present_of(then.id);
+        let committed = self.frontend.coordinator.catalog().cached();
+        let own = committed.present_of(then.id).map(|table| self.writes().own_id(table.id));
+        let now = own.and_then(|id| Some(&present.visible_table(id)?.table)).or(present.present_of(then.id));
         let into = match now.filter(|now| new_name.is_none() && now.name == then.name) {
             Some(now) => self.empty_in_place(&then, now.clone()).await?,
             None => self.create_like(&then, new_name.unwrap_or(name), (&saved, &present)).await?,
         };
+        let version = as_of.find(&committed, self.settings.time_zone())?.version;
+        self.writes().note_restored(into.id, Some((then.id, version)));
         // Again, so that it has the new table.
         let from = Arc::new(Table { columns: into.columns.clone(), ..Table::clone(&then) });
         let saved = Arc::new(self.pin_as_of(&as_of)?.redefining(&from));

@@ -84,6 +84,9 @@ pub struct Transaction {
     pub seen: Vec<Arc<Snapshot>>,
     savepoints: Vec<Savepoint>,
     savepoints_made: u64,
+    /// Why it could not go back to a savepoint. A driver that made that by itself takes the transaction for sound, and
+    /// COMMIT's tag ROLLBACK for a success.
+    lost_savepoint: Option<Error>,
     pub cursors: Cursors,
     /// The table of the last statement, if that was a plain INSERT.
     pub batch_table: Option<(Name, Arc<Table>)>,
@@ -180,8 +183,8 @@ impl Session {
     }
 
     pub(super) fn merge_comments(&mut self) {
-        let savepoint = self.transaction.savepoints.last().and_then(|savepoint| savepoint.writes);
-        self.writes().merge_comments(savepoint);
+        let savepoint = self.transaction.savepoints.last().and_then(|savepoint| savepoint.writes.clone());
+        self.writes().merge_comments(savepoint.as_ref());
     }
 
     /// The version of all the transaction's statements, if it has just one.
@@ -197,9 +200,8 @@ impl Session {
         let Some((_, since)) = &self.transaction.version else { return Ok(None) };
         if since.elapsed() > REPEATABLE_FOR {
             // No savepoint may bring the transaction back, and so the version is let go.
-            self.transaction.savepoints.clear();
-            return Err(Code::Conflict
-                .error(format!("a REPEATABLE READ transaction may read for {REPEATABLE_FOR:?} at most")));
+            let message = format!("a REPEATABLE READ transaction may read for {REPEATABLE_FOR:?} at most");
+            return Err(self.transaction.lose_savepoints(Code::Conflict.error(message)));
         }
         Ok(self.pinned_version())
     }
@@ -351,35 +353,21 @@ impl Session {
             Control::Commit if transaction.block != Block::Failed => {
                 self.commit(interrupt).await.map(|()| done("COMMIT"))?
             }
+            Control::Commit if let Some(error) = transaction.lost_savepoint.take() => {
+                self.roll_back();
+                return Err(error.at("nothing was committed, since the transaction had lost a savepoint"));
+            }
             Control::Commit | Control::Rollback => {
                 self.roll_back();
                 done("ROLLBACK")
             }
-            Control::Savepoint(_) if transaction.savepoints.len() == SAVEPOINTS_MAX => {
-                return Err(
-                    Code::TooComplex.error(format!("a transaction may hold {SAVEPOINTS_MAX} savepoints"))
-                );
-            }
-            Control::Savepoint(name) => {
-                check_name_size(name)?;
-                let settings = [&self.settings].into_iter().chain(&transaction.settings_after);
-                let own_bytes = size_of::<Savepoint>() - size_of::<Settings>() + name.len();
-                let bytes = own_bytes + settings.map(Settings::bytes).sum::<usize>();
-                self.charge_kept(bytes)?;
-                let transaction = &mut self.transaction;
-                transaction.savepoints.push(Savepoint {
-                    bytes: bytes + transaction.savepoints.last().map_or(0, |last| last.bytes),
-                    name: name.clone(),
-                    number: transaction.savepoints_made,
-                    writes: transaction.writes.as_ref().map(berth_writer::Transaction::savepoint),
-                    cursors: transaction.cursors.values().map(|it| Arc::downgrade(&it.rows)).collect(),
-                    read_only: transaction.read_only,
-                    settings: self.settings.clone(),
-                    settings_after: transaction.settings_after.clone().map(Box::new),
-                });
-                transaction.savepoints_made += 1;
-                done("SAVEPOINT")
-            }
+            Control::Savepoint(name) => match self.make_savepoint(name) {
+                // A rollback to that name would undo statements that the client means to keep.
+                Err(error) if self.transaction.savepoint(name).is_ok() => {
+                    return Err(self.transaction.lose_savepoints(error));
+                }
+                outcome => outcome.map(|()| done("SAVEPOINT"))?,
+            },
             Control::Release(name) => {
                 transaction.savepoints.truncate(transaction.savepoint(name)?);
                 done("RELEASE")
@@ -391,16 +379,50 @@ impl Session {
             }
         })
     }
+
+    fn make_savepoint(&mut self, name: &str) -> Result<()> {
+        if self.transaction.savepoints.len() == SAVEPOINTS_MAX {
+            return Err(Code::TooComplex.error(format!("a transaction may hold {SAVEPOINTS_MAX} savepoints")));
+        }
+        check_name_size(name)?;
+        let settings = [&self.settings].into_iter().chain(&self.transaction.settings_after);
+        let own_bytes = size_of::<Savepoint>() - size_of::<Settings>() + name.len();
+        let bytes = own_bytes + settings.map(Settings::bytes).sum::<usize>();
+        self.charge_kept(bytes)?;
+        let (writes, transaction) = (self.transaction.save_writes(), &mut self.transaction);
+        transaction.savepoints.push(Savepoint {
+            bytes: bytes + transaction.savepoints.last().map_or(0, |last| last.bytes),
+            name: name.to_owned(),
+            number: transaction.savepoints_made,
+            writes,
+            cursors: transaction.cursors.values().map(|it| Arc::downgrade(&it.rows)).collect(),
+            read_only: transaction.read_only,
+            settings: self.settings.clone(),
+            settings_after: transaction.settings_after.clone().map(Box::new),
+        });
+        transaction.savepoints_made += 1;
+        Ok(())
+    }
 }
 
 impl Transaction {
+    fn lose_savepoints(&mut self, cause: Error) -> Error {
+        self.savepoints.clear();
+        self.lost_savepoint.insert(cause).clone()
+    }
+
+    /// None if it has written nothing.
+    pub(super) fn save_writes(&mut self) -> Option<berth_writer::Savepoint> {
+        self.writes.as_mut().map(berth_writer::Transaction::savepoint)
+    }
+
     fn savepoint(&self, name: &str) -> Result<usize> {
         let position = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
         position.ok_or_else(|| Code::UndefinedSavepoint.error(format!("savepoint \"{name}\" does not exist")))
     }
 
     /// Those since `savepoint`, or else all. An error leaves them as they were.
-    pub(super) fn undo_writes(&mut self, savepoint: Option<berth_writer::Savepoint>) -> Result<()> {
+    pub(super) fn undo_writes(&mut self, savepoint: Option<&berth_writer::Savepoint>) -> Result<()> {
         match (savepoint, &mut self.writes) {
             (Some(savepoint), Some(writes)) => writes.roll_back_to(savepoint)?,
             (Some(_), None) => {
@@ -414,7 +436,9 @@ impl Transaction {
     /// Returns the settings to go back to.
     fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let position = self.savepoint(name)?;
-        self.undo_writes(self.savepoints[position].writes)?;
+        let undone = self.undo_writes(self.savepoints[position].writes.clone().as_ref());
+        self.lost_savepoint = undone.clone().err();
+        undone?;
         self.listed_writes.undo(self.savepoints[position].number + 1, None);
         self.savepoints.truncate(position + 1);
         let Savepoint { cursors, read_only, settings, settings_after, .. } = &self.savepoints[position];

@@ -26,6 +26,7 @@ impl Transaction {
             *label = snapshot.label_for(*label, &self.labelled);
             snapshot.check_repeat(*label)?;
         }
+        self.check_restored_alike()?;
         if let Some(version) = self.repeats {
             return Ok(Committed { version, is_repeat: true, notices: Vec::new() });
         }
@@ -36,9 +37,9 @@ impl Transaction {
         let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
         let made = |version| Committed { version, is_repeat: false, notices: Vec::new() };
         match replace(&mut self.state, State::Small) {
-            State::Failed(error) => Err(error),
+            _ if let Some(error) = self.failure.take() => Err(error),
             State::Loading(tended) if !is_small => {
-                tended.into_load().await.commit(take(&mut self.undone), terms, interrupt).await
+                tended.into_load().await.commit(self.rollback.take(), terms, interrupt).await
             }
             _ if is_plain && rest.is_empty() => Ok(made(context.catalog.cached().version)),
             _ if is_plain && may_join => {

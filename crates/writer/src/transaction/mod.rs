@@ -9,9 +9,11 @@
 
 mod blind;
 mod ending;
+mod labels;
 mod own_keys;
 mod partitions;
 mod readouts;
+mod rollback;
 mod statement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,13 +24,14 @@ use berth_catalog::{AccessEdit, Change, Edit, Label, Object, Pinned, Premise, Sc
 use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
 pub use self::readouts::CopyCheck;
-pub use self::statement::StatementStart;
+pub use self::rollback::Savepoint;
 use crate::commit::Conditions;
 use crate::definition::Definition;
 use crate::effects::no_deletes;
 use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX, TendedLoad};
 use crate::rows::{Rows, filled_columns};
+use crate::savepoints::{Rollback, Savepoints};
 use crate::{Context, Imported, TableSpec, View, Writer};
 
 /// Dropping it aborts it.
@@ -55,8 +58,14 @@ pub struct Transaction {
     /// Each table, with the value of `appends` just after its last append.
     written: BTreeMap<TableId, (Arc<Table>, usize)>,
     own_keys: own_keys::OwnKeys,
-    /// Drafts that were rolled back, whose rows the load is yet to leave out.
-    undone: Vec<TableId>,
+    savepoints: Savepoints,
+    /// Its load makes it before anything else.
+    rollback: Option<Rollback>,
+    /// How many of the appends a private head may have, and the branch of those heads.
+    linked_appends: usize,
+    branch: u32,
+    /// Some of its last rows are missing, so it must not go on until they are rolled back.
+    failure: Option<Error>,
     /// The tables whose changes it has left out, as a repeat.
     skipped: Vec<TableId>,
 }
@@ -66,19 +75,6 @@ enum State {
     Small,
     /// It has grown, or has read its own changes.
     Loading(TendedLoad),
-    /// Some of its rows are missing, so it must never commit.
-    Failed(Error),
-}
-
-/// How far a transaction had come.
-#[derive(Debug, Clone, Copy)]
-pub struct Savepoint {
-    edits: usize,
-    appends: usize,
-    premises: usize,
-    label: Option<Label>,
-    labelled: usize,
-    skipped: usize,
 }
 
 impl Transaction {
@@ -99,7 +95,11 @@ impl Transaction {
             appends: 0,
             written: BTreeMap::new(),
             own_keys: Default::default(),
-            undone: Vec::new(),
+            savepoints: Savepoints::default(),
+            rollback: None,
+            linked_appends: 0,
+            branch: 0,
+            failure: None,
             skipped: Vec::new(),
         }
     }
@@ -305,7 +305,7 @@ impl Transaction {
 
     /// Makes one of its last two edits, if the last only changes comments of the table that the other alters. Each has
     /// the whole definition, and tools comment on every column. `savepoint` is its last.
-    pub fn merge_comments(&mut self, savepoint: Option<Savepoint>) {
+    pub fn merge_comments(&mut self, savepoint: Option<&Savepoint>) {
         let unsaved = &mut self.edits[savepoint.map_or(0, |savepoint| savepoint.edits)..];
         let [.., Edit::Alter { after: merged, .. }, Edit::Alter { before, after }] = unsaved else { return };
         let (comment, column_comments) = (after.comment.clone(), after.column_comments.clone());
@@ -321,28 +321,6 @@ impl Transaction {
         if !self.edits.contains(&Edit::Publish(table)) && !self.has_brought_back(table) {
             self.edits.push(Edit::Unchanged { table, since });
         }
-    }
-
-    /// If a recent commit had this label, this one succeeds without changing anything. Says whether that is known already.
-    /// But it fails if that commit loaded other tables under it.
-    pub fn set_label(&mut self, label: Label, table: &Table) -> Result<bool> {
-        if *self.label.get_or_insert(label) != label {
-            return Err(Code::InvalidSetting.error("a transaction can have only one label"));
-        }
-        let restores_it =
-            |edit: &Edit| matches!(edit, Edit::Labels(all) if all.iter().any(|it| label.matches(*it)));
-        if self.edits.iter().any(restores_it) {
-            return Err(
-                Code::InvalidSetting.error("this transaction has restored the label: commit that first")
-            );
-        }
-        // Each session has its temporary tables in another schema.
-        let name = if table.is_temporary() { table.local_name() } else { &table.name };
-        if !self.labelled.iter().any(|known| known == name) {
-            self.labelled.push(name.to_owned());
-        }
-        self.repeats = self.repeats.or(self.writer.context.catalog.cached().committed_as(label));
-        Ok(self.repeats.is_some())
     }
 
     /// `rows` have the table's column types. A key that is live already fails the next view, or the commit.
@@ -428,8 +406,8 @@ impl Transaction {
     pub async fn view(&mut self, base: Arc<Pinned>) -> Result<View> {
         let mut view = self.view_without_own_rows(base)?;
         if self.appends > 0 && self.repeats.is_none() {
-            let undone = std::mem::take(&mut self.undone);
-            self.with_load(async |load| load.enter_all(undone).await).await?;
+            self.with_load(async |load| load.enter_all().await).await?;
+            self.linked_appends = self.appends;
             // Links that fail lose no rows, so a rollback to a savepoint can still go on from here.
             let State::Loading(tended) = &self.state else { unreachable!("its load has just been used") };
             let mut load = tended.load.lock().await;
@@ -472,23 +450,31 @@ impl Transaction {
 
     /// Leaves the transaction failed unless `work` succeeds.
     async fn with_load<T>(&mut self, work: impl AsyncFnOnce(&mut BulkLoad) -> Result<T>) -> Result<T> {
-        let interrupted =
-            State::Failed(Code::Cancelled.error("the transaction was interrupted; nothing was committed"));
-        let (load, backlog) = match std::mem::replace(&mut self.state, interrupted) {
-            State::Small => (Ok(TendedLoad::new(self.writer.context.clone())), self.small_rows()),
-            State::Loading(load) => (Ok(load), Rows::default()),
-            State::Failed(error) => (Err(error), Rows::default()),
+        self.failure.clone().map_or(Ok(()), Err)?;
+        self.failure = Some(Code::Cancelled.error("the transaction was interrupted; nothing was committed"));
+        let (load, backlog) = match &self.state {
+            State::Loading(tended) => (tended.load.clone(), Rows::default()),
+            State::Small => {
+                let tended = TendedLoad::new(self.writer.context.clone(), self.savepoints.clone());
+                let load = tended.load.clone();
+                self.state = State::Loading(tended);
+                (load, self.small_rows())
+            }
         };
-        let outcome = async {
-            let tended = load?;
-            let mut load = tended.load.clone().lock_owned().await;
-            load.append(backlog).await?;
-            Ok((work(&mut load).await?, tended))
+        let working = async {
+            let mut load = load.lock_owned().await;
+            if let Some(rollback) = &self.rollback {
+                load.roll_back(rollback).await?;
+            }
+            self.rollback = None;
+            if !backlog.is_empty() {
+                load.append(backlog).await?;
+            }
+            work(&mut load).await
         };
-        let (outcome, load) =
-            outcome.await.inspect_err(|error: &Error| self.state = State::Failed(error.clone()))?;
-        self.state = State::Loading(load);
-        Ok(outcome)
+        let outcome = working.await;
+        self.failure = outcome.as_ref().err().cloned();
+        outcome
     }
 
     /// Whether `first_rows` are all of its rows.
@@ -500,53 +486,6 @@ impl Transaction {
         let mut all = Rows::default();
         self.first_rows.iter().for_each(|(_, rows)| all.extend(rows.clone()));
         all
-    }
-
-    pub fn savepoint(&self) -> Savepoint {
-        let premises = self.conditions.premises.len();
-        Savepoint {
-            edits: self.edits.len(),
-            appends: self.appends,
-            premises,
-            label: self.label,
-            labelled: self.labelled.len(),
-            skipped: self.skipped.len(),
-        }
-    }
-
-    /// An error leaves the transaction as it was.
-    pub fn roll_back_to(&mut self, savepoint: Savepoint) -> Result<()> {
-        if savepoint.appends <= self.first_rows.len() {
-            self.first_rows.truncate(savepoint.appends);
-            self.first_bytes = self.first_rows.iter().map(|(_, rows)| rows.bytes()).sum();
-            self.state = State::Small;
-            let tables = self.first_rows.iter().map(|(table, _)| table);
-            self.written = tables.zip(1..).map(|(table, count)| (table.id, (table.clone(), count))).collect();
-        } else {
-            // A load mixes a table's rows by bucket. Only a whole table can be left out.
-            let undone = &self.edits[savepoint.edits..];
-            let mut later = self.written.values().filter(|(_, appends)| *appends > savepoint.appends);
-            if let Some((table, _)) = later.find(|(table, _)| !undone.contains(&Edit::Publish(table.id))) {
-                return Err(Code::Unsupported.error(format!(
-                    "undoing only some of the rows for \"{}\" is not supported in a transaction that had written over \
-                     1 MiB by the savepoint: ROLLBACK all of it",
-                    table.name
-                )));
-            }
-            if let State::Failed(error) = &self.state {
-                return Err(error.clone());
-            }
-            let drafts = self.written.extract_if(.., |_, (_, appends)| *appends > savepoint.appends);
-            self.undone.extend(drafts.map(|(id, _)| id));
-        }
-        self.appends = savepoint.appends;
-        self.spare_rows.clear();
-        self.edits.truncate(savepoint.edits);
-        self.conditions.premises.truncate(savepoint.premises);
-        self.labelled.truncate(savepoint.labelled);
-        self.skipped.truncate(savepoint.skipped);
-        (self.label, self.repeats) = (savepoint.label, savepoint.label.and(self.repeats));
-        Ok(())
     }
 
     /// Decides which of its new tables the commit may go without, and keeps those that it dropped out of the bin.

@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use berth_catalog::Pinned;
 use berth_types::{ColumnRange, ColumnType, Graph, Result, Scan, TableId, Value};
 
-use super::{State, Transaction};
+use super::Transaction;
 use crate::View;
 use crate::rows::{Rows, Write};
 
@@ -90,8 +90,7 @@ impl Transaction {
         let view = self.view_without_own_rows(base)?;
         // Until tombstones are encoded, they keep the whole catalog of the version that they were read at.
         if !self.is_small() && !self.is_repeat() {
-            let undone = std::mem::take(&mut self.undone);
-            self.with_load(async |load| load.enter_all(undone).await).await?;
+            self.with_load(async |load| load.enter_all().await).await?;
         }
         Ok(view)
     }
@@ -100,7 +99,7 @@ impl Transaction {
         let variants = graph.fragments.iter().flat_map(|it| &it.variants).map(|it| &it.fragment);
         self.appends >= APPENDS_MIN
             && self.edits.is_empty()
-            && !matches!(self.state, State::Failed(_))
+            && self.failure.is_none()
             && self.written.keys().all(|table| base.visible_table(*table).is_some())
             && (graph.fragments.iter().chain(variants).flat_map(|fragment| fragment.program.scans()))
                 .all(|scan| !self.written.contains_key(&scan.table) || self.own_keys.are_skipped_by(scan))

@@ -1,43 +1,15 @@
-//! The changes that one statement computes with a query: from the coordinator or the workers, and undone as a whole.
+//! The changes that one statement computes with a query: from the coordinator or the workers.
 
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Pinned};
+use berth_catalog::Pinned;
 use berth_types::{ChangeKind, Changes, Error, Result, Table};
 
-use super::{Savepoint, Transaction};
+use super::Transaction;
 use crate::additions::Origin;
 use crate::{Delegation, Effects, Receipt, View};
 
-/// Where a statement began.
-#[derive(Debug, Clone, Copy)]
-pub struct StatementStart {
-    savepoint: Savepoint,
-    statement: u32,
-}
-
 impl Transaction {
-    pub fn begin_statement(&mut self) -> StatementStart {
-        // So that a load keeps its rows in segments of their own.
-        self.statement += u32::from(!self.is_small());
-        StatementStart { savepoint: self.savepoint(), statement: self.statement }
-    }
-
-    /// Unlike a rollback to a savepoint, it works in a transaction of any size. But no view may have been taken since the
-    /// statement's first change.
-    pub async fn undo_statement(
-        &mut self,
-        StatementStart { savepoint, statement }: StatementStart,
-    ) -> Result<()> {
-        if savepoint.appends > self.first_rows.len() && self.appends > savepoint.appends {
-            self.with_load(async |load| load.retract(statement).await).await?;
-            let is_undone = |id| self.edits[savepoint.edits..].contains(&Edit::Publish(id));
-            self.written.retain(|id, _| !is_undone(*id));
-            self.written.values_mut().for_each(|(_, appends)| *appends = savepoint.appends.min(*appends));
-        }
-        self.roll_back_to(savepoint)
-    }
-
     /// `read` is what the statement read, if its `effects` are checked.
     pub async fn change(&mut self, effects: &Effects, changes: Changes, read: Option<&View>) -> Result<()> {
         if let Some(keys) = effects.tombstones(&changes)? {
@@ -77,9 +49,8 @@ impl Transaction {
         self.own_keys.give_up(table.id);
         let only_appends = !deletes && effects.kind != ChangeKind::Upsert;
         let origin = Origin { table, statement: self.statement, read: read.as_ref(), only_appends };
-        let undone = std::mem::take(&mut self.undone);
         self.with_load(async |load| {
-            load.enter_all(undone).await?;
+            load.enter_all().await?;
             load.accept(delegation, origin, receipt).await
         })
         .await

@@ -1,0 +1,279 @@
+//! The *ledger* of a COPY with RESUME: a table that lists the files of each part, in that part's commit. Its key is the
+//! file, so whatever fails or runs twice, no file is loaded twice.
+//!
+//! Each part's commit also has a label, which its rows in the ledger tell. By that the catalog knows whether a restore
+//! has undone the part.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::TimestampMicrosecondType;
+use arrow::temporal_conversions::timestamp_us_to_datetime;
+use berth_catalog::{Label, Snapshot};
+use berth_coordinator::{Charge, Mode, Request, Site};
+use berth_lake::{File, Files};
+use berth_types::{Code, Error, FileFormat, Name, Result, Table, batch_bytes};
+
+use super::{Loading, literal};
+use crate::rows::Rows;
+use crate::session::{Outcome, Parameters, Session};
+use crate::sql::{Query, Reads, quote_table};
+
+const COLUMNS: &str = "table_name TEXT, file TEXT, version TEXT NOT NULL, place TEXT NOT NULL, \
+                       loaded_at TIMESTAMPTZ DEFAULT now(), PRIMARY KEY (table_name, file)";
+/// Follows the version of a file whose part had no rows.
+const EMPTY: &str = " (no rows)";
+const EMPTY_SINCE_FEATURE_VERSION: u32 = 7;
+
+/// A row of a ledger.
+struct Listed {
+    table: String,
+    file: String,
+    version: String,
+    place: String,
+    loaded_at_us: Option<i64>,
+}
+
+impl Session {
+    pub(super) async fn not_yet_loaded(
+        &mut self,
+        files: Files,
+        ledger: &Name,
+        loading: &Loading<'_>,
+    ) -> Result<Files> {
+        let (mut listed, _charge) = self.read_ledger(ledger, loading).await?;
+        let (name, snapshot) = (&loading.table.name, self.snapshot().await?);
+        let lacks_rows = |table: &str| {
+            Code::InvalidStatement.error(format!(
+                "{ledger} lists files as loaded into {table}, which is empty or has gone: update their table_name \
+                 if it was renamed, or delete them to load again"
+            ))
+        };
+        if let Some(row) = listed.iter().find(|row| !snapshot.tables.contains_key(&row.table)) {
+            return Err(lacks_rows(&row.table));
+        }
+        listed.retain(|row| row.table == *name);
+        let undone = undone_parts(&listed, &loading.table, &snapshot)?;
+        if !undone.is_empty() {
+            let times = Vec::from_iter(undone.iter().map(|time| time_literal(*time))).join(", ");
+            let (ledger, name) = (quote_table(ledger), literal(name));
+            let sql = format!("DELETE FROM {ledger} WHERE table_name = {name} AND loaded_at IN ({times})");
+            self.run_unlisted(&sql, loading).await?;
+            listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
+        }
+        if listed.iter().any(|row| !row.version.ends_with(EMPTY)) && !self.has_rows(loading).await? {
+            return Err(lacks_rows(name));
+        }
+        let (place, ledger) = (loading.place().to_owned(), ledger.clone());
+        // Each snapshot has a place of its own.
+        let is_whole_table = loading.load.from.format == FileFormat::Iceberg;
+        berth_lake::apart(move |_| unlisted(&files, &listed, (&place, is_whole_table), &ledger)).await
+    }
+
+    /// Its rows for this load's table or place.
+    async fn read_ledger(&mut self, ledger: &Name, loading: &Loading<'_>) -> Result<(Vec<Listed>, Charge)> {
+        let table = self.create_unless_there(ledger, COLUMNS, loading.interrupt).await?;
+        if !table.primary_key.iter().map(|at| &table.columns[*at].name).eq(["table_name", "file"])
+            || table.position("loaded_at").is_none()
+            || table.is_temporary()
+        {
+            return Err(
+                Code::WrongObjectType.error(format!("{ledger} was not made by RESUME: name a new table"))
+            );
+        }
+        let sql = format!(
+            "SELECT table_name, file, version, place, loaded_at FROM {} WHERE table_name = {} OR place = {}",
+            quote_table(ledger),
+            literal(&loading.table.name),
+            literal(loading.place())
+        );
+        let Outcome::Rows(mut rows) = self.run_unlisted(&sql, loading).await? else {
+            return Err(Error::internal("a query has no rows"));
+        };
+        let (mut listed, mut charge) = (Vec::new(), self.quota.empty_charge());
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            charge.grow(batch_bytes(&batch))?;
+            let times = batch.column(4).as_primitive_opt::<TimestampMicrosecondType>();
+            for row in 0..batch.num_rows() {
+                let [table, file, version, place] = [0, 1, 2, 3].map(|at| {
+                    batch.column(at).as_string_view_opt().map_or("", |it| it.value(row)).to_owned()
+                });
+                let loaded_at_us = times.filter(|it| it.is_valid(row)).map(|it| it.value(row));
+                listed.push(Listed { table, file, version, place, loaded_at_us });
+            }
+        }
+        Ok((listed, charge))
+    }
+
+    /// The catalog's count includes deleted rows. The loader may have no right to read the table, or only some rows.
+    async fn has_rows(&mut self, loading: &Loading<'_>) -> Result<bool> {
+        let table = &loading.table;
+        let name =
+            Name { schema: Some(table.schema_name().to_owned()), table: table.local_name().to_owned() };
+        let text = format!("SELECT 1 FROM {} LIMIT 1", quote_table(&name));
+        let (query, cancel) =
+            (Query { text, reads: Reads::Tables, mode: Mode::Run }, &loading.interrupt.cancel);
+        let request = self.request(&query, &Parameters::default(), Site::Coordinator, cancel).await?;
+        let mut rows = Rows::from(self.answer(Request { caller: None, write: None, ..request }).await?);
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            if batch.num_rows() > 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// As no part of the load, for `system.queries`.
+    async fn run_unlisted(&mut self, sql: &str, loading: &Loading<'_>) -> Result<Outcome> {
+        let lead = self.transaction.listed_writes.lead.take();
+        let outcome = self.run_own(sql, &Parameters::default(), loading.interrupt).await;
+        self.transaction.listed_writes.lead = lead;
+        outcome
+    }
+
+    pub(super) async fn commit_part(
+        &mut self,
+        part: &Files,
+        rows: u64,
+        ledger: &Name,
+        loading: &Loading<'_>,
+    ) -> Result<()> {
+        let now = self.frontend.coordinator.catalog().cached();
+        let is_marked = rows == 0 && now.check_feature_version(EMPTY_SINCE_FEATURE_VERSION).is_ok();
+        let time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        let row = |file: &File| {
+            let version = version_of(file) + if is_marked { EMPTY } else { "" };
+            let values = [&loading.table.name, &file.address, &version, loading.place()];
+            format!("({}, {})", values.map(literal).join(", "), time_literal(time_us))
+        };
+        let rows = Vec::from_iter(part.files().map(row)).join(", ");
+        let sql = format!(
+            "INSERT INTO {} (table_name, file, version, place, loaded_at) VALUES {rows}",
+            quote_table(ledger)
+        );
+        let listed = std::mem::take(&mut self.transaction.listed_writes);
+        self.run_own(&sql, &Parameters::default(), loading.interrupt).await?;
+        if now.check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok()
+            && self.writes().set_label(label_of_part(time_us, loading.place()), &loading.table)?
+        {
+            return Err(Code::Conflict.error("another load of this place is running"));
+        }
+        let writes = self.take_writes();
+        self.commit_writes(writes, listed, loading.interrupt).await?;
+        self.forget_writes();
+        self.transaction.reads = Default::default();
+        self.transaction.seen.clear();
+        Ok(())
+    }
+}
+
+/// Of a role that cannot exist, so that it meets no client's label and pushes none out.
+fn label_of_part(loaded_at_us: i64, place: &str) -> Label {
+    Label::new(Some("\0resume"), &format!("{loaded_at_us} {place}"))
+}
+
+/// The times of the listed parts whose rows a restore has taken from the table.
+fn undone_parts(listed: &[Listed], table: &Table, now: &Snapshot) -> Result<BTreeSet<i64>> {
+    let mut undone = BTreeSet::new();
+    for (time, place) in
+        BTreeSet::from_iter(listed.iter().filter_map(|it| Some((it.loaded_at_us?, &it.place))))
+    {
+        if now.label_after_restores(label_of_part(time, place), table.id)?.is_reload() {
+            undone.insert(time);
+        }
+    }
+    // The ledger has forgotten the first load of any file that was loaded again between the two.
+    if !undone.is_empty() && now.has_undone_a_restore(table.id) {
+        return Err(Code::InvalidStatement.error(format!(
+            "\"{}\" was restored to an earlier time and then to a later one, so RESUME cannot tell which files it has: \
+             load those that it lacks with a new RESUME table",
+            table.name
+        )));
+    }
+    Ok(undone)
+}
+
+/// Those of the `files` of a place that are not `listed`, by whatever path. It may block.
+fn unlisted(
+    files: &Files,
+    listed: &[Listed],
+    (place, is_whole_table): (&str, bool),
+    ledger: &Name,
+) -> Result<Files> {
+    let refusal = |what: String| Code::FileError.error(format!("{what}, as {ledger} shows"));
+    let mut spellings = Spellings::default();
+    let mut left: HashMap<&str, &File> = files.files().map(|file| (&*file.address, file)).collect();
+    let present: HashMap<String, &File> =
+        files.files().map(|it| (spellings.of_file(&it.address), it)).collect();
+    for row in listed {
+        let address = spellings.of_file(&row.file);
+        match present.get(&address) {
+            Some(file) if version_of(file) == row.version.trim_end_matches(EMPTY) => {
+                _ = left.remove(&*file.address)
+            }
+            Some(_) => return Err(refusal(format!("{} has changed since it was loaded", row.file))),
+            // If files were merged meanwhile, the new ones have rows that are loaded.
+            None if is_whole_table || row.place == place => {
+                return Err(refusal(format!("{} has vanished since it was loaded", row.file)));
+            }
+            None => {}
+        }
+    }
+    // Some stores link equal files to one copy, so a link to a loaded file may or may not stand for new rows.
+    let by_version: HashMap<&str, &Listed> =
+        listed.iter().map(|row| (row.version.trim_end_matches(EMPTY), row)).collect();
+    let target = |address: &str| Some(Path::new(address)).filter(|it| it.is_absolute())?.canonicalize().ok();
+    for file in left.values() {
+        if let Some(row) = by_version.get(&*version_of(file))
+            && target(&file.address).is_some_and(|own| Some(own) == target(&row.file))
+        {
+            return Err(refusal(format!(
+                "{} is the same file as {}, which was loaded",
+                file.address, row.file
+            )));
+        }
+    }
+    Ok(files.only(|file| left.contains_key(&*file.address)))
+}
+
+/// Gives each address one spelling, without doubled slashes or links to folders.
+#[derive(Default)]
+struct Spellings(HashMap<PathBuf, PathBuf>);
+
+impl Spellings {
+    fn of_file(&mut self, address: &str) -> String {
+        self.in_its_folder(address.as_ref()).display().to_string()
+    }
+
+    fn in_its_folder(&mut self, path: &Path) -> PathBuf {
+        match path.parent().zip(path.file_name()) {
+            Some((folder, name)) => self.of_folder(folder).join(name),
+            None => path.to_owned(),
+        }
+    }
+
+    fn of_folder(&mut self, path: &Path) -> PathBuf {
+        if let Some(known) = self.0.get(path) {
+            return known.clone();
+        }
+        // It may have gone, be a glob, or be in S3.
+        let is_folder = |it: &&Path| it.is_absolute() && it.is_dir();
+        let real = path
+            .ancestors()
+            .filter(is_folder)
+            .find_map(|above| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?)));
+        let spelling = PathBuf::from_iter(real.as_deref().unwrap_or(path));
+        self.0.insert(path.to_owned(), spelling.clone());
+        spelling
+    }
+}
+
+fn version_of(file: &File) -> String {
+    format!("{} {}", file.bytes, file.version)
+}
+
+fn time_literal(unix_us: i64) -> String {
+    format!("'{}+00'", timestamp_us_to_datetime(unix_us).unwrap_or_default())
+}
