@@ -76,7 +76,7 @@ impl Catalog {
     }
 
     async fn open(store: Box<dyn Store>, keepers: Option<KeepersConfig>) -> Result<Catalog> {
-        let id = SessionId(rand::random());
+        let id = crate::watch::draw_session_id();
         let session = Session {
             id,
             renewal: 0,
@@ -237,7 +237,8 @@ impl Catalog {
         };
         let announced = async {
             self.shared.end_sessions(sessions.all().filter(is_earlier_run).collect()).await?;
-            self.shared.renew_lease().await
+            self.shared.renew_lease().await?;
+            self.shared.publisher.keep_watch().await
         };
         if let Err(error) = announced.await {
             tracing::warn!(%error, "cannot announce this coordinator yet");
@@ -388,7 +389,7 @@ impl Shared {
         session.unpinned.retain(|gap| !gap.is_empty());
         session.oldest_load = self.loads.oldest(&self.log);
         let writes = vec![Write::Put(self.id.key(), encode(&*session))];
-        let renewal = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
+        let renewal = Transaction { requires: None, guard: None, writes, reads: vec![sessions::read_all()] };
         let reply = self.log.store.transact(renewal).await?;
         let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));
         self.sessions.store(sessions.clone());
@@ -411,7 +412,7 @@ impl Shared {
             let key = session.id.key();
             let writes = vec![Write::Delete(store::only(&key))];
             let guard = Some((key, Some(record.clone())));
-            self.log.store.transact(Transaction { guard, writes, reads: Vec::new() }).await?;
+            self.log.store.transact(Transaction { requires: None, guard, writes, reads: Vec::new() }).await?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //! nor choose.
 //!
 //! The *log's key* is drawn once, and lies in the store. For when the store is lost, each checkpoint has it too, under the
-//! *outer key*, which comes from the coordinators' credentials. So those can be changed at any time.
+//! *outer key*, which comes from the coordinators' credentials. When those change, a repair gives the keepers a new checkpoint.
 //!
 //! ```text
 //! an entry       box(the log's key, the change)
@@ -18,8 +18,22 @@ const KEY_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
 const BOXED_KEY_BYTES: usize = NONCE_LEN + KEY_BYTES + TAG_BYTES;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Key([u8; KEY_BYTES]);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct OuterKey {
+    pub(crate) key: Key,
+    /// Of two coordinators' keys, the keepers get the later.
+    pub(crate) issued_unix_s: u64,
+}
+
+impl OuterKey {
+    /// No worker may know `secret`.
+    pub fn new(secret: &[u8], issued_unix_s: u64) -> OuterKey {
+        OuterKey { key: Key::outer(secret), issued_unix_s }
+    }
+}
 
 /// Where a box belongs. It opens nowhere else.
 #[derive(Clone, Copy)]

@@ -11,10 +11,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::format::decode;
-use crate::sessions::{self, Session};
+use crate::sessions::Session;
 use crate::site::Site;
-use crate::store::Transaction;
+use crate::watch::Watch;
 use crate::{Member, Reach, SessionId, Snapshot};
 
 /// The first may have been made up before its coordinator met the store as it is now, and its reply may have been lost.
@@ -43,6 +42,8 @@ pub(crate) struct Finding {
     number: u64,
     /// What a witness has seen, if the store lacks it.
     pub missing: Option<Version>,
+    /// The store may have lost commits that no witness was told of. See [`crate::watch`].
+    pub is_unwitnessed: bool,
 }
 
 impl Inquiry {
@@ -145,20 +146,24 @@ impl Inquiries {
         }
         // The store is read last, so that a sound one has all that the others have seen.
         let Some(inquiry) = self.open(site) else { return Ok(None) };
-        let reply = site.log.store.transact(Transaction::reading(vec![sessions::read_all()])).await?;
-        let sessions = reply[0].iter().map(|record| decode(record)).collect::<Result<Vec<Session>>>()?;
+        let (watch, sessions) = Watch::read(&*site.log.store).await?;
         let stored = site.read().await?.map(|it| it.tip.snapshot.clone());
         let tip = stored.as_ref().map_or(Version(0), |it| it.version);
         let snapshot = stored.filter(|_| tip > cached.version).unwrap_or(cached);
-        let is_vouched_for = self.update(site, inquiry.number, |it| {
-            sessions.iter().any(|session| it.is_vouched_for_by(session, tip))
+        let vouching = self.update(site, inquiry.number, |it| {
+            Vec::from_iter(
+                sessions.iter().filter(|session| it.is_vouched_for_by(session, tip)).map(|it| it.id),
+            )
         });
+        let vouching = vouching.unwrap_or_default();
         let awaited = Vec::from_iter(inquiry.awaited(site, &snapshot).iter().map(|it| it.name.clone()));
         let heard = snapshot.active_members().filter_map(|(_, it)| inquiry.heard.get(&it.name).copied());
         let seen = heard.max().unwrap_or_default();
-        if snapshot.is_shared() && !awaited.is_empty() && is_vouched_for != Some(true) {
+        if snapshot.is_shared() && !awaited.is_empty() && vouching.is_empty() {
             return Err(Failure::Blocked { obstacle: Obstacle::Silent(awaited), found: None, seen });
         }
-        Ok(Some(Finding { number: inquiry.number, missing: (seen > tip).then_some(seen) }))
+        let mut unwatched = watch.iter().flat_map(|watch| watch.unwatched(&*site.log.store));
+        let is_unwitnessed = snapshot.is_shared() && unwatched.any(|id| !vouching.contains(id));
+        Ok(Some(Finding { number: inquiry.number, missing: (seen > tip).then_some(seen), is_unwitnessed }))
     }
 }

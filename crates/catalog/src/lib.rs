@@ -76,6 +76,7 @@ mod summary;
 mod survivors;
 mod system_schema;
 mod views;
+mod watch;
 mod zones;
 
 pub use access::{
@@ -91,6 +92,7 @@ pub use change::{
     BucketDelta, Change, Commit, Edit, Find, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit,
     TableDelta, WaiterId,
 };
+pub use cipher::OuterKey;
 pub use features::FEATURE_VERSION_MIN;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;

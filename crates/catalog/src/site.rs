@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::MemberState;
-use crate::cipher::{Key, Place};
+use crate::cipher::{Key, OuterKey, Place};
 use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, rewritten};
@@ -35,8 +35,10 @@ pub(crate) const EMPTY: &str = "the catalog is empty, but this cluster has had w
 #[derive(Clone)]
 pub struct KeepersConfig {
     pub network: Network,
-    /// Known to all coordinators, and to no worker. It opens what keepers hold once the store is lost.
-    pub secret: Vec<u8>,
+    /// That of the credentials as they are now. It opens what keepers hold once the store is lost.
+    pub outer_key: Arc<dyn Fn() -> OuterKey + Send + Sync>,
+    /// Names the machine and the port where this coordinator listens, and where no other can run meanwhile.
+    pub home: String,
     /// The cluster has had workers, so a catalog without any has lost its disk.
     pub is_established: bool,
 }
@@ -52,9 +54,23 @@ pub(crate) struct Site {
     pub failures: Arc<Mutex<BTreeMap<String, String>>>,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
+    /// The last ballot that was claimed here, and the outer key of that moment.
+    last_claim: Mutex<Option<(Ballot, OuterKey)>>,
 }
 
 impl Site {
+    pub fn new(log: Arc<Log>, config: Option<KeepersConfig>) -> Site {
+        Site {
+            log,
+            config,
+            callers: Mutex::default(),
+            sought: Mutex::default(),
+            failures: Arc::default(),
+            borne_out: Mutex::default(),
+            last_claim: Mutex::default(),
+        }
+    }
+
     pub fn cluster(&self) -> ClusterId {
         let cached = self.log.cached();
         self.sought.lock().filter(|_| cached.workers.is_empty()).unwrap_or(cached.cluster)
@@ -101,6 +117,7 @@ impl Site {
             Obstacle::NoKeeper => {
                 "no worker runs this build, so none can keep the catalog's log: upgrade the workers of one zone".into()
             }
+            Obstacle::Unwitnessed => return describe_unwitnessed(found.unwrap_or_default()),
             Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
         };
         let known_lost = |found: Version| match seen > found {
@@ -117,8 +134,18 @@ impl Site {
         Code::Unavailable.error(cause + &way_on.unwrap_or_default())
     }
 
-    fn outer_key(&self) -> Key {
-        Key::outer(self.config.as_ref().map_or(&[], |config| &config.secret))
+    pub fn own_outer_key(&self) -> OuterKey {
+        self.config.as_ref().map_or_else(|| OuterKey::new(&[], 0), |config| (config.outer_key)())
+    }
+
+    /// The one under which keepers get checkpoints in this term, if that is known.
+    pub fn outer_key_of(&self, term: &Term) -> Option<OuterKey> {
+        let claimed = self.last_claim.lock().filter(|(ballot, _)| *ballot == term.ballot);
+        claimed.map(|(_, outer)| outer).or_else(|| self.log.outer_key_of(term.ballot))
+    }
+
+    fn outer_key_for(&self, term: &Term) -> OuterKey {
+        self.outer_key_of(term).unwrap_or_else(|| self.own_outer_key())
     }
 }
 
@@ -244,8 +271,14 @@ impl berth_keepers::Site for Site {
         *self.borne_out.lock() == Some(self.log.store.continuity())
     }
 
+    fn is_store_exclusive(&self) -> bool {
+        self.log.store.is_exclusive()
+    }
+
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
-        self.log.claim(ballot).await
+        let ballot = self.log.claim(ballot).await?;
+        *self.last_claim.lock() = Some((ballot, self.own_outer_key()));
+        Ok(ballot)
     }
 
     async fn claimed(&self) -> Result<Ballot> {
@@ -264,7 +297,7 @@ impl berth_keepers::Site for Site {
     ) -> Result<bool> {
         // The other build's appends do not pause for a repair, and could win every race for the tip.
         if let (Some(term), None) = (term.filter(|_| tip.is_some_and(Self::is_shared)), catalog) {
-            return self.log.raise_term(term).await;
+            return self.log.raise_term(term, self.outer_key_for(term)).await;
         }
         let tip = match tip {
             Some(tip) => Some(tip.position),
@@ -275,11 +308,12 @@ impl berth_keepers::Site for Site {
                 .filter(|it| it.tip.snapshot.workers.is_empty())
                 .map(|it| it.tip.position),
         };
+        let term = term.map(|term| (term, self.outer_key_for(term)));
         self.log.replace(tip, term, catalog.map(|catalog| &**catalog)).await
     }
 
     async fn checkpoint(&self, term: &Term, catalog: &Arc<Applied>) -> Result<Checkpoint> {
-        let (key, outer) = (self.log.key()?, self.outer_key());
+        let (key, outer) = (self.log.key()?, self.outer_key_for(term).key);
         let (place, snapshot) = (Place(term.ballot, catalog.position), catalog.snapshot.clone());
         let sealed = spawn_blocking(move || key.encrypt_checkpoint(&outer, place, encode(&*snapshot)));
         Ok(Checkpoint { position: catalog.position, sealed: sealed.await.map_err(Error::internal)?.into() })
@@ -296,7 +330,7 @@ impl berth_keepers::Site for Site {
     }
 
     async fn restore(&self, term: &Term, chain: Chain) -> Result<Arc<Applied>> {
-        let (own, outer, ballot) = (self.log.key().ok(), self.outer_key(), term.ballot);
+        let (own, outer, ballot) = (self.log.key().ok(), self.own_outer_key().key, term.ballot);
         let restore = move || {
             let Checkpoint { position, sealed } = chain.checkpoint.ok_or_else(unreadable)?;
             let (key, snapshot) = Key::decrypt_checkpoint(own, &outer, Place(ballot, position), &sealed)
@@ -351,6 +385,14 @@ fn describe_fork(Fork { stored, kept, common }: Fork) -> Error {
     Code::Unavailable.error(format!(
         "{cause}: stop that build's coordinators, and choose. {}",
         ways[usize::from(stored == kept)..].join(". ")
+    ))
+}
+
+fn describe_unwitnessed(found: Version) -> Error {
+    Code::Unavailable.error(format!(
+        "etcd has restarted since a coordinator of an earlier release ran on it, and only etcd may have had that one's last \
+         commits. If etcd's disks were restored or emptied, put their newest copies back. If they were not, or that cannot be, \
+         `berth coordinator --config FILE --accept-loss-after {found}` goes on from version {found}"
     ))
 }
 

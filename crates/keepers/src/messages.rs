@@ -17,8 +17,19 @@ pub struct Position {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
     pub round: u64,
-    /// Drawn by each run of a coordinator.
+    /// Its upper half names the coordinator's *home*, the machine and port where it listens. Each run draws the rest.
     pub owner: u64,
+}
+
+impl Ballot {
+    /// What a run of a coordinator begins with.
+    pub fn first(home: u32, drawn: u32) -> Ballot {
+        Ballot { round: 0, owner: u64::from(home) << 32 | u64::from(drawn) }
+    }
+
+    pub(crate) fn home(self) -> u64 {
+        self.owner >> 32
+    }
 }
 
 /// One run of a worker that is a keeper. A later run has its name, and perhaps another disk.
@@ -105,10 +116,17 @@ pub struct Held {
     pub tip: Position,
 }
 
+impl Seat {
+    /// Two runs cannot listen in one place at once, so a later run there proves that the earlier has ended. One elsewhere does not.
+    pub(crate) fn place(&self) -> (&str, SocketAddr) {
+        (&self.name, self.address)
+    }
+}
+
 impl Term {
-    /// One that is on two lists comes once.
+    /// One that is on two lists comes once, unless it has moved.
     pub fn seats(&self) -> impl Iterator<Item = &Seat> {
-        itertools::Itertools::unique_by(self.lists.iter().flatten(), |seat| &seat.name)
+        itertools::Itertools::unique_by(self.lists.iter().flatten(), |seat| seat.place())
     }
 
     pub(crate) fn has_quorum(&self, counts: impl Fn(&Seat) -> bool) -> bool {
@@ -121,9 +139,9 @@ impl Term {
 }
 
 impl Status {
-    /// Whether it has been given the chain since it started, and so has forgotten nothing.
-    pub(crate) fn counts(&self) -> bool {
-        self.held.as_ref().is_some_and(|held| held.term.seats_start(self.start))
+    /// Whether it is the run in that seat, and has been given the chain since it started, and so has forgotten nothing.
+    pub(crate) fn counts_for(&self, seat: &Seat) -> bool {
+        self.start == seat.start && self.held.as_ref().is_some_and(|held| held.term.seats_start(self.start))
     }
 
     pub fn held_under(&self, ballot: Ballot) -> Option<&Held> {

@@ -178,11 +178,11 @@ pub(crate) async fn spread<S: Site>(
     }
     let (mut holders, mut failed) = (Vec::new(), Vec::new());
     while let Some((seat, reply)) = replies.next().await {
-        if reply.is_some_and(|reply| reply.holds) { &mut holders } else { &mut failed }.push(&seat.name);
-        if term.has_quorum(|seat| holders.contains(&&seat.name)) {
+        if reply.is_some_and(|reply| reply.holds) { &mut holders } else { &mut failed }.push(seat.place());
+        if term.has_quorum(|seat| holders.contains(&seat.place())) {
             return true;
         }
-        if !term.has_quorum(|seat| !failed.contains(&&seat.name)) {
+        if !term.has_quorum(|seat| !failed.contains(&seat.place())) {
             break;
         }
     }

@@ -36,6 +36,10 @@ pub enum Rule {
     WeighTies,
     /// Both lists take the step between them.
     JointLists,
+    /// A keeper at a new address is a new keeper, since the old one may still run.
+    DistrustMoves,
+    /// A sole writer at a new home needs every keeper, since the old one may still run.
+    TakeOverFromAll,
     /// The watermark waits for the keeper that is furthest behind.
     HoldWatermark,
 }
@@ -114,6 +118,9 @@ pub trait Site {
 
     /// Whether the store cannot have gone back since the keepers last bore it out. It then has all that is published.
     fn is_store_unbroken(&self) -> bool;
+
+    /// Whether no other coordinator can use this store. Another may run on a copy of it.
+    fn is_store_exclusive(&self) -> bool;
 
     /// Records in the store a ballot that is at least this one, and later than any recorded there.
     async fn claim(&self, ballot: Ballot) -> Result<Ballot>;

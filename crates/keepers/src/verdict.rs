@@ -32,6 +32,8 @@ pub enum Obstacle {
     Fork(Fork),
     /// A worker has seen a later version than any that is left.
     Lost,
+    /// The build without keepers may have confirmed changes that only the store had, and the store may have gone back.
+    Unwitnessed,
     /// No worker runs a build that can be a keeper.
     NoKeeper,
 }
@@ -56,6 +58,8 @@ pub(crate) struct Shared {
 
 pub(crate) struct Evidence<'a> {
     pub answers: &'a Answers,
+    /// This coordinator's.
+    pub ballot: Ballot,
     /// The store's, and what this coordinator has published.
     pub own: &'a [Claim],
     pub seen: Version,
@@ -77,6 +81,24 @@ impl Claim {
         let term = self.term.as_ref();
         (term.map_or(Ballot::default(), |term| term.ballot), self.tip.version, term.map(|term| term.step))
     }
+}
+
+/// Whether another run has answered for this keeper from another address. The one in the seat may then only hang, or be cut off.
+pub(crate) fn has_moved(site: &impl Site, answers: &Answers, seat: &Seat) -> bool {
+    site.follows(Rule::DistrustMoves)
+        && answers
+            .get(&seat.name)
+            .is_some_and(|(address, it)| *address != seat.address && it.start != seat.start)
+}
+
+/// Whether the keepers follow a sole writer that may still run, on another copy of this store. That one takes restarted keepers at
+/// their word, so it is shut out for good only if every keeper knows of its successor.
+pub(crate) fn is_takeover(site: &impl Site, own: Ballot, claim: &Claim) -> bool {
+    let last = claim.rank().0;
+    site.is_store_exclusive()
+        && last != Ballot::default()
+        && last.home() != own.home()
+        && site.follows(Rule::TakeOverFromAll)
 }
 
 impl Evidence<'_> {
@@ -162,28 +184,36 @@ impl Evidence<'_> {
     }
 
     fn check_quorum(&self, site: &impl Site, claim: &Claim, list: &[Seat]) -> Option<Obstacle> {
-        let heard = Vec::from_iter(list.iter().filter_map(|seat| self.status(seat)));
-        let are_most =
-            |is: &dyn Fn(&Status) -> bool| is_majority(heard.iter().filter(|it| is(it)).count(), list);
-        let trusts_all = self.is_own_whole || !site.follows(Rule::DistrustRestarts);
-        if are_most(&|status| trusts_all && !status.has_declined || status.counts()) {
+        let are_most = |is: &dyn Fn(&Seat, &Status) -> bool| {
+            is_majority(
+                list.iter().filter(|it| self.status(it).is_some_and(|status| is(it, status))).count(),
+                list,
+            )
+        };
+        let trusts_restarts = self.is_own_whole || !site.follows(Rule::DistrustRestarts);
+        let counts = |seat: &Seat, status: &Status| {
+            status.counts_for(seat)
+                || trusts_restarts && !status.has_declined && !has_moved(site, self.answers, seat)
+        };
+        if are_most(&counts) && !is_takeover(site, self.ballot, claim) {
             return None;
         }
-        let is_enough = !site.follows(Rule::AllAfterPowerCut) && are_most(&|status| status.held.is_some());
+        let have_most_a_log = are_most(&|_, status| status.held.is_some());
+        let is_enough = !site.follows(Rule::AllAfterPowerCut) && have_most_a_log;
         let silent = list.iter().filter(|seat| self.status(seat).is_none() && !self.has_left(claim, seat));
         let silent = Vec::from_iter(silent.map(|seat| seat.name.clone()));
         if !silent.is_empty() && !is_enough {
             return Some(Obstacle::Silent(silent));
         }
         // Former keepers may lose their disks one by one, and nothing gives them the log again.
-        if are_most(&|status| status.held.is_some()) { None } else { self.check_workers(site) }
+        if have_most_a_log { None } else { self.check_workers(site) }
     }
 
     /// Whether a majority can have held it, if fewer than half of the disks have gone back.
     fn may_be_chosen(&self, claim: &Claim, list: &[Seat]) -> bool {
-        let lacking = list.iter().filter_map(|seat| self.status(seat));
-        let lacking = lacking.filter(|status| Claim::of(status).as_ref() != Some(claim));
-        let (surely, perhaps): (Vec<_>, Vec<_>) = lacking.partition(|status| status.counts());
+        let lacking = list.iter().filter_map(|seat| Some((seat, self.status(seat)?)));
+        let lacking = lacking.filter(|(_, status)| Claim::of(status).as_ref() != Some(claim));
+        let (surely, perhaps): (Vec<_>, Vec<_>) = lacking.partition(|(seat, status)| status.counts_for(seat));
         is_majority(list.len() - surely.len() - perhaps.len().saturating_sub((list.len() - 1) / 2), list)
     }
 }

@@ -141,11 +141,18 @@ impl Credentials {
     }
 }
 
+fn certificate(identity: &Identity) -> Result<x509_cert::Certificate> {
+    Ok(x509_cert::Certificate::from_der(&CertificateDer::from_pem_slice(&identity.certificate)?)?)
+}
+
+/// Since 1970.
+pub fn issued_at(identity: &Identity) -> Result<Duration> {
+    Ok(certificate(identity)?.tbs_certificate().validity().not_before.to_unix_duration())
+}
+
 /// Since 1970.
 fn expiry(identity: &Identity) -> Result<Duration> {
-    let certificate =
-        x509_cert::Certificate::from_der(&CertificateDer::from_pem_slice(&identity.certificate)?)?;
-    Ok(certificate.tbs_certificate().validity().not_after.to_unix_duration())
+    Ok(certificate(identity)?.tbs_certificate().validity().not_after.to_unix_duration())
 }
 
 fn note_expiry(identity: &Identity) -> Result<()> {

@@ -11,7 +11,7 @@ use berth_frontend::{Role, User, Verifier};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
 
-pub use self::certificates::Holder;
+pub use self::certificates::{Holder, issued_at};
 use crate::files;
 
 pub const VALID_FOR: Duration = Duration::from_secs(365 * 24 * 3600);

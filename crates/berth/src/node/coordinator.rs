@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use berth_catalog::{Catalog, KeepersConfig};
+use berth_catalog::{Catalog, KeepersConfig, OuterKey};
 use berth_coordinator::Coordinator;
 use berth_frontend::Frontend;
 use berth_rpc::Network;
@@ -13,8 +14,8 @@ use berth_types::{Code, Version};
 
 use super::signals::StopSignals;
 use super::{Node, discovery, limits, listen, loss, providers};
-use crate::credentials::Holder;
-use crate::{files, host, settings};
+use crate::credentials::{Holder, issued_at};
+use crate::{host, settings};
 
 const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
 const MEMORY_OVER_LOADS_DEFAULT: usize = 8;
@@ -107,7 +108,8 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     };
     crate::allocator::keep_within(memory_bytes);
     crate::allocator::pool_large_blocks();
-    let catalog = open_catalog(&args, network.clone()).await?;
+    let home = format!("{} {} {advertise}", host::name(), server.address());
+    let catalog = open_catalog(&args, network.clone(), home).await?;
     tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
@@ -138,11 +140,13 @@ fn load_bytes(asked_bytes: Option<usize>, memory_bytes: usize) -> usize {
     }
 }
 
-async fn open_catalog(args: &Args, network: Network) -> Result<Catalog> {
-    let secret =
-        args.node.credentials().map(|it| files::read(&it.key_path())).transpose()?.unwrap_or_default();
-    let keepers =
-        Some(KeepersConfig { network, secret: secret.into(), is_established: args.limits.established });
+async fn open_catalog(args: &Args, network: Network, home: String) -> Result<Catalog> {
+    let identity = args.node.credentials().map(|it| it.identity(Holder::Coordinator)).transpose()?;
+    let outer_key = Arc::new(move || match identity.as_ref().map(|it| it.get()) {
+        Some(own) => OuterKey::new(&own.key, issued_at(&own).unwrap_or_default().as_secs()),
+        None => OuterKey::new(&[], 0),
+    });
+    let keepers = Some(KeepersConfig { network, outer_key, home, is_established: args.limits.established });
     let Some(etcd) = args.etcd.config(&args.node)? else {
         return Ok(Catalog::embedded(&args.node.data_dir.join("catalog"), keepers).await?);
     };

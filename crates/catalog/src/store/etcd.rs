@@ -84,6 +84,7 @@ struct Continuity {
     breaks: u64,
     setbacks: u64,
     term: u64,
+    /// When a request last succeeded.
     heard_at: Instant,
 }
 
@@ -92,8 +93,10 @@ impl Continuity {
     fn note(&mut self, term: Option<u64>) {
         self.breaks += u64::from(term != Some(self.term) || self.heard_at.elapsed() > SILENCE_MAX);
         let doubts = |term| term / EtcdConfig::TERMS_PER_DOUBT;
-        self.setbacks += u64::from(term.is_some_and(|term| doubts(term) != doubts(self.term)));
-        (self.term, self.heard_at) = (term.unwrap_or(self.term), Instant::now());
+        let Some(term) = term else { return };
+        let has_missed_election = term != self.term && self.heard_at.elapsed() > SILENCE_MAX;
+        self.setbacks += u64::from(has_missed_election || doubts(term) != doubts(self.term));
+        (self.term, self.heard_at) = (term, Instant::now());
     }
 }
 
@@ -252,6 +255,10 @@ impl Store for Etcd {
         self.continuity.lock().setbacks
     }
 
+    fn last_election(&self) -> Option<u64> {
+        Some(self.continuity.lock().term)
+    }
+
     fn continuity(&self) -> u64 {
         self.continuity.lock().breaks
     }
@@ -329,7 +336,8 @@ fn get(Read { keys, limit }: Read) -> TxnOp {
     TxnOp::get(key(keys.start), Some(GetOptions::new().with_range(key(keys.end)).with_limit(limit as i64)))
 }
 
-fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
+fn request(Transaction { requires, guard, writes, reads }: Transaction) -> Txn {
+    let requires = requires.map(|required| Compare::version(key(required), CompareOp::Greater, 0));
     let guard = guard.map(|(guarded, expected)| match expected {
         Some(value) => Compare::value(key(guarded), CompareOp::Equal, seal(&value)),
         None => Compare::version(key(guarded), CompareOp::Equal, 0),
@@ -350,7 +358,10 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
     let always: Vec<TxnOp> = reads.chain([TxnOp::delete(key("absent".into()), None)]).collect();
     let branch =
         |writes: Vec<Write>| Vec::from_iter(writes.into_iter().map(operation).chain(always.iter().cloned()));
-    Txn::new().when(Vec::from_iter(guard)).and_then(branch(writes)).or_else(branch(otherwise))
+    Txn::new()
+        .when(Vec::from_iter(guard.into_iter().chain(requires)))
+        .and_then(branch(writes))
+        .or_else(branch(otherwise))
 }
 
 fn reply(response: &TxnResponse) -> Reply {

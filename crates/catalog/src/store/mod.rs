@@ -31,9 +31,14 @@ pub(crate) trait Store: Send + Sync {
     /// Stays the same only for as long as the store cannot have gone back.
     fn continuity(&self) -> u64;
 
-    /// Grows whenever the store shows a sign of having gone back. An election is none.
+    /// Grows whenever the store shows a sign of having gone back. An election is none, unless this process was away for it.
     fn setbacks(&self) -> u64 {
         0
+    }
+
+    /// The number of the last election among its members that this process has heard of. None if it has no members.
+    fn last_election(&self) -> Option<u64> {
+        None
     }
 
     /// Whether this process is the only one that can write.
@@ -42,6 +47,8 @@ pub(crate) trait Store: Send + Sync {
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Transaction {
+    /// The guard also fails unless this key exists.
+    pub requires: Option<String>,
     /// The writes happen only if this key has this value, or is absent.
     pub guard: Option<(String, Option<Vec<u8>>)>,
     pub writes: Vec<Write>,

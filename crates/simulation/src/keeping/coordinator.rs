@@ -14,7 +14,7 @@ use futures::channel::oneshot;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::world::{ADDRESS, Catalog, Shared, Store, World, position};
+use super::world::{Catalog, Shared, Store, World, position};
 
 /// So few that keepers often need a checkpoint.
 const ENTRIES_AT_HAND: u64 = 3;
@@ -27,6 +27,9 @@ pub(super) struct Coordinator {
     published: RefCell<Option<(Term, Catalog)>>,
     /// None while a repair has it.
     ballot: Cell<Option<Ballot>>,
+    /// An embedded store and its last claim, in the place of the world's.
+    own_store: Option<Rc<RefCell<(Store, Ballot)>>>,
+    is_deposed: Cell<bool>,
 }
 
 impl Coordinator {
@@ -39,7 +42,16 @@ impl Coordinator {
             borne_out: None.into(),
             published: RefCell::default(),
             ballot: Some(ballot).into(),
+            own_store: None,
+            is_deposed: false.into(),
         }
+    }
+
+    /// On a copy of a store. The last coordinator at this home must have ended.
+    pub fn embedded(world: Shared, home: u32) -> Coordinator {
+        let owner = Ballot::first(home, world.borrow_mut().dice.random()).owner;
+        let own_store = Some(Rc::new(world.borrow_mut().copy_store().into()));
+        Coordinator { own_store, ..Coordinator::new(world, owner) }
     }
 
     pub async fn keep_serving(self: Rc<Self>) {
@@ -60,13 +72,12 @@ impl Coordinator {
             zone: Zone(index as u16 % 3),
             is_reached_by_another: false,
         };
-        let workers = Vec::from_iter(self.workers().into_iter().enumerate().map(worker));
         let mut tending = Tending::default();
         loop {
             self.rest(1000).await;
             let Some((term, catalog)) = self.published.borrow().clone() else { continue };
             // Now and then most are drained.
-            let mut workers = workers.clone();
+            let mut workers = Vec::from_iter(self.workers().into_iter().enumerate().map(worker));
             if self.world.borrow_mut().dice.random_ratio(1, 3) {
                 workers.shuffle(&mut self.world.borrow_mut().dice);
                 workers.truncate(3);
@@ -106,7 +117,12 @@ impl Coordinator {
         let (floor, known) = (self.world.borrow().newest.len(), self.published.borrow().clone());
         let known = known.as_ref().map(|(term, catalog)| (term, position(catalog)));
         let continuity = self.world.borrow().continuity;
-        let catalog = match read(self, known, to_tip).await.ok()? {
+        let reading = match self.is_store_exclusive() && known.is_none() {
+            _ if self.is_deposed.get() => return None,
+            true => Reading::NeedsRepair(Ballot::default()),
+            false => read(self, known, to_tip).await.ok()?,
+        };
+        let catalog = match reading {
             Reading::Fresh(term, catalog) => {
                 self.borne_out.set(Some(continuity));
                 self.publish(term, catalog)
@@ -124,7 +140,7 @@ impl Coordinator {
 
     /// Appends once it has been able to read.
     pub async fn commit(&self) {
-        loop {
+        while !self.is_deposed.get() {
             if let Some(base) = self.sync(true).await {
                 return self.append(base).await;
             }
@@ -152,7 +168,7 @@ impl Coordinator {
         let mut plan = Plan {
             ballot: self.ballot.take()?,
             published: self.published.borrow().clone().map(|(term, catalog)| (Some(term), catalog)),
-            is_sole_writer: false,
+            is_sole_writer: self.is_store_exclusive() && self.published.borrow().is_some(),
             wanted,
             seen: Version(0),
             accepted: None,
@@ -160,6 +176,7 @@ impl Coordinator {
         };
         let outcome = repair(self, &mut plan).await;
         self.ballot.set(Some(plan.ballot));
+        self.is_deposed.set(self.is_deposed.get() || matches!(outcome, Err(Failure::Deposed)));
         self.world.borrow_mut().count(match outcome {
             Ok(_) => "repairs",
             Err(Failure::Blocked { obstacle: Obstacle::Tie, .. }) => "refusals for a tie",
@@ -186,7 +203,18 @@ impl Coordinator {
     }
 
     async fn at_store<T: 'static>(&self, act: impl FnOnce(&mut World) -> T + 'static) -> Result<T> {
-        let reply = self.world.borrow_mut().call((self.id, None), false, |world| Some(act(world)));
+        let own = self.own_store.clone();
+        let exchange = move |world: &mut World| {
+            if let Some(own) = &own {
+                (world.store, world.claimed) = own.replace((world.store.take(), world.claimed));
+            }
+        };
+        let reply = self.world.borrow_mut().call((self.id, None), false, move |world| {
+            exchange(world);
+            let outcome = act(world);
+            exchange(world);
+            Some(outcome)
+        });
         reply.await.ok_or_else(|| Code::Unavailable.error("no reply"))
     }
 }
@@ -206,18 +234,24 @@ impl Site for Coordinator {
     fn ask(
         &self,
         name: &str,
-        _: SocketAddr,
+        address: SocketAddr,
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
         let (index, request) = (name.parse().expect("it is a number"), request.clone());
         let is_parked = (self.world.borrow().parks)((self.id, Some(index)), &request);
         self.world
             .borrow_mut()
-            .call((self.id, Some(index)), is_parked, move |world| world.serve(index, &request))
+            .call((self.id, Some(index)), is_parked, move |world| world.serve(index, address, &request))
     }
 
     fn workers(&self) -> Vec<(String, SocketAddr)> {
-        (0..self.world.borrow().workers.len()).map(|index| (index.to_string(), ADDRESS)).collect()
+        self.world
+            .borrow()
+            .workers
+            .iter()
+            .enumerate()
+            .map(|(index, it)| (index.to_string(), it.address))
+            .collect()
     }
 
     /// All, since a store without a term says nothing of which workers are keepers.
@@ -246,6 +280,10 @@ impl Site for Coordinator {
     fn is_store_unbroken(&self) -> bool {
         let world = self.world.borrow();
         self.borne_out.get() == Some(world.continuity) && !world.forgets_claims
+    }
+
+    fn is_store_exclusive(&self) -> bool {
+        self.own_store.is_some()
     }
 
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {

@@ -7,6 +7,7 @@
 mod coordinator;
 mod forgotten_promise;
 mod half_of_two;
+mod predecessors;
 mod world;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use rand::RngExt;
 use self::coordinator::Coordinator;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
+pub use self::predecessors::{wake_a_deposed_copy, wake_a_replaced_keeper};
 use self::world::World;
 
 const STEPS_WITH_FAULTS: usize = 6_000;
@@ -29,19 +31,49 @@ const COORDINATORS: usize = 3;
 /// How often each thing happened.
 pub type Tally = BTreeMap<&'static str, u64>;
 
+/// What a run has besides the usual faults.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Hazard {
+    /// Workers are replaced under their names, and go on running.
+    ReplacedWorkers,
+    /// Each coordinator starts on its own copy of an embedded store.
+    EmbeddedCopies,
+}
+
 /// The promise that was broken, if any.
 pub fn run(seed: u64, without: Option<Rule>) -> Result<Tally, String> {
+    run_with(seed, without, None)
+}
+
+pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Result<Tally, String> {
     let world = World::new(seed, without);
-    let mut coordinators = Vec::from_iter((0..COORDINATORS).map(|_| Running::start(&world)));
+    world.borrow_mut().replaces_workers = hazard == Some(Hazard::ReplacedWorkers);
+    let is_embedded = hazard == Some(Hazard::EmbeddedCopies);
+    let start = |home: usize| match is_embedded {
+        // Until the first commit there is no cluster to copy.
+        true if home > 0 && world.borrow().newest.len() == 1 => Running(Vec::new()),
+        true => Running::of(Coordinator::embedded(world.clone(), home as u32)),
+        false => {
+            let owner = world.borrow_mut().dice.random();
+            Running::of(Coordinator::new(world.clone(), owner))
+        }
+    };
+    let mut coordinators = Vec::from_iter((0..COORDINATORS).map(start));
     for _ in 0..STEPS_WITH_FAULTS {
         world.borrow_mut().maybe_inflict_fault();
         if world.borrow_mut().dice.random_ratio(1, 800) {
             let victim = world.borrow_mut().dice.random_range(0..COORDINATORS);
-            coordinators[victim] = Running::start(&world);
+            coordinators[victim] = start(victim);
         }
         step(&world, &mut coordinators)?;
     }
     world.borrow_mut().heal();
+    if is_embedded {
+        // A late message of another copy would depose the one that is left.
+        coordinators.clear();
+        (0..STEPS_WITH_FAULTS).try_for_each(|_| step(&world, &mut coordinators))?;
+        coordinators.push(start(0));
+    }
     let count = |what| world.borrow().tally.get(what).copied().unwrap_or(0);
     let (commits, ties) = (count("commits"), count("refusals for a tie"));
     for _ in 0..STEPS_TO_RECOVER {
@@ -61,9 +93,8 @@ pub fn run(seed: u64, without: Option<Rule>) -> Result<Tally, String> {
 struct Running(Vec<LocalBoxFuture<'static, ()>>);
 
 impl Running {
-    fn start(world: &world::Shared) -> Running {
-        let owner = world.borrow_mut().dice.random();
-        let coordinator = Rc::new(Coordinator::new(world.clone(), owner));
+    fn of(coordinator: Coordinator) -> Running {
+        let coordinator = Rc::new(coordinator);
         Running(vec![Box::pin(coordinator.clone().keep_serving()), Box::pin(coordinator.keep_tending())])
     }
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use berth_keepers::{Ballot, Keeper, Position, Record, Reply, Request, Rule, Term};
+use berth_keepers::{Ballot, Keeper, Position, Record, Reply, Request, Rule, Seat, Term};
 use berth_types::{Incarnation, Version};
 use futures::channel::oneshot;
 use rand::rngs::StdRng;
@@ -39,6 +39,10 @@ pub(super) struct World {
     /// As if the store went back and forth, to show each repair its own claim.
     pub forgets_claims: bool,
     pub workers: Vec<Worker>,
+    /// Whether workers are also replaced at new addresses, while they still run.
+    pub replaces_workers: bool,
+    /// Those that were, each with its successor's index.
+    pub replaced: Vec<(usize, Worker)>,
     /// The longest catalog that was published.
     pub newest: Catalog,
     pub tally: Tally,
@@ -65,7 +69,9 @@ pub(super) struct World {
 /// A coordinator, and a worker unless it is the store.
 pub(super) type Link = (u64, Option<usize>);
 
+#[derive(Clone)]
 pub(super) struct Worker {
+    pub address: SocketAddr,
     pub keeper: Keeper,
     /// After each write.
     pub disks: Vec<Record>,
@@ -83,6 +89,7 @@ impl World {
         let mut dice = StdRng::seed_from_u64(seed);
         let count = *[3, 3, 4, 5, 7, 9].choose(&mut dice).expect("there are some");
         let worker = |start| Worker {
+            address: ADDRESS,
             keeper: Keeper::new(Incarnation(start)),
             disks: vec![Record::default()],
             down_until: Duration::ZERO,
@@ -104,6 +111,8 @@ impl World {
             continuity: 0,
             forgets_claims,
             workers: (1..=count).map(worker).collect(),
+            replaces_workers: false,
+            replaced: Vec::new(),
             newest: Rc::new(vec![0]),
             tally: Tally::new(),
             breach: None,
@@ -114,6 +123,42 @@ impl World {
             events: BTreeMap::new(),
             has_faults: true,
         }))
+    }
+
+    /// For a script: three workers, and no faults but its own.
+    pub fn of_three(without: Option<Rule>) -> Shared {
+        let world = World::new(0, without);
+        world.borrow_mut().workers.truncate(3);
+        world.borrow_mut().heal();
+        world
+    }
+
+    pub fn seats(&self) -> Vec<Seat> {
+        let seat = |(index, worker): (usize, &Worker)| Seat {
+            name: index.to_string(),
+            address: worker.address,
+            start: worker.keeper.reply(&Request::Tell).status.start,
+        };
+        self.workers.iter().enumerate().map(seat).collect()
+    }
+
+    pub fn take_down_only(&mut self, down: &[usize]) {
+        for (index, worker) in self.workers.iter_mut().enumerate() {
+            worker.down_until = if down.contains(&index) { Duration::MAX } else { Duration::ZERO };
+        }
+    }
+
+    /// Delivers all that is on its way.
+    pub fn settle(&mut self) {
+        while !self.events.is_empty() {
+            self.deliver_one();
+        }
+    }
+
+    /// That of a script, which ends with a commit.
+    pub fn outcome(&mut self, has_committed: bool) -> Result<(), String> {
+        self.require(has_committed, "commits did not go on");
+        self.breach.take().map_or(Ok(()), Err)
     }
 
     pub fn count(&mut self, what: &'static str) {
@@ -190,14 +235,16 @@ impl World {
         earlier.map_or(&self.store, |(store, _)| store).clone()
     }
 
-    pub fn serve(&mut self, index: usize, request: &Request) -> Option<Reply> {
+    pub fn serve(&mut self, index: usize, address: SocketAddr, request: &Request) -> Option<Reply> {
         if let Request::Keep { term, .. } = request {
             for list in &term.lists {
                 let list = Vec::from_iter(list.iter().map(|seat| seat.name.parse().expect("it is a number")));
                 self.lists.extend((!self.lists.contains(&list)).then_some(list));
             }
         }
-        let worker = Some(&mut self.workers[index]).filter(|worker| worker.down_until <= self.now)?;
+        let namesakes = self.replaced.iter_mut().filter(|it| it.0 == index).map(|(_, worker)| worker);
+        let mut namesakes = namesakes.chain([&mut self.workers[index]]);
+        let worker = namesakes.find(|worker| worker.address == address && worker.down_until <= self.now)?;
         let disk = worker.disks.last().expect("it has one").clone();
         let record = worker.keeper.decide(request);
         if let Some(record) = &record {
@@ -238,6 +285,10 @@ impl World {
                 self.count("power cuts");
             }
             1..4 => self.take_down(victim),
+            4..7 if self.replaces_workers && self.bears_a_bad_disk(victim) => {
+                self.take_down(victim);
+                self.replace(victim);
+            }
             _ => self.restart(victim),
         }
     }
@@ -247,13 +298,35 @@ impl World {
         self.workers[index].down_until = self.now + Duration::from_millis(time_ms);
     }
 
-    fn restart(&mut self, index: usize) {
-        let bears_it = |list: &Vec<usize>| {
-            let others = list.iter().filter(|&&other| other != index && self.workers[other].is_bad).count();
+    /// A replaced worker that still runs is as bad as an old disk.
+    fn bears_a_bad_disk(&self, index: usize) -> bool {
+        let is_bad =
+            |other: usize| self.workers[other].is_bad || self.replaced.iter().any(|it| it.0 == other);
+        self.lists.iter().all(|list| {
+            let others = list.iter().filter(|&&other| other != index && is_bad(other)).count();
             !list.contains(&index) || 2 * (others + 1) < list.len()
-        };
+        })
+    }
+
+    /// Starts an empty worker of its name at a new address, and leaves it running.
+    pub fn replace(&mut self, index: usize) {
+        self.replaced.push((index, self.workers[index].clone()));
+        self.restart_without(index, usize::MAX);
+        let worker = &mut self.workers[index];
+        worker.address.set_port(worker.address.port() + 1);
+        worker.down_until = Duration::ZERO;
+        self.count("workers replaced");
+    }
+
+    /// What some store has held lately.
+    pub fn copy_store(&mut self) -> (Store, Ballot) {
+        let recent = &self.past_stores[self.past_stores.len().saturating_sub(4)..];
+        recent.choose(&mut self.dice).cloned().unwrap_or((self.store.clone(), self.claimed))
+    }
+
+    fn restart(&mut self, index: usize) {
         let mut lost = 0;
-        if self.lists.iter().all(bears_it) && self.dice.random_ratio(2, 3) {
+        if self.bears_a_bad_disk(index) && self.dice.random_ratio(2, 3) {
             lost = if self.dice.random_ratio(1, 4) { usize::MAX } else { self.dice.random_range(1..5) };
             self.count("bad disks of workers");
         }
@@ -272,6 +345,7 @@ impl World {
 
     pub fn heal(&mut self) {
         self.has_faults = false;
+        self.replaced.clear();
         self.workers.iter_mut().for_each(|worker| worker.down_until = Duration::ZERO);
     }
 }

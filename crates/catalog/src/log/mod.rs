@@ -10,6 +10,7 @@
 //! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
 //! | `ballot` | that of the last repair to begin |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
+//! | `watch` | until an upgrade is finished, the [coordinators](crate::watch) that know no keepers |
 //!
 //! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
 //! and starts again from the checkpoint.
@@ -26,6 +27,9 @@
 //! Every read and every CAS includes the tip, so its format is that of the catalog as a whole. A build that opens an
 //! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
+mod chunks;
+mod terms;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -36,7 +40,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::cipher::Key;
+pub(crate) use self::chunks::chunk_key;
+use self::chunks::chunks_key;
+use self::terms::{TERM, TermRecord};
+use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
 use crate::marks::{Mark, mark_in};
 use crate::store::{Read, Reply, Store, Transaction, Write};
@@ -45,11 +52,7 @@ use crate::{Change, Snapshot};
 pub(crate) const TIP: &str = "tip";
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const ENTRIES: &str = "log/";
-const TERM: &str = "term";
 const CONTENDER: &str = "contender";
-const BALLOT: &str = "ballot";
-/// etcd takes 1.5 MiB in a request, and stalls its other clients while it does.
-const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
 /// For keepers that lag, and for writers that look for their own. The last one is at hand whatever its size.
 const ENTRIES_AT_HAND_MAX: usize = 64;
@@ -76,19 +79,8 @@ pub(crate) enum Payload {
     Chunks(usize),
 }
 
-impl Stored for Ballot {}
 impl Stored for Position {}
 impl Stored for Record {}
-
-#[derive(Serialize, Deserialize)]
-struct TermRecord {
-    term: Term,
-    key: Key,
-}
-
-impl Stored for TermRecord {
-    const FORMAT: u8 = format::NAMED;
-}
 
 /// The catalog at one position.
 #[derive(Clone, Default)]
@@ -122,6 +114,8 @@ pub(crate) struct Log {
     pub store: Box<dyn Store>,
     /// That of the last term that was read, or of the last chain that was restored.
     pub key: ArcSwapOption<Key>,
+    /// That of the last term that was read.
+    outer_key: Mutex<Option<(Ballot, OuterKey)>>,
     newest: ArcSwap<Applied>,
     /// Whether `newest` was published here, and not only found in the store at the start.
     is_borne_out: Mutex<bool>,
@@ -194,6 +188,7 @@ impl Log {
         let log = Log {
             store,
             key: ArcSwapOption::empty(),
+            outer_key: None.into(),
             newest: ArcSwap::default(),
             is_borne_out: false.into(),
             last_marked: None.into(),
@@ -226,7 +221,7 @@ impl Log {
             ),
         ];
         let guard = Some((TIP.into(), None));
-        self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
+        self.store.transact(Transaction { requires: None, guard, writes, reads: Vec::new() }).await.map(drop)
     }
 
     async fn upgrade_tip(&self) -> Result<()> {
@@ -237,7 +232,7 @@ impl Log {
                 return Ok(());
             }
             let (guard, writes) = (Some((TIP.into(), Some(stored))), vec![Write::Put(TIP.into(), upgraded)]);
-            self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await?;
+            self.store.transact(Transaction { requires: None, guard, writes, reads: Vec::new() }).await?;
         }
         Err(Code::Unavailable.error("coordinators of an earlier build keep changing the catalog; stop them"))
     }
@@ -289,7 +284,12 @@ impl Log {
             let writes = Mark { position, is_own: false }.add(chosen).into();
             reply = self
                 .store
-                .transact(Transaction { guard: Some((key, Some(entry))), writes, reads: vec![read] })
+                .transact(Transaction {
+                    requires: None,
+                    guard: Some((key, Some(entry))),
+                    writes,
+                    reads: vec![read],
+                })
                 .await?;
         }
         Ok(mark_in(&reply, position)?.is_some())
@@ -308,9 +308,10 @@ impl Log {
         let bytes = encode(change);
         let next = Arc::new(base.followed_by(change, next, rand::random(), bytes.clone()));
         let position = next.position;
-        let payload = self.store_payload(position, bytes).await?;
-        let record = Record { position, previous_nonce: base.position.nonce, payload };
+        self.store_chunks(position, &bytes).await?;
+        let record = Record { position, previous_nonce: base.position.nonce, payload: Payload::of(&bytes) };
         let mut cas = Transaction {
+            requires: record.last_chunk(),
             guard: Some((TIP.into(), Some(encode(&base.position)))),
             writes: vec![
                 Write::Put(TIP.into(), encode(&position)),
@@ -327,6 +328,12 @@ impl Log {
             .push(Write::PutOtherwise(CONTENDER.into(), encode(&Position { nonce: self.id, ..position })));
         cas.reads.push(Read::one(CONTENDER));
         Ok(Proposal { base, next, cas })
+    }
+
+    /// For a store that may have gone back since the proposal was made.
+    pub async fn propose_again(&self, Proposal { next, .. }: &Proposal) -> Result<()> {
+        self.store_chunks(next.position, &next.at_hand.last().expect("the last change is at hand").bytes)
+            .await
     }
 
     /// Whether another coordinator had lost the version before this one.
@@ -348,65 +355,22 @@ impl Log {
         self.follow(base.clone(), next.clone(), tail).await
     }
 
-    pub async fn claimed(&self) -> Result<Option<Ballot>> {
-        let reply = self.store.transact(Transaction::reading(vec![Read::one(BALLOT)])).await?;
-        reply[0].first().map(|ballot| decode(ballot)).transpose()
-    }
-
-    /// Records this ballot or a later one, unless another claim comes first.
-    pub async fn claim(&self, mut ballot: Ballot) -> Result<Ballot> {
-        let last = self.claimed().await?;
-        ballot.round = ballot.round.max(last.unwrap_or_default().round.saturating_add(1));
-        let guard = Some((BALLOT.into(), last.map(|last| encode(&last))));
-        let (writes, reads) = (vec![Write::Put(BALLOT.into(), encode(&ballot))], vec![Read::one(BALLOT)]);
-        match self.store.transact(Transaction { guard, writes, reads }).await?[0] == [encode(&ballot)] {
-            true => Ok(ballot),
-            false => Err(Code::Unavailable.error("another coordinator is repairing the catalog; try again")),
-        }
-    }
-
-    /// Sets the term, unless there is one.
-    pub async fn found(&self, term: &Term) -> Result<()> {
-        let writes =
-            vec![Write::Put(TERM.into(), encode(&TermRecord { term: term.clone(), key: Key::draw() }))];
-        self.store
-            .transact(Transaction { guard: Some((TERM.into(), None)), writes, reads: Vec::new() })
-            .await?;
-        Ok(())
-    }
-
-    /// Sets the term at any tip. False if the store has one of a later ballot, or another repair comes between.
-    pub async fn raise_term(&self, term: &Term) -> Result<bool> {
-        let last = self.store.transact(Transaction::reading(vec![Read::one(TERM)])).await?.remove(0).pop();
-        if last
-            .as_deref()
-            .map(decode::<TermRecord>)
-            .transpose()?
-            .is_some_and(|it| it.term.ballot > term.ballot)
-        {
-            return Ok(false);
-        }
-        let record = encode(&TermRecord { term: term.clone(), key: self.key()? });
-        let (writes, reads) = (vec![Write::Put(TERM.into(), record.clone())], vec![Read::one(TERM)]);
-        let guard = Some((TERM.into(), last));
-        Ok(self.store.transact(Transaction { guard, writes, reads }).await?[0] == [record])
-    }
-
     /// Sets the term, and puts a checkpoint of `catalog` in the place of the whole log. False if the tip was not `tip`.
     pub async fn replace(
         &self,
         tip: Option<Position>,
-        term: Option<&Term>,
+        term: Option<(&Term, OuterKey)>,
         catalog: Option<&Applied>,
     ) -> Result<bool> {
-        let record =
-            term.map(|term| Ok::<_, Error>(encode(&TermRecord { term: term.clone(), key: self.key()? })));
-        let record = record.transpose()?;
+        let record = term.map(|(term, outer)| self.term_record(term, outer)).transpose()?;
+        let mut requires = None;
         let mut writes = Vec::from_iter(record.clone().map(|record| Write::Put(TERM.into(), record)));
         if let Some(catalog) = catalog {
+            let checkpoint = self.store_checkpoint(catalog).await?;
+            requires = checkpoint.last_chunk();
             writes.extend([
                 Write::Put(TIP.into(), encode(&catalog.position)),
-                Write::Put(CHECKPOINT.into(), self.store_checkpoint(catalog).await?),
+                Write::Put(CHECKPOINT.into(), encode(&checkpoint)),
                 Write::Delete(entry_key(Version(0))..entry_key(Version(u64::MAX))),
                 Write::Delete(chunks_key(Version(0))..chunks_key(catalog.position.version)),
             ]);
@@ -417,7 +381,7 @@ impl Log {
         }
         let guard = Some((TIP.into(), tip.map(|tip| encode(&tip))));
         let reads = vec![Read::one(TIP), Read::one(TERM)];
-        let reply = self.store.transact(Transaction { guard, writes, reads }).await?;
+        let reply = self.store.transact(Transaction { requires, guard, writes, reads }).await?;
         let wanted = catalog.map(|catalog| catalog.position).or(tip).map(|tip| encode(&tip));
         Ok(reply[0].first() == wanted.as_ref() && reply[1].first() == record.as_ref())
     }
@@ -450,23 +414,24 @@ impl Log {
         if decode::<Record>(&entry)?.position != newest.position {
             return Err(rewritten());
         }
+        let checkpoint = self.store_checkpoint(&newest).await?;
         let writes = vec![
-            Write::Put(CHECKPOINT.into(), self.store_checkpoint(&newest).await?),
+            Write::Put(CHECKPOINT.into(), encode(&checkpoint)),
             Write::Delete(entry_key(Version(0))..entry_key(last)),
             Write::Delete(chunks_key(Version(0))..chunks_key(last)),
         ];
-        let guard = Some((key, Some(entry)));
-        self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
+        let (guard, requires) = (Some((key, Some(entry))), checkpoint.last_chunk());
+        self.store.transact(Transaction { requires, guard, writes, reads: Vec::new() }).await.map(drop)
     }
 
-    /// Returns its record.
-    async fn store_checkpoint(&self, catalog: &Applied) -> Result<Vec<u8>> {
+    /// Writes its chunks, if it has any.
+    async fn store_checkpoint(&self, catalog: &Applied) -> Result<Record> {
         // Under a nonce of its own, since the change that made this version may have chunks too.
         let position = Position { nonce: rand::random(), ..catalog.position };
         let snapshot = catalog.snapshot.clone();
         let bytes = spawn_blocking(move || encode(&*snapshot)).await.map_err(Error::internal)?;
-        let payload = self.store_payload(position, bytes).await?;
-        Ok(encode(&Record { position, previous_nonce: catalog.position.nonce, payload }))
+        self.store_chunks(position, &bytes).await?;
+        Ok(Record { position, previous_nonce: catalog.position.nonce, payload: Payload::of(&bytes) })
     }
 
     /// Replays the store's log from `tip`, or else from its checkpoint. `tail` begins after `tip`.
@@ -501,7 +466,7 @@ impl Log {
                 chosen = tip.clone();
             }
             if tip.position == end {
-                tail.term.iter().for_each(|record| self.key.store(Some(record.key.into())));
+                tail.term.iter().for_each(|record| self.note_keys(record));
                 return Ok(Some(Found { term: tail.term.map(|record| record.term), chosen, tip }));
             }
             tail = self.read_tail(tip.position.version).await?;
@@ -525,29 +490,6 @@ impl Log {
         let bytes = self.load_payload(&record).await?;
         let snapshot = spawn_blocking(move || decode(&bytes)).await.map_err(Error::internal)??;
         Ok(Arc::new(Applied::new(position, Arc::new(snapshot))))
-    }
-
-    async fn store_payload(&self, position: Position, bytes: Vec<u8>) -> Result<Payload> {
-        if bytes.len() <= CHUNK_BYTES {
-            return Ok(Payload::Inline(bytes));
-        }
-        for (index, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
-            let write = Write::Put(chunk_key(position, index), chunk.to_vec());
-            self.store.transact(Transaction::writing(vec![write])).await?;
-        }
-        Ok(Payload::Chunks(bytes.len().div_ceil(CHUNK_BYTES)))
-    }
-
-    async fn load_payload(&self, record: &Record) -> Result<Vec<u8>> {
-        let chunks = match &record.payload {
-            Payload::Inline(bytes) => return Ok(bytes.clone()),
-            Payload::Chunks(chunks) => *chunks,
-        };
-        let mut bytes = Vec::new();
-        for index in 0..chunks {
-            bytes.extend(self.read_one(&chunk_key(record.position, index)).await?);
-        }
-        Ok(bytes)
     }
 
     async fn read_one(&self, key: &str) -> Result<Vec<u8>> {
@@ -582,14 +524,6 @@ fn tail_after(version: Version) -> [Read; 3] {
 
 pub(crate) fn entry_key(version: Version) -> String {
     format!("{ENTRIES}{:020}", version.0)
-}
-
-fn chunks_key(version: Version) -> String {
-    format!("chunk/{:020}", version.0)
-}
-
-pub(crate) fn chunk_key(position: Position, index: usize) -> String {
-    format!("{}/{:016x}/{index}", chunks_key(position.version), position.nonce)
 }
 
 pub(crate) fn rewritten() -> Error {

@@ -8,6 +8,8 @@
 //!
 //! It may stop at any point, and run beside another.
 
+mod forks;
+
 use std::net::SocketAddr;
 
 use berth_types::{Code, Error, Version};
@@ -17,8 +19,8 @@ use itertools::Itertools;
 
 use crate::messages::is_majority;
 use crate::reading::spread;
-use crate::verdict::{Answers, Claim, Evidence, Shared};
-use crate::{Ballot, Chain, Fork, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
+use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
+use crate::{Ballot, Chain, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -156,8 +158,17 @@ impl<S: Site> Repair<'_, S> {
     fn evidence<T>(&self, answers: &Answers, weigh: impl FnOnce(&Evidence) -> T) -> T {
         let own = Vec::from_iter(self.at_hand().map(|(claim, _)| claim));
         let Repair { is_own_whole, has_heard_most, has_heard_all, .. } = *self;
-        let (seen, shared) = (self.plan.seen, self.shared.as_ref());
-        weigh(&Evidence { answers, own: &own, seen, is_own_whole, has_heard_most, shared, has_heard_all })
+        let (ballot, seen, shared) = (self.plan.ballot, self.plan.seen, self.shared.as_ref());
+        weigh(&Evidence {
+            answers,
+            ballot,
+            own: &own,
+            seen,
+            is_own_whole,
+            has_heard_most,
+            shared,
+            has_heard_all,
+        })
     }
 
     fn judge(&self, answers: &Answers) -> Result<Claim, Failure> {
@@ -289,9 +300,12 @@ impl<S: Site> Repair<'_, S> {
         if !self.is_loss && self.shared_with(&best).is_some() && !self.site.mark(&catalog).await? {
             return Err(interrupted());
         }
-        let lists = match self.is_loss || self.evidence(&promised, |it| it.has_lapsed(&best)) {
-            true => vec![self.choose(&catalog, surveyed)?],
-            false => found.lists.iter().map(refreshed).collect(),
+        let (lists, wanted) = match self.is_loss || self.evidence(&promised, |it| it.has_lapsed(&best)) {
+            true => (vec![self.choose(&catalog, surveyed)?], wanted),
+            false => {
+                let moved = found.lists.last().map(refreshed).filter(|it| have_most(&promised, it));
+                (self.first_lists(&best, &promised, refreshed), wanted.or(moved))
+            }
         };
         // The store first, so that nothing is given up which another coordinator has confirmed meanwhile.
         if self.is_loss {
@@ -307,52 +321,37 @@ impl<S: Site> Repair<'_, S> {
         Ok((Some(term), catalog))
     }
 
-    /// The history that an operator has chosen, if there are two.
-    async fn side_of_fork(&mut self, answers: &Answers) -> Result<Option<Claim>, Failure> {
-        let Some((fork, sides)) = self.find_fork(answers).await? else { return Ok(None) };
-        let seen = self.plan.seen.max(fork.stored).max(fork.kept);
-        let side = sides.into_iter().find(|side| Some(side.tip.version) == self.plan.accepted);
-        let side =
-            side.ok_or(Failure::Blocked { obstacle: Obstacle::Fork(fork), found: Some(fork.kept), seen })?;
-        (self.is_loss, self.plan.seen) = (true, seen);
-        Ok(Some(side))
-    }
-
-    /// The keepers' history and a shared store's, unless one is proved to have all that may be confirmed of the other.
-    async fn find_fork(&self, answers: &Answers) -> Result<Option<(Fork, [Claim; 2])>, Failure> {
-        let Some(stored) = self.stored.as_ref().filter(|it| S::is_shared(&it.tip)) else { return Ok(None) };
-        let tip = S::position(&stored.tip);
-        let claims = answers.values().filter_map(|(_, status)| Claim::of(status));
-        let claims = claims.chain(self.at_hand().map(|(claim, _)| claim));
-        // The repair that began the last ballot has weighed the earlier ones.
-        let mut lacking = Vec::new();
-        for claim in claims.max_set_by_key(|claim| claim.rank().0) {
-            if !self.site.has_passed(&stored.tip, claim.tip).await? {
-                lacking.push(claim);
+    /// The lists of a ballot's first step. No quorum of the last ballot may be left that knows nothing of this one.
+    fn first_lists(
+        &self,
+        best: &Claim,
+        promised: &Answers,
+        refreshed: impl Fn(&Vec<Seat>) -> Vec<Seat>,
+    ) -> Vec<Vec<Seat>> {
+        let has_moved = |seat: &Seat| has_moved(self.site, promised, seat);
+        let has_promised = |seat: &&Seat| seat_of(promised, &seat.name).is_some();
+        let mut lists = Vec::new();
+        for list in best.term.iter().flat_map(|term| &term.lists) {
+            let present = refreshed(list);
+            if is_takeover(self.site, self.plan.ballot, best) {
+                lists.extend(present.iter().filter(has_promised).map(|seat| vec![seat.clone()]));
+            }
+            let in_place = list.iter().zip(&present).map(|(old, new)| {
+                let is_same = new.address == old.address || has_promised(&old) && !has_moved(old);
+                if is_same { new } else { old }.clone()
+            });
+            let in_place = Vec::from_iter(in_place);
+            let stayed =
+                Vec::from_iter(in_place.iter().filter(|it| has_promised(it) && !has_moved(it)).cloned());
+            match is_majority(stayed.len(), list) || !list.iter().any(has_moved) {
+                true => lists.push(in_place),
+                // These are two at most, so a majority of them is all.
+                false => lists.extend([stayed, present]),
             }
         }
-        let Some(kept) = lacking.iter().max_by_key(|claim| claim.rank()) else { return Ok(None) };
-        let is_with_store = |seat: &Seat| {
-            let status = answers.get(&seat.name).map(|(_, status)| status).filter(|it| it.counts());
-            status.and_then(Claim::of).is_some_and(|claim| !lacking.contains(&claim))
-        };
-        if kept.tip.version <= tip.version
-            && kept.term.as_ref().is_some_and(|it| it.has_quorum(is_with_store))
-        {
-            return Ok(None);
-        }
-        let catalog = self.chain_of(kept, answers).await?;
-        let common = S::last_in_common(&stored.tip, &catalog);
-        let unconfirmed = u64::from(self.site.is_own(&stored.tip).await?);
-        // Two tips of one version are a tie, which is weighed by itself.
-        let has_keepers_tips = !S::is_shared(&catalog)
-            || lacking
-                .iter()
-                .all(|it| it.tip.version == kept.tip.version || S::descends_from(&catalog, it.tip));
-        let has_store =
-            kept.tip.version >= tip.version && common.is_some_and(|it| it.0 + unconfirmed >= tip.version.0);
-        let fork = Fork { stored: tip.version, kept: kept.tip.version, common };
-        Ok((!has_store || !has_keepers_tips).then(|| (fork, [kept.clone(), Claim { tip, ..kept.clone() }])))
+        let is_last =
+            |(nth, list): &(usize, &Vec<Seat>)| !list.is_empty() && !lists[nth + 1..].contains(list);
+        lists.iter().enumerate().filter(is_last).map(|(_, list)| list.clone()).collect()
     }
 
     async fn gather_promises(&self, seats: &[Seat], wanted: Option<&[Seat]>) -> Answers {

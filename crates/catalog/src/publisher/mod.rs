@@ -3,20 +3,24 @@
 //! The store's word counts only until a new or a very old cluster has raised its feature version, which is before it serves.
 //! An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
 
+mod callers;
+mod tending;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use berth_keepers::{
-    Ballot, Failure, Look, Obstacle, Plan, Reading, Reply, Request, Seat, Site as _, Status, Tending, Term,
-    Worker, keep, read, repair, silent_half,
+    Ballot, Failure, Obstacle, Plan, Reading, Seat, Site as _, Tending, Term, keep, read, repair, silent_half,
 };
-use berth_types::{ClusterId, Code, Error, Result, TableId, Version, WorkerId};
+use berth_types::{Code, Error, Result, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::cipher::Key;
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
 use crate::site::{EMPTY, Site, outcome_unknown};
+use crate::watch::Watch;
 use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig, Snapshot};
 
 const READ_WAIT_MAX: Duration = Duration::from_secs(4);
@@ -29,12 +33,6 @@ const RIVAL_WAIT_MAX: Duration = Duration::from_secs(1);
 const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(15);
 const RETRY_IF_BLOCKED_AFTER: Duration = Duration::from_millis(150);
-/// Long enough to make and send a large checkpoint.
-const TENDING_PATIENCE: Duration = Duration::from_secs(20);
-/// Workers that join wait for it.
-const SEATING_PATIENCE: Duration = Duration::from_millis(500);
-const KEPT_ENTRIES_MIN: u64 = 1000;
-const CALLERS_MAX: usize = 4096;
 
 /// The outcome of a compare-and-swap that appends to the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,22 +70,18 @@ struct State {
     rival: Option<(Ballot, Instant)>,
     last_repair_took: Duration,
     oldest_kept: Option<Version>,
+    /// The last of this coordinator's outer keys that the keepers were found to have.
+    last_key_kept: Option<Key>,
 }
 
 impl Publisher {
     pub fn new(log: Arc<Log>, config: Option<KeepersConfig>) -> Publisher {
         let is_confirmed = config.is_none() || log.cached().workers.is_empty();
+        let home = config.as_ref().map_or(0, |config| crc32fast::hash(config.home.as_bytes()));
         Publisher {
-            site: Site {
-                log,
-                config,
-                callers: Mutex::default(),
-                sought: Mutex::default(),
-                failures: Arc::default(),
-                borne_out: Mutex::default(),
-            },
+            site: Site::new(log, config),
             state: State { is_confirmed, ..State::default() }.into(),
-            repairing: Ballot { round: 0, owner: rand::random() }.into(),
+            repairing: Ballot::first(home, rand::random()).into(),
             inquiries: Inquiries::default(),
             tending: Mutex::default(),
             opened_at: Instant::now(),
@@ -154,7 +148,16 @@ impl Publisher {
 
     /// The same for every change in the store, with one try.
     pub async fn follow_store(&self) -> Result<()> {
-        self.settle(true, Instant::now()).await
+        self.settle(true, Instant::now()).await?;
+        self.keep_watch().await
+    }
+
+    /// Brings the store's [record](crate::watch) of the other build's coordinators up to date.
+    pub async fn keep_watch(&self) -> Result<()> {
+        match self.site.config.is_some() && self.site.log.cached().is_shared() {
+            true => Watch::renew(&*self.site.log.store, || self.check().is_ok()).await,
+            false => Ok(()),
+        }
     }
 
     /// Called before an append, so that no outcome is in doubt for a fault that is known already.
@@ -194,8 +197,8 @@ impl Publisher {
                 None if published.position.version > own.version => {
                     return Err(outcome_unknown("its place in the log has been trimmed since"));
                 }
-                // A repair has gone on without it, and its place is still free.
-                None => {}
+                // Its place is still free: a repair has gone on without it, or the store has lost its chunks.
+                None => log.propose_again(&proposal).await.map_err(outcome_unknown)?,
             }
         }
         Err(outcome_unknown(failure))
@@ -268,12 +271,13 @@ impl Publisher {
                 Err(Failure::Failed(error)) => return Err(error),
                 blocked => blocked,
             };
-            if let Ok(Some(finding)) = &settled {
-                self.inquiries.close(&self.site, finding);
-            }
+            let settled = match settled {
+                Ok(Some(finding)) => self.close_inquiry(&finding).await,
+                settled => settled.map(drop),
+            };
             let failure = match settled {
-                Ok(_) if self.awaits_witnesses() && Instant::now() < deadline => continue,
-                Ok(_) => break,
+                Ok(()) if self.awaits_witnesses() && Instant::now() < deadline => continue,
+                Ok(()) => break,
                 Err(failure) => failure,
             };
             let rest =
@@ -288,6 +292,19 @@ impl Publisher {
             tracing::info!("the catalog's keepers are back");
         }
         self.check()
+    }
+
+    async fn close_inquiry(&self, finding: &Finding) -> Result<(), Failure> {
+        if finding.is_unwitnessed {
+            let found = self.site.log.cached().version;
+            return Err(Failure::Blocked {
+                obstacle: Obstacle::Unwitnessed,
+                found: Some(found),
+                seen: found,
+            });
+        }
+        self.inquiries.close(&self.site, finding);
+        Ok(self.keep_watch().await?)
     }
 
     async fn hear_witnesses(&self) -> Result<Option<Finding>, Failure> {
@@ -436,163 +453,18 @@ impl Publisher {
         let deadline = Instant::now() + APPEND_WAIT_MAX;
         while self.refusal().is_none() && Instant::now() < deadline {
             match self.repair(Ballot::default(), None, Some(kept)).await {
-                Ok(()) => return self.settle(true, deadline).await,
+                Ok(()) => {
+                    let now = self.site.log.cached();
+                    if now.version == kept || now.losses.last().is_some_and(|loss| loss.kept == kept) {
+                        Watch::end(&*self.site.log.store).await?;
+                    }
+                    return self.settle(true, deadline).await;
+                }
                 Err(failure @ Failure::Blocked { .. }) => return Err(self.explain(failure)),
                 Err(failure) => error = self.explain(failure),
             }
             sleep(RETRY_IF_BLOCKED_AFTER).await;
         }
         Err(error)
-    }
-
-    /// Each of `missed_by_others` is ascending.
-    pub async fn tend(&self, is_leader: bool, missed_by_others: &[Vec<WorkerId>]) {
-        self.look(is_leader, missed_by_others, TENDING_PATIENCE).await;
-        let oldest = self.tending.lock().oldest_tip(&self.site).filter(|_| is_leader);
-        self.state.lock().oldest_kept = oldest.map(|oldest| oldest.max(self.site.log.cached().watermark));
-    }
-
-    pub async fn seat(&self) {
-        let deadline = Instant::now() + READ_WAIT_MAX;
-        while !self.look(false, &[], SEATING_PATIENCE).await && Instant::now() < deadline {
-            sleep(RETRY_AFTER).await;
-            if self.sync().await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// False if a repair is due, and may work at another try.
-    async fn look(&self, is_leader: bool, missed_by_others: &[Vec<WorkerId>], patience: Duration) -> bool {
-        let Some(term) = self.state.lock().term.clone().filter(|_| self.site.config.is_some()) else {
-            return true;
-        };
-        let published = self.site.log.published();
-        let worker = |(id, it): (WorkerId, &crate::Member)| Worker {
-            name: it.name.clone(),
-            address: it.address,
-            zone: it.zone,
-            is_reached_by_another: missed_by_others.iter().any(|away| away.binary_search(&id).is_err()),
-        };
-        let workers = Vec::from_iter(published.snapshot.possible_keepers().into_iter().map(worker));
-        // The leader trims first, and the others only if it cannot.
-        let entries_max =
-            KEPT_ENTRIES_MIN.max(published.changes_per_checkpoint()) * if is_leader { 1 } else { 4 };
-        let now = self.opened_at.elapsed();
-        let look =
-            Look { term: &term, workers: &workers, now, may_replace: is_leader, patience, entries_max };
-        let tending = self.tending.lock().clone();
-        let probes = tending.probe(&self.site, &look, &published).await;
-        let Some((wanted, promised)) = self.tending.lock().note(&look, probes) else { return true };
-        // A repair that cannot write its term to the store would stop every read.
-        if self.refusal().is_some() || self.site.log.store.wait_for_room().await.is_err() {
-            return true;
-        }
-        if self.state.lock().term.as_ref() != Some(&term) {
-            return false;
-        }
-        match self.repair(promised, wanted.map(|wanted| (term.ballot, wanted)), None).await {
-            Err(Failure::Failed(_)) => return false,
-            Err(Failure::Deposed) => _ = self.explain(Failure::Deposed),
-            _ => {}
-        }
-        true
-    }
-
-    /// Whether the caller may know more than the cached snapshot, and must be judged after a read.
-    pub fn note_caller(
-        &self,
-        name: &str,
-        address: std::net::SocketAddr,
-        seen: Option<(ClusterId, Version)>,
-    ) -> bool {
-        let (cached, mut callers) = (self.site.log.cached(), self.site.callers.lock());
-        if cached.member_named(name).is_some_and(|(_, member)| member.address == address) {
-            callers.remove(name);
-        } else if callers.len() < CALLERS_MAX {
-            callers.insert(name.into(), address);
-        }
-        drop(callers);
-        if seen.is_none_or(|(cluster, _)| cluster == cached.cluster) {
-            self.inquiries.note_heartbeat(&self.site, name, seen.map_or(Version(0), |(_, version)| version));
-        }
-        match seen {
-            Some((cluster, _)) if cached.workers.is_empty() && cluster != cached.cluster => {
-                *self.site.sought.lock() = Some(cluster);
-                true
-            }
-            Some((cluster, version)) => {
-                cluster != cached.cluster || version > cached.version || cached.member_named(name).is_none()
-            }
-            None => cached.workers.is_empty(),
-        }
-    }
-
-    /// A worker that the catalog does not know may keep a log in which it is a member. The catalog has then gone back, together
-    /// with the keepers that it had before that worker joined, and only an operator can choose between the two.
-    pub async fn question_stranger(&self, name: &str, address: std::net::SocketAddr) -> bool {
-        let cached = self.site.log.cached();
-        if cached.member_named(name).is_some() || self.state.lock().term.is_none() {
-            return false;
-        }
-        let Some(Reply { status: Status { held: Some(held), .. }, chain, .. }) =
-            self.site.ask(name, address, &Request::Fetch).await
-        else {
-            return false;
-        };
-        let Ok(kept) = self.site.restore(&held.term, chain).await else { return false };
-        let (theirs, ours) = (&kept.snapshot, self.site.log.cached());
-        let is_lost = theirs.cluster == ours.cluster
-            && theirs.losses.len() >= ours.losses.len()
-            && theirs.member_named(name).is_some()
-            && self.sync().await.is_ok()
-            && self.site.log.cached().member_named(name).is_none();
-        if is_lost {
-            tracing::error!(
-                "worker \"{name}\" keeps another history of the catalog, up to version {}. To go on from that one, stop all \
-                 nodes, empty the catalog, and delete kept-log-* on {}",
-                theirs.version,
-                self.keepers().join(", ")
-            );
-            self.note_seen(Version(theirs.version.max(self.site.log.cached().version).0 + 1));
-        }
-        is_lost
-    }
-
-    /// Whether the catalog is behind the caller.
-    pub fn judge_caller(&self, name: &str, seen: Option<(ClusterId, Version)>) -> Result<bool> {
-        let cached = self.site.log.cached();
-        let Some((cluster, version)) = seen else {
-            let is_established = self.site.config.as_ref().is_some_and(|config| config.is_established);
-            self.state.lock().is_missing |= is_established && cached.workers.is_empty();
-            return self.check().map(|()| false);
-        };
-        if cluster != cached.cluster {
-            // A stray worker must not stop a cluster that is in use. Having workers is no sign of that, since one that lost
-            // its disk along with the catalog's joins without objecting.
-            if cached.next_table == TableId(0) {
-                self.refuse(format!(
-                    "the catalog is empty, but worker \"{name}\" holds data of an earlier one. To bring that back, empty the \
-                     catalog and the workers that have joined it, set `established`, and restart. To start a new cluster, \
-                     empty that worker's data directory, and restart"
-                ));
-            }
-            return Err(Code::Forbidden.error(format!(
-                "worker \"{name}\" holds data of another cluster than this one, {}; point it at its own coordinators, or \
-                 empty its data directory",
-                cached.cluster
-            )));
-        }
-        if version <= cached.version {
-            return Ok(false);
-        }
-        if cached.member_named(name).is_none() && !cached.workers.is_empty() {
-            return Err(Code::Forbidden.error(format!(
-                "the catalog does not know this worker, which has seen a version {version} that it lacks; empty its data \
-                 directory, if the catalog is the newest"
-            )));
-        }
-        self.note_seen(version);
-        Ok(true)
     }
 }

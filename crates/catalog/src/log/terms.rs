@@ -1,0 +1,97 @@
+//! What the store holds about the keepers: the last ballot, the term, and the keys of what they keep.
+
+use berth_keepers::{Ballot, Term};
+use berth_types::{Code, Result};
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use crate::cipher::{Key, OuterKey};
+use crate::format::{self, Stored, decode, encode};
+use crate::store::{Read, Transaction, Write};
+
+pub(super) const TERM: &str = "term";
+const BALLOT: &str = "ballot";
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct TermRecord {
+    pub term: Term,
+    key: Key,
+    /// That of all checkpoints under this term. None if its repair did not say.
+    #[serde(default)]
+    outer: Option<OuterKey>,
+}
+
+impl Stored for Ballot {}
+
+impl Stored for TermRecord {
+    const FORMAT: u8 = format::NAMED;
+}
+
+impl Log {
+    pub async fn claimed(&self) -> Result<Option<Ballot>> {
+        let reply = self.store.transact(Transaction::reading(vec![Read::one(BALLOT)])).await?;
+        reply[0].first().map(|ballot| decode(ballot)).transpose()
+    }
+
+    /// Records this ballot or a later one, unless another claim comes first.
+    pub async fn claim(&self, mut ballot: Ballot) -> Result<Ballot> {
+        let last = self.claimed().await?;
+        ballot.round = ballot.round.max(last.unwrap_or_default().round.saturating_add(1));
+        let guard = Some((BALLOT.into(), last.map(|last| encode(&last))));
+        let (writes, reads) = (vec![Write::Put(BALLOT.into(), encode(&ballot))], vec![Read::one(BALLOT)]);
+        match self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0]
+            == [encode(&ballot)]
+        {
+            true => Ok(ballot),
+            false => Err(Code::Unavailable.error("another coordinator is repairing the catalog; try again")),
+        }
+    }
+
+    /// Sets the term, unless there is one.
+    pub async fn found(&self, term: &Term) -> Result<()> {
+        let writes = vec![Write::Put(
+            TERM.into(),
+            encode(&TermRecord { term: term.clone(), key: Key::draw(), outer: None }),
+        )];
+        self.store
+            .transact(Transaction {
+                requires: None,
+                guard: Some((TERM.into(), None)),
+                writes,
+                reads: Vec::new(),
+            })
+            .await?;
+        Ok(())
+    }
+
+    /// Sets the term at any tip. False if the store has one of a later ballot, or another repair comes between.
+    pub async fn raise_term(&self, term: &Term, outer: OuterKey) -> Result<bool> {
+        let last = self.store.transact(Transaction::reading(vec![Read::one(TERM)])).await?.remove(0).pop();
+        if last
+            .as_deref()
+            .map(decode::<TermRecord>)
+            .transpose()?
+            .is_some_and(|it| it.term.ballot > term.ballot)
+        {
+            return Ok(false);
+        }
+        let record = self.term_record(term, outer)?;
+        let (writes, reads) = (vec![Write::Put(TERM.into(), record.clone())], vec![Read::one(TERM)]);
+        let guard = Some((TERM.into(), last));
+        Ok(self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0] == [record])
+    }
+
+    /// None unless the store's term was last found to have this ballot, and says.
+    pub fn outer_key_of(&self, ballot: Ballot) -> Option<OuterKey> {
+        self.outer_key.lock().filter(|(own, _)| *own == ballot).map(|(_, outer)| outer)
+    }
+
+    pub(super) fn term_record(&self, term: &Term, outer: OuterKey) -> Result<Vec<u8>> {
+        Ok(encode(&TermRecord { term: term.clone(), key: self.key()?, outer: Some(outer) }))
+    }
+
+    pub(super) fn note_keys(&self, record: &TermRecord) {
+        self.key.store(Some(record.key.into()));
+        *self.outer_key.lock() = record.outer.map(|outer| (record.term.ballot, outer));
+    }
+}

@@ -1,0 +1,61 @@
+//! A process that hung, and was replaced meanwhile, wakes beside a keeper that has missed a commit.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use berth_keepers::Rule;
+
+use super::coordinator::Coordinator;
+use super::world::{World, drive};
+
+/// Keeper 0 hangs and is replaced, and keeper 2 is cut off before or after that. Then the store is put back, while only the
+/// old keeper 0 and keeper 2 answer.
+pub fn wake_a_replaced_keeper(misses_replacement: bool, without: Option<Rule>) -> Result<(), String> {
+    let world = World::of_three(without);
+    let (first, later) = (Coordinator::new(world.clone(), 1), Coordinator::new(world.clone(), 2));
+    drive(&world, pin!(first.commit()));
+    drive(&world, pin!(first.commit()));
+    let copy = (world.borrow().store.clone(), world.borrow().claimed);
+
+    world.borrow_mut().take_down_only(if misses_replacement { &[0, 2] } else { &[0] });
+    world.borrow_mut().replace(0);
+    let wanted = world.borrow().seats();
+    drive(&world, pin!(first.repair(Some(wanted))));
+    world.borrow_mut().settle();
+    world.borrow_mut().take_down_only(&[2]);
+    let has_committed = drive(&world, pin!(first.commit()));
+    world.borrow_mut().require(has_committed || misses_replacement, "the new keeper does not count");
+
+    {
+        let world = &mut *world.borrow_mut();
+        world.settle();
+        (world.store, world.claimed) = copy;
+        world.continuity += 1;
+        world.take_down_only(&[0, 1]);
+        world.replaced[0].1.down_until = Duration::ZERO;
+    }
+    drive(&world, pin!(later.commit()));
+    world.borrow_mut().heal();
+    let has_committed = drive(&world, pin!(later.commit()));
+    world.borrow_mut().outcome(has_committed)
+}
+
+/// A second copy of an embedded store starts while keeper 2 is cut off. Then keeper 1 loses its disk, and keeper 0 is away.
+pub fn wake_a_deposed_copy(without: Option<Rule>) -> Result<(), String> {
+    let world = World::of_three(without);
+    let first = Coordinator::embedded(world.clone(), 1);
+    drive(&world, pin!(first.commit()));
+    world.borrow_mut().settle();
+
+    let second = Coordinator::embedded(world.clone(), 2);
+    world.borrow_mut().take_down_only(&[2]);
+    drive(&world, pin!(second.commit()));
+    world.borrow_mut().settle();
+
+    world.borrow_mut().take_down_only(&[0]);
+    world.borrow_mut().restart_without(1, usize::MAX);
+    drive(&world, pin!(first.commit()));
+    world.borrow_mut().heal();
+    let has_committed = drive(&world, pin!(second.commit()));
+    world.borrow_mut().outcome(has_committed)
+}

@@ -1,0 +1,42 @@
+//! Keepers and embedded coordinators that were replaced, and still run. `KEEPERS_SEEDS` asks for more seeds.
+
+use berth_keepers::Rule;
+use berth_simulation::keeping::{Hazard, run_with, wake_a_deposed_copy, wake_a_replaced_keeper};
+use rayon::prelude::*;
+
+fn run_seeds(hazard: Hazard, must_happen: &str) {
+    let seeds = std::env::var("KEEPERS_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
+    let run = |seed| {
+        let tally =
+            run_with(seed, None, Some(hazard)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+        tally.get(must_happen).copied().unwrap_or(0)
+    };
+    assert!((0..seeds).into_par_iter().map(run).sum::<u64>() >= seeds, "too few {must_happen}");
+}
+
+#[test]
+fn replaced_workers_that_run_on_lose_nothing() {
+    run_seeds(Hazard::ReplacedWorkers, "workers replaced");
+}
+
+#[test]
+fn copies_of_an_embedded_store_confirm_one_history() {
+    run_seeds(Hazard::EmbeddedCopies, "bad disks of workers");
+}
+
+#[test]
+fn a_replaced_keeper_does_not_count_for_its_successor() {
+    assert_eq!(wake_a_replaced_keeper(false, None), Ok(()));
+}
+
+#[test]
+fn a_replaced_keeper_and_one_that_missed_the_replacement_are_no_majority() {
+    assert_eq!(wake_a_replaced_keeper(true, None), Ok(()));
+    assert_eq!(wake_a_replaced_keeper(true, Some(Rule::DistrustMoves)), Err("a stale read".into()));
+}
+
+#[test]
+fn a_copy_of_an_embedded_store_must_take_over_from_every_keeper() {
+    assert_eq!(wake_a_deposed_copy(None), Ok(()));
+    assert_eq!(wake_a_deposed_copy(Some(Rule::TakeOverFromAll)), Err("a stale read".into()));
+}

@@ -1,0 +1,92 @@
+"""A worker or an embedded catalog's coordinator hangs, is replaced at another address, and wakes."""
+
+import contextlib
+import dataclasses
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from cluster import comes_true, free_port, wait_until
+from faults.machines import dropping
+from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
+
+
+@pytest.fixture
+def twin(tmp_path):
+    """Gives a node like another, on other ports and an empty disk. It is not started."""
+    with contextlib.ExitStack() as stack:
+
+        def of(node):
+            folder, port, http_port = tmp_path / f"twin-{node.name}", free_port(), free_port()
+            folder.mkdir()
+            log = folder.with_suffix(".log")
+            flags = ["--data-dir", folder, "--log-file", log, "--node-port", free_port(), "--http-port", http_port]
+            made = dataclasses.replace(
+                node, data_dir=folder, log=log, http=f"http://{node.host}:{http_port}", ended_pid=node.pid
+            )
+            if node.url:
+                own_port = tomllib.loads(Path(node.argv[-1]).read_text())["port"]
+                made.url, flags = node.url.replace(f":{own_port}/", f":{port}/"), [*flags, "--port", port]
+            made.argv = [*node.argv, *map(str, flags)]
+            stack.callback(made.kill)
+            stack.callback(node.kill)
+            return made
+
+        yield of
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
+@pytest.mark.parametrize("missed", ["a commit", "the replacement too"])
+def test_a_replaced_keeper_and_a_laggard_are_no_majority(start_cluster, twin, tmp_path, coordinators, missed):
+    cluster = start_cluster(workers=3, coordinators=coordinators)
+    (old, knowing, lagging), control = cluster.workers, cluster.catalogs + cluster.coordinators
+    commit(cluster, "earlier")
+    old.pause()
+    new = twin(old)
+    if missed == "a commit":
+        new.start()
+    restore = snapshot(control, tmp_path)
+    with lagging.cut_off():
+        if missed != "a commit":
+            new.start(wait=False)
+        is_confirmed = comes_true(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None, 20)
+        assert is_confirmed or missed != "a commit"
+        cut_power([*control, new, knowing])
+        restore()
+    old.resume()
+    start(control)
+    assert not (comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 10) and is_confirmed), "a stale read"
+    old.kill()
+    start([new, knowing])
+    assert first_rows(cluster, SCHEMA) == [(1,)] or not is_confirmed
+    commit(cluster, "later")
+
+
+@pytest.mark.root
+def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, twin):
+    cluster = start_cluster(workers=3)
+    (first,), (away, emptied, lagging) = cluster.coordinators, cluster.workers
+    commit(cluster, "earlier")
+    cluster.nodes.append(second := twin(first))
+    first.pause()
+    second.restore_disk(first.data_dir)
+
+    def confirms(schema, at):
+        return comes_true(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}", at) is None, 12)
+
+    # Only new connections, which are the second copy's.
+    with dropping([f"ip daddr {lagging.host} tcp flags == syn"]):
+        second.start(wait=False)
+        confirmed = {"of_second"} if confirms("of_second", 1) else set()
+        second.kill()
+    cut_power([away, emptied])
+    emptied.wipe()
+    emptied.start(wait=False)
+    first.resume()
+    confirmed |= {"of_first"} if confirms("of_first", 0) else set()
+    assert len(confirmed) < 2, "there are two histories"
+    start([away, second])
+    assert confirmed <= {name for (name,) in first_rows(cluster, "SELECT nspname FROM pg_namespace", 1)}
+    wait_until(lambda: answer(cluster, SCHEMA) == "58000", "the first copy to stop")
