@@ -48,8 +48,9 @@ fn leaving_out_any_rule_is_caught() {
 
 #[test]
 fn a_repair_must_confirm_its_promises() {
-    assert_eq!(forget_a_promise(None), Ok(()));
-    assert_eq!(forget_a_promise(Some(Rule::ConfirmPromises)), Err("a stale read".into()));
+    assert_eq!(forget_a_promise(false, None), Ok(()));
+    assert_eq!(forget_a_promise(true, None), Ok(()));
+    assert_eq!(forget_a_promise(true, Some(Rule::ConfirmPromises)), Err("a stale read".into()));
 }
 
 #[test]

@@ -101,7 +101,8 @@ impl Coordinator {
         let mut world = self.world.borrow_mut();
         for seat in term.seats().filter(|seat| tending.waits_for(&seat.name)) {
             let worker = &world.workers[seat.name.parse::<usize>().expect("it is a number")];
-            let held = worker.keeper.reply(&Request::Tell).status.held.filter(|_| !worker.is_bad);
+            let is_sound = !worker.is_bad && worker.address == seat.address;
+            let held = worker.keeper.reply(&Request::Tell).status.held.filter(|_| is_sound);
             // A later ballot may do without a last entry that was never chosen, and that no watermark reaches.
             let is_readable = held.is_none_or(|held| held.tip.version.0 + 1 >= watermark.0);
             world.require(is_readable, "the watermark has passed a keeper");

@@ -34,9 +34,10 @@ pub fn wake_a_replaced_keeper(misses_replacement: bool, without: Option<Rule>) -
         world.take_down_only(&[0, 1]);
         world.replaced[0].1.down_until = Duration::ZERO;
     }
-    drive(&world, pin!(later.commit()));
+    let mut commit = pin!(later.commit());
+    let has_committed = drive(&world, commit.as_mut());
     world.borrow_mut().heal();
-    let has_committed = drive(&world, pin!(later.commit()));
+    let has_committed = has_committed || drive(&world, commit);
     world.borrow_mut().outcome(has_committed)
 }
 
@@ -49,13 +50,14 @@ pub fn wake_a_deposed_copy(without: Option<Rule>) -> Result<(), String> {
 
     let second = Coordinator::embedded(world.clone(), 2);
     world.borrow_mut().take_down_only(&[2]);
-    drive(&world, pin!(second.commit()));
+    let mut commit = pin!(second.commit());
+    let has_committed = drive(&world, commit.as_mut());
     world.borrow_mut().settle();
 
     world.borrow_mut().take_down_only(&[0]);
     world.borrow_mut().restart_without(1, usize::MAX);
     drive(&world, pin!(first.commit()));
     world.borrow_mut().heal();
-    let has_committed = drive(&world, pin!(second.commit()));
+    let has_committed = has_committed || drive(&world, commit);
     world.borrow_mut().outcome(has_committed)
 }

@@ -26,6 +26,7 @@ pub(super) type Shared = Rc<RefCell<World>>;
 /// The nonce of each version.
 pub(super) type Catalog = Rc<Vec<u64>>;
 pub(super) type Store = Option<(Option<Term>, Catalog)>;
+pub(super) type Parks = fn(Link, &Request) -> bool;
 type Event = Box<dyn FnOnce(&mut World)>;
 
 pub(super) struct World {
@@ -48,7 +49,7 @@ pub(super) struct World {
     pub tally: Tally,
     pub breach: Option<String>,
     /// Which requests a script holds back.
-    pub parks: fn(Link, &Request) -> bool,
+    pub parks: Parks,
     parked: Vec<(Link, Event)>,
     past_stores: Vec<(Store, Ballot)>,
     /// Every list of keepers that any worker has been sent.
@@ -243,8 +244,9 @@ impl World {
             }
         }
         let namesakes = self.replaced.iter_mut().filter(|it| it.0 == index).map(|(_, worker)| worker);
-        let mut namesakes = namesakes.chain([&mut self.workers[index]]);
-        let worker = namesakes.find(|worker| worker.address == address && worker.down_until <= self.now)?;
+        let worker = namesakes
+            .chain([&mut self.workers[index]])
+            .find(|worker| worker.address == address && worker.down_until <= self.now)?;
         let disk = worker.disks.last().expect("it has one").clone();
         let record = worker.keeper.decide(request);
         if let Some(record) = &record {
@@ -285,7 +287,11 @@ impl World {
                 self.count("power cuts");
             }
             1..4 => self.take_down(victim),
-            4..7 if self.replaces_workers && self.bears_a_bad_disk(victim) => {
+            // Always the same one, since any two may come to be on one list.
+            4..7 if self.replaces_workers
+                && self.replaced.iter().all(|it| it.0 == victim)
+                && self.bears_a_bad_disk(victim) =>
+            {
                 self.take_down(victim);
                 self.replace(victim);
             }
