@@ -28,7 +28,6 @@ from keepers import (
     start,
     way_on,
 )
-from known_bugs import expect, known_bug
 
 RELEASED = releases.V0_1
 # So many changes take the log past two checkpoints.
@@ -61,6 +60,12 @@ def switch(nodes, binary):
 
 def commit_on_the_release(cluster, schema):
     wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}", 1) is None, "a commit")
+
+
+def vouch_for_etcd(coordinator):
+    """An operator must, once etcd has stopped together with a coordinator of the release."""
+    version, _ = wait_until(lambda: "etcd has restarted" in (found := way_on(coordinator))[1] and found, "the question")
+    assert "nothing was given up" in accept_loss(coordinator, version).stdout
 
 
 def copy_catalog(cluster):
@@ -421,7 +426,6 @@ def test_an_old_copy_is_repaired_after_many_changes_of_the_release(start_release
     assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
-@known_bug("the release confirms a commit that only etcd has, so nothing is left to show that etcd has lost it")
 def test_a_commit_that_the_release_confirmed_without_witnesses_is_not_lost_in_silence(start_released):
     cluster = start_released(2)
     new, old = cluster.coordinators
@@ -433,7 +437,11 @@ def test_a_commit_that_the_release_confirmed_without_witnesses_is_not_lost_in_si
     cut_power([old, *cluster.catalogs])
     restore()
     start([new, *cluster.catalogs, *cluster.workers])
-    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30))
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30)
+    # The other's session has expired by now.
+    new.restart(wait=False)
+    vouch_for_etcd(new)
+    commit(cluster, "later")
 
 
 def test_coordinators_that_start_together_do_not_keep_outbidding_each_others_repairs(start_released):
