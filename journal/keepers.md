@@ -26,6 +26,8 @@ Random faults had found none of them, since no schedule gave two members bad dis
 
 `crates/keepers` has the protocol. It is Paxos, with the store as the proposer between repairs.
 
+[Which outages can be mended](outages-of-keepers.md) revises some of what follows.
+
 ## Choices within it
 
 - **The keepers are part of the ballot, and not of the log.** The first plan was a change in the log. As steps of a repair (the old list, both, the new), a change of keepers

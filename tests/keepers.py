@@ -63,19 +63,19 @@ def spoil_kept_log(worker):
         file.write_bytes(b"damaged")
 
 
-def offer_of(coordinator):
+def offer_of(coordinator, sql=SCHEMA):
     """Its error, as a match of the version that it offers to go on from."""
     try:
         with coordinator.connect() as db:
-            db.execute(SCHEMA)
+            db.execute(sql)
     except psycopg.Error as error:
         return re.search(r"(?s).*--accept-loss-after (\d+).*", str(error))
     return None
 
 
-def way_on(coordinator):
+def way_on(coordinator, sql=SCHEMA):
     """That version and those words, once there are any."""
-    found = wait_until(lambda: offer_of(coordinator), "the coordinator to say how to go on")
+    found = wait_until(lambda: offer_of(coordinator, sql), "the coordinator to say how to go on")
     return int(found[1]), found[0]
 
 

@@ -37,7 +37,7 @@ def test_keepers_that_were_given_up_hold_nothing_up_and_bear_out_no_old_store(st
     with contextlib.ExitStack() as stack:
         for keeper in gone:
             stack.enter_context(paused([keeper]) if fault == "paused" else keeper.cut_off())
-        version, _ = way_on(cluster.coordinators[0])
+        version, _ = way_on(cluster.coordinators[0], "CREATE SCHEMA refused")
         restore = snapshot(control, tmp_path)
         accept_loss(cluster.coordinators[0], version)
         commit(cluster, "s")
@@ -92,12 +92,11 @@ def test_two_workers_answer_without_one(start_cluster):
     assert answer(cluster, "SELECT x FROM t") == [(1,)]
 
 
-@known_bug("with etcd, the loss of most keepers at once also stops the queries that need none of their buckets")
 def test_queries_that_need_no_lost_bucket_are_answered_without_three_keepers(start_cluster):
     cluster = start_cluster(workers=9, coordinators=2)
     commit(cluster, "s")
     cut_power(keepers_of(cluster)[:3])
-    expect(answer(cluster, SCHEMA) == [(1,)])
+    assert answer(cluster, SCHEMA) == [(1,)]
 
 
 @known_bug("after a power cut, one keeper that stays down stops the cluster until an operator steps in")

@@ -1,5 +1,6 @@
 """A worker or an embedded catalog's coordinator hangs, is replaced at another address, and wakes."""
 
+import concurrent.futures
 import contextlib
 import dataclasses
 import tomllib
@@ -7,9 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from cluster import comes_true, free_port, wait_until
+from cluster import ask, comes_true, free_port, wait_until
 from faults.machines import dropping
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -90,3 +92,37 @@ def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, tw
     start([away, second])
     assert confirmed <= {name for (name,) in first_rows(cluster, "SELECT nspname FROM pg_namespace", 1)}
     wait_until(lambda: answer(cluster, SCHEMA) == "58000", "the first copy to stop")
+
+
+@pytest.fixture
+def deposed(start_cluster, twin):
+    """A cluster whose first coordinator hangs while a copy of it makes the schema, and a connection to the first."""
+    cluster = start_cluster(workers=3)
+    (first,) = cluster.coordinators
+    cluster.nodes.append(second := twin(first))
+    with first.connect() as db:
+        assert ask(db, SCHEMA) == [(0,)]
+        first.pause()
+        second.restore_disk(first.data_dir)
+        second.start(wait=False)
+        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
+        yield cluster, db
+
+
+@pytest.mark.root
+def test_a_deposed_copy_that_wakes_hears_the_keepers_before_it_answers(deposed):
+    cluster, db = deposed
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with dropping([f"ip saddr {worker.host}" for worker in cluster.workers]):
+            answered = pool.submit(ask, db, SCHEMA)
+            cluster.coordinators[0].resume()
+            concurrent.futures.wait([answered], 0.1)
+        assert answered.result() == "58000"
+
+
+@known_bug("a deposed copy of an embedded catalog that reaches no keeper answers from its own version")
+def test_a_deposed_copy_that_reaches_no_keeper_gives_no_stale_answer(deposed):
+    cluster, db = deposed
+    cut_power(cluster.workers)
+    cluster.coordinators[0].resume()
+    expect(ask(db, SCHEMA) != [(0,)])

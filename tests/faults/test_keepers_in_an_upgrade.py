@@ -135,7 +135,7 @@ def test_no_commit_is_lost_at_any_step_of_an_upgrade_its_rollback_and_another(st
         wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
         put_back()
         check_commits_go_on(cluster, confirmed)
-    assert cluster.coordinators[0].metric("berth_feature_version") == 6
+    assert cluster.coordinators[0].metric("berth_feature_version") == 7
 
 
 def test_this_build_repairs_etcd_for_a_coordinator_of_the_release(start_released):
@@ -144,6 +144,7 @@ def test_this_build_repairs_etcd_for_a_coordinator_of_the_release(start_released
     put_back = copy_catalog(cluster)
     commit(cluster, "s")
     put_back(without=cluster.coordinators[1:])
+    vouch_for_etcd(cluster.coordinators[0])
     assert first_rows(cluster, SCHEMA) == [(1,)]
     cluster.coordinators[1].start()
     assert first_rows(cluster, SCHEMA, 1) == [(1,)]
@@ -263,7 +264,8 @@ def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_release
         member.argv[0] = str(members)
     start([cluster.coordinators[1], *cluster.catalogs])
     assert not comes_true(lambda: answer(cluster, SCHEMA, 1) == [(0,)], 15)
-    new.start()
+    new.start(wait=False)
+    vouch_for_etcd(new)
     assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
@@ -411,6 +413,7 @@ def test_this_build_goes_on_after_the_release_has_trimmed_the_keepers_tip_from_t
     change_often_on_the_release(cluster, TRIMMED_AFTER)
     cut_power(cluster.nodes)
     start(node for node in cluster.nodes if node is not old)
+    vouch_for_etcd(new)
     assert first_rows(cluster, "SELECT count(*) FROM pg_namespace WHERE nspname IN ('s', 'busy')") == [(2,)]
     commit(cluster, "later")
 
@@ -423,6 +426,7 @@ def test_an_old_copy_is_repaired_after_many_changes_of_the_release(start_release
     change_often_on_the_release(cluster, TRIMMED_AFTER)
     commit(cluster, "s")
     put_back(without=cluster.coordinators[1:])
+    vouch_for_etcd(cluster.coordinators[0])
     assert first_rows(cluster, SCHEMA) == [(1,)]
 
 

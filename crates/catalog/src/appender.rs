@@ -142,6 +142,7 @@ async fn append_some(
 ) -> (VecDeque<Request>, bool) {
     let base = log.published();
     let (mut batch, mut decided, mut absent) = (Batch::after(base.snapshot.clone()), Vec::new(), Vec::new());
+    let mut batch_bytes = 0;
     while !batch.is_full()
         && let Some(mut request) = waiting.pop_front()
     {
@@ -152,7 +153,8 @@ async fn append_some(
             absent.push(request);
             continue;
         };
-        let added = decision.and_then(|change| change.map(|change| batch.add(change)).transpose());
+        let add = |change| publisher.check_room(&change, &mut batch_bytes).and_then(|()| batch.add(change));
+        let added = decision.and_then(|change| change.map(add).transpose());
         match batch.is_empty() {
             true => request.answer(added.map(|_| None)),
             false => decided.push((request, added)),

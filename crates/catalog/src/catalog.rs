@@ -29,6 +29,8 @@ const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A further wait, if the store has failed no request meanwhile: then it is only slow, or this process is.
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
+/// Then a read that is late has waited for the keepers.
+const STORE_ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 /// At least. The store keeps those of two checkpoints.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
@@ -54,6 +56,7 @@ struct Shared {
     last_read_began: parking_lot::Mutex<Option<Instant>>,
     /// When a read or a renewal last failed.
     last_failed: parking_lot::Mutex<Instant>,
+    last_renewed: parking_lot::Mutex<Instant>,
     sessions: ArcSwap<SessionList>,
     pins: Pins,
     loads: Pins,
@@ -101,6 +104,7 @@ impl Catalog {
             reach: Reach::Unknown.into(),
             last_read_began: None.into(),
             last_failed: Instant::now().into(),
+            last_renewed: Instant::now().into(),
             sessions: ArcSwap::default(),
             pins: Pins::default(),
             loads: Pins::default(),
@@ -152,9 +156,15 @@ impl Catalog {
         let began = Instant::now();
         let mut ended = timeout(READ_WAIT_MAX, &mut read).await;
         if ended.is_err() && *self.shared.last_failed.lock() < began {
-            ended = timeout(SLOW_READ_WAIT_MAX, read).await;
+            ended = timeout(SLOW_READ_WAIT_MAX, &mut read).await;
         }
-        let late = "the catalog is out of reach; a majority of etcd's members must be running";
+        while ended.is_err() && self.shared.publisher.is_making_progress() {
+            ended = timeout(READ_WAIT_MAX, &mut read).await;
+        }
+        let late = match self.shared.last_renewed.lock().elapsed() < STORE_ANSWERED_WITHIN {
+            true => "the catalog's keepers are out of reach; a majority of system.keepers must be running",
+            false => "the catalog is out of reach; a majority of etcd's members must be running",
+        };
         let late = || self.shared.publisher.obstacle().unwrap_or_else(|| Code::Unavailable.error(late));
         ended.map_err(|_| late())?
     }
@@ -391,6 +401,7 @@ impl Shared {
         let writes = vec![Write::Put(self.id.key(), encode(&*session))];
         let renewal = Transaction { requires: None, guard: None, writes, reads: vec![sessions::read_all()] };
         let reply = self.log.store.transact(renewal).await?;
+        *self.last_renewed.lock() = Instant::now();
         let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));
         self.sessions.store(sessions.clone());
         self.end_sessions(sessions.expired().collect()).await

@@ -12,6 +12,7 @@ use berth_keepers::{
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
 use berth_rpc::{Network, Symptom};
 use berth_types::{ClusterId, Code, Error, Result, Version};
+use futures::FutureExt;
 use futures::future::Either;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ use tokio::time::timeout;
 
 use crate::MemberState;
 use crate::cipher::{Key, OuterKey, Place};
+use crate::copies::Copies;
 use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, rewritten};
@@ -27,7 +29,7 @@ use crate::log::{Applied, Encoded, Found, Log, rewritten};
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For a keeper that answers probes while its disk hangs.
 const CALL_TIME_MAX: Duration = Duration::from_secs(8);
-const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(60);
+const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(300);
 const CONTROL_BYTES_MAX: usize = 256 << 10;
 pub(crate) const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
                      back. To start a new cluster, empty every node's data directory, and take `established` back";
@@ -52,6 +54,9 @@ pub(crate) struct Site {
     pub sought: Mutex<Option<ClusterId>>,
     /// By name, why workers have not answered when they were last asked.
     pub failures: Arc<Mutex<BTreeMap<String, String>>>,
+    /// By name, what each keeper has last said of its [room](Status::room_bytes).
+    pub rooms: Arc<Mutex<BTreeMap<String, Option<u64>>>>,
+    pub copies: Copies,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
     /// The last ballot that was claimed here, and the outer key of that moment.
@@ -66,6 +71,8 @@ impl Site {
             callers: Mutex::default(),
             sought: Mutex::default(),
             failures: Arc::default(),
+            rooms: Arc::default(),
+            copies: Copies::default(),
             borne_out: Mutex::default(),
             last_claim: Mutex::default(),
         }
@@ -134,6 +141,10 @@ impl Site {
         Code::Unavailable.error(cause + &way_on.unwrap_or_default())
     }
 
+    pub fn has_claimed_after(&self, earlier: Ballot) -> bool {
+        self.last_claim.lock().is_some_and(|(ballot, _)| ballot > earlier)
+    }
+
     pub fn own_outer_key(&self) -> OuterKey {
         self.config.as_ref().map_or_else(|| OuterKey::new(&[], 0), |config| (config.outer_key)())
     }
@@ -163,28 +174,29 @@ impl berth_keepers::Site for Site {
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
         let call = AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone() };
-        let sent =
-            self.config.as_ref().map(|config| config.network.peer(address)).map(|peer| {
-                match is_bulky(request) {
-                    true => timeout(
-                        BULK_CALL_TIME_MAX,
-                        Either::Left(peer.call(&AskKeeperInBulk(call), SILENCE_MAX)),
-                    ),
-                    false => timeout(CALL_TIME_MAX, Either::Right(peer.call(&call, SILENCE_MAX))),
-                }
-            });
+        let sent = self.config.as_ref().map(|config| config.network.peer(address)).map(|peer| {
+            if !is_bulky(request) {
+                return Either::Right(timeout(CALL_TIME_MAX, peer.call(&call, SILENCE_MAX)).map(Result::ok));
+            }
+            // It is sent even if nobody waits for the reply.
+            let copying = self.copies.begin(Some(address));
+            let reply = timeout(BULK_CALL_TIME_MAX, peer.call(&AskKeeperInBulk(call), SILENCE_MAX));
+            Either::Left(tokio::spawn(reply.inspect(|_| drop(copying))).map(|ended| ended.ok()?.ok()))
+        });
+        let rooms = self.rooms.clone();
         let (cached, failures, name) = (self.log.cached(), self.failures.clone(), name.to_owned());
         async move {
             let reply = match sent?.await {
-                Ok(Err(error)) if error.symptom == Symptom::Declined => Ok(Reply {
+                Some(Err(error)) if error.symptom == Symptom::Declined => Ok(Reply {
                     status: Status { has_declined: true, ..Status::default() },
                     ..Reply::default()
                 }),
-                Ok(Err(error)) => Err(error.to_string()),
-                Ok(Ok(reply)) => reply.map_err(|error| error.message),
-                Err(_) => Err("no answer in time".into()),
+                Some(Err(error)) => Err(error.to_string()),
+                Some(Ok(reply)) => reply.map_err(|error| error.message),
+                None => Err("no answer in time".into()),
             };
             let mut reply = reply.map_err(|why| failures.lock().insert(name.clone(), why)).ok()?;
+            rooms.lock().insert(name.clone(), reply.status.room_bytes);
             // Any key of a worker can claim a version. The members are witnesses enough.
             if reply.status.seen > cached.version
                 && !cached.workers.is_empty()
@@ -194,6 +206,10 @@ impl berth_keepers::Site for Site {
             }
             Some(reply)
         }
+    }
+
+    async fn wait_for_copy(&self, address: SocketAddr) -> bool {
+        self.copies.wait_for(address).await
     }
 
     fn workers(&self) -> Vec<(String, SocketAddr)> {
@@ -308,11 +324,13 @@ impl berth_keepers::Site for Site {
                 .filter(|it| it.tip.snapshot.workers.is_empty())
                 .map(|it| it.tip.position),
         };
+        let _copying = catalog.map(|_| self.copies.begin(None));
         let term = term.map(|term| (term, self.outer_key_for(term)));
         self.log.replace(tip, term, catalog.map(|catalog| &**catalog)).await
     }
 
     async fn checkpoint(&self, term: &Term, catalog: &Arc<Applied>) -> Result<Checkpoint> {
+        let _copying = self.copies.begin(None);
         let (key, outer) = (self.log.key()?, self.outer_key_for(term).key);
         let (place, snapshot) = (Place(term.ballot, catalog.position), catalog.snapshot.clone());
         let sealed = spawn_blocking(move || key.encrypt_checkpoint(&outer, place, encode(&*snapshot)));
@@ -330,6 +348,7 @@ impl berth_keepers::Site for Site {
     }
 
     async fn restore(&self, term: &Term, chain: Chain) -> Result<Arc<Applied>> {
+        let _copying = self.copies.begin(None);
         let (own, outer, ballot) = (self.log.key().ok(), self.own_outer_key().key, term.ballot);
         let restore = move || {
             let Checkpoint { position, sealed } = chain.checkpoint.ok_or_else(unreadable)?;

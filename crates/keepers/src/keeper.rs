@@ -127,7 +127,7 @@ impl Keeper {
             tip,
         });
         let status =
-            Status { start: self.start, promised: self.promised, seen: self.seen, held, has_declined: false };
+            Status { start: self.start, promised: self.promised, seen: self.seen, held, ..Status::default() };
         let holds = match request {
             Request::Keep { term, tip, .. } => {
                 term.seats_start(self.start)

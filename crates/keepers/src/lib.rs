@@ -20,11 +20,12 @@
 //! the other without proof that it has all of it. Keepers that go back to that build count as empty disks, and a
 //! term *lapses* once too few are left for a quorum. New keepers are then chosen as the first were, when every worker has answered.
 //!
-//! No timeout decides anything. There is no I/O here: a coordinator lends its own as a [`Site`], and so does the simulation.
+//! No timeout decides what is chosen. There is no I/O here: a coordinator lends its own as a [`Site`], and so does the simulation.
 
 mod choice;
 mod keeper;
 mod messages;
+mod outage;
 mod reading;
 mod repair;
 mod site;
@@ -34,6 +35,7 @@ mod verdict;
 pub use choice::{Candidate, choose};
 pub use keeper::{Keeper, Record};
 pub use messages::{Ballot, Chain, Checkpoint, Entry, Held, Position, Reply, Request, Seat, Status, Term};
+pub use outage::{STANDING_LASTS, Standing, read_in_outage, standing};
 pub use reading::{Reading, keep, read, silent_half};
 pub use repair::{Failure, Plan, repair};
 pub use site::{Rule, Site, Stored};

@@ -101,6 +101,9 @@ pub struct Status {
     pub seen: Version,
     /// None if it has never been a keeper, or has lost its disk.
     pub held: Option<Held>,
+    /// If its disk is full, how much its log can still take.
+    #[serde(default)]
+    pub room_bytes: Option<u64>,
     /// Its build keeps nothing, and has declined the call.
     #[serde(skip)]
     pub has_declined: bool,

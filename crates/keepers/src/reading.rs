@@ -15,6 +15,8 @@ const CHECKPOINT_AFTER: Duration = Duration::from_millis(50);
 /// A keeper's allowance for each entry. Its whole chain must fit in one message.
 const ENTRY_BYTES: u64 = 32 << 10;
 const CHAIN_BYTES_MAX: u64 = 128 << 20;
+/// On a full disk, only a checkpoint makes room for more.
+const FULL_CHAIN_BYTES_MAX: u64 = 32 << 10;
 
 pub enum Reading<C> {
     /// It is chosen, and no version that was chosen before the read began is later.
@@ -120,13 +122,10 @@ async fn ask_for_tips<S: Site>(site: &S, term: &Term) -> Result<(Vec<Position>, 
     Err(promised)
 }
 
-/// Half of an even number of keepers are enough to read, but only until an entry is appended that they cannot decide. So a
+/// Reads can do [without a majority](crate::outage), but only until an entry is appended that they cannot decide. So a
 /// writer asks first. Returns those that are silent, if they are too many.
 pub async fn silent_half<S: Site>(site: &S, term: &Term) -> Option<Vec<String>> {
     let mut silent = Vec::from_iter(term.seats().map(|seat| seat.name.clone()));
-    if silent.len() % 2 == 1 {
-        return None;
-    }
     let mut replies = FuturesUnordered::new();
     for seat in term.seats() {
         let reply = site.ask(&seat.name, seat.address, &Request::Tell);
@@ -198,21 +197,31 @@ async fn has_other_history<S: Site>(site: &S, term: &Term, reply: &Reply, stored
 }
 
 /// Has one keeper hold a chosen version, and start from a checkpoint of it if it has more than `entries_max` entries.
+/// `heard` gets its first answer, since the rest may take long.
 pub(crate) async fn bring_up<S: Site>(
     site: &S,
     term: &Term,
     seat: &Seat,
     chosen: &S::Catalog,
     entries_max: u64,
+    heard: &mut Option<Status>,
 ) -> Option<Status> {
     let tip = S::position(chosen);
     let keep = |chain| site.ask(&seat.name, seat.address, &Request::Keep { term: term.clone(), chain, tip });
-    let reply = fill_gap(site, term, seat, keep(Chain::default()).await, chosen, chosen).await?;
-    let is_long = |held: &Held| {
-        held.base.0 + entries_max < tip.version.0
-            || held.base < tip.version && held.entries_bytes > CHAIN_BYTES_MAX.min(entries_max * ENTRY_BYTES)
+    let reply = keep(Chain::default()).await?;
+    *heard = Some(reply.status.clone());
+    let reply = fill_gap(site, term, seat, Some(reply), chosen, chosen).await?;
+    let bytes_max = match reply.status.room_bytes {
+        Some(_) => FULL_CHAIN_BYTES_MAX,
+        None => CHAIN_BYTES_MAX.min(entries_max * ENTRY_BYTES),
     };
-    if reply.holds && reply.status.held.as_ref().is_some_and(is_long) {
+    let is_long = |held: &Held| {
+        held.base.0 + entries_max < tip.version.0 || held.base < tip.version && held.entries_bytes > bytes_max
+    };
+    if reply.holds
+        && reply.status.held.as_ref().is_some_and(is_long)
+        && !site.wait_for_copy(seat.address).await
+    {
         let checkpoint = site.checkpoint(term, chosen).await.ok();
         return Some(keep(Chain { checkpoint, entries: Vec::new() }).await?.status);
     }
@@ -236,6 +245,9 @@ async fn fill_gap<S: Site>(
         let is_behind = status.held_under(term.ballot).is_none_or(|held| held.tip.version <= base_version);
         !holds && status.start == seat.start && status.promised <= term.ballot && is_behind
     };
+    if has_gap(&reply) && site.wait_for_copy(seat.address).await {
+        reply = keep(Chain::default()).await?;
+    }
     if has_gap(&reply)
         && let Some(held) = reply.status.held_under(term.ballot)
         && let Some(entries) = site.entries(term, held.tip.version, tip)

@@ -40,6 +40,8 @@ pub enum Rule {
     DistrustMoves,
     /// A sole writer at a new home needs every keeper, since the old one may still run.
     TakeOverFromAll,
+    /// Only a store that is unbroken is read without the keepers.
+    ReadOnlyUnbrokenStore,
     /// The watermark waits for the keeper that is furthest behind.
     HoldWatermark,
 }
@@ -58,6 +60,11 @@ pub trait Site {
         address: SocketAddr,
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<Self>;
+
+    /// Waits for any large request that is on its way there. False if there was none.
+    async fn wait_for_copy(&self, _address: SocketAddr) -> bool {
+        false
+    }
 
     /// Every worker that is known, at each address where it may be.
     fn workers(&self) -> Vec<(String, SocketAddr)>;

@@ -76,16 +76,19 @@ impl Tending {
             );
         }
         let probes = asked.into_iter().map(|(name, address, seat)| async move {
-            let asking = pin!(async {
+            let mut heard = None;
+            let asking = async {
                 match seat {
-                    Some(seat) => bring_up(site, look.term, seat, chosen, look.entries_max).await,
+                    Some(seat) => bring_up(site, look.term, seat, chosen, look.entries_max, &mut heard).await,
                     None => Some(site.ask(name, address, &Request::Tell).await?.status),
                 }
-            });
-            let Either::Left((status, _)) = select(asking, pin!(site.sleep(look.patience))).await else {
-                return None;
             };
-            let status = status.filter(|status| !status.has_declined);
+            let ended = match select(pin!(asking), pin!(site.sleep(look.patience))).await {
+                Either::Left((status, _)) => Some(status),
+                Either::Right(_) => None,
+            };
+            // One that is still being sent a checkpoint has not failed.
+            let status = ended.unwrap_or(heard).filter(|status| !status.has_declined);
             status.map(|status| (Seat { name: name.clone(), address, start: status.start }, status))
         });
         Probes(join_all(probes).await.into_iter().flatten().collect(), S::position(chosen).version)

@@ -21,6 +21,8 @@ pub(crate) struct Keeping {
     synced: Mutex<(Option<ClusterId>, Keeper)>,
     log: Arc<tokio::sync::Mutex<KeptLog>>,
     waiting: Semaphore,
+    /// What the log could still take after the last write, if the disk was full.
+    room_bytes: Mutex<Option<u64>>,
 }
 
 impl Keeping {
@@ -33,6 +35,7 @@ impl Keeping {
             synced: (found.map(|(cluster, _)| cluster), keeper).into(),
             log: Arc::new(log.into()),
             waiting: Semaphore::new(WAITING_MAX),
+            room_bytes: None.into(),
         }
     }
 
@@ -40,7 +43,8 @@ impl Keeping {
     fn answer_at_once(&self, cluster: ClusterId, request: &Request) -> Option<Reply> {
         let (own, keeper) = &*self.synced.lock();
         let reply = keeper.reply(request);
-        let is_done = matches!(request, Request::Tell) || reply.holds && keeper.decide(request).is_none();
+        let is_done = matches!(request, Request::Tell)
+            || reply.holds && keeper.decide(request).is_none() && self.room_bytes.lock().is_none();
         (is_done && own.is_none_or(|own| own == cluster)).then_some(reply)
     }
 
@@ -55,6 +59,9 @@ impl Keeping {
             let (own, keeper) = &mut *self.synced.lock();
             *own = Some(cluster);
             keeper.apply(&record);
+        }
+        if matches!(request, Request::Keep { .. }) {
+            *self.room_bytes.lock() = log.make_room()?;
         }
         let chain = if matches!(request, Request::Fetch) { log.read()?.chain } else { Chain::default() };
         Ok(Reply { chain, ..self.synced.lock().1.reply(request) })
@@ -97,6 +104,7 @@ impl Replicas {
             None => self.clone().keep_on_disk(cluster, request).await?,
         };
         reply.status.seen = reply.status.seen.max(self.identity.seen());
+        reply.status.room_bytes = *self.keeping.room_bytes.lock();
         Ok(reply)
     }
 

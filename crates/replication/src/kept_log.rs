@@ -13,6 +13,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use berth_keepers::Record;
 use berth_types::ClusterId;
@@ -22,6 +23,8 @@ use crate::folder::KEPT_LOGS;
 const HEADER_BYTES: usize = 24;
 const CHECKSUM_BYTES: usize = 4;
 const ROOM_BYTES: u64 = 256 << 10;
+const READ_TRIES: usize = 20;
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct KeptLog {
     folder: PathBuf,
@@ -44,9 +47,9 @@ struct Contents {
 }
 
 impl KeptLog {
-    /// Blocks, as all else does. What cannot be read is like a disk that has gone back, which every start is taken for.
+    /// Blocks, as all else does. What stays unreadable is like a disk that has gone back, which every start is taken for.
     pub fn open(folder: &Path) -> (KeptLog, Option<(ClusterId, Record)>) {
-        let found = KEPT_LOGS.iter().filter_map(|name| parse(&std::fs::read(folder.join(name)).ok()?));
+        let found = KEPT_LOGS.iter().filter_map(|name| parse(&read_patiently(&folder.join(name))?));
         let found = found.max_by_key(|contents| contents.generation);
         let (generation, salt, end) = found.as_ref().map_or((0, 0, 0), |it| (it.generation, it.salt, it.end));
         let log = KeptLog { folder: folder.into(), generation, salt, end, file: None };
@@ -88,6 +91,10 @@ impl KeptLog {
             file.set_len(needed)?;
         }
         self.write_at(&file, &frame, 0)?;
+        // The other file did not open at the start. It may at the next, with a higher generation.
+        if self.generation == 0 {
+            self.write_at(&self.open_file(0)?, &[0; HEADER_BYTES], 0)?;
+        }
         File::open(&self.folder)?.sync_all()?;
         (self.generation, self.salt, self.end, self.file) =
             (generation, salt, frame.len() as u64, Some(file));
@@ -96,12 +103,22 @@ impl KeptLog {
 
     fn write_at(&self, file: &File, frame: &[u8], offset: u64) -> io::Result<()> {
         file.write_all_at(frame, offset)?;
-        let end = offset + frame.len() as u64;
-        if file.metadata()?.len() < end + ROOM_BYTES {
-            // If there is no room, what there is will do for a while.
-            let _ = [0, 1].map(|generation| lengthen(&self.open_file(generation)?, end + 2 * ROOM_BYTES));
-        }
+        self.make_room_after(file, offset + frame.len() as u64)?;
         file.sync_data()
+    }
+
+    /// If the disk is full, how many bytes the log can still take.
+    pub fn make_room(&self) -> io::Result<Option<u64>> {
+        self.make_room_after(&self.open_file(self.generation)?, self.end)
+    }
+
+    fn make_room_after(&self, file: &File, end: u64) -> io::Result<Option<u64>> {
+        if file.metadata()?.len() >= end + ROOM_BYTES {
+            return Ok(None);
+        }
+        // If there is no room, what there is will do for a while.
+        let _ = [0, 1].map(|generation| lengthen(&self.open_file(generation)?, end + 2 * ROOM_BYTES));
+        Ok(Some(file.metadata()?.len().saturating_sub(end)).filter(|left| *left < ROOM_BYTES))
     }
 
     fn open_file(&self, generation: u64) -> io::Result<File> {
@@ -111,6 +128,18 @@ impl KeptLog {
     fn path(&self, generation: u64) -> PathBuf {
         self.folder.join(KEPT_LOGS[(generation % 2) as usize])
     }
+}
+
+/// An error may pass, and every keeper on shared storage may meet it at once.
+fn read_patiently(path: &Path) -> Option<Vec<u8>> {
+    for _ in 0..READ_TRIES {
+        match std::fs::read(path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => std::thread::sleep(READ_AGAIN_AFTER),
+            read => return read.ok(),
+        }
+    }
+    tracing::warn!(path = %path.display(), "cannot read this copy of the catalog's log, which will be replaced");
+    None
 }
 
 /// With zeros, so that a later sync has no metadata to write.
@@ -187,6 +216,20 @@ mod tests {
                 (ROOM_BYTES..3 * ROOM_BYTES).contains(&folder.path().join(name).metadata().unwrap().len())
             );
         }
+    }
+
+    #[test]
+    fn a_file_that_did_not_open_at_one_start_does_not_win_at_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = KeptLog::open(folder.path()).0;
+        (1..=6).for_each(|version| log.write(CLUSTER, &record(version, true)).unwrap());
+        let paths = [log.path(0), log.path(1)];
+        let contents = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        paths.iter().for_each(|path| std::fs::write(path, "misread").unwrap());
+        let mut log = KeptLog::open(folder.path()).0;
+        paths.iter().zip(contents).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        log.write(CLUSTER, &record(9, true)).unwrap();
+        assert_eq!(KeptLog::open(folder.path()).1, Some((CLUSTER, record(9, true))));
     }
 
     #[test]

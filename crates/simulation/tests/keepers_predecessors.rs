@@ -1,4 +1,5 @@
-//! Keepers and embedded coordinators that were replaced, and still run. `KEEPERS_SEEDS` asks for more seeds.
+//! Keepers and embedded coordinators that were replaced, and still run; and reads without a majority.
+//! `KEEPERS_SEEDS` asks for more seeds.
 
 use berth_keepers::Rule;
 use berth_simulation::keeping::{Hazard, run_with, wake_a_deposed_copy, wake_a_replaced_keeper};
@@ -39,4 +40,12 @@ fn a_replaced_keeper_and_one_that_missed_the_replacement_are_no_majority() {
 fn a_copy_of_an_embedded_store_must_take_over_from_every_keeper() {
     assert_eq!(wake_a_deposed_copy(None), Ok(()));
     assert_eq!(wake_a_deposed_copy(Some(Rule::TakeOverFromAll)), Err("a stale read".into()));
+}
+
+#[test]
+fn no_read_without_a_majority_is_stale_though_the_store_goes_back_at_every_fault() {
+    run_seeds(Hazard::ImpatientMembers, "reads without a majority");
+    let is_caught =
+        |seed| run_with(seed, Some(Rule::ReadOnlyUnbrokenStore), Some(Hazard::ImpatientMembers)).is_err();
+    assert!((0..500).any(is_caught));
 }

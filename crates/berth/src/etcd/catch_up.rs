@@ -1,6 +1,7 @@
 //! Brings a member's disk up to date while its etcd is not running. The [parent](super) says why that is enough.
 //!
-//! 1. A [`Survey`] asks every other member for its term and the position of its last entry.
+//! 1. A [`Survey`] asks every other member for its term and the position of its last entry. A log of
+//!    another [history](histories) counts as an empty disk.
 //! 2. If one has a newer log, it becomes the *donor*, and this member appends the donor's entries after its own commit
 //!    index.
 //! 3. If this member has no usable log or database, or the donor's log does not reach back so far, it copies the
@@ -11,6 +12,7 @@
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use berth_catalog::EtcdConfig;
@@ -18,6 +20,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use super::disk::{Disk, Vouch};
+use super::histories;
 use super::members::{ABSENT_KEY, Member, Members, in_time};
 use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
 use super::wal::Wal;
@@ -25,6 +28,10 @@ use super::wire::{Report, Request, Wire};
 
 /// The term of the entries that list a new cluster's members. Every leader has a later one.
 const FOUNDING_TERM: u64 = 1;
+/// For a silent member, once keepers make up for it. To wait spares a repair if a disk is old.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The same, if all looks like a [plain restart](is_plain_restart).
+const PATIENCE_AT_RESTART: Duration = Duration::from_secs(2);
 const OVERRIDE: &str = "`berth catalog --config FILE --vouch present`";
 
 /// What all members had on their disks, at some time since this one stopped.
@@ -61,7 +68,11 @@ impl Databases {
 
 impl<'a> Survey<'a> {
     /// Fails with the reason why the member must wait.
-    pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
+    pub async fn take(
+        members: &'a Members,
+        disk: &'a Disk,
+        has_majority_since: &mut Option<Instant>,
+    ) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
         let is_overridden = vouch == Some(Vouch::Present);
         let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
@@ -79,14 +90,23 @@ impl<'a> Survey<'a> {
         {
             (*log, is_proved) = (whole, true);
         }
-        if let Some((member, error)) = silent.first().filter(|_| !is_overridden && !is_proved) {
+        let own = Wal::read_end(&disk.files().wal())?.map(|wal| wal.summary());
+        let has_waited = match own.filter(|_| disk.is_kept() && 2 * others.len() >= members.others().len()) {
+            Some(own) => {
+                let waited = has_majority_since.get_or_insert_with(Instant::now).elapsed();
+                waited >= PATIENCE
+                    || waited >= PATIENCE_AT_RESTART && is_plain_restart(members, own, &others, &silent).await
+            }
+            None => false,
+        };
+        if let Some((member, error)) = silent.first().filter(|_| !is_overridden && !is_proved && !has_waited)
+        {
             bail!(
                 "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is gone for \
                  good, see {OVERRIDE}",
                 member.name
             );
         }
-        let own = Wal::read_end(&disk.files().wal())?.map(|wal| wal.summary());
         let logs: Vec<Summary> = others.iter().map(|(_, log)| *log).chain(own).collect();
         let is_unused = logs.iter().all(|log| log.last.term <= FOUNDING_TERM);
         let is_founding = is_unused && own.is_none() && vouch == Some(Vouch::New);
@@ -104,6 +124,11 @@ impl<'a> Survey<'a> {
             "most members have lost their disks. If the disks are gone for good, \
              see {OVERRIDE}"
         );
+        let logs = others.iter().map(|&(member, log)| (Some(member), log)).chain(own.map(|own| (None, own)));
+        let logs = histories::prevailing(members, disk, &Vec::from_iter(logs)).await?;
+        let own = logs.iter().find(|(member, _)| member.is_none()).map(|(_, log)| *log);
+        let others = Vec::from_iter(logs.iter().filter_map(|&(member, log)| Some((member?, log))));
+        let logs = Vec::from_iter(logs.into_iter().map(|(_, log)| log));
         let commit = logs.iter().map(|log| log.commit).max().unwrap_or(0);
         let (all, holders) =
             (members.others().len() + 1, logs.iter().filter(|log| log.last.index >= commit).count());
@@ -195,11 +220,29 @@ impl<'a> Survey<'a> {
     }
 }
 
+/// Whether the silent members have stopped, and the others have run on and know of no commit that this disk lacks.
+async fn is_plain_restart(
+    members: &Members,
+    own: Summary,
+    others: &[(&Member, Summary)],
+    silent: &[(&Member, anyhow::Error)],
+) -> bool {
+    let has_stopped = |error: &anyhow::Error| {
+        error
+            .downcast_ref::<std::io::Error>()
+            .is_some_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
+    };
+    silent.iter().all(|(_, error)| has_stopped(error))
+        && others.iter().all(|(_, log)| log.commit <= own.last.index)
+        && join_all(others.iter().map(|(member, _)| members.status(member))).await.iter().all(Result::is_ok)
+}
+
 /// For when the third member cannot be heard, as a leader that has [stalled](super::stall) cannot. A linearizable read shows that
 /// the two are a quorum in the latest term, and that this one has every committed entry. Of three members, that is every entry
 /// that the asker may have acknowledged.
 async fn ask_for_whole_log(members: &Members, member: &Member) -> Result<Summary> {
     let mut etcd = members.connect(member).await?;
+    ensure!(in_time(etcd.status()).await?.leader() != 0, "it has no leader");
     in_time(etcd.get(ABSENT_KEY, None)).await?;
     let commit = in_time(etcd.status()).await?.raft_index();
     let log = ask_for_report(members, member).await?.log;

@@ -9,6 +9,7 @@
 //! | `mark/VERSION` | until an upgrade is finished, a [position](crate::marks) that keepers may have been given |
 //! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
 //! | `ballot` | that of the last repair to begin |
+//! | `progress` | changes while a repair copies the catalog |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
 //! | `watch` | until an upgrade is finished, the [coordinators](crate::watch) that know no keepers |
 //!
@@ -42,6 +43,7 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::chunks::chunk_key;
 use self::chunks::chunks_key;
+pub use self::terms::is_kept;
 use self::terms::{TERM, TermRecord};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use super::Log;
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
-use crate::store::{Read, Transaction, Write};
+use crate::marks::Mark;
+use crate::store::{Read, Transaction, Write, read_member};
 
 pub(super) const TERM: &str = "term";
 const BALLOT: &str = "ballot";
+const PROGRESS: &str = "progress";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct TermRecord {
@@ -25,6 +27,16 @@ impl Stored for Ballot {}
 
 impl Stored for TermRecord {
     const FORMAT: u8 = format::NAMED;
+}
+
+/// Whether the keepers hold all that any coordinator confirms, so that etcd may go back. That stays so for good.
+pub async fn is_kept(member: &etcd_client::Client) -> bool {
+    let Some(reply) = read_member(member, vec![Read::one(TERM), Mark::read_any()]).await else {
+        return false;
+    };
+    let record = reply[0].first().and_then(|record| decode::<TermRecord>(record).ok());
+    // A shared store gets a mark before its first ballot.
+    record.is_some_and(|it| it.term.ballot != Ballot::default()) && reply[1].is_empty()
 }
 
 impl Log {
@@ -45,6 +57,17 @@ impl Log {
             true => Ok(ballot),
             false => Err(Code::Unavailable.error("another coordinator is repairing the catalog; try again")),
         }
+    }
+
+    /// Tells other coordinators that a repair is still at work.
+    pub async fn note_progress(&self) -> Result<()> {
+        let write = Write::Put(PROGRESS.into(), rand::random::<[u8; 8]>().into());
+        self.store.transact(Transaction::writing(vec![write])).await.map(drop)
+    }
+
+    /// It changes with each note.
+    pub async fn progress(&self) -> Option<Vec<u8>> {
+        self.read_one(PROGRESS).await.ok()
     }
 
     /// Sets the term, unless there is one.

@@ -4,6 +4,7 @@
 //! An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
 
 mod callers;
+mod outage;
 mod tending;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use berth_types::{Code, Error, Result, Version};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::outage::Expiry;
 use crate::cipher::Key;
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
@@ -31,6 +33,9 @@ const SWAP_TRIES: usize = 3;
 const RIVAL_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A repair that took longer was paused.
 const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);
+const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(250);
+/// Keepers that have taken an entry this lately are not asked before the next.
+const STILL_THERE_FOR: Duration = Duration::from_millis(20);
 const RETRY_AFTER: Duration = Duration::from_millis(15);
 const RETRY_IF_BLOCKED_AFTER: Duration = Duration::from_millis(150);
 
@@ -69,6 +74,16 @@ struct State {
     /// Another coordinator's ballot, and when it was first met.
     rival: Option<(Ballot, Instant)>,
     last_repair_took: Duration,
+    /// When a repair, here or elsewhere, was last found to be copying the catalog.
+    progress_at: Option<Instant>,
+    /// The store's last note of that.
+    progress_note: Option<Vec<u8>>,
+    /// The obstacle is more than silence.
+    has_found_loss: bool,
+    /// Until then, no copy of an embedded store can have taken over.
+    standing: Option<Expiry>,
+    /// When the keepers last took an entry from here.
+    kept_at: Option<Instant>,
     oldest_kept: Option<Version>,
     /// The last of this coordinator's outer keys that the keepers were found to have.
     last_key_kept: Option<Key>,
@@ -109,7 +124,17 @@ impl Publisher {
 
     /// Whether the cached snapshot is the newest, with no need to ask.
     pub fn is_current(&self) -> bool {
-        self.site.log.store.is_exclusive() && self.check().is_ok()
+        let stands = |state: &State| state.term.is_none() || state.standing.is_some_and(Expiry::is_ahead);
+        self.site.log.store.is_exclusive() && self.check().is_ok() && stands(&self.state.lock())
+    }
+
+    /// Whether a repair is copying the catalog, or just was. That takes as long as it takes, and statements wait for it.
+    pub fn is_making_progress(&self) -> bool {
+        self.state.lock().progress_at.is_some_and(|at| at.elapsed() < READ_WAIT_MAX)
+    }
+
+    fn is_past(&self, deadline: Instant) -> bool {
+        Instant::now() >= deadline && !self.is_making_progress()
     }
 
     pub fn obstacle(&self) -> Option<Error> {
@@ -136,6 +161,12 @@ impl Publisher {
 
     /// Afterwards the cached snapshot has every change that was published before the call.
     pub async fn sync(&self) -> Result<()> {
+        let is_held_up = self.obstacle().is_some() || self.is_making_progress();
+        if self.site.log.store.is_exclusive() && self.renew_standing().await
+            || is_held_up && self.read_in_outage().await?
+        {
+            return Ok(());
+        }
         let settled = self.settle(false, Instant::now() + READ_WAIT_MAX).await;
         if let Err(error) = &settled
             && self.obstacle().is_none()
@@ -175,6 +206,7 @@ impl Publisher {
         let proposal = log.propose(base, change, next).await?;
         let (own, mut failure) = (proposal.position(), rewritten());
         for _ in 0..SWAP_TRIES {
+            let read = Expiry::of_store();
             let found = match log.swap(&proposal).await.and_then(|found| self.site.own(found)) {
                 Ok(found) => found,
                 Err(error) => {
@@ -184,7 +216,7 @@ impl Publisher {
             };
             let deadline = Instant::now() + APPEND_WAIT_MAX;
             let mut published = match found {
-                Some(found) if self.try_publishing(&found).await => found.tip,
+                Some(found) if self.try_publishing(&found, read).await => found.tip,
                 _ => log.published(),
             };
             if published.position.version < own.version || self.awaits_witnesses() {
@@ -204,13 +236,13 @@ impl Publisher {
         Err(outcome_unknown(failure))
     }
 
-    /// So that readers can go on with half of them.
+    /// So that readers can go on without them.
     async fn wait_for_most_keepers(&self) -> Result<()> {
         let deadline = Instant::now() + READ_WAIT_MAX;
         while let Some(silent) = self.silent_half().await {
             // One may have moved, and only a repair finds it.
             let Err(failure) = self.repair(Ballot::default(), None, None).await else { break };
-            if Instant::now() >= deadline {
+            if self.is_past(deadline) {
                 let found = if let Failure::Blocked { found, .. } = failure { found } else { None };
                 return Err(self.site.describe(Obstacle::Silent(silent), found, Version(0)));
             }
@@ -220,21 +252,27 @@ impl Publisher {
     }
 
     async fn silent_half(&self) -> Option<Vec<String>> {
-        let term = self.state.lock().term.clone().filter(|_| !self.site.log.store.is_exclusive())?;
+        let is_needless = self.site.log.store.is_exclusive()
+            || self.state.lock().kept_at.is_some_and(|at| at.elapsed() < STILL_THERE_FOR)
+                && self.keepers().len() % 2 == 1;
+        let term = self.state.lock().term.clone().filter(|_| !is_needless)?;
         silent_half(&self.site, &term).await
     }
 
     /// Whether the store's tip is published now, though it may not be the newest.
-    async fn try_publishing(&self, found: &Found) -> bool {
+    async fn try_publishing(&self, found: &Found, read: Expiry) -> bool {
         let is_kept = match &found.term {
             _ if self.awaits_witnesses() || found.tip.snapshot.unsettled_after().is_some() => false,
             Some(term) => {
-                self.state.lock().term.as_ref() == Some(term) && keep(&self.site, term, found).await
+                self.state.lock().term.as_ref() == Some(term)
+                    && keep(&self.site, term, found).await
+                    && self.is_still_stored(&found.tip, read).await == Ok(true)
             }
             None => self.may_go_unkept(&found.tip),
         };
         if is_kept {
             self.publish(found.term.clone(), &found.tip);
+            self.state.lock().kept_at = Some(Instant::now());
         }
         is_kept
     }
@@ -283,11 +321,15 @@ impl Publisher {
             let rest =
                 if matches!(failure, Failure::Blocked { .. }) { RETRY_IF_BLOCKED_AFTER } else { RETRY_AFTER };
             let error = self.explain(failure);
-            if Instant::now() >= deadline {
+            if !to_tip && self.read_in_outage().await? {
+                return Ok(());
+            }
+            if self.is_past(deadline) {
                 return Err(error);
             }
             sleep(rest.mul_f32(rand::random_range(0.5..1.5))).await;
         }
+        self.state.lock().has_found_loss = false;
         if self.state.lock().obstacle.take().is_some() {
             tracing::info!("the catalog's keepers are back");
         }
@@ -327,9 +369,12 @@ impl Publisher {
         if !is_confirmed && log.store.is_exclusive() || seen > published.position.version && !has_had_rival {
             return Ok(Some(Ballot::default()));
         }
-        let continuity = log.store.continuity();
+        let (continuity, began) = (log.store.continuity(), Expiry::of_store());
         match read(&self.site, term.as_ref().map(|term| (term, published.position)), to_tip).await? {
             Reading::Fresh(_, read) if read.position.version < seen => return Ok(Some(Ballot::default())),
+            Reading::Fresh(_, read) if !self.is_still_stored(&read, began).await? => {
+                return Ok(Some(Ballot::default()));
+            }
             Reading::Fresh(term, catalog) => {
                 self.publish(Some(term), &catalog);
                 *self.site.borne_out.lock() = Some(continuity);
@@ -388,14 +433,20 @@ impl Publisher {
         self.inquiries.look_for_loss(&self.site).await?;
         self.hear_witnesses().await?;
         let (began, is_exclusive) = (Instant::now(), self.site.log.store.is_exclusive());
+        let note = if is_exclusive { None } else { self.site.log.progress().await };
         let mut plan = {
             let state = &mut *self.state.lock();
+            let has_progressed =
+                note.is_some() && std::mem::replace(&mut state.progress_note, note.clone()) != note;
             let known = state.term.as_ref().map(|term| term.ballot).unwrap_or_default();
+            if wanted.as_ref().is_some_and(|(ballot, _)| *ballot != known) {
+                return busy();
+            }
             let promised = state.rival.map_or(promised, |(rival, _)| rival.max(promised));
             if promised > known && promised.owner != ballot.owner && !is_exclusive {
-                let (_, since) = *state
-                    .rival
-                    .insert(state.rival.filter(|it| it.0 >= promised).unwrap_or((promised, began)));
+                state.progress_at = has_progressed.then_some(began).or(state.progress_at);
+                let rival = state.rival.filter(|it| it.0 >= promised && !has_progressed);
+                let (_, since) = *state.rival.insert(rival.unwrap_or((promised, began)));
                 if since.elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took {
                     return busy();
                 }
@@ -404,13 +455,19 @@ impl Publisher {
                 ballot: *ballot,
                 published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
                 is_sole_writer: is_exclusive && state.term.is_some(),
-                wanted: wanted.filter(|(ballot, _)| *ballot == known).map(|(_, wanted)| wanted),
+                wanted: wanted.map(|(_, wanted)| wanted),
                 seen: state.seen,
                 accepted,
                 may_found: self.may_found(),
             }
         };
-        let outcome = repair(&self.site, &mut plan).await;
+        let outcome = tokio::select! {
+            outcome = repair(&self.site, &mut plan) => outcome,
+            never = self.keep_noting_progress(*ballot) => match never {},
+        };
+        if outcome.is_err() {
+            self.state.lock().progress_at = None;
+        }
         if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
             self.state.lock().last_repair_took = began.elapsed().min(REPAIR_TIME_BELIEVED_MAX);
             // One that knows that it is behind asks no keeper first, and would outbid its rivals for ever.
@@ -423,6 +480,17 @@ impl Publisher {
         self.publish(term, &catalog);
         tracing::info!(version = %catalog.position.version, keepers = ?self.keepers(), "the catalog is up to date");
         Ok(())
+    }
+
+    /// `earlier` is the last ballot before this repair's.
+    async fn keep_noting_progress(&self, earlier: Ballot) -> std::convert::Infallible {
+        loop {
+            sleep(NOTE_PROGRESS_EVERY).await;
+            if self.site.has_claimed_after(earlier) && self.site.copies.is_any_under_way() {
+                self.state.lock().progress_at = Some(Instant::now());
+                let _ = self.site.log.note_progress().await;
+            }
+        }
     }
 
     /// For the client and the log.
@@ -438,6 +506,7 @@ impl Publisher {
             }
             Failure::Blocked { obstacle, found, seen } => (obstacle, found, seen),
         };
+        self.state.lock().has_found_loss |= !matches!(obstacle, Obstacle::Silent(_)) || found < Some(seen);
         let error = self.site.describe(obstacle, found, seen);
         if self.state.lock().obstacle.replace(error.clone()).as_ref() != Some(&error) {
             tracing::warn!("{error}");

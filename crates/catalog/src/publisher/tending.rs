@@ -10,8 +10,8 @@ use super::{Publisher, READ_WAIT_MAX, RETRY_AFTER};
 
 /// Long enough to make and send a large checkpoint.
 const TENDING_PATIENCE: Duration = Duration::from_secs(20);
-/// Workers that join wait for it.
-const SEATING_PATIENCE: Duration = Duration::from_millis(500);
+/// Workers that join wait for it. One that does not answer in time is healthy before it is a keeper.
+const SEATING_PATIENCE: Duration = Duration::from_secs(2);
 const KEPT_ENTRIES_MIN: u64 = 1000;
 
 impl Publisher {

@@ -20,7 +20,7 @@ use itertools::Itertools;
 use crate::messages::is_majority;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
-use crate::{Ballot, Chain, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
+use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -316,6 +316,9 @@ impl<S: Site> Repair<'_, S> {
             self.stored = self.site.read().await?;
         }
         let term = self.install(lists, wanted, &catalog).await?;
+        if is_takeover(self.site, self.plan.ballot, &best) {
+            self.site.sleep(STANDING_LASTS.mul_f32(1.25)).await;
+        }
         self.write(&term, &catalog).await?;
         self.check_claim().await?;
         Ok((Some(term), catalog))

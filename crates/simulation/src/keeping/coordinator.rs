@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use berth_keepers::{
     Ballot, Chain, Checkpoint, Entry, Failure, Look, Obstacle, Plan, Position, Reading, Reply, Request, Rule,
-    Seat, Site, Stored, Tending, Term, Worker, keep, read, repair,
+    Seat, Site, Standing, Stored, Tending, Term, Worker, keep, read, read_in_outage, repair, standing,
 };
 use berth_types::{Code, Result, Version, Zone};
 use futures::channel::oneshot;
@@ -62,6 +62,22 @@ impl Coordinator {
                 self.append(base).await;
             }
             self.rest(30).await;
+        }
+    }
+
+    /// Reads only in the ways that are meant for an outage, whether or not there is one.
+    pub async fn keep_reading_without_majority(self: Rc<Self>) {
+        loop {
+            self.rest(300).await;
+            let floor = self.world.borrow().newest.len();
+            let Some((term, published)) = self.published.borrow().clone() else { continue };
+            let catalog = match self.is_store_exclusive() {
+                true => (standing(&*self, &term).await == Standing::Followed).then_some(published),
+                false => read_in_outage(&*self, &term, position(&published)).await.ok().flatten(),
+            };
+            let Some(catalog) = catalog.map(|catalog| self.publish(term, catalog)) else { continue };
+            self.world.borrow_mut().require(catalog.len() >= floor, "a stale read");
+            self.world.borrow_mut().count("reads without a majority");
         }
     }
 
@@ -125,6 +141,7 @@ impl Coordinator {
         };
         let catalog = match reading {
             Reading::Fresh(term, catalog) => {
+                self.is_still_stored(&catalog, continuity).await.then_some(())?;
                 self.borne_out.set(Some(continuity));
                 self.publish(term, catalog)
             }
@@ -152,6 +169,7 @@ impl Coordinator {
         let nonce = self.world.borrow_mut().dice.random();
         let tip = Rc::new([&base[..], &[nonce]].concat());
         let (before, after) = (base.clone(), tip.clone());
+        let continuity = self.world.borrow().continuity;
         let swap = self.at_store(move |world| {
             let (term, _) = world.store.clone().filter(|(_, own)| *own == before)?;
             world.set_store(term.clone(), after);
@@ -159,10 +177,17 @@ impl Coordinator {
         });
         let Ok(Some(term)) = swap.await else { return };
         let stored = Stored { term: Some(term.clone()), chosen: base, tip };
-        if keep(self, &term, &stored).await {
+        if keep(self, &term, &stored).await && self.is_still_stored(&stored.tip, continuity).await {
             self.publish(term, stored.tip);
             self.world.borrow_mut().count("commits");
         }
+    }
+
+    /// Only reads without a majority rely on this. A real coordinator asks whenever the store has had the time to restart.
+    async fn is_still_stored(&self, catalog: &Catalog, continuity: u64) -> bool {
+        let is_needless =
+            self.world.borrow().hazard.is_none() || self.world.borrow().continuity == continuity;
+        is_needless || self.read().await.ok().flatten().is_some_and(|it| it.tip.len() >= catalog.len())
     }
 
     pub async fn repair(&self, wanted: Option<Vec<Seat>>) -> Option<Catalog> {

@@ -31,9 +31,11 @@ const COORDINATORS: usize = 3;
 /// How often each thing happened.
 pub type Tally = BTreeMap<&'static str, u64>;
 
-/// What a run has besides the usual faults.
+/// What a run has besides the usual faults. With any of these, coordinators also read without a majority.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Hazard {
+    /// The store also goes back whenever a worker stops, as etcd may if a member starts without one of the others.
+    ImpatientMembers,
     /// Workers are replaced under their names, and go on running.
     ReplacedWorkers,
     /// Each coordinator starts on its own copy of an embedded store.
@@ -47,15 +49,15 @@ pub fn run(seed: u64, without: Option<Rule>) -> Result<Tally, String> {
 
 pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Result<Tally, String> {
     let world = World::new(seed, without);
-    world.borrow_mut().replaces_workers = hazard == Some(Hazard::ReplacedWorkers);
+    world.borrow_mut().hazard = hazard;
     let is_embedded = hazard == Some(Hazard::EmbeddedCopies);
     let start = |home: usize| match is_embedded {
         // Until the first commit there is no cluster to copy.
         true if home > 0 && world.borrow().newest.len() == 1 => Running(Vec::new()),
-        true => Running::of(Coordinator::embedded(world.clone(), home as u32)),
+        true => Running::of(Coordinator::embedded(world.clone(), home as u32), hazard),
         false => {
             let owner = world.borrow_mut().dice.random();
-            Running::of(Coordinator::new(world.clone(), owner))
+            Running::of(Coordinator::new(world.clone(), owner), hazard)
         }
     };
     let mut coordinators = Vec::from_iter((0..COORDINATORS).map(start));
@@ -93,9 +95,16 @@ pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Res
 struct Running(Vec<LocalBoxFuture<'static, ()>>);
 
 impl Running {
-    fn of(coordinator: Coordinator) -> Running {
+    fn of(coordinator: Coordinator, hazard: Option<Hazard>) -> Running {
         let coordinator = Rc::new(coordinator);
-        Running(vec![Box::pin(coordinator.clone().keep_serving()), Box::pin(coordinator.keep_tending())])
+        let mut running = Running(vec![
+            Box::pin(coordinator.clone().keep_serving()),
+            Box::pin(coordinator.clone().keep_tending()),
+        ]);
+        if hazard.is_some() {
+            running.0.push(Box::pin(coordinator.keep_reading_without_majority()));
+        }
+        running
     }
 }
 

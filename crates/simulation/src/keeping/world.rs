@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::Tally;
+use super::{Hazard, Tally};
 
 pub(super) const ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
@@ -40,9 +40,8 @@ pub(super) struct World {
     /// As if the store went back and forth, to show each repair its own claim.
     pub forgets_claims: bool,
     pub workers: Vec<Worker>,
-    /// Whether workers are also replaced at new addresses, while they still run.
-    pub replaces_workers: bool,
-    /// Those that were, each with its successor's index.
+    pub hazard: Option<Hazard>,
+    /// Workers that were replaced and still run, each with its successor's index.
     pub replaced: Vec<(usize, Worker)>,
     /// The longest catalog that was published.
     pub newest: Catalog,
@@ -112,7 +111,7 @@ impl World {
             continuity: 0,
             forgets_claims,
             workers: (1..=count).map(worker).collect(),
-            replaces_workers: false,
+            hazard: None,
             replaced: Vec::new(),
             newest: Rc::new(vec![0]),
             tally: Tally::new(),
@@ -240,6 +239,8 @@ impl World {
         if let Request::Keep { term, .. } = request {
             for list in &term.lists {
                 let list = Vec::from_iter(list.iter().map(|seat| seat.name.parse().expect("it is a number")));
+                // Two keepers bear no bad one.
+                self.replaced.retain(|(index, _)| list.len() > 2 || !list.contains(index));
                 self.lists.extend((!self.lists.contains(&list)).then_some(list));
             }
         }
@@ -269,16 +270,13 @@ impl World {
             return;
         }
         if self.dice.random_ratio(self.rollbacks, 1_000_000) {
-            let recent = self.past_stores.len().saturating_sub(4);
-            let from = if self.dice.random_ratio(1, 5) { 0 } else { recent };
-            let past = self.past_stores[from..].choose(&mut self.dice).expect("it was written").clone();
-            (self.store, self.claimed) =
-                if self.dice.random_ratio(1, 20) { Default::default() } else { past };
-            self.continuity += 1;
-            self.count("rollbacks of the store");
+            self.roll_store_back();
         }
         if !self.dice.random_ratio(self.restarts, 1_000_000) {
             return;
+        }
+        if self.hazard == Some(Hazard::ImpatientMembers) {
+            self.roll_store_back();
         }
         let victim = self.dice.random_range(0..self.workers.len());
         match self.dice.random_range(0..10) {
@@ -288,7 +286,7 @@ impl World {
             }
             1..4 => self.take_down(victim),
             // Always the same one, since any two may come to be on one list.
-            4..7 if self.replaces_workers
+            4..7 if self.hazard == Some(Hazard::ReplacedWorkers)
                 && self.replaced.iter().all(|it| it.0 == victim)
                 && self.bears_a_bad_disk(victim) =>
             {
@@ -297,6 +295,15 @@ impl World {
             }
             _ => self.restart(victim),
         }
+    }
+
+    fn roll_store_back(&mut self) {
+        let recent = self.past_stores.len().saturating_sub(4);
+        let from = if self.dice.random_ratio(1, 5) { 0 } else { recent };
+        let past = self.past_stores[from..].choose(&mut self.dice).expect("it was written").clone();
+        (self.store, self.claimed) = if self.dice.random_ratio(1, 20) { Default::default() } else { past };
+        self.continuity += 1;
+        self.count("rollbacks of the store");
     }
 
     fn take_down(&mut self, index: usize) {

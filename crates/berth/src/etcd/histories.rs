@@ -1,0 +1,60 @@
+//! Finds the members whose logs are of a history that was given up.
+//!
+//! etcd has a new history whenever it is founded anew, or goes on without entries that it had committed. The cluster's id
+//! stays, and Raft cannot join two histories: it takes a committed entry for settled, and the higher term for the newer log.
+//! Any one history will do, since the keepers make up for what it lacks.
+
+use anyhow::Result;
+use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
+
+use super::disk::Disk;
+use super::members::{Member, Members};
+use super::raft::{Entry, Summary};
+use super::wal::Wal;
+use super::wire::Request;
+
+/// With its member, unless that is this one.
+pub type Log<'a> = (Option<&'a Member>, Summary);
+
+/// The logs of the history that most share, or else of the newest.
+pub async fn prevailing<'a>(members: &Members, disk: &Disk, logs: &[Log<'a>]) -> Result<Vec<Log<'a>>> {
+    let pairs = (0..logs.len()).tuple_combinations::<(_, _)>().collect_vec();
+    let verdicts = try_join_all(pairs.iter().map(|&(a, b)| differ(members, disk, logs[a], logs[b]))).await?;
+    let forks =
+        pairs.into_iter().zip(verdicts).filter_map(|(pair, differ)| differ.then_some(pair)).collect_vec();
+    let agreeing =
+        |a: usize| (0..logs.len()).filter(|&b| !forks.contains(&(a.min(b), a.max(b)))).collect_vec();
+    let best =
+        (0..logs.len()).max_by_key(|&a| (agreeing(a).len(), logs[a].1.last, logs[a].1.identity.member));
+    // A short log may agree with two that differ. The newest of them then decides.
+    let newest =
+        best.into_iter().flat_map(agreeing).max_by_key(|&a| (logs[a].1.last, logs[a].1.identity.member));
+    Ok(newest.into_iter().flat_map(agreeing).map(|a| logs[a]).collect())
+}
+
+async fn differ(members: &Members, disk: &Disk, a: Log<'_>, b: Log<'_>) -> Result<bool> {
+    let (older, newer) = if a.1.last < b.1.last { (a, b) } else { (b, a) };
+    // In one history, the newer log has every entry that the older knows to be committed.
+    let index = older.1.commit;
+    if newer.1.last.index < index {
+        return Ok(true);
+    }
+    let entries =
+        try_join(entry(members, disk, older.0, index), entry(members, disk, newer.0, index)).await?;
+    Ok(matches!(entries, (Some(one), Some(other)) if one != other))
+}
+
+/// None if the log does not reach back so far.
+async fn entry(members: &Members, disk: &Disk, member: Option<&Member>, index: u64) -> Result<Option<Entry>> {
+    let Some(before) = index.checked_sub(1) else { return Ok(None) };
+    let Some(member) = member else {
+        let wal = Wal::read_from(&disk.files().wal(), before)?;
+        return Ok(wal.and_then(|wal| wal.entries_after(before)?.first().cloned()));
+    };
+    let mut wire = members.ask(member, &Request::EntriesAfter(before)).await?;
+    match wire.receive::<Option<Summary>>().await? {
+        Some(log) if log.last.index >= index => Ok(Some(wire.receive().await?)),
+        _ => Ok(None),
+    }
+}

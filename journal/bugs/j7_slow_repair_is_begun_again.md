@@ -1,0 +1,17 @@
+# A slow repair was begun again and again, and statements failed meanwhile
+
+**How it showed.** With a catalog of 11 MB on slow links, one restart of a keeper gave `58000` for minutes. On faster links, planned restarts still failed statements. An outside test of the keepers found both in 0.2.0.
+
+| Cause | Fix |
+|---|---|
+| A coordinator waited at most 21 s for another's repair, and then outbid it | A repair that is copying says so in the store four times a second, and each note begins the wait anew |
+| Two callers could queue to seat one keeper. The second ran a whole repair for nothing | It gives up if the ballot has changed |
+| Each look at a keeper that was still receiving sent it another checkpoint | A look waits for the copy that is on its way (`catalog/src/copies.rs`) |
+| Such a keeper counted as failing, and was replaced | Its first answer counts |
+| Statements gave up after 4 or 8 s, and a copy after 60 s | They wait while a repair is copying, and a failed repair ends that. A copy may take five minutes |
+
+**What failed.** We designed, and did not build, a repair that sends no checkpoint to a keeper that has the chain. It changes the kept log's format, and a new keeper needs all of the above anyway.
+
+**Test.** `test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once`.
+
+**Cost.** One more read of the store for each try at a repair, and the key `progress`, which earlier releases pass over.

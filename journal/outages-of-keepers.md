@@ -1,0 +1,49 @@
+# Which outages of the keepers can be mended
+
+[Keepers](keepers.md) cost availability that 0.1.0 had. We went through each known case, under one rule: no confirmed commit and no fresh read is given up.
+A case cannot be mended if the nodes that are up see the same in two histories, and going on loses a commit in one of them.
+
+## Mended
+
+### An etcd member restarts while another is down
+
+A member waited for both others, since its disk may be old. Once an upgrade is finished, the keepers make up for whatever etcd loses. Each member now notes that on its disk, in the file `kept`.
+Two such members with logs go on without the third after 30 s, as `--vouch present` would have them. They do so after 2 s if the third refuses connections, the other has run on, and this disk has all that the other has committed.
+The time decides only whether a repair may be needed. The simulation's `ImpatientMembers` puts the store back at every fault of a worker.
+A third member whose entries were given up [copies the others' at its next start](bugs/j5_etcd_disk_of_an_earlier_history.md).
+
+### Most keepers are lost, and queries need none of their buckets: in part
+
+Whatever is published is in the store first. So if the store is unbroken, and a linearizable read shows just what this coordinator has published, that is the newest version (`keepers/src/outage.rs`).
+A writer now asks the keepers before it appends, or one entry would end that. It does not if they took one in the last 20 ms. That is one more round trip for a lone commit on etcd, which we have not timed.
+
+Seed 3642 broke the first attempt. An entry was appended, the store went back, and the keepers bore it out. Only then did the entry reach them, and it was published.
+So a coordinator that has taken over 250 ms since it read the store reads it again before it publishes. 20,000 seeds then passed, for each of three hazards.
+
+Two cases still wait. After an election in etcd, the store may have gone back, and only the lost keepers would know. And an entry may be under way, as below.
+
+### A deposed copy of an embedded catalog answers from its own version: in part
+
+It now goes by the keepers' word for a second at most, by both clocks, and then asks again before it answers. A copy that takes over waits longer than that before it publishes.
+So a coordinator that hung and wakes gives no stale answer.
+
+One that reaches no keeper at all still answers. It sees just what it would if all keepers were down, and the guarantees promise answers then, for queries that need no bucket.
+Refusing would close it, at the price of logins and system tables in every outage of a small cluster's workers.
+
+### An outage of the keepers is reported as one of etcd
+
+A read that is late now names the keepers if etcd has renewed this coordinator's lease in the last 2 s.
+
+## Not mendable
+
+| Case | What the nodes that are up see | The history in which going on loses a commit |
+|---|---|---|
+| After a power cut, one keeper stays down | The store, w1 and w2 have started, and end at version 9 | w0 and w1 confirmed 10 while w2 lagged. The store and w1 were put back to 9. That is one old disk of three |
+| Of two keepers one dies, and a third worker is back | w0 and w2, without w1 | They confirm 10. The store and w0 are put back, and w1 returns without w2. That looks like a power cut of the two keepers, which must be served: `half_of_two.rs` |
+| Of two workers, one dies in a commit | The store and w0 have 10 | w1 took 10, and another coordinator confirmed it, so reading 9 is stale. Or it did not, 10 is read, and the store and w0 are put back, so an answer is undone |
+| With two zones, one worker is down | Two replicas of a bucket, both in one zone | They confirm the commit, and that zone's disks are lost. Four replicas avoid it, if each zone has two workers |
+| An empty catalog and an empty worker, without `established` | Nothing | Every node that is up is just as in a new cluster, which must start. Only a setting can tell them apart. A worker of the old cluster is then refused, and keeps its data |
+| An etcd member is resumed from a snapshot of its memory | No start, so no code of ours runs | The keepers check it. But a coordinator that noticed no break believes a keeper that restarts just then with an old disk. Never believing a restart would let one dead worker and one restart stop a cluster of three |
+
+**`58000` takes 20 s under a leader that commits nothing.** No commit is at stake, but two promises meet. The members need up to 8 s, and then an election, to tell such a leader from a slow one and replace it.
+A statement that gave up after 5 s would fail in every such replacement, and under every slow disk, where it now succeeds. We left it.

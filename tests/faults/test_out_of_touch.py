@@ -1,0 +1,70 @@
+"""A worker that hears from no coordinator of its settings, and a query whose coordinator does not reach its workers."""
+
+import concurrent.futures
+import itertools
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+
+import machines
+from cluster import ask, settings, wait_until
+from keepers import keepers_of
+
+
+def table_beside_most_keepers(cluster, columns):
+    """A table of one bucket, with its replicas' workers. The other workers are a majority of the keepers."""
+    keepers = keepers_of(cluster)
+    for number in itertools.count():
+        assert number < 100
+        cluster.sql(f"CREATE TABLE t{number} ({columns}) WITH (buckets = 1)")
+        names = cluster.sql(f"SELECT worker FROM system.replicas WHERE table_name = 't{number}'")
+        workers = [cluster.node(name) for (name,) in names]
+        if 2 * sum(worker in keepers for worker in workers) < len(keepers):
+            return f"t{number}", workers
+
+
+@pytest.mark.root
+def test_a_worker_whose_coordinators_were_replaced_gets_the_commit_that_it_missed(start_cluster):
+    cluster = start_cluster(workers=6, coordinators=2, flags=settings(worker="threads=1"))
+    old, new = cluster.coordinators
+    port = tomllib.loads(Path(old.argv[-1]).read_text())["node-port"]
+    for worker in cluster.workers:
+        worker.argv += ["--coordinators", f"{old.host}:{port}"]
+        worker.restart()
+    table, (first, second, laggard) = table_beside_most_keepers(cluster, "x INT")
+    cluster.sql(f"INSERT INTO {table} SELECT generate_series(1, 100)")
+    old.kill()
+    with cluster.connect(1) as db:
+        with machines.cut([laggard], [new]):
+            state = f"SELECT state FROM system.workers WHERE name = '{laggard.name}'"
+            wait_until(lambda: ask(db, state) == [("down",)], "its connections to end")
+            db.execute(f"INSERT INTO {table} SELECT generate_series(101, 200)")
+            # Until the coordinator has given up sending it the commit.
+            time.sleep(5)
+        wait_until(lambda: laggard.is_healthy() and not laggard.metric("berth_replicas_lagging"), "it to be well")
+        wait_until(lambda: ask(db, "SELECT DISTINCT state FROM system.replicas") == [("ok",)], "all to look well")
+        first.kill()
+        assert ask(db, f"INSERT INTO {table} SELECT generate_series(201, 300)") is None
+        second.kill()
+        assert ask(db, f"SELECT count(*) FROM {table} WHERE x <= 200") == [(200,)]
+
+
+@pytest.mark.root
+def test_a_query_that_is_held_up_over_a_drop_and_a_seal_reads_the_columns_default(start_cluster):
+    cluster = start_cluster(workers=6, coordinators=2)
+    table, workers = table_beside_most_keepers(cluster, "k BIGINT PRIMARY KEY")
+    cluster.sql(f"INSERT INTO {table} SELECT generate_series(0, 100)")
+    cluster.sql(f"ALTER TABLE {table} ADD fee INTEGER DEFAULT 7")
+    cluster.sql(f"INSERT INTO {table} SELECT generate_series(101, 200)")
+    cluster.sql(f"DELETE FROM {table} WHERE k = 0")
+    running = "SELECT 1 FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT count(*), sum(fee)%'"
+    with cluster.connect(1) as reader, concurrent.futures.ThreadPoolExecutor() as pool:
+        with machines.cut(cluster.coordinators[1:], workers):
+            answer = pool.submit(ask, reader, f"SELECT count(*), sum(fee) FROM {table}")
+            wait_until(lambda: cluster.sql(running, coordinator=1), "the query to have its version")
+            cluster.sql(f"ALTER TABLE {table} DROP fee")
+            cluster.sql(f"VACUUM {table}")
+            wait_until(lambda: all(worker.metric("berth_seals_total") for worker in workers), "the new files")
+        assert answer.result() in ([(200, 1400)], "58000")

@@ -1,0 +1,66 @@
+"""etcd's members go on without one of them, and with a disk of a history that was given up."""
+
+import pytest
+
+from cluster import berth, wait_until
+from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    wait_until(lambda: all((it.data_dir / "kept").exists() for it in cluster.catalogs), "members to know of keepers")
+    return cluster
+
+
+def start_healthy(members):
+    start(members)
+    for member in members:
+        member.wait_healthy(90)
+
+
+def test_a_member_restarts_while_another_is_down(cluster):
+    down, restarted, _ = cluster.catalogs
+    down.kill()
+    commit(cluster, "earlier")
+    restarted.restart(wait=False)
+    commit(cluster, "s")
+
+
+def test_two_members_that_go_on_without_a_commit_lose_nothing_and_the_third_rejoins(cluster, tmp_path):
+    knowing, forgetful, lagging = cluster.catalogs
+    lagging.kill()
+    restore = snapshot([forgetful], tmp_path)
+    commit(cluster, "s")
+    cut_power([knowing, forgetful, *cluster.coordinators])
+    restore()
+    start_healthy([forgetful, lagging])
+    start(cluster.coordinators)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    start_healthy([knowing])
+    forgetful.kill()
+    commit(cluster, "later")
+
+
+def test_a_disk_from_before_etcd_was_founded_anew_is_replaced(cluster, tmp_path):
+    members, odd = cluster.catalogs, cluster.catalogs[0]
+    # Each raises the term.
+    for _ in range(3):
+        cut_power(members)
+        start_healthy(members)
+    restore = snapshot([odd], tmp_path)
+    cut_power(members)
+    for member in members:
+        member.wipe()
+        berth(*member.argv[1:], "--vouch", "new")
+    start_healthy(members)
+    commit(cluster, "s")
+    for number in range(300):
+        answer(cluster, f"COMMENT ON SCHEMA s IS '{number}'")
+    cut_power(members)
+    restore()
+    odd.log.write_text("")
+    start_healthy(members)
+    log = odd.log.read_text()
+    assert "copied another member's data" in log.partition("tried the database")[0], "it voted with that disk"
+    assert first_rows(cluster, SCHEMA) == [(1,)]

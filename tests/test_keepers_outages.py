@@ -1,0 +1,75 @@
+"""What is served while the keepers are slow, full or gone."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import random
+from types import SimpleNamespace
+
+import psycopg
+import pytest
+
+from cluster import Cluster, ask, wait_until
+from faults import machines
+from keepers import SCHEMA, answer, commit, cut_power, first_rows, keepers_of, paused, snapshot, start
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
+def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_path, coordinators):
+    with machines.own_network(), Cluster(tmp_path, 5, coordinators) as cluster:
+        columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
+        cluster.sql(f"CREATE TABLE wide ({', '.join(columns)}) WITH (buckets = 1)")
+        repairs = lambda: sum(it.log.read_text().count("the catalog is up to date") for it in cluster.coordinators)
+        # A copy to all keepers takes about 25 s, from either coordinator.
+        machines.throttle(SimpleNamespace(host="127.0.0.0/8"), cluster.workers, "8mbit")
+        before, restarted, numbers = repairs(), cluster.workers[0], itertools.count()
+        restarted.restart(wait=False)
+
+        def is_back(at):
+            assert answer(cluster, f"CREATE SCHEMA s{next(numbers)}", at) is None
+            assert answer(cluster, "SELECT count(*) FROM pg_tables WHERE tablename = 'wide'", at) == [(1,)]
+            return restarted.is_healthy() and repairs() > before
+
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            list(pool.map(lambda at: wait_until(lambda: is_back(at), "the repair", 200), range(coordinators)))
+        assert repairs() == before + 1
+
+
+@pytest.mark.root
+def test_full_keepers_refuse_growth_and_go_on_answering(tmp_path):
+    disks = [tmp_path / f"data/w{number}" for number in range(2)]
+    with contextlib.ExitStack() as stack:
+        for disk in disks:
+            stack.enter_context(machines.own_disk(disk))
+        cluster = stack.enter_context(Cluster(tmp_path, 3, 2))
+        cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 'a' AS note; CREATE TABLE spare (x INT)")
+        view = lambda n: f"CREATE VIEW v{n} AS SELECT * FROM t WHERE note > '{random.Random(n).randbytes(3000).hex()}'"
+        with machines.full_disk(disks[0]), machines.full_disk(disks[1]), cluster.connect() as db:
+            assert next(filter(None, (ask(db, view(n)) for n in range(1000)))) == "53100"
+            assert [answer(cluster, "TABLE t", at) for at in range(2)] == [[("a",)]] * 2
+            db.execute("DROP TABLE spare PURGE")
+        wait_until(lambda: answer(cluster, view(1000)) is None, "room")
+
+
+def test_a_store_that_went_back_is_not_read_without_most_keepers(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=2)
+    assert first_rows(cluster, SCHEMA, 1) == [(0,)]
+    with paused(cluster.coordinators[1:]):
+        restore = snapshot(cluster.catalogs, tmp_path)
+        commit(cluster, "s")
+        cut_power([cluster.coordinators[0], *cluster.catalogs, *cluster.workers])
+        restore()
+        start(cluster.catalogs)
+        for member in cluster.catalogs:
+            member.wait_healthy()
+    assert [answer(cluster, SCHEMA, 1) for _ in range(2)] == ["58000"] * 2
+
+
+def test_an_outage_of_the_keepers_refuses_commits_by_their_names(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    with paused(keepers_of(cluster)[:2]), cluster.connect() as db:
+        for _ in range(2):
+            with pytest.raises(psycopg.Error, match="start w0") as refusal:
+                db.execute("CREATE SCHEMA s")
+            assert "etcd" not in str(refusal.value)
