@@ -103,7 +103,7 @@ def fill(cluster, db):
 def make(archive, catalog):
     with tempfile.TemporaryDirectory() as folder:
         if catalog == "etcd":
-            etcd_layout(folder, first_port=9910)
+            etcd_layout(folder, first_port=9930)
         with Cluster(folder, workers=3) as cluster, cluster.connect() as db:
             rows = fill(cluster, db)
             assert all(worker.metric("berth_links") > worker.metric("berth_replicas") for worker in cluster.workers)

@@ -338,7 +338,10 @@ def write_through_a_loss(cluster, db, sql, site):
         statement = pool.submit(db.execute, sql)
         has_begun = lambda: cluster.sql(has_rows) or (site != "coordinator" and next_holder(cluster))
         wait_until(lambda: statement.done() or has_begun(), "the first rows", timeout=120)
-        (next_holder(cluster) or cluster.workers[0]).restart()
+        freeze(victim := next_holder(cluster) or cluster.workers[0])
+        has_ended = statement.done()
+        victim.restart()
+        assert not has_ended, "the loss came too late to matter"
         wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
         return statement.result().rowcount
 
