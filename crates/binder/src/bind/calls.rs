@@ -127,7 +127,10 @@ impl Binder<'_> {
                 if name == "count" =>
             {
                 let row = self.whole_row(relation)?;
-                Vec::from_iter(if inside.is_distinct { Some(row) } else { null_with(row) }.map(Bound::from))
+                Vec::from_iter(
+                    if inside.is_distinct || row.of != Type::RECORD { Some(row) } else { null_with(row) }
+                        .map(Bound::from),
+                )
             }
             arguments => self.arguments(arguments)?,
         };

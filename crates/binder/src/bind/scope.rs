@@ -33,7 +33,7 @@ impl Binder<'_> {
     /// `name.*` as one value.
     pub(super) fn whole_row(&mut self, name: &ast::ObjectName) -> Result<Expr> {
         self.check_reference("a column")?;
-        self.relation(Name::of_parts(words(name))?)?.row()
+        self.relation(Name::of_parts(words(name))?)?.value()
     }
 
     /// A view's text names the fields of a table's whole row as they were when it was made.
@@ -50,8 +50,7 @@ impl Binder<'_> {
             }
         }
         match self.relation_called(name)? {
-            Some(Named { is_scalar: true, columns, .. }) => Ok(columns[0].1.clone()),
-            Some(relation) => relation.row(),
+            Some(relation) => relation.value(),
             None => {
                 let output = only(&self.level.aliases, name)?;
                 let output = output.ok_or_else(|| no_column(name, &format!("\"{name}\"")))?;
@@ -107,6 +106,11 @@ impl Binder<'_> {
 }
 
 impl Named {
+    /// What its name stands for. That of a function of plain values is no row.
+    fn value(&self) -> Result<Expr> {
+        if self.is_scalar { Ok(self.columns[0].1.clone()) } else { self.row() }
+    }
+
     /// It is NULL, and no row of NULLs, where an outer join has found none.
     fn row(&self) -> Result<Expr> {
         let fields = self.fields.as_ref().unwrap_or(&self.columns);

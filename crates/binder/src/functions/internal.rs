@@ -34,6 +34,10 @@ pub static CURRENT_USER: Function =
     scalar("CURRENT_USER", &[NAME], NAME, |mut call| Ok(call.arguments.swap_remove(0)));
 pub static SESSION_USER: Function = CURRENT_USER.or("SESSION_USER");
 
+/// Gives its first argument. The others are aggregates and sets that only decide how many rows there are.
+pub static DESPITE: Function =
+    scalar("despite", &[ELEMENT, ANY], ELEMENT, |mut call| Ok(call.arguments.swap_remove(0))).variadic();
+
 /// Gives its first argument, a volatile field of a row. Its copies, which all have one number, are drawn once.
 pub static DRAWN_ONCE: Function = scalar("drawn_once", &[ELEMENT, TEXT], ELEMENT, |mut call| {
     let [value, number] = call.take()?;

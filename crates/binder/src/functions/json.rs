@@ -186,12 +186,15 @@ fn gathered(part: Value, separator: &str) -> Result<Value> {
 
 fn gather_items(mut call: Call) -> Result<Value> {
     let [value] = call.take()?;
+    let separator = if value.of.is_array() || value.of.base == Base::Record { ", \n " } else { ", " };
     if let Some(order) = call.order {
         let of = value.of.array();
-        let items = sorted_set(Value::aggregate("array_agg", vec![value], of)?, order)?;
-        return Ok(Value::kernel("as_json", vec![items], Type::JSONB)?.typed(call.result));
+        let values = sorted_set(Value::aggregate("array_agg", vec![value], of)?, order)?;
+        let array = of_texts("as_json", vec![values])?.typed(Type::JSON);
+        let items = Value::kernel("json_items", vec![array], Type::JSON.array())?;
+        let inside = of_texts("array_to_string", vec![items, Value::text(separator)])?;
+        return document("[", inside, "]", call.result);
     }
-    let separator = if value.of.is_array() || value.of.base == Base::Record { ", \n " } else { ", " };
     document("[", gathered(item(value)?, separator)?, "]", call.result)
 }
 

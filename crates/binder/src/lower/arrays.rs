@@ -109,7 +109,7 @@ impl<'a> Lowerer<'a> {
             .innermost()
             .seen_from_inside(berth_sql::once::moved_in(array.expr.clone()), one_row().schema())?;
         let items = self.apart(self.level + 1, |this| {
-            let items = this.unnested(one_row(), vec![("item", list)])?;
+            let items = this.unnested(one_row(), vec![("item", list)], false)?;
             this.aliased(items, "items")
         })?;
         let test = self.call(operator, vec![value, output(&items, 0, of)], Type::BOOL)?.expr;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
+use berth_sql::session::SESSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result, UnnestOptions, internal_err, not_impl_err};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction, WindowFunctionParams};
@@ -87,6 +88,12 @@ impl<'a> Lowerer<'a> {
         is_window: bool,
     ) -> Result<Value> {
         let mut arguments = self.exprs(&call.arguments)?;
+        // A window function checks its distance only if that is a literal.
+        if let (Lowering::Window(_), Some(distance)) = (&function.lowering, arguments.get_mut(1))
+            && let Some(constant) = self.constant(&distance.expr)?
+        {
+            distance.expr = logical::lit(constant);
+        }
         if call.is_distinct && call.function.name == "count" {
             arguments = arguments.into_iter().map(functions::key).collect::<Result<_>>()?;
         }
@@ -208,38 +215,58 @@ impl<'a> Lowerer<'a> {
     }
 
     /// As in PostgreSQL, the sets of one depth stand side by side, and the shorter ones end in NULLs.
-    pub(super) fn with_sets(&mut self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+    /// If they `are_numbered`, it also gives a column for each depth, with an item's place.
+    pub(super) fn with_sets(
+        &mut self,
+        mut plan: LogicalPlan,
+        are_numbered: bool,
+    ) -> Result<(LogicalPlan, Vec<logical::Expr>)> {
+        let mut columns = Vec::new();
         for depth in 0.. {
             let lists = self.take_made(Stage::Set(depth));
             if lists.is_empty() {
                 break;
             }
-            plan = beside_items(plan, lists)?;
+            let place = are_numbered.then(|| self.new_name("place"));
+            columns.extend(place.as_ref().map(logical::ident));
+            plan = beside_items(plan, lists, place)?;
         }
-        Ok(plan)
+        Ok((plan, columns))
     }
 
-    /// `plan`, with a row for each item of the lists.
+    /// `plan`, with a row for each item of the lists. If they `are_numbered`, the last column has its place.
     pub(super) fn unnested(
         &mut self,
         plan: LogicalPlan,
         lists: Vec<(&str, logical::Expr)>,
+        are_numbered: bool,
     ) -> Result<LogicalPlan> {
-        beside_items(plan, lists.into_iter().map(|(name, list)| list.alias(self.new_name(name))).collect())
+        let lists = lists.into_iter().map(|(name, list)| list.alias(self.new_name(name))).collect();
+        beside_items(plan, lists, are_numbered.then(|| self.new_name("place")))
     }
 }
 
-fn beside_items(plan: LogicalPlan, lists: Vec<logical::Expr>) -> Result<LogicalPlan> {
-    let kept = plan.schema().columns();
-    let first = kept.len();
-    let all = Projection::try_new(
-        kept.into_iter().map(logical::Expr::Column).chain(lists).collect(),
-        Arc::new(plan),
-    )?;
-    let lists = all.schema.columns().split_off(first);
-    LogicalPlanBuilder::from(LogicalPlan::Projection(all))
+fn beside_items(plan: LogicalPlan, lists: Vec<logical::Expr>, place: Option<String>) -> Result<LogicalPlan> {
+    let first = plan.schema().fields().len();
+    let with = |plan: LogicalPlan, more: Vec<logical::Expr>| {
+        let all = plan.schema().columns().into_iter().map(logical::Expr::Column).chain(more).collect();
+        Projection::try_new(all, Arc::new(plan)).map(LogicalPlan::Projection)
+    };
+    let mut plan = with(plan, lists)?;
+    // From the lists' columns, since a volatile list may have another length each time.
+    if let Some(place) = place {
+        let length = |list: Column| logical::cast(kernel("array_length", vec![list.into()]), DataType::Int64);
+        let longest = kernel("greatest", plan.schema().columns().drain(first..).map(length).collect());
+        plan = with(plan, vec![kernel("generate_series", vec![logical::lit(1i64), longest]).alias(place)])?;
+    }
+    let lists = plan.schema().columns().split_off(first);
+    LogicalPlanBuilder::from(plan)
         .unnest_columns_with_options(lists, UnnestOptions::new().with_preserve_nulls(false))?
         .build()
+}
+
+pub(super) fn kernel(name: &str, arguments: Vec<logical::Expr>) -> logical::Expr {
+    SESSION.scalar_functions()[name].call(arguments)
 }
 
 pub(super) fn sorted(value: Value, key: &SortKey) -> SortExpr {

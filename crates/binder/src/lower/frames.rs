@@ -19,6 +19,8 @@ use crate::types::{Base, Type};
 
 /// What a plain numeric is measured as. The cast is exact, or an error.
 const WIDE: DataType = DataType::Decimal256(76, 38);
+/// It holds the sum of any two `bigint`s.
+const LONG: DataType = DataType::Decimal128(38, 0);
 
 impl<'a> Lowerer<'a> {
     /// `key` is the first of the window's order. It may become one that the offsets can be added to.
@@ -97,6 +99,7 @@ impl<'a> Lowerer<'a> {
                 }
                 let us = if is_time { value } else { SPAN.call(vec![value]) };
                 *key = Value::new(cast(us, DataType::Int64), Type::INT8);
+                return Self::measure(key, offsets);
             }
             Base::Date | Base::Timestamp | Base::Timestamptz => key.expr = value,
             _ => {
@@ -119,7 +122,13 @@ fn exact_form(forms: &[DataType]) -> DataType {
         _ => None,
     });
     match digits.reduce(|all, own| all.zip(own).map(|(all, own)| (all.0.max(own.0), all.1.max(own.1)))) {
-        _ if forms.iter().all(DataType::is_integer) => DataType::Int64,
+        _ if forms.iter().all(DataType::is_integer) => {
+            if forms.contains(&DataType::Int64) {
+                LONG
+            } else {
+                DataType::Int64
+            }
+        }
         _ if forms.iter().any(DataType::is_floating) => DataType::Float64,
         Some(Some((whole, places))) if whole + places < 38 => DataType::Decimal128(38, places),
         _ => WIDE,

@@ -62,7 +62,7 @@ impl<'a> Lowerer<'a> {
             let bit = in_order.iter().rev().position(|own| *own == at);
             self.innermost().keys.push(Key { written, value, is_constant: is_constant(written), bit });
         }
-        let plan = self.with_sets(plan)?;
+        let (plan, _) = self.with_sets(plan, false)?;
         let open = self.innermost();
         (open.is_grouped, open.input) = (true, plan.schema().clone());
         Ok(plan)

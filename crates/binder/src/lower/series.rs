@@ -1,13 +1,13 @@
 //! Functions in FROM. Their rows are the items of lists, except that a series of constants is made as it is read.
 
-use arrow::datatypes::DataType;
 use berth_sql::functions::checked::series_types;
 use berth_sql::session::SESSION;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::{Result, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{self as logical, LogicalPlan, LogicalPlanBuilder, cast, lit};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, lit};
 
+use super::calls::kernel;
 use super::{Lowerer, Open, names, one_row, output, outputs};
 use crate::functions::{self, Lowering, Value};
 use crate::tree::{Column, Expr, Kind};
@@ -54,15 +54,7 @@ impl<'a> Lowerer<'a> {
                 _ => lists.push(kernel("make_array", vec![self.expr(call)?.expr])),
             }
         }
-        if has_ordinality {
-            let length =
-                |list: &logical::Expr| cast(kernel("array_length", vec![list.clone()]), DataType::Int64);
-            lists.push(kernel(
-                SERIES,
-                vec![lit(1i64), kernel("greatest", lists.iter().map(length).collect())],
-            ));
-        }
-        let items = self.unnested(one_row(), names(columns).zip(lists).collect())?;
+        let items = self.unnested(one_row(), names(columns).zip(lists).collect(), has_ordinality)?;
         let values = outputs(&items, columns).into_iter().map(|value| {
             let of = value.of;
             value.typed(of)
@@ -98,8 +90,4 @@ impl<'a> Lowerer<'a> {
         let name = TableReference::bare(self.unique_name(SERIES) + "()");
         LogicalPlanBuilder::scan(name, provider_as_source(rows), None)?.build().map(Some)
     }
-}
-
-fn kernel(name: &str, arguments: Vec<logical::Expr>) -> logical::Expr {
-    SESSION.scalar_functions()[name].call(arguments)
 }

@@ -4,7 +4,7 @@
 
 use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Whitespace, Word};
 
 use berth_sql::reference::is_operator;
 
@@ -106,7 +106,29 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         };
         done.0.extend(tokens.into_iter().map(|token| TokenWithSpan { token, span }));
     }
-    super::as_of::with_match_conditions(done.0)
+    super::as_of::with_match_conditions(with_sides_of_trims(done.0))
+}
+
+/// The parser forgets the side in `trim(LEADING text, characters)`, so that becomes `ltrim(text, characters)`.
+fn with_sides_of_trims(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut open = Vec::new();
+    for at in 0..tokens.len() {
+        match (&tokens[at].token, open.last()) {
+            (Token::LParen | Token::LBracket, _) => open.push(at),
+            (Token::RParen | Token::RBracket, _) => _ = open.pop(),
+            (Token::Comma, Some(&bracket @ 1..)) if is_word(&tokens[bracket - 1].token, "trim") => {
+                for (side, function) in [("leading", "ltrim"), ("trailing", "rtrim")] {
+                    if is_word(&tokens[bracket + 1].token, side) {
+                        tokens[bracket - 1].token = Token::make_word(function, None);
+                        tokens[bracket + 1].token = Token::Whitespace(Whitespace::Space);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    tokens.retain(|each| !matches!(each.token, Token::Whitespace(_)));
+    tokens
 }
 
 /// Whether it is this word, in any case and without quotes.

@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use super::constants::constant;
 use super::{Printer, leading, whole_row};
 use crate::functions::Lowering;
-use crate::functions::internal::{CURRENT_USER, DRAWN_ONCE, SESSION_USER, STATEMENT_DELAY};
+use crate::functions::internal::{CURRENT_USER, DESPITE, DRAWN_ONCE, SESSION_USER, STATEMENT_DELAY};
 use crate::tree::{
     Aggregate, CastKind, Expr, Frame, FrameBound, Kind, Quantifier, Query, SortKey, SubqueryKind, Subscript,
     Test, Window,
@@ -66,6 +66,10 @@ impl Printer {
                 atom(function.name.to_owned())
             }
             Kind::Call(function, arguments) if **function == DRAWN_ONCE => return self.form(&arguments[0]),
+            Kind::Call(function, arguments) if **function == DESPITE => {
+                let fields = arguments.iter().map(|field| self.expr(field)).collect::<Result<Vec<_>>>()?;
+                atom(format!("(ROW({})).f1", fields.join(", ")))
+            }
             Kind::Call(function, arguments) if is_operator(function.name) => {
                 self.operator(function.name, arguments)?
             }

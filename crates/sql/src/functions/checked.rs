@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type, Int64Type, TimeUnit};
 use berth_types::{Code, UTC};
@@ -22,6 +22,7 @@ use datafusion::scalar::ScalarValue;
 use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
 use super::distance::distances;
+use super::items::without_hidden_items;
 use super::number::floats;
 use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_tagged, is_untyped, uuid_peers};
 use crate::case::recased;
@@ -55,6 +56,8 @@ enum Check {
     Recases,
     /// It compares every letter of one text with every letter of another, and would not stop for a cancel.
     Aligns,
+    /// It takes one part of a text. For a part from the end it would search backwards, and so cut `a---b` elsewhere.
+    Splits,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -79,6 +82,7 @@ pub fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "concat" | "concat_ws" => Check::Joins,
         "lower" | "upper" | "initcap" => Check::Recases,
         "levenshtein" => Check::Aligns,
+        "split_part" => Check::Splits,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -194,7 +198,21 @@ impl ScalarUDFImpl for Checked {
                 *length = (*length).max(0);
             }
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
+            ("array_append", [array, _]) | ("array_prepend", [_, array]) => {
+                if let ColumnarValue::Array(arrays) = array {
+                    *arrays = without_hidden_items(arrays)?;
+                }
+            }
+            ("split_part", [_, _, ColumnarValue::Scalar(ScalarValue::Int64(None | Some(0..)))]) => {}
+            ("split_part", [text, delimiter, position]) => {
+                let column = |value: &ColumnarValue| value.to_array(call.number_rows);
+                *position = from_the_left(&column(text)?, &column(delimiter)?, &column(position)?)?.into();
+            }
             _ => {}
+        }
+        if self.name() == "nullif" && matches!(call.return_type(), DataType::List(_)) {
+            let rows = call.number_rows;
+            return Ok(without_hidden_items(&self.0.invoke_with_args(call)?.into_array(rows)?)?.into());
         }
         let texts = |at: usize| -> Result<_> {
             Ok(cast(&call.args[at].to_array(call.number_rows)?, &DataType::Utf8View)?)
@@ -276,6 +294,24 @@ fn own_types(function: &ScalarUDF, kinds: impl Iterator<Item = DataType>) -> Res
     }
     let fields = Vec::from_iter(kinds.map(|kind| Arc::new(Field::new("", kind, true))));
     Ok(fields_with_udf(&fields, function)?.iter().map(|field| field.data_type().clone()).collect())
+}
+
+/// The `positions` of parts, with none that counts from the end. One before the first part becomes one after the last.
+fn from_the_left(texts: &ArrayRef, delimiters: &ArrayRef, positions: &ArrayRef) -> Result<ArrayRef> {
+    let (texts, delimiters) = (cast(texts, &DataType::Utf8View)?, cast(delimiters, &DataType::Utf8View)?);
+    let rows = texts
+        .as_string_view()
+        .iter()
+        .zip(delimiters.as_string_view())
+        .zip(positions.as_primitive::<Int64Type>());
+    let counted = rows.map(|row| match row {
+        ((Some(text), Some(delimiter)), Some(position @ ..0)) if !delimiter.is_empty() => {
+            let after_last = text.split(delimiter).count() as i64 + 1;
+            Some(if after_last + position > 0 { after_last + position } else { after_last })
+        }
+        (_, position) => position,
+    });
+    Ok(Arc::new(counted.collect::<Int64Array>()))
 }
 
 /// DataFusion counts years as astronomers do.

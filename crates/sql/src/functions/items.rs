@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::filter;
 use arrow::datatypes::Field;
+use arrow::error::ArrowError;
 
 /// Those of a column of arrays, end to end.
 pub struct Items {
@@ -35,4 +37,23 @@ impl Items {
 pub fn lists(offsets: OffsetBuffer<i32>, values: ArrayRef, original: &ArrayRef) -> ArrayRef {
     let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
     Arc::new(ListArray::new(item, offsets, values, original.nulls().cloned()))
+}
+
+/// Arrow lets a NULL array keep items, as its `nullif` does, and some of DataFusion's kernels read those.
+pub fn without_hidden_items(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    if column.null_count() == 0 || column.as_list_opt::<i32>().is_none() {
+        return Ok(column.clone());
+    }
+    let Items { values, offsets } = Items::of(column);
+    let rows = || offsets.lengths().enumerate().map(|(row, length)| (column.is_valid(row), length));
+    let shown = Vec::from_iter(rows().flat_map(|(is_shown, length)| std::iter::repeat_n(is_shown, length)));
+    let lengths = rows().map(|(is_shown, length)| if is_shown { length } else { 0 });
+    let item = column.as_list::<i32>().clone().into_parts().0;
+    let values = filter(&values, &shown.into())?;
+    Ok(Arc::new(ListArray::try_new(
+        item,
+        OffsetBuffer::from_lengths(lengths),
+        values,
+        column.nulls().cloned(),
+    )?))
 }

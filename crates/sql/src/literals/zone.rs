@@ -116,6 +116,19 @@ impl Zone {
             .ok_or_else(|| unknown(name))
     }
 
+    /// Whether its clocks have ever jumped by a whole day, as Samoa's did over 2011-12-30.
+    pub fn has_skipped_a_day(&self) -> bool {
+        const DAY_S: i32 = 86_400;
+        /// Of 2100. Changes go on for ever, but later ones only repeat a yearly rule.
+        const END_S: i64 = 4_102_444_800;
+        let (Rules::Region(region) | Rules::Moscow(region)) = &self.rules else { return false };
+        let changes = region.following(Timestamp::MIN).take_while(|it| it.timestamp().as_second() < END_S);
+        let mut before_s = region.to_offset(Timestamp::MIN).seconds();
+        changes
+            .map(|it| it.offset().seconds())
+            .any(|east_s| east_s - std::mem::replace(&mut before_s, east_s) >= DAY_S)
+    }
+
     pub fn of_interval(east: Interval) -> Result<Zone> {
         let zone = Zone::of_offset(east.us / SECOND_US).filter(|_| (east.months, east.days) == (0, 0));
         zone.ok_or_else(|| {

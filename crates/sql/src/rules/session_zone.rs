@@ -160,7 +160,8 @@ impl Rewriter<'_> {
             Expr::ScalarFunction(call)
                 if call.name() == AT_ZONE.name
                     && call.args[0] == zone::argument(self.zone)
-                    && is_midnight(&call.args[1]) =>
+                    && is_midnight(&call.args[1])
+                    && !self.zone.has_skipped_a_day() =>
             {
                 Ok(call.args[1].clone())
             }

@@ -4,6 +4,7 @@ use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{self, AccessExpr};
 
+use super::dropped::despite;
 use super::{Bound, bare, constant, null, only_column};
 use crate::bind::{Binder, unsupported};
 use crate::tree::{Expr, Kind, SubqueryKind, Subscript};
@@ -109,10 +110,9 @@ impl Binder<'_> {
         }
         let value = self.coerce(value.into(), array, Context::Implicit)?.into();
         if subscripts.iter().all(|subscript| matches!(subscript, Subscript::Item(_))) {
-            return match subscripts.len() == usize::from(array.dimensions) {
-                true => Ok(Expr { kind: Kind::Subscript(value, subscripts), of: array.item() }),
-                false => null(array.item()),
-            };
+            let is_item = subscripts.len() == usize::from(array.dimensions);
+            let item = Expr { kind: Kind::Subscript(value, subscripts), of: array.item() };
+            return Ok(if is_item { item } else { despite(null(array.item())?, [&item]) });
         }
         // If one is a slice they all are, and `[n]` is `[1:n]`.
         let slices = subscripts.into_iter().map(|subscript| match subscript {

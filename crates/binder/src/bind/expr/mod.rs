@@ -7,6 +7,7 @@ mod choices;
 mod coerce;
 mod comparisons;
 mod constants;
+mod dropped;
 mod earlier;
 mod rows;
 mod session;

@@ -4,6 +4,7 @@ use berth_types::{Code, Result};
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::dropped::despite;
 use super::{Bound, Measured, all, any, bare, boolean};
 use crate::bind::{Binder, unsupported, words};
 use crate::functions::Lowering;
@@ -90,14 +91,14 @@ impl Binder<'_> {
         }
         match row.kind {
             Kind::Row(fields) => {
-                let mut fields = self.as_a_view_saw(fields).into_iter().enumerate();
-                fields
-                    .find(|(at, (own, _))| field_name(own, *at) == name)
-                    .map(|(_, (_, value))| value)
-                    .ok_or_else(|| {
+                let mut fields = self.as_a_view_saw(fields);
+                let at = (0..fields.len()).find(|at| field_name(&fields[*at].0, *at) == name).ok_or_else(
+                    || {
                         Code::UndefinedColumn
                             .error(format!("could not identify column \"{name}\" in record data type"))
-                    })
+                    },
+                )?;
+                Ok(despite(fields.remove(at).1, fields.iter().map(|(_, other)| other)))
             }
             _ if row.of == Type::RECORD => Err(unsupported("a field of a row that is not written out")),
             _ => Err(Code::WrongObjectType.error(format!(

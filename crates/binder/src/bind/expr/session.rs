@@ -7,6 +7,7 @@ use berth_types::Result;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 
+use super::dropped::despite;
 use super::{Bound, Unknown, constant, null};
 use crate::bind::{Binder, unsupported};
 use crate::functions::internal::{CURRENT_USER, SESSION_USER, STATEMENT_DELAY};
@@ -28,7 +29,8 @@ impl Binder<'_> {
             ("statement_timestamp", []) => Some(self.statement_time()),
             ("pg_typeof", [value]) => {
                 let name = value.of().map_or("unknown".into(), |of| of.to_string());
-                Some(self.read(name, Type::TEXT))
+                let operand = if let Bound::Typed(operand) = value { Some(operand) } else { None };
+                Some(self.read(name, Type::TEXT).map(|name| despite(name, operand)))
             }
             // A query on the system's tables can ask for any setting as it runs.
             ("current_setting", _)

@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::filter_record_batch;
+use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Column, Grain};
 use berth_sql::functions::aggregate::distinct_numerics::reads_fixed;
@@ -183,8 +183,16 @@ impl Call {
         if form == Form::States {
             return accumulator.merge_batch(self.states_in(rows)?, groups, count);
         }
-        let (values, wanted) = (self.values_in(rows)?, self.wanted(rows)?);
-        accumulator.update_batch(&values, groups, wanted.as_ref().map(AsArray::as_boolean), count)
+        let wanted = self.wanted(rows)?;
+        let wanted = wanted.as_ref().map(AsArray::as_boolean);
+        match (self.values_in(rows), wanted) {
+            (Ok(values), _) => accumulator.update_batch(&values, groups, wanted, count),
+            // All rows at once are quicker, but the one that failed may be one that FILTER drops.
+            (Err(_), Some(passed)) => {
+                accumulator.update_batch(&self.values_where(rows, passed)?, groups, wanted, count)
+            }
+            (Err(error), None) => Err(error),
+        }
     }
 
     pub fn add(&self, accumulator: &mut dyn Accumulator, (rows, form): (&RecordBatch, Form)) -> Result<()> {
@@ -203,6 +211,15 @@ impl Call {
     fn values_in(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let values = evaluate_all(self.values.iter().map(|value| &value.expr), rows)?;
         self.limits.map_or(Ok(()), |limits| limits.admit_arguments(&values)).map(|()| values)
+    }
+
+    /// NULL for the rows that have not `passed`.
+    fn values_where(&self, rows: &RecordBatch, passed: &BooleanArray) -> Result<Vec<ArrayRef>> {
+        let mut next = 0..;
+        let positions = passed.iter().map(|passed| passed.filter(|it| *it).and_then(|_| next.next()));
+        let positions = UInt32Array::from_iter(positions);
+        let values = self.values_in(&filter_record_batch(rows, passed)?)?;
+        values.iter().map(|values| Ok(take(values, &positions, None)?)).collect()
     }
 
     fn states_in<'a>(&self, rows: &'a RecordBatch) -> Result<&'a [ArrayRef]> {

@@ -1,5 +1,7 @@
 //! A SELECT's clauses, and the DISTINCT, ORDER BY and LIMIT of any query.
 
+mod item_order;
+
 use std::sync::Arc;
 
 use berth_sql::functions::row_counts::{LIMIT_COUNT, OFFSET_COUNT};
@@ -25,11 +27,20 @@ pub(super) struct Outputs<'a> {
     order: Vec<usize>,
     /// The same for DISTINCT ON.
     distinct_on: Vec<usize>,
+    /// So many of the last `values` number the rows and the items of their sets, and stand for `order`.
+    places: usize,
+}
+
+impl Outputs<'_> {
+    /// `key` gives the one at a position.
+    fn sort_keys(&self, query: &Query, key: impl Fn(&usize) -> Result<Value>) -> Result<Vec<SortExpr>> {
+        self.order.iter().zip(&query.order).map(|(at, written)| Ok(sorted(key(at)?, written))).collect()
+    }
 }
 
 impl<'a> Lowerer<'a> {
     pub(super) fn select(&mut self, select: &'a Select, query: &'a Query) -> Result<LogicalPlan> {
-        let mut plan = select.from.as_ref().map_or(Ok(one_row()), |from| self.from(from))?;
+        let mut plan = select.from.as_ref().map_or(Ok(one_row()), |from| self.rows_in_order(from, query))?;
         self.innermost().input = plan.schema().clone();
         plan = filtered(plan, self.optional_condition(&select.filter)?)?;
         if let Some(grouping) = &select.grouping {
@@ -39,14 +50,22 @@ impl<'a> Lowerer<'a> {
         let values = select.values.iter().map(|value| self.output_value(value)).collect::<Result<_>>()?;
         let having = self.optional_condition(&select.having)?;
         let qualify = self.optional_condition(&select.qualify)?;
-        let outputs = self.outputs(values, select.distinct.as_ref(), query)?;
+        let mut outputs = self.outputs(values, select.distinct.as_ref(), query)?;
         if let Some(grouping) = &select.grouping {
             plan = self.grouped(grouping, plan)?;
         }
         plan = filtered(plan, having)?;
         plan = filtered(self.with_windows(plan)?, qualify)?;
-        plan = self.with_sets(plan)?;
-        self.finished(plan, outputs, matches!(select.distinct, Some(Distinct::Rows)), query)
+        let is_distinct = matches!(select.distinct, Some(Distinct::Rows));
+        let (plan, places) = match is_distinct {
+            true => self.with_sets(plan, false)?,
+            false => self.sets_in_order(plan, &mut outputs, query)?,
+        };
+        outputs.places = places.len();
+        outputs
+            .values
+            .extend(places.into_iter().map(|place| Value::new(cast(place, Type::INT8.form()), Type::INT8)));
+        self.finished(plan, outputs, is_distinct, query)
     }
 
     pub(super) fn outputs(
@@ -55,7 +74,8 @@ impl<'a> Lowerer<'a> {
         distinct: Option<&'a Distinct>,
         query: &'a Query,
     ) -> Result<Outputs<'a>> {
-        let mut outputs = Outputs { values, hidden: Vec::new(), order: Vec::new(), distinct_on: Vec::new() };
+        let mut outputs =
+            Outputs { values, hidden: Vec::new(), order: Vec::new(), distinct_on: Vec::new(), places: 0 };
         for key in &query.order {
             let at = self.position(&key.value, &mut outputs, query)?;
             outputs.order.push(at);
@@ -82,34 +102,48 @@ impl<'a> Lowerer<'a> {
     pub(super) fn finished(
         &mut self,
         plan: LogicalPlan,
-        outputs: Outputs,
+        mut outputs: Outputs,
         is_distinct: bool,
         query: &'a Query,
     ) -> Result<LogicalPlan> {
         let types = Vec::from_iter(outputs.values.iter().map(|value| value.of));
         let names = names(&query.columns).chain(std::iter::repeat("key"));
-        let mut plan = self.project(plan, names.zip(outputs.values))?;
+        let mut plan = self.project(plan, names.zip(std::mem::take(&mut outputs.values)))?;
         if is_distinct {
             plan = self.without_duplicates(plan, &types)?;
         }
-        let key = |at: &usize| functions::key(output(&plan, *at, types[*at]));
-        let order = outputs.order.iter().zip(&query.order).map(|(at, written)| Ok(sorted(key(at)?, written)));
-        let mut order = order.collect::<Result<Vec<_>>>()?;
+        let values = Vec::from_iter(types.iter().enumerate().map(|(at, of)| output(&plan, at, *of)));
+        let key = |at: &usize| functions::key(values[*at].clone());
+        let mut order = match &values[values.len() - outputs.places..] {
+            [] => outputs.sort_keys(query, key)?,
+            places => places.iter().map(|place| place.expr.clone().sort(true, false)).collect(),
+        };
         let shown = Vec::from_iter(plan.schema().columns().into_iter().take(query.columns.len()));
-        if !outputs.distinct_on.is_empty() {
-            // DataFusion would pick each column with an aggregate of its own, and those need not agree on a row.
-            let keys = outputs.distinct_on.iter().map(|at| Ok(key(at)?.expr)).collect::<Result<_>>()?;
-            let by_keys = outputs.order.iter().take_while(|at| outputs.distinct_on.contains(at)).count();
-            let place;
-            (plan, place) = self.numbered(plan, "row_number", keys, order.split_off(by_keys))?;
-            plan = filtered(plan, Some(place.eq(lit(1u64))))?;
-        }
+        plan = self.first_of_each(plan, &outputs, &mut order, key)?;
         plan = self.sorted_and_limited(plan, order, query)?;
         if plan.schema().fields().len() > shown.len() {
             let shown = shown.into_iter().map(logical::Expr::Column).collect();
             plan = LogicalPlan::Projection(Projection::try_new(shown, Arc::new(plan))?);
         }
         Ok(plan)
+    }
+
+    /// DISTINCT ON, if there is one. It takes from `order` the keys that only choose a row.
+    fn first_of_each(
+        &mut self,
+        plan: LogicalPlan,
+        outputs: &Outputs,
+        order: &mut Vec<SortExpr>,
+        key: impl Fn(&usize) -> Result<Value>,
+    ) -> Result<LogicalPlan> {
+        if outputs.distinct_on.is_empty() {
+            return Ok(plan);
+        }
+        // DataFusion would pick each column with an aggregate of its own, and those need not agree on a row.
+        let keys = outputs.distinct_on.iter().map(|at| Ok(key(at)?.expr)).collect::<Result<_>>()?;
+        let by_keys = outputs.order.iter().take_while(|at| outputs.distinct_on.contains(at)).count();
+        let (plan, place) = self.numbered(plan, "row_number", keys, order.split_off(by_keys))?;
+        filtered(plan, Some(place.eq(lit(1u64))))
     }
 
     /// `types` are those of its columns.
@@ -199,8 +233,10 @@ impl<'a> Lowerer<'a> {
         }
         let skip = skip.map(|skip| SESSION.scalar_functions()["coalesce"].call(vec![skip, lit(0i64)]));
         let counted = skip.clone().map_or(signed(last.clone()), |skip| signed(last) - skip);
-        let tests =
-            [skip.map(|skip| signed(place).gt(skip)), fetch.map(|fetch| counted.lt_eq(fetch).is_not_false())];
+        // With a count of none there is no last row to tie with.
+        let is_fetched =
+            |fetch: logical::Expr| counted.lt_eq(fetch.clone()).and(fetch.gt(lit(0i64))).is_not_false();
+        let tests = [skip.map(|skip| signed(place).gt(skip)), fetch.map(is_fetched)];
         filtered(plan, tests.into_iter().flatten().reduce(logical::Expr::and))
     }
 }
