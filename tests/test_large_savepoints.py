@@ -67,3 +67,16 @@ def test_a_savepoint_that_could_not_be_made_is_not_taken_for_an_older_one(db):
         "54001",
         [],
     ]
+
+
+def test_rows_that_found_no_quorum_are_stored_after_a_rollback_to_a_savepoint(start_cluster):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t (k INT, p TEXT) WITH (buckets = 16); SET berth.writes = coordinator")
+        db.execute("BEGIN; INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 100000) s(n); SAVEPOINT s")
+        for worker in cluster.workers:
+            worker.kill()
+        assert ask(db, "SELECT count(*) FROM t") == "58000"
+        cluster.up()
+        assert ask(db, "ROLLBACK TO s; COMMIT") is None
+        assert ask(db, "SELECT count(*), count(DISTINCT k) FROM t") == [(100000, 100000)]

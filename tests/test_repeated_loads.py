@@ -117,3 +117,13 @@ def test_resume_knows_a_file_behind_a_link(db, tmp_path):
     assert (t.resume("link"), t.resume("in"), t.rows()) == (None, None, [1, 2])
     (tmp_path / "in/newest.csv").symlink_to("2.csv")
     assert (t.resume("in"), t.rows()) == ("58030", [1, 2])
+
+
+@pytest.mark.parametrize(("place", "outcome"), [("", "58030"), ("in/*.csv", "58030"), ("i?", "58030"), ("other", None)])
+def test_resume_notices_merged_files_from_any_place_that_has_them(db, tmp_path, place, outcome):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1)
+    (tmp_path / "in/1.csv").rename(tmp_path / "in/merged.csv")
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/2.csv").write_text("n\n2\n")
+    assert (t.resume(place), t.rows()) == (outcome, [1] if outcome else [1, 2])

@@ -10,7 +10,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path as Key;
 
 use crate::file::{File, Reach};
-use crate::place::{Store, split, unreadable, whole_reply};
+use crate::place::{Place, Store, split, unreadable, whole_reply};
 use crate::{UNFINISHED, logged, own_files};
 
 pub const FILES_MAX: usize = 1_000_000;
@@ -20,9 +20,8 @@ pub fn list(reach: &Reach) -> Result<Vec<File>> {
     let address = &reach.place.address;
     let under = |root: &str, glob: &Glob| under(reach, root, glob, true);
     // A file may have such a sign in its name.
-    let mut files = match (under(address, &Glob(Vec::new())), address.find(['*', '?', '['])) {
-        (Err(Error { code: Code::UndefinedFile, .. }), Some(sign)) => {
-            let (root, glob) = address.split_at(address[..sign].rfind('/').map_or(0, |slash| slash + 1));
+    let mut files = match (under(address, &Glob(Vec::new())), split_glob(address)) {
+        (Err(Error { code: Code::UndefinedFile, .. }), Some((root, glob))) => {
             under(if root.is_empty() { "./" } else { root }, &Glob::new(glob)?)?
         }
         (files, _) => files?,
@@ -33,6 +32,28 @@ pub fn list(reach: &Reach) -> Result<Vec<File>> {
     files.sort_by(|one, other| one.address.cmp(&other.address));
     files.dedup_by(|one, other| one.address == other.address);
     Ok(files)
+}
+
+/// The folder before its first wildcard, and the rest.
+fn split_glob(address: &str) -> Option<(&str, &str)> {
+    let sign = address.find(['*', '?', '['])?;
+    Some(address.split_at(address[..sign].rfind('/').map_or(0, |slash| slash + 1)))
+}
+
+impl Place {
+    /// Tells whether a [`list`] of the place at `address` would give a file, if that were there.
+    pub fn would_list(address: &str) -> impl Fn(&str) -> bool {
+        let as_glob = split_glob(address).and_then(|(root, glob)| Some((root, Glob::new(glob).ok()?)));
+        let ways = Vec::from_iter([(address, Glob(Vec::new()))].into_iter().chain(as_glob));
+        move |file| {
+            ways.iter().any(|(root, glob)| {
+                let Ok(below) = Path::new(file).strip_prefix(root) else { return false };
+                glob.is_whole(
+                    &below.iter().fold(glob.from(0), |it, name| glob.after(&it, &name.to_string_lossy())),
+                )
+            })
+        }
+    }
 }
 
 /// All below a folder, though it is a part of a table with a log.

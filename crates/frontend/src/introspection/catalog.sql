@@ -48,11 +48,19 @@ CREATE VIEW pg_catalog.pg_attribute AS
 SELECT a.relation AS attrelid, a.name AS attname, a.type_oid AS atttypid, -1::int AS attstattarget,
   a.type_size::smallint AS attlen, a.number::smallint AS attnum, (t.typcategory = 'A')::int AS attndims,
   a.modifier AS atttypmod, a.type_size > 0 AS attbyval, t.typalign AS attalign, t.typstorage AS attstorage,
-  '' AS attcompression, a.not_null AS attnotnull, a.default_sql IS NOT NULL AS atthasdef, false AS atthasmissing,
+  '' AS attcompression, a.not_null AS attnotnull, a.has_default AS atthasdef, false AS atthasmissing,
   '' AS attidentity, '' AS attgenerated, false AS attisdropped,
   true AS attislocal, 0::int AS attinhcount, 0::int AS attcollation, NULL::text[] AS attacl,
   NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions, NULL::text AS attmissingval
-FROM facts.attributes a JOIN facts.types t ON t.oid = a.type_oid;
+FROM (
+  SELECT relation, name, type_oid, type_size, number, modifier, not_null, default_sql IS NOT NULL AS has_default
+  FROM facts.attributes
+  UNION ALL
+  SELECT i.oid AS relation, c.name, c.type_oid, c.type_size, k.place AS number, c.modifier, false AS not_null,
+    false AS has_default
+  FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key
+    JOIN facts.attributes c ON c.relation = i.relation AND c.name = k.name
+) a JOIN facts.types t ON t.oid = a.type_oid;
 
 CREATE VIEW pg_catalog.pg_attrdef AS
 SELECT row_number() OVER (ORDER BY relation, number)::int AS oid, relation AS adrelid, number::smallint AS adnum,
@@ -228,12 +236,14 @@ CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, r.schema_name AS constraint_schema, i.name AS constraint_name,
   current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name, k.name AS column_name,
   k.place AS ordinal_position, NULL::int AS position_in_unique_constraint
-FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key JOIN facts.relations r ON r.oid = i.relation;
+FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key JOIN facts.relations r ON r.oid = i.relation
+WHERE i.is_primary;
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name, k.name AS column_name,
   current_database() AS constraint_catalog, r.schema_name AS constraint_schema, i.name AS constraint_name
-FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key JOIN facts.relations r ON r.oid = i.relation;
+FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key JOIN facts.relations r ON r.oid = i.relation
+WHERE i.is_primary;
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,

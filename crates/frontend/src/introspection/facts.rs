@@ -327,8 +327,8 @@ impl Facts {
                 ]
             }
             "key_columns" => {
-                let keys = self.indexes().filter(|(_, index)| index.is_primary);
-                let rows: Vec<_> = keys
+                let rows: Vec<_> = self
+                    .indexes()
                     .flat_map(|(_, key)| {
                         (1..).zip(&key.columns).map(|(place, (_, name))| (key.oid, place, name))
                     })

@@ -265,7 +265,12 @@ impl Session {
                 let outcome = self.set(name, value.as_deref(), *local)?;
                 self.saved_version().await.map(|_| outcome)?
             }
-            Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
+            Statement::Set { name, value, local } => {
+                if value.is_some() && name != ROLE {
+                    self.catch_up_for(name).await?;
+                }
+                self.set(name, value.as_deref(), *local)?
+            }
             Statement::SetDefaultModes(modes) => self.set_default_modes(*modes)?,
             Statement::ResetAll => {
                 self.reset_all()?;
@@ -275,12 +280,8 @@ impl Session {
                 self.discard_temporary();
                 done("DISCARD TEMP")
             }
-            Statement::DiscardAll if self.block() != Block::Implicit || self.holds_resources() => {
-                return Err(
-                    Code::ActiveTransaction.error("DISCARD ALL cannot run inside a transaction block")
-                );
-            }
             Statement::DiscardAll => {
+                self.check_outside_block("DISCARD ALL")?;
                 self.reset_settings()?;
                 self.refresh_login(false).await?;
                 self.discard_temporary();
@@ -309,14 +310,20 @@ impl Session {
             Statement::Access(statement) => self.access_statement(statement).await?,
             Statement::Snapshot(statement) => self.snapshot_statement(statement, cancel).await?,
             Statement::Backup(location, statement) => {
-                if let BackupStatement::Take { tables, .. } = statement {
-                    self.note_backup(tables).await?;
+                match statement {
+                    BackupStatement::Take { tables, .. } => self.note_backup(tables).await?,
+                    BackupStatement::Prune(_) => self.check_outside_block("PRUNE BACKUPS")?,
+                    BackupStatement::List => {}
                 }
                 self.backup_statement(location, statement).await?
             }
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
-            Statement::DrainWorker(name) => self.drain_worker(name).await?,
+            Statement::DrainWorker(name) => {
+                self.check_outside_block("DRAIN WORKER")?;
+                self.drain_worker(name).await?
+            }
             Statement::FinishUpgrade => {
+                self.check_outside_block("FINISH UPGRADE")?;
                 if !self.frontend.coordinator.finish_upgrade().await? {
                     self.notices.push("the cluster has this build's feature version already".into());
                 }
@@ -434,6 +441,14 @@ impl Session {
         Ok(())
     }
 
+    /// Before a setting is given a value. Another coordinator may just have made or dropped what that names.
+    async fn catch_up_for(&self, setting: &str) -> Result<()> {
+        if [ROLE, berth_catalog::RESOURCE_GROUP].iter().any(|it| it.eq_ignore_ascii_case(setting)) {
+            self.frontend.coordinator.catalog().sync().await?;
+        }
+        Ok(())
+    }
+
     fn asker<'a>(&'a self, parameters: &'a [Option<Type>]) -> Asker<'a> {
         Asker {
             parameters,
@@ -471,7 +486,10 @@ impl Session {
             for effect in effects {
                 match effect {
                     Effect::Signal(signal) => self.frontend.coordinator.signal_session(signal).await,
-                    Effect::Set { name, value, local } => drop(self.set(&name, Some(&value), local)?),
+                    Effect::Set { name, value, local } => {
+                        self.catch_up_for(&name).await?;
+                        self.set(&name, Some(&value), local)?;
+                    }
                 }
             }
             return Ok(rows);

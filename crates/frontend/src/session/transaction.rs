@@ -144,6 +144,17 @@ impl Session {
         }
     }
 
+    /// For a statement that no rollback would undo.
+    pub(super) fn check_outside_block(&self, statement: &str) -> Result<()> {
+        match self.block() != Block::Implicit || self.transaction.writes.is_some() {
+            true => {
+                Err(Code::ActiveTransaction
+                    .error(format!("{statement} cannot run inside a transaction block")))
+            }
+            false => Ok(()),
+        }
+    }
+
     pub fn savepoints_made(&self) -> u64 {
         self.transaction.savepoints_made
     }

@@ -13,7 +13,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 use berth_catalog::{Label, Snapshot};
 use berth_coordinator::{Charge, Mode, Request, Site};
-use berth_lake::{File, Files};
+use berth_lake::{File, Files, Place};
 use berth_types::{Code, Error, FileFormat, Name, Result, Table, batch_bytes};
 
 use super::{Loading, literal};
@@ -204,6 +204,8 @@ fn unlisted(
 ) -> Result<Files> {
     let refusal = |what: String| Code::FileError.error(format!("{what}, as {ledger} shows"));
     let mut spellings = Spellings::default();
+    let own_place = spellings.of_folder(place.as_ref()).display().to_string();
+    let (covers_as_written, covers) = (Place::would_list(place), Place::would_list(&own_place));
     let mut left: HashMap<&str, &File> = files.files().map(|file| (&*file.address, file)).collect();
     let present: HashMap<String, &File> =
         files.files().map(|it| (spellings.of_file(&it.address), it)).collect();
@@ -215,7 +217,11 @@ fn unlisted(
             }
             Some(_) => return Err(refusal(format!("{} has changed since it was loaded", row.file))),
             // If files were merged meanwhile, the new ones have rows that are loaded.
-            None if is_whole_table || row.place == place => {
+            None if is_whole_table
+                || row.place == place
+                || covers_as_written(&row.file)
+                || covers(&address) =>
+            {
                 return Err(refusal(format!("{} has vanished since it was loaded", row.file)));
             }
             None => {}

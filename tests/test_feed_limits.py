@@ -1,0 +1,41 @@
+"""What labels and versions do not remember."""
+
+import pytest
+
+from cluster import ask
+from known_bugs import expect, known_bug
+from test_ddl_layout import connect, db  # noqa: F401
+from test_keys import copy
+
+# ruff: noqa: F811
+
+VERSIONED = "(k INT PRIMARY KEY, at INT) WITH (version_by = 'at', buckets = 1)"
+
+
+@known_bug("only a feed's delete is remembered, and only by its own table")
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_a_late_upsert_does_not_bring_a_deleted_key_back(db, is_copied):
+    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
+    if is_copied:
+        copy(db, "t", "MODE delete", [(1, 6)])
+        db.execute(f"ALTER TABLE t RENAME TO old; CREATE TABLE t {VERSIONED}; INSERT INTO t TABLE old")
+    else:
+        db.execute("DELETE FROM t")
+    copy(db, "t", "MODE upsert", [(1, 4)])
+    expect(ask(db, "TABLE t") == [])
+
+
+@known_bug("a label belongs to the role that sent it")
+def test_another_role_repeats_a_label(db, connect):
+    db.execute("CREATE TABLE t (k INT); CREATE USER relief PASSWORD 'p'; GRANT INSERT ON t TO relief")
+    for loader in db, connect(user="relief", password="p"):
+        copy(loader, "t", "LABEL 'monday'", [(1,)])
+    expect(ask(db, "TABLE t") == [(1,)])
+
+
+@known_bug("a role's label is forgotten after 10,000 more")
+def test_a_very_old_label_is_repeated(db):
+    db.execute("CREATE TABLE t (k INT)")
+    for number in [*range(10_001), 0]:
+        copy(db, "t", f"LABEL 'load {number}'", [] if number else [(1,)])
+    expect(ask(db, "TABLE t") == [(1,)])

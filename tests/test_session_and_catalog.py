@@ -1,0 +1,49 @@
+"""A session goes by the newest catalog, and changes nothing in it that its ROLLBACK would not undo."""
+
+import pytest
+
+from cluster import ask
+
+
+@pytest.mark.parametrize("sql", ["PRUNE BACKUPS FROM '{}' KEEP 1", "DRAIN WORKER 'w3'", "FINISH UPGRADE"])
+def test_what_no_rollback_undoes_is_refused_in_a_transaction(db, tmp_path, sql):
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    assert ask(db, "BEGIN; " + sql.format(tmp_path)) == "25001"
+
+
+def test_sizes_and_settings_see_the_last_commit_of_another_coordinator(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    cluster.sql("CREATE USER clerk PASSWORD 'p'")
+    with (
+        cluster.connect(0) as first,
+        cluster.connect(1) as second,
+        cluster.connect(1, user="clerk", password="p") as clerk,
+    ):
+        for n in range(3):
+            for change, reader, sql, expected in [
+                (f"CREATE TABLE t{n} (x INT)", second, f"SELECT pg_total_relation_size('t{n}') >= 0", [(True,)]),
+                (
+                    f"INSERT INTO t{n} SELECT generate_series(1, 9999)",
+                    second,
+                    f"SELECT pg_table_size('t{n}') > 999",
+                    [(True,)],
+                ),
+                (f"CREATE RESOURCE GROUP g{n}", second, f"SET berth.resource_group = g{n}", None),
+                (
+                    f"CREATE ROLE r{n}; GRANT r{n} TO clerk",
+                    clerk,
+                    f"SELECT set_config('role', 'r{n}', true)",
+                    [(f"r{n}",)],
+                ),
+                (f"REVOKE r{n} FROM clerk", clerk, f"SELECT set_config('role', 'r{n}', true)", "42501"),
+            ]:
+                first.execute(change)
+                assert ask(reader, sql) == expected, sql
+
+
+def test_an_index_has_its_columns_in_pg_attribute(db):
+    db.execute("CREATE TABLE o (v TEXT, k INT, n BIGINT, PRIMARY KEY (n, k)); CREATE INDEX by_v ON o (v)")
+    columns = "SELECT attnum, attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = '{}'::regclass ORDER BY 1"
+    assert ask(db, columns.format("o_pkey")) == [(1, "n", "bigint"), (2, "k", "integer")]
+    assert ask(db, columns.format("by_v")) == [(1, "v", "text")]
+    assert ask(db, "SELECT count(*) FROM information_schema.key_column_usage WHERE table_name = 'o'") == [(2,)]
