@@ -18,12 +18,13 @@ const PIECE_BYTES_MIN: u64 = 4 << 20;
 pub fn deal(reading: &Reading, files: &[(Piece, u64)], ranges: &[Vec<ColumnRange>]) -> Result<DealtFiles> {
     let on_folders =
         Vec::from_iter(ranges.iter().filter(|any| any.iter().all(|it| reading.is_of_folders(it.column))));
+    let (names, options) = (reading.names(), reading.parsed_options()?);
     let may_match = |(piece, _): &&(Piece, u64)| {
-        let values = std::cell::LazyCell::new(|| reading.folder_values(piece));
+        let values = std::cell::LazyCell::new(|| reading.folder_values(piece, &names, &options));
         let is_met = |range: &ColumnRange| {
-            let value =
-                reading.folder_value(range.column, values.get(&range.column).and_then(Option::as_deref));
-            value
+            let Ok(text) = values.get(&range.column).unwrap_or(&Ok(None)) else { return true };
+            reading
+                .folder_value(range.column, text.as_deref())
                 .ok()
                 .is_none_or(|value| value.is_valid(0) && may_meet(range, value_of(&value), value_of(&value)))
         };
@@ -63,7 +64,7 @@ pub fn deal(reading: &Reading, files: &[(Piece, u64)], ranges: &[Vec<ColumnRange
         ))
     };
     Ok(DealtFiles {
-        reading: postcard::to_stdvec(reading).map_err(Error::internal)?.into(),
+        reading: reading.to_bytes()?.into(),
         files: files.len() as u64,
         partitions: partitions.into_iter().map(encoded).collect::<Result<_>>()?,
     })

@@ -12,6 +12,8 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::formats::parquet::uuids_as_text;
+
 /// As the table's metadata has it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -55,6 +57,11 @@ impl Field {
             initial_default: None,
             mapped_names: vec![name.into()],
         }
+    }
+
+    /// Under a name that no later field has taken over.
+    pub fn as_dropped(&self) -> Field {
+        Field { name: format!("dropped field {}", self.id), ..self.clone() }
     }
 
     pub fn primitive(&self) -> Option<&str> {
@@ -104,7 +111,7 @@ impl Field {
 
     /// Its values, with the fields that its structs have today, under today's names.
     pub fn as_today(&self, values: &ArrayRef) -> anyhow::Result<ArrayRef> {
-        self.kind.as_today(values)
+        if self.primitive() == Some("uuid") { Ok(values.clone()) } else { self.kind.as_today(values) }
     }
 }
 
@@ -173,11 +180,18 @@ impl Kind {
             (Kind::Primitive(name), DataType::Timestamp(unit, None)) if name.starts_with("timestamptz") => {
                 Ok(cast(values, &DataType::Timestamp(*unit, Some(UTC.into())))?)
             }
+            // And it may say so of times that are none.
+            (Kind::Primitive(name), DataType::Timestamp(unit, Some(_)))
+                if !name.starts_with("timestamptz") =>
+            {
+                Ok(cast(&cast(values, &DataType::Int64)?, &DataType::Timestamp(*unit, None))?)
+            }
+            (Kind::Primitive(name), _) if name == "uuid" => uuids_as_text(values),
             (Kind::Primitive(_), _) => Ok(values.clone()),
             (Kind::Struct { fields }, DataType::Struct(own)) => {
                 let part = |(today, position): (&Field, Option<usize>)| {
                     let part = match position {
-                        Some(at) => today.as_today(values.as_struct().column(at))?,
+                        Some(at) => today.kind.as_today(values.as_struct().column(at))?,
                         None if today.initial_default.is_some() => {
                             bail!("the default of a struct's field {} is not supported", today.name)
                         }

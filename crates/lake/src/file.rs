@@ -256,7 +256,7 @@ fn gone(error: Error) -> Error {
 }
 
 impl Opened {
-    pub(crate) fn file(&self) -> &File {
+    pub fn file(&self) -> &File {
         &self.0.file
     }
 

@@ -13,13 +13,12 @@ use tokio::sync::Semaphore;
 
 use crate::deal;
 use crate::file::{File, Reach};
-use crate::formats::csv::Layout;
-use crate::formats::options::Options;
+use crate::formats::options::{Options, Settled};
 use crate::iceberg::{self, Snapshot};
 use crate::listing::list;
 use crate::place::Place;
 use crate::reading::{BadRows, Piece, Purpose, REJECTS, Reading};
-use crate::scan::check_text;
+use crate::settle::{Findings, Subject};
 use crate::survey::{Survey, survey};
 use crate::threads::apart;
 
@@ -36,6 +35,7 @@ pub struct Files {
     reading: Reading,
     /// Each file whole, with about how many rows it has.
     pieces: Arc<[(Piece, u64)]>,
+    notices: Vec<String>,
 }
 
 impl Files {
@@ -47,7 +47,7 @@ impl Files {
         declared: Vec<Column>,
         zone: Zone,
     ) -> Result<Files> {
-        let purpose = Purpose::QUERY;
+        let (purpose, settled) = (Purpose::QUERY, Settled::default());
         Files::new(Reading {
             place,
             format,
@@ -57,6 +57,7 @@ impl Files {
             zone,
             purpose,
             bad_rows: BadRows::Fail,
+            settled,
         })
         .await
     }
@@ -65,11 +66,15 @@ impl Files {
     pub async fn to_load(
         place: Place,
         format: FileFormat,
-        options: BTreeMap<String, String>,
+        mut options: BTreeMap<String, String>,
         (columns, are_listed): (Vec<Column>, bool),
         zone: Zone,
     ) -> Result<Files> {
         let purpose = Purpose::Load { are_listed, needs_header: false };
+        let mut settled = Settled::default();
+        if let Some(header) = options.get_mut("header").filter(|it| it.eq_ignore_ascii_case("match")) {
+            (*header, settled.header_must_match) = ("true".into(), true);
+        }
         Files::new(Reading {
             place,
             format,
@@ -79,6 +84,7 @@ impl Files {
             zone,
             purpose,
             bad_rows: BadRows::Fail,
+            settled,
         })
         .await
     }
@@ -88,7 +94,8 @@ impl Files {
         let turn = tokio::time::timeout(LISTING_WAIT_MAX, LISTINGS.acquire()).await.map_err(busy)?;
         apart(move |io| {
             let _turn = turn;
-            Files::listed(&io.reach(&reading.place), reading)
+            let reach = io.reach(&reading.place);
+            Files::listed(&reach, reading)?.settled(&reach)
         })
         .await
     }
@@ -99,24 +106,11 @@ impl Files {
             return Files::of_snapshot(iceberg::snapshot(reach)?, reading, &options);
         }
         let (files, mut counted) = (list(reach)?, Vec::new());
-        match &mut reading.purpose {
-            Purpose::Query { .. } => {
-                let Survey { columns, guessed, of_folders, rows } =
-                    survey(reach, &reading, &files, &reading.columns)?;
-                (reading.columns, reading.purpose, counted) =
-                    (columns, Purpose::Query { guessed, of_folders }, rows);
-            }
-            Purpose::Load { needs_header, .. } if reading.format == FileFormat::Csv && files.len() > 1 => {
-                let (first, names) = (
-                    reach.open(files[0].clone())?,
-                    Vec::from_iter(reading.columns.iter().map(|it| it.name.clone())),
-                );
-                // What is wrong with it is told when it is read.
-                let layout = check_text(&first).and_then(|()| Layout::of(&first, &options, Some(&names)));
-                *needs_header =
-                    !layout.is_ok_and(|layout| layout.names.is_none_or(|own| names.starts_with(&own)));
-            }
-            Purpose::Load { .. } => {}
+        if let Purpose::Query { .. } = reading.purpose {
+            let Survey { columns, guessed, of_folders, rows } =
+                survey(reach, &reading, &files, &reading.columns)?;
+            (reading.columns, reading.purpose, counted) =
+                (columns, Purpose::Query { guessed, of_folders }, rows);
         }
         let piece = |(at, file): (usize, File)| {
             let is_plain =
@@ -126,7 +120,30 @@ impl Files {
             let rows = counted.get(at).copied().flatten().unwrap_or(file.bytes / row_bytes);
             (Piece::whole(file), rows.min(u32::MAX.into()))
         };
-        Ok(Files { pieces: files.into_iter().enumerate().map(piece).collect(), reading })
+        Ok(Files { pieces: files.into_iter().enumerate().map(piece).collect(), reading, notices: Vec::new() })
+    }
+
+    fn settled(mut self, reach: &Reach) -> Result<Files> {
+        let reading = &self.reading;
+        let (columns, options) = (reading.names_and_types(), reading.parsed_options()?);
+        let mut subject = Subject::of_load(&columns, &options);
+        (subject.format, subject.fields) = (Some(reading.format), &reading.fields);
+        subject.written_options = Some(&reading.options);
+        if let Purpose::Query { guessed, .. } = &reading.purpose {
+            subject.guessed = Some(guessed);
+        }
+        let Findings { settled, needs_header, notices } =
+            subject.settle(&Vec::from_iter(self.files().map(|file| (reach, file))))?;
+        (self.reading.settled, self.notices) = (settled, notices);
+        if let Purpose::Load { needs_header: needed, .. } = &mut self.reading.purpose {
+            *needed = needs_header;
+        }
+        Ok(self)
+    }
+
+    /// What is left out of them without the user's having said so.
+    pub fn notices(&self) -> &[String] {
+        &self.notices
     }
 
     fn of_snapshot(
@@ -134,9 +151,9 @@ impl Files {
         mut reading: Reading,
         options: &Options,
     ) -> Result<Files> {
-        let columns = fields
-            .iter()
-            .filter(|field| !options.ignores(&field.name))
+        let columns = options
+            .wanted(&fields, |field| &field.name)
+            .into_iter()
             .map(|field| field.column())
             .collect::<Result<Vec<_>>>()?;
         if let Purpose::Query { .. } = reading.purpose {
@@ -147,7 +164,7 @@ impl Files {
             reading.columns = columns;
         }
         let pieces = pieces.into_iter().map(|(piece, rows)| (piece, rows.min(u32::MAX.into()))).collect();
-        Ok(Files { reading: Reading { fields, ..reading }, pieces })
+        Ok(Files { reading: Reading { fields, ..reading }, pieces, notices: Vec::new() })
     }
 
     /// What the planner is told of them, for this `call`.
@@ -204,7 +221,11 @@ impl Files {
                 rest.iter().scan(0, |sum, (piece, _)| Some(std::mem::replace(sum, *sum + piece.file.bytes)));
             let files = before.take(FILES_OF_PART_MAX).take_while(|before| *before < bytes).count();
             let part = rest.split_off(..files.max(files_min).max(1).min(rest.len()))?;
-            (!part.is_empty()).then(|| Files { reading: self.reading.clone(), pieces: part.into() })
+            (!part.is_empty()).then(|| Files {
+                reading: self.reading.clone(),
+                pieces: part.into(),
+                notices: Vec::new(),
+            })
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Files in a folder or in S3, which workers read and write. `docs/lake.md` says what users see of it.
 //!
 //! ```text
-//!  coordinator   place ─ listing ─► files ─ survey ─► columns ─ (planner) ─► scans ─ deal ─► pieces
+//!  coordinator   place ─ listing ─► files ─ survey ─► columns ─ settle ─ (planner) ─► scans ─ deal ─► pieces
 //!  worker        pieces ─ scan ─► rows in the form that a table stores
 //! ```
 //!
@@ -18,14 +18,16 @@ pub mod formats;
 mod iceberg;
 mod listing;
 mod logged;
+mod looking;
 mod own_files;
 mod place;
 mod reading;
 mod scan;
+pub mod settle;
 mod survey;
 mod threads;
 
-pub use file::File;
+pub use file::{File, Opened};
 pub use files::Files;
 pub use listing::list;
 pub use own_files::declare_own_files;

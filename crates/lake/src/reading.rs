@@ -1,19 +1,23 @@
 //! What a coordinator tells a worker about the files to read.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use anyhow::ensure;
 use arrow::array::{ArrayRef, StringViewArray};
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
-use berth_types::{Column, ColumnRange, ColumnType, Constant, FileFormat, Result, Value};
+use berth_sql::values::pg_type;
+use berth_types::{Column, ColumnRange, ColumnType, Constant, Error, FileFormat, Result, Value};
+use postgres_types::Type;
 use serde::{Deserialize, Serialize};
 
 use crate::fields::{Field, in_json};
 use crate::file::File;
 use crate::folders;
+use crate::formats::names::Names;
+use crate::formats::options::{Options, Settled};
+use crate::formats::spelling::{Class, Doubt};
 use crate::place::Place;
 
 /// The columns of a bad row that is set aside.
@@ -38,6 +42,9 @@ pub struct Reading {
     pub zone: Zone,
     pub purpose: Purpose,
     pub bad_rows: BadRows,
+    /// It is [sent](Reading::to_bytes) after the rest.
+    #[serde(skip)]
+    pub settled: Settled,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,7 +60,7 @@ pub enum Purpose {
     Load {
         /// The statement has listed them, and wants no others of the files.
         are_listed: bool,
-        /// The first file of CSV has them in another order, so one without a header may too.
+        /// A file of CSV has them in another order, so one without a header may too.
         needs_header: bool,
     },
 }
@@ -116,7 +123,38 @@ impl Purpose {
     pub const QUERY: Purpose = Purpose::Query { guessed: Vec::new(), of_folders: Vec::new() };
 }
 
+/// What the rows of a file have in a column that it lacks, as SQL reads it. None is NULL.
+pub type FolderValue = Result<Option<String>, Doubt>;
+
 impl Reading {
+    /// What is settled comes last, where nodes of feature version 6 neither send nor expect anything.
+    pub fn to_bytes(&self) -> Result<Vec<u8>> {
+        postcard::to_stdvec(&(self, &self.settled)).map_err(Error::internal)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Reading> {
+        match postcard::take_from_bytes(bytes).map_err(Error::internal)? {
+            (reading, []) => Ok(reading),
+            (reading, rest) => {
+                Ok(Reading { settled: postcard::from_bytes(rest).map_err(Error::internal)?, ..reading })
+            }
+        }
+    }
+
+    pub fn parsed_options(&self) -> Result<Options> {
+        let mut options = Options::of_sql(&self.options)?;
+        options.settled = self.settled.clone();
+        Ok(options)
+    }
+
+    pub fn names(&self) -> Names {
+        self.columns.iter().map(|column| &column.name).collect()
+    }
+
+    pub fn names_and_types(&self) -> Vec<(String, Type)> {
+        self.columns.iter().map(|it| (it.name.clone(), pg_type(&it.data_type()))).collect()
+    }
+
     pub fn is_guessed(&self, column: usize) -> bool {
         matches!(&self.purpose, Purpose::Query { guessed, .. } if guessed.binary_search(&column).is_ok())
     }
@@ -126,7 +164,12 @@ impl Reading {
     }
 
     /// By column, what its rows have if the file lacks that: by its folders, or by its table's metadata.
-    pub fn folder_values(&self, piece: &Piece) -> BTreeMap<usize, Option<String>> {
+    pub fn folder_values(
+        &self,
+        piece: &Piece,
+        names: &Names,
+        options: &Options,
+    ) -> BTreeMap<usize, FolderValue> {
         let value = |it: &Field| {
             (it.name.clone(), piece.constants.get(&it.name).cloned().unwrap_or_else(|| it.initial_default()))
         };
@@ -134,8 +177,23 @@ impl Reading {
             FileFormat::Iceberg => self.fields.iter().map(value).collect(),
             _ => folders::values(&piece.file.address),
         };
-        let columns = matched(values.iter().map(|(name, _)| &**name), &self.columns).unwrap_or_default();
-        columns.into_iter().zip(values).filter_map(|(column, (_, value))| Some((column?, value))).collect()
+        let respelt = |column: &Column, text: String| {
+            let class = Class::of(&pg_type(&column.data_type()));
+            let mut speller = options.speller(&column.name, class, false);
+            Ok(match class {
+                _ if class.has_dates() => speller.dates(&text)?.into_owned(),
+                // Programs name folders with a point, whatever mark the files have.
+                _ if class.is_number()
+                    && self.format != FileFormat::Iceberg
+                    && let Ok(Some(number)) = speller.respell(&text) =>
+                {
+                    number.into_owned()
+                }
+                _ => text,
+            })
+        };
+        let values = folders::by_column(values, names, options).into_iter();
+        values.map(|(at, text)| (at, text.map(|text| respelt(&self.columns[at], text)).transpose())).collect()
     }
 
     /// One of those, as a row of its column.
@@ -145,29 +203,6 @@ impl Reading {
         convert(&(Arc::new(StringViewArray::from(vec![text])) as _), &column, &self.zone)
             .map_err(|misfit| misfit.error)
     }
-}
-
-/// For each of a file's names, its position among `columns`. Case counts only where it must.
-pub fn matched<'a>(
-    names: impl Iterator<Item = &'a str> + Clone,
-    columns: &[Column],
-) -> anyhow::Result<Vec<Option<usize>>> {
-    let mut own = HashMap::new();
-    for (at, name) in names.clone().enumerate() {
-        ensure!(own.insert(name, at).is_none(), "it has two columns named {name}");
-    }
-    let (mut found, mut free) = (vec![None; own.len()], Vec::new());
-    for (position, column) in columns.iter().enumerate() {
-        match own.get(&*column.name) {
-            Some(&at) => found[at] = Some(position),
-            None => free.push(position),
-        }
-    }
-    for (found, name) in found.iter_mut().zip(names).filter(|(found, _)| found.is_none()) {
-        *found =
-            free.iter().position(|&it| columns[it].name.eq_ignore_ascii_case(name)).map(|at| free.remove(at));
-    }
-    Ok(found)
 }
 
 /// That of one stored row.

@@ -1,37 +1,30 @@
 //! The columns of a query's files: all that any of them has, by name, each of the narrowest type that holds its values.
 
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use anyhow::{Context, bail, ensure};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_sql::values::column_for;
-use berth_types::{Code, Column, ColumnType, FileFormat, NUMERIC, Result, Textual};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
-use serde_json::value::RawValue;
+use berth_types::{Code, Column, FileFormat, NUMERIC, Result, Textual};
 
-use crate::file::{File, Opened, Reach};
+use crate::file::{File, Reach};
 use crate::folders;
 use crate::formats::columns::{COLUMNS_MAX, of_csv, of_json, sql_name};
 use crate::formats::guess::Kind;
 use crate::formats::json_lines;
+use crate::formats::names::{Names, check_distinct};
 use crate::formats::options::Options;
 use crate::formats::parquet::Conversion;
-use crate::reading::{Reading, matched};
+use crate::looking::{FILES_AT_ONCE, Looked, Looks, sample_bytes};
+use crate::reading::Reading;
 use crate::scan::{check_text, footer_of};
 use crate::threads::side_by_side;
 
-/// Types of text are guessed from so much of all the files together, and from at least so much of each.
-const SAMPLE_BYTES: usize = 16 << 20;
-const SAMPLE_BYTES_OF_FILE_MIN: usize = 64 << 10;
-const FILES_AT_ONCE: usize = 256;
-const KEPT_BYTES: u64 = 32 << 20;
-
-/// By a version of a file, and a digest of how it was read. Drivers describe a statement before each run.
-static KEPT: LazyLock<Cache<(File, u64), Arc<Sighting>, ByBytes>> =
-    LazyLock::new(|| Cache::with_weighter(16_384, KEPT_BYTES, ByBytes));
+static LOOKS: LazyLock<Looks<Sighting>> = LazyLock::new(|| {
+    Looks::new(|seen: &Sighting| {
+        seen.columns.iter().map(|(name, _)| name.len()).sum::<usize>() + size_of_val(&seen.columns[..])
+    })
+});
 
 pub struct Survey {
     pub columns: Vec<Column>,
@@ -56,47 +49,27 @@ enum Seen {
     Typed(DataType),
 }
 
-#[derive(Clone)]
-struct ByBytes;
-
 /// `declared` are the columns whose types the statement gives.
 pub fn survey(reach: &Reach, reading: &Reading, files: &[File], declared: &[Column]) -> Result<Survey> {
-    static DIGESTS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    let options = Options::of_sql(&reading.options)?;
-    let sample_bytes = (SAMPLE_BYTES / files.len().next_power_of_two()).max(SAMPLE_BYTES_OF_FILE_MIN);
-    let way = DIGESTS.hash_one((
-        reading.format,
-        &reading.options,
-        &reading.place.options,
-        reading.format.is_text().then_some(sample_bytes),
-    ));
+    let (options, format) = (reading.parsed_options()?, reading.format);
+    let bytes = if format.is_text() { sample_bytes(files.len()) } else { 0 };
+    let way = LOOKS.digest((format, &reading.options));
     let sight = |file: &File| {
-        let look = || {
-            let file = reach.open_all([file.clone()], !reading.format.is_text())?.remove(0);
-            look_at(&file, reading.format, &options, sample_bytes)
-                .map(Arc::new)
-                .map_err(|error| file.blame(error))
-        };
-        if reach.place.is_remote() && file.tag().is_none() {
-            return look();
-        }
-        let key = (file.clone(), way);
-        KEPT.get(&key).map_or_else(|| look().inspect(|seen| KEPT.insert(key, seen.clone())), Ok)
+        LOOKS
+            .at((reach, file), way, (bytes, !format.is_text()), |file| look_at(file, format, &options, bytes))
     };
-    let (mut union, mut rows) = (Union { columns: Vec::new(), types: Vec::new(), declared }, Vec::new());
+    let declared_names = declared.iter().map(|it| &it.name).collect();
+    let mut union = Union { columns: Names::default(), types: Vec::new(), declared, declared_names };
+    let mut rows = Vec::new();
     let mismatch =
         |file: &File, error: anyhow::Error| Code::DatatypeMismatch.error(error.to_string()).at(&file.address);
     for files in files.chunks(FILES_AT_ONCE) {
         for (file, seen) in files.iter().zip(side_by_side(files, sight)?) {
-            let known = union.columns.len();
-            union.add(&seen.columns, 0).map_err(|error| mismatch(file, error))?;
-            let new = union.columns.len() - known;
-            let shares_no_name = known > 0 && new > 0 && new == seen.columns.len();
-            // Such a first line may as well be a row.
-            if reading.format == FileFormat::Csv && options.header.is_none() && shares_no_name {
-                let why = "its first line names none of the earlier files' columns: say with HEADER whether every file has one";
+            if format == FileFormat::Csv && options.header.is_none() && !union.is_header(&seen.columns) {
+                let why = "its first line names few or none of the earlier files' columns: say with HEADER whether every file has one";
                 return Err(Code::DatatypeMismatch.error(why).at(&file.address));
             }
+            union.add(&seen.columns, 0).map_err(|error| mismatch(file, error))?;
             rows.push(seen.rows);
         }
     }
@@ -105,7 +78,7 @@ pub fn survey(reach: &Reach, reading: &Reading, files: &[File], declared: &[Colu
         let kind = |value: Option<String>| {
             value.filter(|it| !it.is_empty()).map_or(Seen::Nulls, |it| Seen::Text(kind_of_folder(&it)))
         };
-        let values = folders::values(&file.address).into_iter().filter(|(name, _)| !options.ignores(name));
+        let values = options.wanted(folders::values(&file.address), |(name, _)| name).into_iter();
         union
             .add(&Vec::from_iter(values.map(|(name, value)| (name, kind(value)))), in_files)
             .map_err(|error| mismatch(file, error))?;
@@ -126,11 +99,12 @@ fn kind_of_folder(value: &str) -> Kind {
 }
 
 fn look_at(
-    file: &Opened,
+    looked: &Looked,
     format: FileFormat,
     options: &Options,
     mut bytes_left: usize,
 ) -> anyhow::Result<Sighting> {
+    let file = &looked.file;
     if !format.is_text() {
         let footer = footer_of(file)?;
         let column = |it: &Conversion| {
@@ -150,45 +124,55 @@ fn look_at(
     }
     check_text(file)?;
     let guesses = match format {
-        FileFormat::Csv => of_csv(file, options, bytes_left)?,
-        _ => of_json(json_lines::lines(file, options)?.map_while(|line| {
-            let had_bytes = bytes_left > 0;
-            bytes_left = bytes_left.saturating_sub(line.as_ref().map_or(0, |(_, line)| line.len()));
-            had_bytes.then(|| line.and_then(|(number, line)| in_written_order(number, &line)))
-        }))?,
+        FileFormat::Csv => of_csv(looked, options, bytes_left)?,
+        _ => {
+            let mut lines = json_lines::lines(looked, options)?;
+            of_json(std::iter::from_fn(|| {
+                Some((bytes_left > 0).then(|| lines.next())??.and_then(|(number, line)| {
+                    bytes_left = bytes_left.saturating_sub(line.len());
+                    json_lines::object(number, &line, options).map(json_lines::owned)
+                }))
+            }))?
+        }
     };
     let columns =
         guesses.into_iter().map(|(name, kind)| (name, kind.map_or(Seen::Nulls, Seen::Text))).collect();
     Ok(Sighting { columns, rows: None })
 }
 
-/// The keys and values of a line.
-fn in_written_order(number: u64, line: &str) -> anyhow::Result<Vec<(String, Box<RawValue>)>> {
-    let mut pairs = Vec::from_iter(json_lines::object::<BTreeMap<String, &RawValue>>(number, line)?);
-    pairs.sort_by_key(|(_, value)| value.get().as_ptr());
-    Ok(pairs.into_iter().map(|(key, value)| (key, value.to_owned())).collect())
-}
-
 struct Union<'a> {
-    /// Only their names count, until the end.
-    columns: Vec<Column>,
+    columns: Names,
     types: Vec<Seen>,
     declared: &'a [Column],
+    declared_names: Names,
 }
 
 impl Union<'_> {
+    /// Whether a first line of CSV with these fields can only be a header. A row may have a column's name as a value.
+    fn is_header(&self, fields: &[(String, Seen)]) -> bool {
+        let found = self.columns.matched(&Vec::from_iter(fields.iter().map(|(name, _)| name)));
+        let known =
+            Vec::from_iter(found.iter().zip(fields).filter_map(|(at, (_, seen))| Some(((*at)?, seen))));
+        let is_typed = |seen: &Seen| matches!(seen, Seen::Text(kind) if *kind != Kind::Text);
+        fields.is_empty()
+            || known.len() == self.columns.len()
+            || 2 * known.len() > fields.len()
+            || known.iter().any(|(at, seen)| is_typed(seen) && is_typed(&self.types[*at]))
+    }
+
     /// The first `settled` columns keep their types.
     fn add(&mut self, columns: &[(String, Seen)], settled: usize) -> anyhow::Result<()> {
-        for (found, (name, seen)) in
-            matched(columns.iter().map(|(name, _)| &**name), &self.columns)?.into_iter().zip(columns)
-        {
+        let names = Vec::from_iter(columns.iter().map(|(name, _)| name));
+        check_distinct(&names)?;
+        let found = self.columns.matched(&names).into_iter().zip(self.declared_names.matched(&names));
+        for ((found, declared), (name, seen)) in found.zip(columns) {
             match found {
                 None => {
                     ensure!(self.columns.len() < COLUMNS_MAX, "the files have over {COLUMNS_MAX} columns");
-                    self.columns.push(Column::new(name, ColumnType::Text));
+                    self.columns.push(name);
                     self.types.push(seen.clone());
                 }
-                Some(at) if at < settled || self.declared.iter().any(|it| it.name.eq_ignore_ascii_case(name)) => {}
+                Some(at) if at < settled || declared.is_some() => {}
                 Some(at) => {
                     self.types[at] = match (&self.types[at], seen) {
                         (Seen::Text(one), Seen::Text(other)) => Seen::Text(one.with(*other)),
@@ -205,23 +189,21 @@ impl Union<'_> {
     }
 
     fn finish(self, format: FileFormat) -> anyhow::Result<(Vec<Column>, Vec<usize>)> {
-        let typed = |(column, seen): (&Column, Seen)| {
+        let typed = |(name, seen): (&String, Seen)| {
             let kind = match seen {
                 Seen::Nulls => DataType::Null,
                 Seen::Text(kind) => kind.data_type(),
                 Seen::Typed(kind) => kind,
             };
-            berth_sql::suffix::check_name(&column.name)?;
-            let column = column_for(&column.name, &kind)
-                .with_context(|| format!("no column can hold {}", column.name))?;
+            berth_sql::suffix::check_name(name)?;
+            let column = column_for(name, &kind).with_context(|| format!("no column can hold {name}"))?;
             Ok(Column { textual: column.textual.map(Textual::scaled), ..column })
         };
         let mut columns =
             self.columns.iter().zip(self.types).map(typed).collect::<anyhow::Result<Vec<_>>>()?;
         let mut guessed = Vec::from_iter(0..columns.len());
-        for (found, declared) in
-            matched(self.declared.iter().map(|it| &*it.name), &columns)?.into_iter().zip(self.declared)
-        {
+        check_distinct(&self.declared_names)?;
+        for (found, declared) in self.columns.matched(&self.declared_names).into_iter().zip(self.declared) {
             match found {
                 Some(at) => columns[at] = Column { name: columns[at].name.clone(), ..declared.clone() },
                 // Only a later line may have the key.
@@ -260,11 +242,4 @@ fn wider(one: &DataType, other: &DataType) -> Option<DataType> {
             (one, other) => Decimal128(one.0.max(other.0) + one.1.max(other.1), one.1.max(other.1) as i8),
         },
     })
-}
-
-impl Weighter<(File, u64), Arc<Sighting>> for ByBytes {
-    fn weight(&self, (file, _): &(File, u64), seen: &Arc<Sighting>) -> u64 {
-        let names: usize = seen.columns.iter().map(|(name, _)| name.len()).sum();
-        (4 * size_of::<File>() + file.address.len() + names + size_of_val(&seen.columns[..])) as u64
-    }
 }

@@ -1,12 +1,11 @@
 //! The columns of a table that is made from a file. Parquet says what they are. For text, the values do. The later files
 //! of the load must fit them as they are: a value is never cut to fit a guess.
 
-use std::collections::HashMap;
-
 use ::arrow::datatypes::DataType;
 use anyhow::{Result, bail, ensure};
 use berth_lake::formats::columns::{of_csv, of_json, sql_name};
 use berth_lake::formats::guess::{Guesser, Kind};
+use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::{csv, json_lines};
 use berth_sql::literals::excerpt;
@@ -34,8 +33,8 @@ impl Columns {
         Ok(Columns(columns))
     }
 
-    pub fn names(&self) -> Vec<String> {
-        self.0.iter().map(|(name, _)| name.clone()).collect()
+    pub fn names(&self) -> Names {
+        self.0.iter().map(|(name, _)| name).collect()
     }
 
     /// As CREATE TABLE lists them.
@@ -46,9 +45,11 @@ impl Columns {
 
     /// Fails if a column would change a value of this later file.
     pub fn check(&self, file: &Plain, options: &Options) -> Result<()> {
-        let made: HashMap<_, _> = self.0.iter().map(|(name, kind)| (name.as_str(), kind)).collect();
-        let check = |line: u64, name: &str, text: &str, kind: Kind| match made.get(name) {
-            Some(&column) if !(column.is_string() || kind.fits(column) && keeps_digits(column, text)) => {
+        let names = self.names();
+        let check = |line: u64, at: Option<usize>, text: &str, kind: Kind| match at.map(|at| &self.0[at]) {
+            Some((name, column))
+                if !(column.is_string() || kind.fits(column) && keeps_digits(column, text)) =>
+            {
                 bail!(
                     "line {line}, column {name}: {} does not fit the type {}, which is from the first file: {ADVICE}",
                     excerpt(text),
@@ -59,10 +60,12 @@ impl Columns {
         };
         match file.format {
             Format::Parquet => {
-                let names = self.names();
-                for (name, kind) in parquet::columns(&file.path, options)? {
-                    let name = csv::column_named(&name, &names).unwrap_or(&name);
-                    if let Some(column) = made.get(name.as_str()).filter(|column| !is_within(&kind, column)) {
+                let (own, kinds): (Vec<_>, Vec<_>) =
+                    parquet::columns(&file.path, options)?.into_iter().unzip();
+                for (at, kind) in names.matched(&own).into_iter().zip(kinds) {
+                    if let Some((name, column)) =
+                        at.map(|at| &self.0[at]).filter(|(_, column)| !is_within(&kind, column))
+                    {
                         let (kind, column) = (sql_name(&kind), sql_name(column));
                         bail!(
                             "column {name} is of type {kind}, and of type {column} in the first file: {ADVICE}"
@@ -72,21 +75,24 @@ impl Columns {
                 Ok(())
             }
             Format::Csv => {
-                let layout = csv::Layout::of(file, options, Some(&self.names()))?;
-                let names = layout.names.clone().unwrap_or_else(|| self.names());
+                let layout = csv::Layout::of(file, options, Some(&names))?;
+                let found = names.matched(layout.names.as_deref().unwrap_or(&names));
                 let guesser = Guesser::new(options, layout.dialect.delimiter);
                 csv::each_value(file, &layout, |line, position, text| {
-                    match names.get(position).zip(guesser.read(text)) {
-                        Some((name, (kind, text))) => check(line, name, &text, kind).map(|()| true),
+                    match found.get(position).zip(guesser.read(text)) {
+                        Some((at, (kind, text))) => check(line, *at, &text, kind).map(|()| true),
                         None => Ok(true),
                     }
                 })
             }
             Format::JsonLines => json_lines::objects(file, options)?.try_for_each(|object| {
                 let (line, object) = object?;
-                let mut values = object.iter().filter(|(_, value)| value.get() != "null");
+                let mut values = json_lines::columns_of(line, &object, &names)?
+                    .into_iter()
+                    .zip(&object)
+                    .filter(|(_, (_, value))| value.get() != "null");
                 values
-                    .try_for_each(|(name, value)| check(line, name, value.get(), Kind::of_json(value.get())))
+                    .try_for_each(|(at, (_, value))| check(line, at, value.get(), Kind::of_json(value.get())))
             }),
         }
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
-use berth_lake::formats::json_lines::{Values, objects};
+use berth_lake::formats::json_lines::{Values, columns_of, objects};
+use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use indicatif::ProgressBar;
 use tokio_postgres::types::Type;
@@ -19,34 +20,39 @@ struct Given {
     defaults: Box<dyn Iterator<Item = Option<String>> + Send>,
 }
 
-/// How many lines a file has, and how many of them have each key.
-pub struct Keys {
+/// How many lines a file has, and how many of them have a key for each column.
+pub struct Keys<'a> {
+    columns: &'a Names,
     lines: u64,
     counts: BTreeMap<String, u64>,
 }
 
-impl Keys {
+impl<'a> Keys<'a> {
     /// One that the table lacks is an error.
-    pub fn of(file: &Plain, columns: &[String], options: &Options) -> Result<Keys> {
+    pub fn of(file: &Plain, columns: &'a Names, options: &Options) -> Result<Keys<'a>> {
         let (mut lines, mut counts) = (0, BTreeMap::new());
         for object in objects(file, options)? {
             let (line, object) = object?;
             lines += 1;
-            for key in object.into_keys() {
-                if !counts.contains_key(&key) && !columns.contains(&key) {
-                    bail!("line {line}: the table has no column {}", quote_identifier(&key));
-                }
-                *counts.entry(key).or_default() += 1;
+            for (column, (key, _)) in columns_of(line, &object, columns)?.into_iter().zip(&object) {
+                let Some(column) = column else {
+                    bail!("line {line}: the table has no column {}", quote_identifier(key))
+                };
+                *counts.entry(columns[column].clone()).or_default() += 1;
             }
         }
         // Lines with no key at all are rows too, and COPY needs a column.
         if let Some(first) = columns.first().filter(|_| counts.is_empty()) {
             counts.insert(first.clone(), 0);
         }
-        Ok(Keys { lines, counts })
+        Ok(Keys { columns, lines, counts })
     }
 
-    pub fn names(&self) -> Vec<String> {
+    pub fn on_every_line(&self) -> Vec<String> {
+        self.columns.iter().filter(|it| self.counts.get(*it).unwrap_or(&0) == &self.lines).cloned().collect()
+    }
+
+    fn names(&self) -> Vec<String> {
         self.counts.keys().cloned().collect()
     }
 }
@@ -56,7 +62,7 @@ pub async fn copy(
     session: &Session,
     destination: Destination<'_>,
     file: &Plain,
-    keys: &Keys,
+    keys: &Keys<'_>,
     options: &Options,
     progress: &ProgressBar,
 ) -> Result<u64> {
@@ -74,7 +80,7 @@ pub async fn copy(
         };
         given.push(Given {
             name: name.clone(),
-            values: Values::new(column.map_or(Type::TEXT, |column| column.type_().clone()), options),
+            values: Values::new(name, column.map_or(Type::TEXT, |column| column.type_().clone()), options),
             defaults: Box::new(
                 values.into_iter().flat_map(|(value, times)| std::iter::repeat_n(value, times)),
             ),
@@ -83,6 +89,9 @@ pub async fn copy(
     let mut lines = objects(file, options)?;
     let next_row = |row: &mut Vec<u8>| {
         let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
+        let found = columns_of(line, &object, keys.columns)?.into_iter().zip(&object);
+        let object =
+            BTreeMap::from_iter(found.filter_map(|(at, (_, json))| Some((&keys.columns[at?], json))));
         for column in &mut given {
             let value = match object.get(&column.name) {
                 Some(json) => column.values.read(json.get(), line, &column.name)?,
@@ -103,7 +112,7 @@ pub async fn copy(
 async fn default_expressions(
     session: &Session,
     table: &str,
-    keys: &Keys,
+    keys: &Keys<'_>,
 ) -> Result<BTreeMap<String, String>> {
     if keys.counts.values().all(|count| *count == keys.lines) {
         return Ok(BTreeMap::new());

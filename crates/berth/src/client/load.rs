@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use berth_lake::formats::csv::Layout;
+use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::spelling::Class;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
@@ -43,7 +44,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
-    let inputs = sources::list(&args.files).await?;
+    let inputs = sources::list(&args.files, &args.options).await?;
     let session = Session::open(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
@@ -106,7 +107,7 @@ async fn stage(
     // Parquet files that are here already are read several at a time.
     let (mut rows, mut waiting) = (0, Vec::new());
     let (mut made, mut parts) = (None, csv::Parts::default());
-    let mut known_columns = None;
+    let mut known = None;
     for (position, input) in inputs.iter().enumerate() {
         let file = input.plain().await.with_context(|| format!("cannot read {}", input.name))?;
         let cannot_load = || format!("cannot load {}", input.name);
@@ -125,9 +126,15 @@ async fn stage(
                 columns.check(&file, &args.options).with_context(cannot_load)?;
             }
         }
-        let columns = match &known_columns {
-            Some(columns) => columns,
-            None => &*known_columns.insert(table_columns(session, destination).await?),
+        let (columns, names, key, options) = match &known {
+            Some(known) => known,
+            None => {
+                let columns = table_columns(session, destination).await?;
+                let names = Names::from_iter(columns.iter().map(|(name, _)| name));
+                let key = key_of_deletes(session, destination, &names).await?;
+                let options = sources::settled(inputs, &columns, key.clone(), &args.options).await?;
+                &*known.insert((columns, names, key, options))
+            }
         };
         if file.format != Format::Csv {
             parts = csv::Parts::default();
@@ -140,7 +147,7 @@ async fn stage(
                 destination,
                 &std::mem::take(&mut waiting),
                 columns,
-                &args.options,
+                options,
                 progress,
             )
             .await?;
@@ -152,30 +159,30 @@ async fn stage(
                 destination,
                 &[(input, file.path.clone())],
                 columns,
-                &args.options,
+                options,
                 progress,
             )
             .await?;
         }
         let copied = async {
-            let (file, options) = (&file, &args.options);
-            let names = Vec::from_iter(columns.iter().map(|(name, _)| name.clone()));
+            let file = &file;
             match file.format {
                 Format::Parquet => Ok(0),
                 Format::Csv => {
-                    let layout = Layout::of(file, options, Some(&names))?;
+                    let layout = Layout::of(file, options, Some(names))?;
                     for notice in layout.notices.iter().filter(|_| !keeps_order) {
                         progress.suspend(|| eprintln!("notice: {}: {notice}", input.name));
                     }
-                    input.check_partitions(&names, layout.names.as_ref().unwrap_or(&names))?;
-                    let key = key_of_deletes(session, destination, &names).await?;
-                    parts.add(input, &layout, &names, key.as_deref())?;
+                    input.check_partitions(names, layout.names.as_deref().unwrap_or(names))?;
+                    layout
+                        .check_labels(options.wanted(key.as_deref().unwrap_or(names), |it| it).into_iter())?;
+                    parts.add(input, &layout, names, key.as_deref())?;
                     let fields = fields(&layout, columns, key.as_deref());
                     csv::copy(session, destination, file, &layout, &fields, progress).await
                 }
                 Format::JsonLines => {
-                    let keys = json_lines::Keys::of(file, &names, options)?;
-                    input.check_partitions(&names, &keys.names())?;
+                    let keys = json_lines::Keys::of(file, names, options)?;
+                    input.check_partitions(names, &keys.on_every_line())?;
                     json_lines::copy(session, destination, file, &keys, options, progress).await
                 }
             }

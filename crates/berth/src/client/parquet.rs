@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ::arrow::array::RecordBatch;
 use ::arrow::datatypes::{DataType, Schema, SchemaRef};
 use anyhow::{Context, Result, ensure};
-use berth_lake::formats::csv::column_named;
+use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::parquet::{Conversion, Footer};
 use indicatif::ProgressBar;
@@ -88,16 +88,15 @@ impl Source {
         columns: &[(String, Type)],
         options: &Options,
     ) -> Result<Source> {
-        let names = Vec::from_iter(columns.iter().map(|(name, _)| name.clone()));
-        let as_spelled = footer.reader.schema().fields().iter().filter_map(|field| {
-            let meant = column_named(field.name(), &names)?;
-            Some((field.name().clone(), columns.iter().find(|(name, _)| name == meant)?.1.clone()))
-        });
-        let columns = Vec::from_iter(as_spelled.chain(columns.iter().cloned()));
-        let conversions: Arc<[_]> = Conversion::all(&footer, Some(&columns), options)?.into();
+        let names = Names::from_iter(columns.iter().map(|(name, _)| name));
+        let conversions: Arc<[_]> = Conversion::all(&footer, Some(columns), options)?.into();
         ensure!(!conversions.is_empty(), "it has no column to load");
-        let meant = |name: &String| column_named(name, &names).unwrap_or(name).clone();
-        let given = Vec::from_iter(conversions.iter().map(|it| meant(it.field.name())));
+        let own = Vec::from_iter(conversions.iter().map(|it| it.field.name()));
+        // The coordinator refuses one that is left over.
+        let meant = |(found, name): (Option<usize>, &&String)| {
+            found.map(|at| &names[at]).or_else(|| names.closest(name)).unwrap_or(name).clone()
+        };
+        let given = Vec::from_iter(names.matched(&own).into_iter().zip(&own).map(meant));
         input.check_partitions(&names, &given)?;
         let fields = conversions.iter().zip(given).map(|(it, name)| it.field.clone().with_name(name));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));

@@ -1,15 +1,19 @@
 //! From what `berth load` is given to plain files on this machine. A file that is remote or compressed is copied to a
 //! temporary one when its turn comes, so the disk needs room for one at a time.
 
-use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use berth_lake::formats::{self, Readable};
+use berth_lake::formats::Readable;
+use berth_lake::formats::names::Names;
+use berth_lake::formats::options::Options;
+use berth_lake::settle::{Subject, format_of};
 use berth_lake::{Io, Place, apart, folders};
+use berth_types::FileFormat;
 use tempfile::NamedTempFile;
+use tokio_postgres::types::Type;
 
 pub struct Source {
     /// As the user would write it.
@@ -35,8 +39,8 @@ pub struct Plain {
 }
 
 /// Each address is a file, a folder or a glob, here or in S3. Files are in the order of their names.
-pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
-    let (mut all, mut partitioned_by) = (Vec::new(), BTreeSet::new());
+pub async fn list(addresses: &[String], options: &Options) -> Result<Vec<Source>> {
+    let mut all = Vec::new();
     for address in addresses {
         let place = Place::of_client(address)?;
         let listed = place.clone();
@@ -44,36 +48,46 @@ pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
         let source = |file: berth_lake::File| Source {
             name: file.address.clone(),
             bytes: file.bytes,
-            partitioned_by: Vec::new(),
+            partitioned_by: options
+                .wanted(folders::values(&file.address).into_iter().map(|(name, _)| name), |it| it),
             place: place.clone(),
             file,
         };
-        let found = Vec::from_iter(files.into_iter().map(source));
-        let below =
-            found.iter().flat_map(|file| folders::pairs(file.name.strip_prefix(address).unwrap_or_default()));
-        partitioned_by.extend(below.map(|(name, _)| name.to_owned()));
-        all.extend(found);
-    }
-    // A folder that an address itself has counts only if the files differ in it, as after the shell's `*`.
-    let mut values = HashMap::new();
-    for (name, value) in all.iter().flat_map(|file| folders::pairs(&file.name)) {
-        partitioned_by.extend((*values.entry(name).or_insert(value) != value).then(|| name.to_owned()));
-    }
-    for file in &mut all {
-        let names = folders::pairs(&file.name).map(|(name, _)| name.to_owned());
-        file.partitioned_by = names.filter(|name| partitioned_by.contains(name)).collect();
+        all.extend(files.into_iter().map(source));
     }
     Ok(all)
+}
+
+/// `options`, with what holds for all the files. `key` is that of a load that only deletes.
+pub async fn settled(
+    inputs: &[Source],
+    columns: &[(String, Type)],
+    key: Option<Vec<String>>,
+    options: &Options,
+) -> Result<Options> {
+    let files =
+        Vec::from_iter(inputs.chunk_by(|one, next| one.place.address == next.place.address).map(|alike| {
+            (alike[0].place.clone(), Vec::from_iter(alike.iter().map(|input| input.file.clone())))
+        }));
+    let (columns, mut options) = (columns.to_vec(), options.clone());
+    let settle = move |io: Io| {
+        let reached = Vec::from_iter(files.iter().map(|(place, files)| (io.reach(place), files)));
+        let files = reached.iter().flat_map(|(reach, files)| files.iter().map(move |file| (reach, file)));
+        let mut subject = Subject::of_load(&columns, &options);
+        subject.key = key.as_deref();
+        options.settled = subject.settle(&Vec::from_iter(files))?.settled;
+        Ok(options)
+    };
+    Ok(apart(settle).await?)
 }
 
 impl Source {
     /// Fails if only the name of a folder has the values of one of the `wanted` columns, which the file does not give.
     pub fn check_partitions(&self, wanted: &[String], given: &[String]) -> Result<()> {
-        let is_among =
-            |name: &str, names: &[String]| names.iter().any(|other| other.eq_ignore_ascii_case(name));
+        let is_among = |name: &str, names: &[String]| Names::from_iter(names).closest(name).is_some();
         match self.partitioned_by.iter().find(|name| is_among(name, wanted) && !is_among(name, given)) {
             Some(name) => bail!(
-                "column {name} is only in the name of its folder, which is not read: write it into the files, or create the table without it"
+                "column {name} is only in the name of its folder, which is not read: write it into the files, load them with COPY, or give --ignore {name}"
             ),
             None => Ok(()),
         }
@@ -81,14 +95,12 @@ impl Source {
 
     pub async fn plain(&self) -> Result<Plain> {
         let (place, file) = (self.place.clone(), self.file.clone());
-        let (copy, start) = apart(move |io| Ok(plain_copy(&io, &place, file))).await??;
+        let (copy, format) = apart(move |io| Ok(plain_copy(&io, &place, file))).await??;
         let path = copy.as_ref().map_or(self.name.as_ref(), |copy| copy.path()).to_owned();
-        let name = self.name.trim_end_matches(".gz").trim_end_matches(".zst");
-        let format = match (name.rsplit('.').next(), &start[..]) {
-            (Some("csv"), _) => Format::Csv,
-            (Some("parquet"), _) | (_, [b'P', b'A', b'R', b'1', ..]) => Format::Parquet,
-            (Some("json" | "jsonl" | "ndjson"), _) | (_, [b'{', b'"', ..]) => Format::JsonLines,
-            _ => Format::Csv,
+        let format = match format {
+            FileFormat::Csv => Format::Csv,
+            FileFormat::Json => Format::JsonLines,
+            FileFormat::Parquet | FileFormat::Iceberg => Format::Parquet,
         };
         Ok(Plain { path, format, copy })
     }
@@ -106,8 +118,8 @@ impl Readable for Plain {
     }
 }
 
-/// None if it is here and plain already. Also gives its first bytes.
-fn plain_copy(io: &Io, place: &Place, file: berth_lake::File) -> Result<(Option<NamedTempFile>, Vec<u8>)> {
+/// None if it is here and plain already. Also gives its format.
+fn plain_copy(io: &Io, place: &Place, file: berth_lake::File) -> Result<(Option<NamedTempFile>, FileFormat)> {
     let (file, mut copy) = (io.reach(place).open(file)?, None);
     let is_packed = file.is_packed()?;
     let unpacking =
@@ -116,5 +128,5 @@ fn plain_copy(io: &Io, place: &Place, file: berth_lake::File) -> Result<(Option<
         let copy = copy.insert(NamedTempFile::new()?);
         std::io::copy(&mut file.stream()?, copy).map_err(|error| unpacking(error.into()))?;
     }
-    Ok((copy, formats::start_of(&file)?))
+    Ok((copy, format_of(&file)?))
 }

@@ -54,9 +54,6 @@ pub fn load(
         );
     }
     let part_bytes = take("part_bytes").map(|text| number("PART_BYTES", text)).transpose()?;
-    from.options
-        .entry("header".into())
-        .and_modify(|value| *value = value.to_lowercase().replace("match", "true"));
     Ok(Statement::LoadFiles(Box::new(FileLoad { table, columns, from, label, rejects, ledger, part_bytes })))
 }
 

@@ -7,6 +7,7 @@ use berth_sql::values::{pg_type, type_modifier, type_name};
 use serde_json::value::RawValue;
 
 use super::guess::{Guesser, Kind};
+use super::names::Names;
 use super::options::Options;
 use super::spelling::{DecimalMark, number};
 use super::{Readable, csv};
@@ -76,13 +77,14 @@ fn may_be_pair(text: &str) -> bool {
         && number(text, DecimalMark::Point).is_none()
 }
 
-pub fn of_json(
-    objects: impl Iterator<Item = Result<impl IntoIterator<Item = (String, Box<RawValue>)>>>,
-) -> Result<Guesses> {
-    let mut guesses = Guesses::new();
+/// Keys that are akin are one column, unless a line has both.
+pub fn of_json(objects: impl Iterator<Item = Result<Vec<(String, Box<RawValue>)>>>) -> Result<Guesses> {
+    let (mut guesses, mut names) = (Guesses::new(), Names::default());
     for object in objects {
-        for (name, value) in object? {
-            let position = guesses.iter().position(|(known, _)| *known == name).unwrap_or(guesses.len());
+        let object = object?;
+        let found = names.matched(&Vec::from_iter(object.iter().map(|(name, _)| name)));
+        for (found, (name, value)) in found.into_iter().zip(object) {
+            let position = found.unwrap_or_else(|| names.push(&name));
             guesses.extend((position == guesses.len()).then_some((name, None)));
             ensure!(guesses.len() <= COLUMNS_MAX, "its objects have over {COLUMNS_MAX} different keys");
             if value.get() != "null" {

@@ -1,12 +1,23 @@
 //! What type a value in text looks like.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
 use ::arrow::datatypes::DataType;
 use berth_sql::literals::{self, Zone};
+use regex::Regex;
 
 use super::options::Options;
 use super::spelling::{self, DATE_ORDERS, DECIMAL_MARKS, DateOrder, DecimalMark, NumericDate};
+
+/// A date or a time as programs write them. SQL takes far more, such as the `_a1` of `2024-03-01_a1` for a zone.
+static TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x-u) ^ \d{4} (-\d\d?-|/\d\d?/) \d\d?
+        ( ( (\ +|[Tt]) \d\d?:\d\d (:\d\d(\.\d+)?)? | T\d{6}(\.\d+)? ) (\ ?[AaPp][Mm])?
+          ( \ ?( [Zz] | utc | [+-]\d\d(:?\d\d){0,2} | [+-]\d:\d\d | [A-Z]{3,5} ) | \ [A-Z][a-z]+(/[A-Z][A-Za-z_-]+)+ )?
+          (\ BC)? )? $";
+    Regex::new(pattern).expect("a valid pattern")
+});
 
 /// What a value in text looks like.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,14 +129,15 @@ impl Kind {
             })
         };
         match text.split_at_checked(10) {
-            Some((_, time)) if is_span(time) => Kind::Text,
-            Some((day, time)) if b"-/".contains(&day.as_bytes()[4]) && literals::timestamp(text).is_ok() => {
+            Some((_, time)) if !TIME.is_match(text) || is_span(time) => Kind::Text,
+            Some((day, time)) if literals::timestamp(text).is_ok() => {
                 match time {
                     "" if is_plain(day, b"-/") => Kind::Date,
-                    _ if is_plain(day, b"-/ ") && is_plain(time, b" T:.") || !names_its_zone() => {
-                        Kind::Timestamp
-                    }
-                    _ => Kind::TimestampTz,
+                    _ if is_plain(day, b"-/ ") && is_plain(time, b" T:.") => Kind::Timestamp,
+                    _ if names_its_zone() => Kind::TimestampTz,
+                    // A word that SQL passes over, such as `SAT`.
+                    _ if text.bytes().rev().take(3).all(|it| it.is_ascii_uppercase()) => Kind::Text,
+                    _ => Kind::Timestamp,
                 }
             }
             _ => Kind::Text,
@@ -221,8 +233,14 @@ mod tests {
             ("2024-01-01 10:00:00 - 11:00:00", Kind::Text),
             ("2024-01-01 10:00:00-11:00|2024-01-01T10:00-11:00|2024-01-01 10:00-05", Kind::TimestampTz),
             ("2024-01-01t10:00:00z", Kind::TimestampTz),
+            ("2024-01-01 10:00:00.5 +0530|2024/1/1 9:00 Europe/Oslo", Kind::TimestampTz),
         ] {
             assert_eq!(values.split('|').map(Kind::of).reduce(Kind::with), Some(kind), "{values}");
+        }
+        let endings =
+            "_a1|-rc1| East|2| Q1| (est)| 9:00-11:00 AM| 10:00 West| 10:00 SAT| 10:00 UTC+2| 1030| - 2| EST";
+        for ending in endings.split('|') {
+            assert_eq!(Kind::of(&format!("2024-03-01{ending}")), Kind::Text, "{ending}");
         }
     }
 }

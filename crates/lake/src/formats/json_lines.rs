@@ -5,15 +5,15 @@ use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, ensure};
 use postgres_types::{Kind, Type};
-use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::names::Names;
 use super::options::Options;
 use super::spelling::{Class, Speller};
 use super::{BadRow, Readable, text};
 
-/// Numbers keep all their digits.
-pub type Object = BTreeMap<String, Box<RawValue>>;
+/// Keys and values, in their written order. Numbers keep all their digits.
+pub type Object<V = Box<RawValue>> = Vec<(String, V)>;
 
 /// For the values of one column.
 pub struct Values {
@@ -44,8 +44,24 @@ pub fn lines(file: &dyn Readable, options: &Options) -> Result<impl Iterator<Ite
     Ok(std::iter::from_fn(move || next().transpose()))
 }
 
-pub fn object<'a, T: Deserialize<'a>>(number: u64, line: &'a str) -> Result<T> {
-    serde_json::from_str(line).with_context(|| format!("line {number} is no JSON object")).map_err(BadRow::of)
+/// Without the keys that are ignored.
+pub fn object<'a>(number: u64, line: &'a str, options: &Options) -> Result<Object<&'a RawValue>> {
+    let object: BTreeMap<String, &RawValue> = serde_json::from_str(line)
+        .with_context(|| format!("line {number} is no JSON object"))
+        .map_err(BadRow::of)?;
+    let mut pairs = options.wanted(object, |(key, _)| key);
+    pairs.sort_by_key(|(_, value)| value.get().as_ptr());
+    Ok(pairs)
+}
+
+pub fn owned(object: Object<&RawValue>) -> Object {
+    object.into_iter().map(|(key, value)| (key, value.to_owned())).collect()
+}
+
+/// For each key, its position among `columns`.
+pub fn columns_of<V>(number: u64, object: &Object<V>, columns: &Names) -> Result<Vec<Option<usize>>> {
+    let found = columns.matched_once(&Vec::from_iter(object.iter().map(|(key, _)| key)));
+    found.with_context(|| format!("line {number}")).map_err(BadRow::of)
 }
 
 /// Each with the number of its line.
@@ -55,15 +71,14 @@ pub fn objects(
 ) -> Result<impl Iterator<Item = Result<(u64, Object)>>> {
     Ok(lines(file, options)?.map(|line| {
         let (number, line) = line?;
-        let mut object: Object = object(number, &line)?;
-        object.retain(|key, _| !options.ignores(key));
-        Ok((number, object))
+        Ok((number, owned(object(number, &line, options)?)))
     }))
 }
 
 impl Values {
-    pub fn new(kind: Type, options: &Options) -> Values {
-        Values { speller: (Class::of(&kind) == Class::Dated).then(|| Speller::of_dates(options.dates)), kind }
+    pub fn new(column: &str, kind: Type, options: &Options) -> Values {
+        let class = Class::of(&kind);
+        Values { speller: class.has_dates().then(|| options.speller(column, class, false)), kind }
     }
 
     /// None is NULL. `line` and `column` are for errors.
@@ -71,14 +86,15 @@ impl Values {
         let value = value(json, &self.kind).with_context(|| format!("line {line}, column {column}"));
         Ok(match (value.map_err(BadRow::of)?, &mut self.speller) {
             (Some(text), Some(speller)) => {
-                Some(speller.date(&text).map_err(|doubt| doubt.at(line, column))?.into_owned())
+                Some(speller.dates(&text).map_err(|doubt| doubt.at(line, column))?.into_owned())
             }
             (value, _) => value,
         })
     }
 }
 
-fn value(json: &str, kind: &Type) -> Result<Option<String>> {
+/// As a literal of that type. None is NULL.
+pub fn value(json: &str, kind: &Type) -> Result<Option<String>> {
     let text = match kind.kind() {
         _ if json == "null" => return Ok(None),
         _ if [Type::JSON, Type::JSONB].contains(kind) => json.to_owned(),

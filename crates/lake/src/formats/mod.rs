@@ -4,6 +4,7 @@ pub mod columns;
 pub mod csv;
 pub mod guess;
 pub mod json_lines;
+pub mod names;
 pub mod options;
 pub mod parquet;
 pub mod spelling;

@@ -1,13 +1,16 @@
 //! What a statement or `berth load` can be told about its files, where they do not say it themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail};
 use berth_types::Code;
 use clap::{Args, Command, FromArgMatches};
 use encoding_rs::Encoding;
+use serde::{Deserialize, Serialize};
 
-use super::spelling::{DateOrder, DecimalMark};
+use super::names::Names;
+use super::spelling::{Class, DateOrder, DecimalMark, Speller, Spelling};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reading files")]
@@ -49,6 +52,23 @@ pub struct Options {
     /// What to do with a row that begins with Total or Sum, and is the last or has an empty field [default: fail]
     #[arg(long, help_heading = "CSV", value_name = "ACTION")]
     pub total_rows: Option<RowAction>,
+    #[arg(skip)]
+    pub settled: Settled,
+    #[arg(skip)]
+    ignored: OnceLock<Box<Names>>,
+}
+
+/// What holds for all the files of a statement. See [`settle`](crate::settle).
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Settled {
+    /// By column. A lone file of CSV has none, and settles its own as it is read.
+    pub spellings: BTreeMap<String, Spelling>,
+    /// Names that are not ignored, though they are akin to one that is: some file has both.
+    pub kept: BTreeSet<String>,
+    /// A file has no header, so no header may have another order than the table.
+    pub goes_by_position: bool,
+    /// By `HEADER MATCH`.
+    pub header_must_match: bool,
 }
 
 /// None if no field is enclosed.
@@ -92,8 +112,32 @@ impl Options {
         Options::augment_args(Command::new("options").no_binary_name(true))
     }
 
-    pub fn ignores(&self, name: &str) -> bool {
-        self.ignore.iter().any(|ignored| ignored.trim() == name.trim())
+    /// For each of the names that stand together in a file or a line, whether it is left out.
+    pub fn ignored(&self, names: &[impl AsRef<str>]) -> Vec<bool> {
+        let found = self.ignored.get_or_init(|| Box::new(self.ignore.iter().collect())).matched(names);
+        let is_kept = |name: &str| self.settled.kept.contains(name.trim());
+        found.iter().zip(names).map(|(found, name)| found.is_some() && !is_kept(name.as_ref())).collect()
+    }
+
+    /// Those of `all` that are not left out.
+    pub fn wanted<T>(&self, all: impl IntoIterator<Item = T>, name: impl Fn(&T) -> &str) -> Vec<T> {
+        let mut all = Vec::from_iter(all);
+        if !self.ignore.is_empty() {
+            let mut ignored = self.ignored(&Vec::from_iter(all.iter().map(name))).into_iter();
+            all.retain(|_| ignored.next() == Some(false));
+        }
+        all
+    }
+
+    /// `doubts_points` is what one file shows, which counts only if it is alone.
+    pub fn speller(&self, column: &str, class: Class, doubts_points: bool) -> Speller {
+        let shared = self.settled.spellings.get(column);
+        let Spelling { order, mark, is_plain } = shared.copied().unwrap_or_default();
+        let spelling = Spelling { order: self.dates.or(order), mark: self.decimal_mark.or(mark), is_plain };
+        match shared {
+            Some(_) => Speller::bound_to(class, spelling),
+            None => Speller::new(class, spelling, doubts_points),
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use berth_sql::literals::excerpt;
 use postgres_types::Type;
+use serde::{Deserialize, Serialize};
 
 /// What programs write for a missing number or date.
 const NULL_WORDS: [&str; 7] = ["NA", "N/A", "#N/A", "NULL", "None", "NaT", r"\N"];
@@ -27,14 +28,14 @@ const MONTHS: [&str; 12] = [
 /// Between thousands, whatever the decimal mark.
 const SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum DateOrder {
     Dmy,
     Mdy,
     Ymd,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum DecimalMark {
     #[value(alias = ".")]
     Point,
@@ -54,20 +55,31 @@ pub enum Class {
     Whole,
     Fraction,
     Dated,
+    DatedArray,
     Other,
+}
+
+/// A column's conventions, as far as they are known.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spelling {
+    pub order: Option<DateOrder>,
+    pub mark: Option<DecimalMark>,
+    /// No mark was seen, nor a reason to doubt `1.234`. Any file may take that for a fraction, so none may have `2,5`.
+    pub is_plain: bool,
 }
 
 /// For the values of one column.
 #[derive(Clone)]
 pub struct Speller {
     pub class: Class,
-    pub order: Option<DateOrder>,
-    pub mark: Option<DecimalMark>,
+    pub spelling: Spelling,
     /// The file is likely to be from where `1.234` is over a thousand.
-    pub doubts_points: bool,
+    doubts_points: bool,
+    /// The statement has no convention, so what this file shows must not decide between two readings.
+    stays_open: bool,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Doubt {
     message: String,
     /// Another value of the column may yet settle it.
@@ -83,10 +95,13 @@ impl std::fmt::Display for Doubt {
 impl std::error::Error for Doubt {}
 
 impl Doubt {
-    /// One that is open is about the whole column, and no fault of this row.
     pub fn at(self, line: u64, column: &str) -> anyhow::Error {
-        let error = anyhow::anyhow!("line {line}, column {column}: {self}");
-        if self.is_open { error } else { super::BadRow::of(error) }
+        Doubt { message: format!("line {line}, column {column}: {self}"), ..self }.into_error()
+    }
+
+    /// One that is open is about the whole column, and no fault of this row.
+    pub fn into_error(self) -> anyhow::Error {
+        if self.is_open { self.into() } else { super::BadRow::of(self.into()) }
     }
 }
 
@@ -98,8 +113,17 @@ impl Class {
             Type::INT2 | Type::INT4 | Type::INT8 => Class::Whole,
             Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => Class::Fraction,
             Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => Class::Dated,
+            Type::DATE_ARRAY | Type::TIMESTAMP_ARRAY | Type::TIMESTAMPTZ_ARRAY => Class::DatedArray,
             _ => Class::Other,
         }
+    }
+
+    pub fn has_dates(self) -> bool {
+        matches!(self, Class::Dated | Class::DatedArray)
+    }
+
+    pub fn is_number(self) -> bool {
+        matches!(self, Class::Whole | Class::Fraction)
     }
 }
 
@@ -108,12 +132,24 @@ pub fn is_null_word(text: &str) -> bool {
 }
 
 impl Speller {
-    pub fn of_dates(order: Option<DateOrder>) -> Speller {
-        Speller { class: Class::Dated, order, mark: None, doubts_points: false }
+    pub fn new(class: Class, spelling: Spelling, doubts_points: bool) -> Speller {
+        Speller { class, spelling, doubts_points, stays_open: false }
+    }
+
+    /// One that gives a value with two readings that of the statement's `spelling`, or none.
+    pub fn bound_to(class: Class, spelling: Spelling) -> Speller {
+        let stays_open = !Speller::new(class, spelling, true).is_settled();
+        let mark = spelling.mark.or(spelling.is_plain.then_some(DecimalMark::Point));
+        Speller {
+            class,
+            spelling: Spelling { mark, ..spelling },
+            doubts_points: !spelling.is_plain,
+            stays_open,
+        }
     }
 
     pub fn is_settled(&self) -> bool {
-        if self.class == Class::Dated { self.order.is_some() } else { self.mark.is_some() }
+        if self.class.has_dates() { self.spelling.order.is_some() } else { self.spelling.mark.is_some() }
     }
 
     /// None is NULL. What has no reading at all is left for the coordinator to judge.
@@ -132,28 +168,57 @@ impl Speller {
             }
             Class::Boolean => Ok(Some(text.into())),
             Class::Whole | Class::Fraction => self.number(text).map(Some),
-            Class::Dated => self.date(text).map(Some),
+            Class::Dated | Class::DatedArray => self.dates(text).map(Some),
         }
     }
 
-    pub fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+    /// One, or the literal of an array of them.
+    pub fn dates<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+        if self.class == Class::Dated || !text.contains('{') {
+            return self.date(text);
+        }
+        let (mut respelt, mut is_quoted, mut start) = (String::new(), false, 0);
+        for (at, sign) in text.match_indices(['{', '}', ',', '"']) {
+            if sign == "\"" || !is_quoted {
+                respelt.extend([&self.date(&text[start..at])?, sign]);
+                start = at + 1;
+            }
+            is_quoted ^= sign == "\"";
+        }
+        Ok((respelt + &text[start..]).into())
+    }
+
+    fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
         let Some(date) = NumericDate::of(text.trim()) else { return Ok(without_dash(text.into())) };
         let read = |order| date.in_order(order).map(Cow::from);
-        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").map(without_dash)
+        choose(
+            (&mut self.spelling.order, self.stays_open),
+            &DATE_ORDERS,
+            read,
+            text,
+            "--dates dmy, mdy or ymd",
+        )
+        .map(without_dash)
     }
 
     fn number<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
         if text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') {
             return Ok(text.into());
         }
-        let is_plain = self.mark.is_none()
+        let is_plain = (self.spelling.mark.is_none() || self.stays_open)
             && self.class == Class::Fraction
             && !self.doubts_points
             && text.contains('.')
             && text.parse::<f64>().is_ok();
         let marks = if is_plain { &DECIMAL_MARKS[..1] } else { &DECIMAL_MARKS };
         let read = |mark| number(text, mark);
-        let number = choose(&mut self.mark, marks, read, text, "--decimal-mark point or comma")?;
+        let number = choose(
+            (&mut self.spelling.mark, self.stays_open),
+            marks,
+            read,
+            text,
+            "--decimal-mark point or comma",
+        )?;
         // As pandas writes whole numbers in a column with gaps.
         Ok(match number.split_once('.') {
             Some((whole, places))
@@ -168,36 +233,52 @@ impl Speller {
 
 /// The reading of `text` by the `settled` convention. It settles that if only one of `all` can read it.
 fn choose<'a, C: Copy>(
-    settled: &mut Option<C>,
+    (settled, stays_open): (&mut Option<C>, bool),
     all: &[C],
     read: impl Fn(C) -> Option<Cow<'a, str>>,
     text: &'a str,
     option: &str,
 ) -> Result<Cow<'a, str>, Doubt> {
-    if let Some(value) = settled.and_then(&read) {
-        return Ok(value);
-    }
+    let fits = match settled.and_then(&read) {
+        Some(value) if !stays_open => return Ok(value),
+        value => value.is_some(),
+    };
     let doubt = |why: String, is_open| Doubt { message: format!("{} {why}", excerpt(text)), is_open };
     let mut readings = all.iter().filter_map(|&convention| Some((convention, read(convention)?))).peekable();
     let Some((convention, value)) = readings.next() else { return Ok(text.into()) };
-    if settled.is_some() {
+    if settled.is_some() && !fits {
         let why = format!("is not written as the column's other values are, or as {option} says: correct it");
         return Err(doubt(why, false));
     }
-    *settled = readings.peek().is_none().then_some(convention);
+    *settled = settled.or(readings.peek().is_none().then_some(convention));
     match readings.find(|(_, other)| *other != value) {
         Some((_, other)) => {
-            Err(doubt(format!("may be {} or {}: give {option}", excerpt(&value), excerpt(&other)), true))
+            let apart = if stays_open { ", and read apart any files that differ in that" } else { "" };
+            Err(doubt(
+                format!("may be {} or {}: give {option}{apart}", excerpt(&value), excerpt(&other)),
+                true,
+            ))
         }
         None => Ok(value),
     }
 }
 
-/// SQL would take the time in `2024-04-25 - 10:30` for the offset of a zone.
+/// SQL would take the time in `2024-04-25 - 10:30` or `2024-04-25 - 10 PM` for the offset of a zone.
 pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
-    match text.split_once(" - ") {
-        Some((day, time)) if !day.contains(':') && time.contains(':') => format!("{day} {time}").into(),
-        _ => text,
+    let is_day = |day: &str| {
+        let parts = day.split(|it: char| !it.is_alphanumeric());
+        let parts = parts.filter(|it| it.starts_with(char::is_numeric) || month_named(it).is_some());
+        !day.contains(':') && matches!(Vec::from_iter(parts.map(str::len))[..], [6 | 8] | [_, _, _])
+    };
+    match text.match_indices("- ").find(|(at, _)| is_day(&text[..*at])) {
+        Some((at, _)) => {
+            let (day, time) = (text[..at].trim_end(), text[at + 1..].trim_start());
+            let (hour, rest) = time.split_at(time.bytes().take_while(u8::is_ascii_digit).count());
+            let half = rest.split_whitespace().next().unwrap_or_default();
+            let is_hour = hour.len() <= 2 && ["am", "pm"].iter().any(|it| it.eq_ignore_ascii_case(half));
+            format!("{day} {hour}{}{rest}", if is_hour { ":00" } else { "" }).into()
+        }
+        None => text,
     }
 }
 
@@ -304,7 +385,7 @@ mod tests {
 
     /// `?` is a doubt that is open, and `!` one that is not.
     fn respelt(class: Class, values: &str) -> String {
-        let mut speller = Speller { class, ..Speller::of_dates(None) };
+        let mut speller = Speller::new(class, Spelling::default(), false);
         let each = values.split('|').map(|text| match speller.respell(text) {
             Ok(value) => value.map_or("NULL".into(), Cow::into_owned),
             Err(doubt) => if doubt.is_open { "?" } else { "!" }.into(),

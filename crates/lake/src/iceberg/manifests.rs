@@ -1,7 +1,7 @@
 //! Iceberg's manifest lists and manifests, which are Avro.
 
 use std::collections::BTreeSet;
-use std::io::BufReader;
+use std::io::{BufReader, Read};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -145,12 +145,16 @@ fn read<T>(
     decode: impl Fn(RecordBatch) -> anyhow::Result<Vec<T>>,
 ) -> Result<Vec<T>> {
     let all = |file: &Opened| {
-        let header = read_header_info(BufReader::new(file.stream()?))?;
+        // The library garbles a header's sync marker that comes in two reads.
+        let mut start = vec![0; read_header_info(BufReader::new(file.stream()?))?.header_len() as usize];
+        let mut rest = BufReader::new(file.stream()?);
+        rest.read_exact(&mut start)?;
+        let header = read_header_info(&start[..])?;
         let mut schema = serde_json::from_str(&header.writer_schema()?.json_string)?;
         project(&mut schema);
         let batches = ReaderBuilder::new().with_reader_schema(AvroSchema::new(schema.to_string()));
         let mut all = Vec::new();
-        for batch in batches.build(BufReader::new(file.stream()?))? {
+        for batch in batches.build(start.chain(rest))? {
             all.extend(decode(batch?)?);
         }
         // The library takes the end of a file within a block for the end of its rows.
@@ -172,7 +176,12 @@ fn project(record: &mut Value) {
         !UNREAD.iter().any(|name| field["name"] == *name)
             && field["type"]["fields"].as_array().is_none_or(|all| !all.is_empty())
     });
-    fields.iter_mut().filter_map(|field| field.get_mut("type")).for_each(project);
+    // The fields of a partition have the names of a user's columns.
+    fields
+        .iter_mut()
+        .filter(|field| field["name"] != "partition")
+        .filter_map(|field| field.get_mut("type"))
+        .for_each(project);
 }
 
 fn records<T: DeserializeOwned>(batch: &RecordBatch) -> anyhow::Result<Vec<T>> {

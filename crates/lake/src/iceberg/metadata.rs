@@ -1,20 +1,14 @@
-//! An Iceberg table's metadata file: which one is meant, and what it says.
+//! An Iceberg table's metadata file: what it says.
 
 use std::collections::BTreeSet;
-use std::io::{BufReader, Read};
-use std::sync::Arc;
 
-use anyhow::Context;
 use berth_types::{Code, Result};
 use serde::Deserialize;
 
-use super::unsupported;
+use super::{current, unsupported};
 use crate::fields::{Field, Mapping};
-use crate::file::{File, Reach};
-use crate::formats::Readable;
-use crate::listing::list_all;
+use crate::file::Reach;
 
-const METADATA_BYTES_MAX: u64 = 256 << 20;
 const FORMAT_VERSION_MAX: u32 = 3;
 
 #[derive(Deserialize)]
@@ -79,14 +73,8 @@ struct Properties {
 impl Table {
     /// The place is its folder, or one of its metadata files.
     pub fn at(reach: &Reach) -> Result<Table> {
-        let address = &reach.place.address;
-        let file = reach.open(if is_metadata(address) { reach.file(address)? } else { newest(reach)? })?;
-        let parse = || {
-            Ok::<Table, anyhow::Error>(serde_json::from_reader(BufReader::new(
-                file.stream()?.take(METADATA_BYTES_MAX),
-            ))?)
-        };
-        let mut table = parse().context("it is no metadata of Iceberg").map_err(|error| file.blame(error))?;
+        let file = current::metadata(reach)?;
+        let mut table: Table = current::parse(reach, &file)?;
         if table.format_version > FORMAT_VERSION_MAX {
             return Err(unsupported(format_args!("format version {}", table.format_version)));
         }
@@ -97,8 +85,7 @@ impl Table {
             .current()?
             .and_then(|it| it.manifest_list.as_ref())
             .is_some_and(|list| list.starts_with(&home));
-        let folder =
-            file.file().address.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix("/metadata"));
+        let folder = file.address.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix("/metadata"));
         table.moved_to = folder.filter(|_| is_at_home).map(str::to_owned);
         Ok(table)
     }
@@ -149,7 +136,7 @@ impl Table {
 
     /// One that rows are deleted by. It may have been dropped since.
     pub fn field(&self, id: i32) -> Result<Field> {
-        let earlier = self.schemas.iter().rev().flat_map(|schema| &schema.fields).cloned();
+        let earlier = self.schemas.iter().rev().flat_map(|schema| &schema.fields).map(Field::as_dropped);
         let field = self.fields()?.into_iter().chain(earlier).find(|field| field.id == id);
         Ok(self
             .mapped(vec![field.ok_or_else(|| unsupported("an equality delete by a field of a struct"))?])?
@@ -184,41 +171,6 @@ impl Table {
         let all = self.partition_specs.iter().flat_map(|spec| &spec.fields).chain(&self.partition_spec);
         all.filter_map(|field| field.source_id).collect()
     }
-}
-
-fn is_metadata(address: &str) -> bool {
-    address.trim_end_matches(".gz").ends_with(".metadata.json")
-}
-
-/// By the number in its name: `v7.metadata.json`, or `00007-UUID.metadata.json`.
-fn newest(reach: &Reach) -> Result<File> {
-    let (table, mut within) = (&reach.place.address, reach.clone());
-    Arc::make_mut(&mut within.place).address = format!("{}/metadata/", table.trim_end_matches('/'));
-    let numbered = |file: File| {
-        let name = file.address.rsplit('/').next().filter(|name| is_metadata(name))?;
-        Some((name.trim_start_matches('v').split(['-', '.']).next()?.parse::<u64>().ok(), file))
-    };
-    let none = || {
-        Code::UndefinedFile
-            .error(format!("{table} is no table of Iceberg: it has no metadata/*.metadata.json"))
-    };
-    let files =
-        list_all(&within).map_err(|error| if error.code == Code::UndefinedFile { none() } else { error })?;
-    let mut files = Vec::from_iter(files.into_iter().filter_map(numbered));
-    files.sort_by_key(|(number, _)| *number);
-    let is_in_doubt = match &files[..] {
-        // The first two are of a table that was dropped and made again, and the last two of a commit that failed.
-        [(first, _), (second, _), ..] => {
-            first.is_none() || first == second || files[files.len() - 2].0 == files[files.len() - 1].0
-        }
-        _ => false,
-    };
-    if is_in_doubt {
-        return Err(Code::FileError.error(format!(
-            "only its catalog knows which metadata file of {table} is current: give that file's address as the place"
-        )));
-    }
-    files.pop().map(|(_, file)| file).ok_or_else(none)
 }
 
 fn damaged(why: &str) -> berth_types::Error {

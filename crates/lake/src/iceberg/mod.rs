@@ -4,6 +4,7 @@
 //!  metadata (JSON) ─► manifest list (Avro) ─► manifests (Avro) ─► data files, and files of deletes
 //! ```
 
+mod current;
 mod manifests;
 mod metadata;
 
@@ -65,6 +66,8 @@ pub fn snapshot(reach: &Reach) -> Result<Snapshot> {
             .or_default()
             .push((entry.sequence.saturating_add(i64::from(!by_values)), delete.into()));
     }
+    // Rows may be deleted by one that has been dropped since.
+    let partitioned_by = Vec::from_iter(sources.iter().filter_map(|id| table.field(*id).ok()));
     let mut pairs = 0;
     let piece = |entry: Entry| {
         let (file, path) = (file_of(reach, &table, &entry)?, entry.file.file_path.clone());
@@ -83,7 +86,7 @@ pub fn snapshot(reach: &Reach) -> Result<Snapshot> {
             )));
         }
         let constant = |(id, value): (Option<i32>, &Option<String>)| {
-            let field = fields.iter().find(|field| Some(field.id) == id)?;
+            let field = partitioned_by.iter().find(|field| Some(field.id) == id)?;
             Some((field.name.clone(), value.as_ref().map(|text| field.literal(text))))
         };
         let constants = table.identities(entry.spec).zip(&entry.partition).filter_map(constant).collect();

@@ -13,7 +13,7 @@ use roaring::RoaringTreemap;
 use super::output::Output;
 use super::{Consumer, parquet};
 use crate::fields::Field;
-use crate::file::{File, Reach};
+use crate::file::Reach;
 use crate::formats::options::Options;
 use crate::reading::{BadRows, Deleted, Piece, Purpose, Reading};
 
@@ -46,7 +46,7 @@ pub fn deleted_rows(
                 each_batch(
                     reach,
                     reading,
-                    (&delete.file, &fields),
+                    (Piece::whole(delete.file.clone()), &fields),
                     Some(ColumnRange { column: 0, low: own.clone(), high: own }),
                     |batch| {
                         let pairs = batch
@@ -79,14 +79,16 @@ pub fn deleted_rows(
         for delete in
             piece.deletes.iter().filter(|it| matches!(&it.deleted, Deleted::Equal(own) if own == fields))
         {
-            each_batch(reach, reading, (&delete.file, fields), None, |batch| {
+            each_batch(reach, reading, (Piece::whole(delete.file.clone()), fields), None, |batch| {
                 for key in &keys_of(batch)? {
                     bytes += usize::from(deleted.insert(key.data().into())) * (key.data().len() + KEY_BYTES);
                 }
                 consumer.hold(bytes)
             })?;
         }
-        each_batch(reach, reading, (&piece.file, fields), None, |batch| {
+        // An adopted file lacks the columns of its partition.
+        let whole = Piece { constants: piece.constants.clone(), ..Piece::whole(piece.file.clone()) };
+        each_batch(reach, reading, (whole, fields), None, |batch| {
             rows.extend(
                 keys_of(batch)?
                     .iter()
@@ -113,7 +115,7 @@ fn vector(blob: &[u8]) -> anyhow::Result<RoaringTreemap> {
 fn each_batch(
     reach: &Reach,
     reading: &Reading,
-    (file, fields): (&File, &[Field]),
+    (piece, fields): (Piece, &[Field]),
     range: Option<ColumnRange>,
     take: impl FnMut(RecordBatch) -> Result<()>,
 ) -> Result<()> {
@@ -137,10 +139,9 @@ fn each_batch(
     };
     let ranges = range.into_iter().map(|range| vec![range]).collect();
     let scan = FileScan { table: 0, columns: (0..fields.len()).collect(), ranges, files: Default::default() };
-    let (opened, piece, mut taker) =
-        (reach.open_all([file.clone()], true)?.remove(0), Piece::whole(file.clone()), Taker(take));
-    let (mut output, options) =
-        (Output::new(&reading, &scan, &piece, &mut taker), Options::of_sql(&Default::default())?);
+    let (opened, mut taker) = (reach.open_all([piece.file.clone()], true)?.remove(0), Taker(take));
+    let (names, options) = (reading.names(), Options::of_sql(&Default::default())?);
+    let mut output = Output::new((&reading, &names, &options), &scan, &piece, &mut taker);
     parquet::read(&opened, (&piece, &RoaringTreemap::new()), &options, &mut output)
         .map_err(|error| opened.blame(error))
 }

@@ -10,9 +10,8 @@ use arrow::array::RecordBatch;
 use berth_types::{DealtFiles, Error, FileFormat, FileScan, Result};
 
 use self::output::Output;
-pub use self::parquet::footer_of;
+pub use self::parquet::{batches_of, footer_of, named_columns};
 pub use self::text::check_text;
-use crate::formats::options::Options;
 use crate::reading::{Piece, Reading};
 use crate::threads::Io;
 
@@ -30,8 +29,8 @@ pub trait Consumer {
 
 /// Reads all of `files`, in their order.
 pub fn scan(io: &Io, scan: &FileScan, files: &DealtFiles, consumer: &mut dyn Consumer) -> Result<()> {
-    let reading: Reading = postcard::from_bytes(&files.reading).map_err(Error::internal)?;
-    let (reach, options) = (io.reach(&reading.place), Options::of_sql(&reading.options)?);
+    let reading = Reading::from_bytes(&files.reading)?;
+    let (reach, options, names) = (io.reach(&reading.place), reading.parsed_options()?, reading.names());
     let mut pieces = Vec::new();
     for share in files.partitions.values() {
         pieces.extend(postcard::from_bytes::<Vec<Piece>>(&share.pieces).map_err(Error::internal)?);
@@ -46,7 +45,7 @@ pub fn scan(io: &Io, scan: &FileScan, files: &DealtFiles, consumer: &mut dyn Con
             reach.open_all(pieces.iter().map(|piece| piece.file.clone()), !reading.format.is_text())?;
         for (piece, file) in pieces.iter().zip(opened) {
             let deleted = deletes::deleted_rows(&reach, &reading, piece, consumer)?;
-            let mut output = Output::new(&reading, scan, piece, consumer);
+            let mut output = Output::new((&reading, &names, &options), scan, piece, consumer);
             let outcome = match reading.format {
                 FileFormat::Parquet | FileFormat::Iceberg => {
                     parquet::read(&file, (piece, &deleted), &options, &mut output)

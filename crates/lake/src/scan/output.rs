@@ -13,19 +13,23 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use berth_sql::functions::text::print::printed;
 use berth_sql::storing::{convert_foreign, null_refused};
-use berth_sql::values::{column_for, foreign};
-use berth_types::{Code, Column, ColumnType, Error, FileScan, Result};
+use berth_sql::values::{column_for, foreign, items_of};
+use berth_types::{Code, Column, ColumnType, Error, FileScan, Result, Textual};
 
 use super::Consumer;
+use crate::formats::names::{Names, check_distinct};
+use crate::formats::options::Options;
 use crate::formats::parquet::as_json;
-use crate::reading::{BadRows, Piece, Purpose, Reading, matched};
+use crate::formats::spelling::Doubt;
+use crate::reading::{BadRows, FolderValue, Piece, Purpose, Reading};
 
 pub struct Output<'a> {
     pub reading: &'a Reading,
+    pub names: &'a Names,
     pub scan: &'a FileScan,
     pub consumer: &'a mut dyn Consumer,
     /// By column.
-    pub folders: BTreeMap<usize, Option<String>>,
+    pub folders: BTreeMap<usize, FolderValue>,
     /// The columns whose values it takes, ascending.
     pub needed: Vec<usize>,
     address: &'a str,
@@ -45,7 +49,7 @@ pub struct Raw {
 
 impl<'a> Output<'a> {
     pub fn new(
-        reading: &'a Reading,
+        (reading, names, options): (&'a Reading, &'a Names, &Options),
         scan: &'a FileScan,
         piece: &'a Piece,
         consumer: &'a mut dyn Consumer,
@@ -56,9 +60,10 @@ impl<'a> Output<'a> {
         let needed = (0..reading.columns.len()).filter(is_needed).collect();
         Output {
             reading,
+            names,
             scan,
             consumer,
-            folders: reading.folder_values(piece),
+            folders: reading.folder_values(piece, names, options),
             needed,
             address: &piece.file.address,
         }
@@ -69,14 +74,14 @@ impl<'a> Output<'a> {
     }
 
     /// For each of the file's `names`, its column if that is needed. A load drops none unless it was told to.
-    pub fn columns_of<'n>(
-        &self,
-        names: impl Iterator<Item = &'n str> + Clone,
-    ) -> anyhow::Result<Vec<Option<usize>>> {
-        let found = matched(names.clone(), &self.reading.columns)?;
+    pub fn columns_of(&self, names: &[impl AsRef<str>]) -> anyhow::Result<Vec<Option<usize>>> {
+        check_distinct(names)?;
+        let found = self.names.matched_once(names)?;
         if let Purpose::Load { are_listed, .. } = self.reading.purpose {
-            if let Some((name, _)) = names.zip(&found).find(|(_, found)| found.is_none() && !are_listed) {
-                bail!(self.nowhere_to_go(name));
+            if let Some((name, _)) =
+                names.iter().zip(&found).find(|(_, found)| found.is_none() && !are_listed)
+            {
+                bail!(self.nowhere_to_go(name.as_ref()));
             }
             ensure!(found.iter().any(Option::is_some), "it has none of the columns to load");
         }
@@ -92,6 +97,17 @@ impl<'a> Output<'a> {
     }
 
     pub fn give(&mut self, raw: &Raw) -> Result<()> {
+        for (at, value) in
+            self.folders.iter().filter(|(at, _)| self.needs(**at) && !raw.values.contains_key(at))
+        {
+            // It is no fault of the rows, so they are not set aside.
+            if let Err(doubt) = value
+                && doubt.is_open
+                && !raw.lines.is_empty()
+            {
+                return Err(doubted(doubt).at(format_args!("column {}", self.names[*at])).at(self.address));
+            }
+        }
         self.give_rows(raw, 0..raw.lines.len())
     }
 
@@ -111,17 +127,19 @@ impl<'a> Output<'a> {
                 };
                 self.consumer.take(batch(self.scan.columns.iter().map(column).collect(), rows.len())?)
             }
-            Err((column, error)) if rows.len() == 1 => {
-                let (line, name) = (raw.lines[rows.start], &self.reading.columns[column].name);
-                let unit = if self.reading.format.is_text() { "line" } else { "row" };
-                let content = raw.contents.get(rows.start).cloned().or_else(|| self.as_json(raw, rows.start));
-                self.reject(line, error.at(format_args!("{unit} {line}, column {name}")), content)
-            }
+            Err((column, error)) if rows.len() == 1 => self.reject_value(raw, rows.start, column, error),
             Err(_) => {
                 let middle = rows.start.midpoint(rows.end);
                 self.give_rows(raw, rows.start..middle).and_then(|()| self.give_rows(raw, middle..rows.end))
             }
         }
+    }
+
+    pub fn reject_value(&mut self, raw: &Raw, row: usize, column: usize, error: Error) -> Result<()> {
+        let (line, name) = (raw.lines[row], &self.reading.columns[column].name);
+        let unit = if self.reading.format.is_text() { "line" } else { "row" };
+        let content = raw.contents.get(row).cloned().or_else(|| self.as_json(raw, row));
+        self.reject(line, error.at(format_args!("{unit} {line}, column {name}")), content)
     }
 
     pub fn reject(&mut self, line: u64, error: Error, content: Option<String>) -> Result<()> {
@@ -169,7 +187,7 @@ impl<'a> Output<'a> {
             let values = match (raw.values.get(&at), self.folders.get(&at)) {
                 (Some(values), _) => self.stored(at, &values.slice(rows.start, rows.len()))?,
                 (None, Some(text)) => {
-                    let value = self.reading.folder_value(at, text.as_deref())?;
+                    let value = self.reading.folder_value(at, text.as_ref().map_err(doubted)?.as_deref())?;
                     take(&value, &UInt8Array::from_value(0, rows.len()), None).map_err(Error::internal)?
                 }
                 (None, None) => new_null_array(&column.kind.arrow(), rows.len()),
@@ -192,9 +210,9 @@ impl<'a> Output<'a> {
         let convert = |values: &ArrayRef, column: &Column| {
             convert_foreign(values, column, &self.reading.zone).map_err(|it| it.error)
         };
-        if column.kind == ColumnType::Double
+        if (column.kind == ColumnType::Double || column.textual == Some(Textual::Array(ColumnType::Double)))
             && self.reading.is_guessed(at)
-            && let Some(numbers) = values.as_primitive_opt::<Int64Type>()
+            && let Some(numbers) = items_of(values).as_primitive_opt::<Int64Type>()
             && let Some(number) =
                 numbers.iter().flatten().find(|number| *number as f64 as i128 != i128::from(*number))
         {
@@ -209,6 +227,10 @@ impl<'a> Output<'a> {
             None => convert(values, &column),
         }
     }
+}
+
+fn doubted(doubt: &Doubt) -> Error {
+    Code::BadCopyFormat.error(Options::in_sql(&doubt.to_string()))
 }
 
 fn batch(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {

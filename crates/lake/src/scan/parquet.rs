@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use arrow::compute::filter_record_batch;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_empty_array};
+use arrow::compute::{cast, filter_record_batch, take};
+use arrow::datatypes::DataType;
 use berth_sql::storing::convert_foreign;
-use berth_sql::values::{column_for, pg_type};
-use berth_types::{ColumnRange, FileFormat};
+use berth_sql::values::{column_for, items_of};
+use berth_types::{Code, ColumnRange};
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 use parquet::basic::Type as Physical;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use postgres_types::Type;
 use roaring::RoaringTreemap;
 
 use super::chunks::{Chunks, WINDOWS_BYTES};
@@ -20,8 +23,9 @@ use super::output::{Output, Raw};
 use super::{BATCH_BYTES, BATCH_ROWS_MAX};
 use crate::fields::{Field, positions};
 use crate::file::Opened;
+use crate::formats::BadRow;
 use crate::formats::options::Options;
-use crate::formats::parquet::{Conversion, Footer};
+use crate::formats::parquet::{Conversion, Footer, map_leaves};
 use crate::reading::{Piece, Purpose, may_meet, value_of};
 
 /// A decoder holds a page and a dictionary of each column, and writers keep both to about a megabyte.
@@ -32,6 +36,62 @@ struct Source<'a> {
     column: usize,
     conversion: Conversion,
     field: Option<&'a Field>,
+}
+
+/// A column of a file, or of its table of Iceberg.
+pub struct Named<'a> {
+    pub name: String,
+    /// In the file.
+    pub position: Option<usize>,
+    field: Option<&'a Field>,
+}
+
+impl AsRef<str> for Named<'_> {
+    fn as_ref(&self) -> &str {
+        &self.name
+    }
+}
+
+impl Source<'_> {
+    fn convert(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        let values = match values.data_type() {
+            DataType::Utf8View => values.clone(),
+            // A slice of a list still has the items of all rows.
+            kind if kind.is_nested() => {
+                let own = take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
+                map_leaves(&own, &mut without_views)?
+            }
+            _ => without_views(values)?,
+        };
+        self.conversion.apply(&self.as_today(&values)?)
+    }
+
+    fn as_today(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        self.field.map_or(Ok(values.clone()), |field| field.as_today(values))
+    }
+}
+
+fn without_views(values: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
+        DataType::Utf8View => cast(values, &DataType::Utf8)?,
+        DataType::BinaryView => cast(values, &DataType::Binary)?,
+        _ => values.clone(),
+    })
+}
+
+/// Of its texts and bytes, once each row has its own copy of what a dictionary holds once.
+fn unshared_bytes(values: &ArrayRef) -> usize {
+    let values = items_of(values);
+    match values.data_type() {
+        DataType::Utf8View => values.as_string_view().lengths().map(|it| it as usize).sum(),
+        DataType::BinaryView => values.as_binary_view().lengths().map(|it| it as usize).sum(),
+        DataType::Struct(_) => values.as_struct().columns().iter().map(unshared_bytes).sum(),
+        DataType::Map(..) => {
+            let [start, end] = [0, values.len()].map(|at| values.as_map().offsets()[at] as usize);
+            values.as_map().entries().slice(start, end - start).columns().iter().map(unshared_bytes).sum()
+        }
+        _ => 0,
+    }
 }
 
 pub fn footer_of(file: &Opened) -> Result<Footer> {
@@ -74,12 +134,17 @@ pub fn read(
         );
         for (at, (group, rows)) in together.iter().enumerate() {
             let sizes = || chunks_of(*group).map(|chunk| chunk.uncompressed_size().clamp(0, 1 << 40));
-            let row_bytes = sizes().sum::<i64>() as usize / (rows.end - rows.start) as usize
+            // Runs of equal items take next to nothing in the file.
+            let count = (rows.end - rows.start) as usize;
+            let items = chunks_of(*group)
+                .map(|it| (it.num_values().clamp(0, 1 << 40) as usize).saturating_sub(count));
+            let row_bytes = (sizes().sum::<i64>() as usize + 16 * items.sum::<usize>()) / count
                 + 16 * output.needed.len()
                 + 1;
             let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX);
             let page_bytes = sizes().map(|bytes| bytes.min(COLUMN_BYTES)).sum::<i64>() as usize;
-            output.consumer.hold(chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes)?;
+            let held_bytes = chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes;
+            output.consumer.hold(held_bytes)?;
             if at == 0 {
                 chunks.fill()?;
             }
@@ -100,15 +165,7 @@ pub fn read(
                         &Vec::from_iter(numbers.map(|row| is_live(&row))).into(),
                     )?;
                 }
-                let convert = |(Source { column, conversion, field }, values): (&Source, _)| {
-                    let converted = match field {
-                        Some(field) => field.as_today(values).and_then(|values| conversion.apply(&values)),
-                        None => conversion.apply(values),
-                    };
-                    Ok((*column, converted.with_context(|| format!("column {}", conversion.field.name()))?))
-                };
-                let values = sources.iter().zip(batch.columns()).map(convert).collect::<Result<_>>()?;
-                output.give(&Raw { values, given: BTreeMap::new(), lines, contents: Vec::new() })?;
+                give(&sources, (&batch, &lines), held_bytes, output)?;
             }
             ensure!(
                 next == rows.end,
@@ -121,33 +178,89 @@ pub fn read(
     Ok(())
 }
 
+/// In halves, if the rows are too large to convert at once, or if one is bad.
+fn give(
+    sources: &[Source],
+    (batch, lines): (&RecordBatch, &[u64]),
+    held_bytes: usize,
+    output: &mut Output,
+) -> Result<()> {
+    let raw = |values| Raw { values, given: BTreeMap::new(), lines: lines.into(), contents: Vec::new() };
+    let (columns, rows) = (|| sources.iter().zip(batch.columns()), lines.len());
+    let bytes: usize = batch.columns().iter().map(unshared_bytes).sum();
+    if bytes <= 2 * BATCH_BYTES || rows <= 1 {
+        if bytes > 2 * BATCH_BYTES {
+            output.consumer.hold(held_bytes.max(3 * bytes))?;
+        }
+        let converted = columns().map(|(source, values)| match source.convert(values) {
+            Ok(values) => Ok((source.column, values)),
+            Err(error) => Err((source, error)),
+        });
+        match converted.collect() {
+            Ok(values) => return Ok(output.give(&raw(values))?),
+            Err((source, error)) if !error.is::<BadRow>() || rows == 0 => {
+                return Err(error.context(format!("column {}", source.conversion.field.name())));
+            }
+            Err((source, error)) if rows == 1 => {
+                let row = raw(columns().map(|(source, values)| (source.column, values.clone())).collect());
+                let error = Code::BadCopyFormat.error(Options::in_sql(&error.to_string()));
+                return Ok(output.reject_value(&row, 0, source.column, error)?);
+            }
+            Err(_) => {}
+        }
+    }
+    [0..rows / 2, rows / 2..rows].into_iter().try_for_each(|half| {
+        give(sources, (&batch.slice(half.start, half.len()), &lines[half]), held_bytes, output)
+    })
+}
+
+/// The columns at these `positions` of one row group.
+pub fn batches_of(
+    file: &Opened,
+    footer: &Footer,
+    group: usize,
+    positions: impl Iterator<Item = usize>,
+) -> Result<ParquetRecordBatchReader> {
+    let reader = footer.reader_of_views()?;
+    let (wanted, own) =
+        (ProjectionMask::roots(reader.parquet_schema(), positions), reader.metadata().row_group(group));
+    check_inside(own, file.file().bytes)?;
+    let chunks = own.columns().iter().enumerate().filter(|(leaf, _)| wanted.leaf_included(*leaf));
+    let chunks = Chunks::new(file, chunks.map(|(_, chunk)| bytes_in(chunk)).collect());
+    let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, reader);
+    Ok(batches.with_row_groups(vec![group]).with_projection(wanted).build()?)
+}
+
+/// Those that are not ignored. `fields` are empty unless it is of Iceberg, and `table` is that of a load.
+pub fn named_columns<'a>(
+    footer: &Footer,
+    fields: &'a [Field],
+    table: Option<&[(String, Type)]>,
+    options: &Options,
+) -> Result<Vec<Named<'a>>> {
+    if fields.is_empty() {
+        let named = |it: Conversion| Named {
+            name: it.field.name().clone(),
+            position: Some(it.position),
+            field: None,
+        };
+        return Ok(Conversion::all(footer, table, options)?.into_iter().map(named).collect());
+    }
+    let all = fields.iter().zip(positions(fields, footer.reader.schema().fields())?);
+    let all = all.map(|(field, position)| Named { name: field.name.clone(), position, field: Some(field) });
+    Ok(options.wanted(all, |it| &it.name))
+}
+
 /// In the file's order.
 fn sources<'a>(footer: &Footer, options: &Options, output: &Output<'a>) -> Result<Vec<Source<'a>>> {
-    let reading = output.reading;
-    let table = Vec::from_iter(reading.columns.iter().map(|it| (it.name.clone(), pg_type(&it.data_type()))));
-    let all: Vec<(String, Option<usize>, Option<&Field>)> = match reading.format {
-        FileFormat::Iceberg => {
-            let all = reading.fields.iter().zip(positions(&reading.fields, footer.reader.schema().fields())?);
-            all.filter(|(field, _)| !options.ignores(&field.name))
-                .map(|(field, at)| (field.name.clone(), at, Some(field)))
-                .collect()
-        }
-        _ => {
-            let all = Conversion::all(
-                footer,
-                matches!(reading.purpose, Purpose::Load { .. }).then_some(&table),
-                options,
-            )?;
-            all.iter().map(|it| (it.field.name().clone(), Some(it.position), None)).collect()
-        }
-    };
-    let mut sources = Vec::new();
-    for (column, (_, position, field)) in
-        output.columns_of(all.iter().map(|it| it.0.as_str()))?.into_iter().zip(&all)
-    {
-        if let Some((column, position)) = column.zip(*position) {
-            let conversion = Conversion::of(footer, position, Some(&table[column].1), options)?;
-            sources.push(Source { column, conversion, field: *field });
+    let (reading, mut sources) = (output.reading, Vec::new());
+    let (table, is_load) = (reading.names_and_types(), matches!(reading.purpose, Purpose::Load { .. }));
+    let all = named_columns(footer, &reading.fields, is_load.then_some(&table), options)?;
+    for (column, Named { position, field, .. }) in output.columns_of(&all)?.into_iter().zip(all) {
+        if let Some((column, position)) = column.zip(position) {
+            let conversion = Conversion::of(footer, position, Some(&table[column]), options)?;
+            let conversion = if field.is_some() { conversion.reshaped() } else { conversion };
+            sources.push(Source { column, conversion, field });
         }
     }
     sources.sort_by_key(|source| source.conversion.position);
@@ -158,13 +271,7 @@ fn sources<'a>(footer: &Footer, options: &Options, output: &Output<'a>) -> Resul
 fn groups_of(piece: &Piece, all: &[RowGroupMetaData]) -> Result<Vec<(usize, Range<u64>)>> {
     let (mut groups, mut start, mut row) = (Vec::new(), 0u64, 0u64);
     for (at, group) in all.iter().enumerate() {
-        let is_inside = |number: i64| u64::try_from(number).is_ok_and(|number| number <= piece.file.bytes);
-        let is_sound = |it: &ColumnChunkMetaData| {
-            [it.data_page_offset(), it.dictionary_page_offset().unwrap_or(0), it.compressed_size()]
-                .into_iter()
-                .all(is_inside)
-        };
-        ensure!(group.columns().iter().all(is_sound), "it is damaged: a column lies outside of it");
+        check_inside(group, piece.file.bytes)?;
         let rows = u64::try_from(group.num_rows())
             .ok()
             .and_then(|rows| Some(row..row.checked_add(rows)?))
@@ -175,6 +282,17 @@ fn groups_of(piece: &Piece, all: &[RowGroupMetaData]) -> Result<Vec<(usize, Rang
         groups.extend((piece.bytes.contains(&middle) && !rows.is_empty()).then_some((at, rows)));
     }
     Ok(groups)
+}
+
+fn check_inside(group: &RowGroupMetaData, file_bytes: u64) -> Result<()> {
+    let is_inside = |number: i64| u64::try_from(number).is_ok_and(|number| number <= file_bytes);
+    let is_sound = |it: &ColumnChunkMetaData| {
+        [it.data_page_offset(), it.dictionary_page_offset().unwrap_or(0), it.compressed_size()]
+            .into_iter()
+            .all(is_inside)
+    };
+    ensure!(group.columns().iter().all(is_sound), "it is damaged: a column lies outside of it");
+    Ok(())
 }
 
 fn bytes_in(chunk: &ColumnChunkMetaData) -> Range<u64> {
@@ -190,12 +308,12 @@ fn may_match(
     range: &ColumnRange,
     output: &Output,
 ) -> Option<bool> {
-    let Source { conversion, .. } =
+    let source @ Source { conversion, .. } =
         sources.iter().find(|it| it.column == range.column && it.conversion.keeps_values())?;
     let (field, leaves) = (footer.reader.schema().field(conversion.position), footer.reader.parquet_schema());
     let column = Some(&output.reading.columns[range.column])
         .filter(|it| it.textual.is_none() && it.modifier.is_none())?;
-    column_for("", field.data_type())
+    column_for("", source.as_today(&new_empty_array(field.data_type())).ok()?.data_type())
         .filter(|own| own.textual.is_none() && own.kind.widens_to(column.kind))?;
     let leaf =
         (0..leaves.num_columns()).find(|leaf| leaves.get_column_root_idx(*leaf) == conversion.position)?;
@@ -208,7 +326,9 @@ fn may_match(
     };
     let statistics =
         StatisticsConverter::from_column_index(leaf, field, leaves).ok().filter(|_| is_ordered)?;
-    let [least, greatest] = [statistics.row_group_mins([group]), statistics.row_group_maxes([group])]
-        .map(|bound| convert_foreign(&bound.ok()?, column, &output.reading.zone).ok());
+    let [least, greatest] =
+        [statistics.row_group_mins([group]), statistics.row_group_maxes([group])].map(|bound| {
+            convert_foreign(&source.as_today(&bound.ok()?).ok()?, column, &output.reading.zone).ok()
+        });
     Some(may_meet(range, value_of(&least?), value_of(&greatest?)))
 }

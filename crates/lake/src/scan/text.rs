@@ -1,15 +1,13 @@
 //! The rows of a file of CSV or of JSON lines.
 
-use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use arrow::array::{BooleanBuilder, StringViewBuilder};
 use berth_sql::literals::excerpt;
 use berth_sql::values::pg_type;
 use berth_types::{Code, ColumnType};
-use serde_json::value::RawValue;
 
 use super::output::{Output, Raw};
 use super::{BATCH_BYTES, BATCH_ROWS_MAX};
@@ -78,28 +76,42 @@ pub fn read_csv(file: &Opened, options: &Options, output: &mut Output) -> Result
 
 /// With the column of each field, if that is needed.
 fn layout_of(file: &Opened, options: &Options, output: &Output) -> Result<(Layout, Vec<Option<usize>>)> {
-    let table = Vec::from_iter(output.reading.columns.iter().map(|column| column.name.clone()));
-    let is_load = matches!(output.reading.purpose, Purpose::Load { .. });
-    let layout = Layout::of(file, options, is_load.then_some(&table))?;
-    let names = layout.names_or_numbers();
-    let columns = match output.reading.purpose {
-        Purpose::Load { needs_header, .. } if layout.names.is_none() => {
-            ensure!(
-                !needs_header || !layout.rows(file)?.advance()?,
-                "it does not name its columns, and the first file has them in another order than the table: give each file a header"
-            );
-            let columns = Vec::from_iter(
-                (0..table.len()).filter(|at| names.len() == table.len() || !output.folders.contains_key(at)),
-            );
-            ensure!(
-                columns.len() == names.len(),
-                "its first row has {} fields for {} columns, and no header names them: list the columns to load",
-                names.len(),
-                columns.len()
-            );
-            columns.into_iter().map(Some).collect()
+    let table = output.names;
+    let Purpose::Load { needs_header, .. } = output.reading.purpose else {
+        let layout = Layout::of(file, options, None)?;
+        return output.columns_of(&layout.names_or_numbers()).map(|columns| (layout, columns));
+    };
+    let mut layout = Layout::of(file, options, Some(table))?;
+    let is_of_folder = |at: usize| output.folders.contains_key(&at);
+    let ignored = options.ignored(table);
+    let mut expected = (0..table.len()).filter(|at| !is_of_folder(*at) && !ignored[*at]).map(|at| &table[at]);
+    layout.check_labels(expected.clone())?;
+    if options.settled.header_must_match && layout.header.is_some() {
+        let own = layout.names.as_deref().unwrap_or_default();
+        if let Some(column) = expected.find(|column| !own.contains(column)) {
+            bail!("its header lacks the column {column}, and HEADER MATCH was given");
         }
-        _ => output.columns_of(names.iter().map(String::as_str))?,
+        ensure!(
+            table.iter().filter(|column| own.contains(column)).eq(own),
+            "its header has other names than the columns, or another order, and HEADER MATCH was given"
+        );
+    }
+    let columns = match &layout.names {
+        Some(names) => {
+            let columns = output.columns_of(names)?;
+            ensure!(
+                !options.settled.goes_by_position || layout.is_in_order(table, &file.file().address),
+                "it has the columns in another order than the table, and another file does not name them: give each file a header"
+            );
+            columns
+        }
+        None => {
+            ensure!(
+                !needs_header || !layout.has_rows(),
+                "it does not name its columns, and other files may have them in another order than the table: give each file a header"
+            );
+            layout.go_by_position(table.len(), is_of_folder).into_iter().map(Some).collect()
+        }
     };
     Ok((layout, columns))
 }
@@ -107,30 +119,22 @@ fn layout_of(file: &Opened, options: &Options, output: &Output) -> Result<(Layou
 pub fn read_json(file: &Opened, options: &Options, output: &mut Output) -> Result<()> {
     check_text(file)?;
     let reading = output.reading;
-    let by_name: HashMap<&str, usize> = reading.columns.iter().map(|column| &*column.name).zip(0..).collect();
     let mut values = Vec::from_iter(
-        reading.columns.iter().map(|it| json_lines::Values::new(pg_type(&it.data_type()), options)),
+        reading.columns.iter().map(|it| json_lines::Values::new(&it.name, pg_type(&it.data_type()), options)),
     );
     let mut gathered =
         Gathered::new(output.needed.clone().into_iter().filter(|at| !reading.is_of_folders(*at)), output)?;
     for line in json_lines::lines(file, options)? {
         let (number, line) = line?;
-        let outcome = json_lines::object::<BTreeMap<String, &RawValue>>(number, &line).and_then(|object| {
-            for (key, json) in
-                object.iter().filter(|(key, _)| !options.ignores(key)).map(|(key, json)| (key, json.get()))
+        let outcome = json_lines::object(number, &line, options).and_then(|object| {
+            for (column, (key, json)) in
+                json_lines::columns_of(number, &object, output.names)?.into_iter().zip(&object)
             {
-                let is_akin = |name: &str| name.eq_ignore_ascii_case(key) && !object.contains_key(name);
-                match by_name
-                    .get(&**key)
-                    .copied()
-                    .or_else(|| reading.columns.iter().position(|it| is_akin(&it.name)))
-                {
+                let json = json.get();
+                match column {
                     Some(column) if reading.is_of_folders(column) => bail!(
                         "line {number} has the key {key}, which the first lines leave to a folder's name"
                     ),
-                    Some(column) if gathered.row[column].is_some() => {
-                        return Err(BadRow::of(anyhow!("line {number} has the key {key} in two spellings")));
-                    }
                     Some(column) if output.needs(column) => {
                         if json != "null" && needs_check(reading, column) {
                             check_guess(reading, column, (json, Kind::of_json(json)), number)?;
@@ -142,7 +146,9 @@ pub fn read_json(file: &Opened, options: &Options, output: &mut Output) -> Resul
                 }
             }
             for (&column, text) in &output.folders {
-                if gathered.row[column].is_none() {
+                if gathered.row[column].is_none() && output.needs(column) {
+                    let text =
+                        text.as_ref().map_err(|doubt| doubt.clone().at(number, &output.names[column]))?;
                     gathered.set(column, text.as_deref());
                 }
             }

@@ -6,9 +6,11 @@ use crate::functions::text::print::printed;
 use crate::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
 use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, MAX_INLINE_VIEW_LEN, StringViewArray,
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, MAX_INLINE_VIEW_LEN, Scalar,
+    StringViewArray,
 };
 use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
@@ -142,7 +144,16 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
             to_type(&texts.map_err(whole_column)?, kind, zone)
         }
         (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind, zone),
-        (Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView, Utf8View) => strictly(&to),
+        (Utf8 | LargeUtf8 | Utf8View, Utf8View) => strictly(&to),
+        // Through views, or Arrow would check the bytes of rows that a slice does not have.
+        (Binary | LargeBinary | BinaryView, Utf8View) => {
+            let bytes = strictly(&BinaryView)?.as_binary_view().clone();
+            let texts = bytes.clone().to_string_view().map_err(|error| {
+                let row = bytes.iter().position(|it| it.is_some_and(|it| str::from_utf8(it).is_err()));
+                Misfit { row: row.unwrap_or(0), ..whole_column(error) }
+            })?;
+            Ok(Arc::new(texts))
+        }
         (Utf8 | LargeUtf8 | Utf8View, _) => {
             let mut column = text_column(&Column::new("", kind), zone);
             for (row, value) in strictly(&Utf8View)?.as_string_view().iter().enumerate() {
@@ -188,6 +199,11 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
         // Through its digits too: Arrow would divide them as a float, which rounds twice.
         (Decimal128(_, 1..), Float32 | Float64) => cast_rounding(&strictly(&Utf8View)?, &to),
         (from, _) if *from == to => Ok(values.clone()),
+        // Arrow tells -0 from 0, and a sum does not.
+        (from, _) if from.is_floating() && to.is_integer() => {
+            let zero = cast(&Float64Array::from(vec![0.0]), from).map_err(whole_column)?;
+            cast_exactly(&add(values, &Scalar::new(zero)).map_err(whole_column)?, &to)
+        }
         (from, _) if from.is_numeric() && !from.is_integer() && to.is_integer() => cast_exactly(values, &to),
         (from, _) if from.is_numeric() && to.is_numeric() => cast_rounding(values, &to),
         (from, _) => {

@@ -13,7 +13,7 @@ use berth_types::{Code, Result};
 pub use encode::Encoder;
 pub use parameter::{from_binary, list, parameter, reading_bytes};
 pub use portable::{portable, portable_type};
-pub use stored::{check_unrounded, fitted, stored_text};
+pub use stored::{check_unrounded, fitted, items_of, stored_text};
 pub use type_names::type_name;
 pub use types::{
     arrow_type, column_for, declared_type, foreign, pg_type, sql_name, type_modifier, type_size,

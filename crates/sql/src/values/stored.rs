@@ -56,7 +56,7 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         _ if from.is_string() => read(strictly(values, &Utf8View)?)?,
         // A client's bytes may be any, whatever their Arrow type.
         (_, Textual::Json | Textual::Jsonb) if from.is_binary() => {
-            read(strictly(&strictly(values, &DataType::LargeUtf8)?, &Utf8View)?)?
+            read(strictly(&strictly(values, &DataType::BinaryView)?, &Utf8View)?)?
         }
         (_, Textual::Bytea | Textual::Uuid) if from.is_binary() => strictly(values, &to)?,
         (DataType::Dictionary(_, plain), _) => return stored_text(&strictly(values, plain)?, kind, zone),
@@ -89,6 +89,11 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
             return Err(Code::InvalidData.error(message));
         }
     };
+    // Printing makes NULL of what overflows as microseconds.
+    let nulls = |values: &ArrayRef| items_of(values).logical_null_count();
+    if items_of(values).data_type().is_temporal() && nulls(&typed) > nulls(values) {
+        return Err(Code::DatetimeOverflow.error("a time or a duration is out of range"));
+    }
     if let Some(times) = typed.as_primitive_opt::<Time64MicrosecondType>()
         && times.iter().flatten().any(|us| !(0..=DAY_US).contains(&us))
     {
@@ -105,6 +110,13 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         read(texts.clone())?;
     }
     Ok(texts)
+}
+
+/// The innermost items of these very rows, if they are lists, and else the values themselves.
+pub fn items_of(values: &ArrayRef) -> ArrayRef {
+    let Some(lists) = values.as_list_opt::<i32>() else { return values.clone() };
+    let [start, end] = [0, lists.len()].map(|at| lists.offsets()[at] as usize);
+    items_of(&lists.values().slice(start, end - start))
 }
 
 /// Or an array of floats.

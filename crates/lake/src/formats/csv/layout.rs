@@ -1,15 +1,22 @@
 //! Where a CSV file's rows begin, and which column each field is for.
 
+use std::collections::VecDeque;
+
 use anyhow::{Result, bail, ensure};
 use berth_sql::literals::excerpt;
 
 use super::records::{Dialect, Record, Records};
-use super::sample::{Sample, column_named};
+use super::sample::Sample;
+use crate::folders;
+use crate::formats::columns::COLUMNS_MAX;
+use crate::formats::names::Names;
 use crate::formats::options::{Options, RowAction};
 use crate::formats::{BadRow, Readable};
 
 /// What a spreadsheet has in the first field of its row of sums.
 const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
+/// A total with no row in so much after it counts as the last.
+const AHEAD_BYTES_MAX: usize = 1 << 20;
 
 pub struct Layout {
     pub dialect: Dialect,
@@ -21,6 +28,10 @@ pub struct Layout {
     /// The file is likely to be from where `1.234` is over a thousand.
     pub doubts_points: bool,
     uses: Vec<Use>,
+    /// Of the first rows, each with whether its last field is empty.
+    widths: Vec<(usize, bool)>,
+    /// The first field has no name, and numbers that are not 0, 1, 2 and so on.
+    may_have_labels: bool,
     pub(super) options: Options,
 }
 
@@ -40,12 +51,18 @@ pub struct Rows<'a> {
     layout: &'a Layout,
     records: Records,
     record: Record,
+    /// What was read to see whether a total is the last row.
+    ahead: VecDeque<Record>,
+    ahead_bytes: usize,
 }
 
 impl Layout {
     /// `columns` are the table's, which a header may name in any order. Without them, the header is to give them.
-    pub fn of(file: &dyn Readable, options: &Options, columns: Option<&[String]>) -> Result<Layout> {
+    pub fn of(file: &dyn Readable, options: &Options, columns: Option<&Names>) -> Result<Layout> {
         let sample = Sample::of(file, options, columns)?;
+        if let Some(first) = sample.records.first() {
+            ensure!(first.width() <= COLUMNS_MAX, "line {} has over {COLUMNS_MAX} fields", first.line);
+        }
         let has_header = match (options.header, columns) {
             (Some(told), _) => told,
             (None, Some(columns)) => has_header(&sample, options, columns)?,
@@ -54,17 +71,25 @@ impl Layout {
         let (first, rest) =
             sample.records.split_first().map_or((None, &[][..]), |(first, rest)| (Some(first), rest));
         let header = first.filter(|_| has_header).cloned();
-        let mut uses = vec![Use::Loaded; first.map_or(columns.map_or(0, <[_]>::len), Record::width)];
+        let mut uses = vec![Use::Loaded; first.map_or(columns.map_or(0, |it| it.len()), Record::width)];
         let mut names = None;
         if let Some(header) = header.as_ref().filter(|_| columns.is_none() || sample.named(0) > 0) {
             let names = names.insert(Vec::new());
+            let named = |(position, field): (usize, &str)| match field.trim() {
+                "" => numbered(position),
+                name => name.to_owned(),
+            };
+            let ignored = options.ignored(&Vec::from_iter(header.texts().enumerate().map(named)));
+            // A name may be there twice.
+            let is_ignored = |name| header.texts().zip(&ignored).any(|(it, is)| *is && it.trim() == name);
             for (position, field) in header.texts().enumerate() {
                 match field.trim() {
+                    _ if ignored[position] => uses[position] = Use::Ignored,
                     "" => uses[position] = if position == 0 { Use::RowNumber } else { Use::Empty },
-                    name if options.ignores(name) => uses[position] = Use::Ignored,
-                    name => names.push(
-                        column_named(field, columns.unwrap_or_default()).map_or(name, |it| it).to_owned(),
-                    ),
+                    name if !options.ignore.is_empty() && is_ignored(name) => uses[position] = Use::Ignored,
+                    name => {
+                        names.push(columns.and_then(|it| it.closest(field)).map_or(name, |it| it).to_owned())
+                    }
                 }
             }
             ensure!(!names.is_empty(), "--ignore leaves no column to load");
@@ -75,7 +100,7 @@ impl Layout {
         );
         // One row alone may as well have a delimiter inside a value.
         let rows = if has_header { rest } else { &sample.records };
-        let width = if names.is_some() { uses.len() } else { columns.map_or(0, <[_]>::len) };
+        let width = if names.is_some() { uses.len() } else { columns.map_or(0, |it| it.len()) };
         if rows.len() > 1 && rows.iter().all(|row| row.width() == width + 1 && row.get(width) == Some("")) {
             uses.resize(width, Use::Loaded);
             uses.push(Use::Empty);
@@ -86,7 +111,14 @@ impl Layout {
         });
         let notices = title.into_iter().chain(numbers).collect();
         let doubts_points = sample.dialect.delimiter == b';' || sample.has_decimal_comma();
+        let is_counted =
+            |(at, row): (usize, &Record)| row.get(0).is_some_and(|it| it.trim().parse() == Ok(at));
+        let is_blank = |row: &Record| row.get(0).is_none_or(|it| it.trim().is_empty());
         Ok(Layout {
+            may_have_labels: uses.first() == Some(&Use::RowNumber)
+                && !rows.iter().enumerate().all(is_counted)
+                && !rows.iter().all(is_blank),
+            widths: rows.iter().map(|row| (row.width(), row.get(row.width() - 1) == Some(""))).collect(),
             dialect: sample.dialect,
             header,
             names,
@@ -99,8 +131,51 @@ impl Layout {
 
     /// Of the fields that are loaded. Without a header they are `column1`, `column2` and so on.
     pub fn names_or_numbers(&self) -> Vec<String> {
-        let numbers = 1..=self.uses.iter().filter(|usage| **usage == Use::Loaded).count();
-        self.names.clone().unwrap_or_else(|| numbers.map(|number| format!("column{number}")).collect())
+        let numbers = 0..self.uses.iter().filter(|usage| **usage == Use::Loaded).count();
+        self.names.clone().unwrap_or_else(|| numbers.map(numbered).collect())
+    }
+
+    /// For a file that names no column: the column of each field. It has all `columns`, or all but those that its
+    /// folders give, as most of its first rows show. A row of another width is then a bad one, even the first.
+    pub fn go_by_position(&mut self, columns: usize, is_of_folder: impl Fn(usize) -> bool) -> Vec<usize> {
+        let own = Vec::from_iter((0..columns).filter(|at| !is_of_folder(*at)));
+        let rows_of = |width: usize| self.widths.iter().filter(|(own, _)| *own == width).count();
+        if self.uses.last() == Some(&Use::Empty) {
+            return (0..columns).collect();
+        }
+        // A delimiter at the end of each line is no NULL for the folder's column.
+        let is_closed = own.len() < columns && self.widths.iter().all(|it| *it == (own.len() + 1, true));
+        let is_closed = is_closed && (own.len() + 1 < columns || is_of_folder(columns - 1));
+        let found =
+            if is_closed || rows_of(own.len()) > rows_of(columns) { own } else { (0..columns).collect() };
+        self.uses = vec![Use::Loaded; found.len()];
+        self.uses.extend(is_closed.then_some(Use::Empty));
+        found
+    }
+
+    /// Whether its header has the first of `columns` in their order, with or without those that the folders of its
+    /// `address` give.
+    pub fn is_in_order(&self, columns: &Names, address: &str) -> bool {
+        let (own, folders) = (self.names.as_deref().unwrap_or_default(), folders::values(address));
+        let folders = folders::by_column(folders, columns, &self.options);
+        let rest = columns.iter().enumerate().filter(|(at, _)| !folders.contains_key(at));
+        columns.starts_with(own) || rest.map(|(_, name)| name).take(own.len()).eq(own)
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.widths.is_empty()
+    }
+
+    /// Fails if its unnamed first field may be one of these columns, which a load is to fill.
+    pub fn check_labels<'a>(&self, mut columns: impl Iterator<Item = &'a String>) -> Result<()> {
+        let names = self.names.as_deref().unwrap_or_default();
+        match columns.find(|column| self.may_have_labels && !names.contains(column)) {
+            Some(column) => bail!(
+                "its first field has no name, and may be row numbers or the column {column}: name it in the header, or \
+                 give --ignore column1"
+            ),
+            None => Ok(()),
+        }
     }
 
     pub fn rows(&self, file: &dyn Readable) -> Result<Rows<'_>> {
@@ -108,7 +183,7 @@ impl Layout {
         while self.header.as_ref().is_some_and(|header| record.line < header.line)
             && records.read(&mut record)?
         {}
-        Ok(Rows { layout: self, records, record })
+        Ok(Rows { layout: self, records, record, ahead: VecDeque::new(), ahead_bytes: 0 })
     }
 
     /// Whether it is a row to load.
@@ -124,11 +199,7 @@ impl Layout {
                 ),
             }
         }
-        let first = record.get(0).unwrap_or_default().trim().trim_end_matches(':');
-        if expected > 1
-            && TOTAL_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first))
-            && (is_last || record.texts().any(str::is_empty))
-        {
+        if expected > 1 && total_word(record).is_some() && (is_last || record.texts().any(str::is_empty)) {
             match self.options.total_rows {
                 Some(RowAction::Skip) => return Ok(false),
                 Some(RowAction::Keep) => {}
@@ -147,6 +218,13 @@ impl Layout {
              --quote none to load each line as it is written, or --quote '\"' to join them"
         );
         ensure!(
+            width == expected
+                || self.names.is_some()
+                || self.widths.first().is_some_and(|it| it.0 == expected),
+            "line {line} has {width} fields for {expected} columns, and no header names them: correct it, or list the \
+             columns to load"
+        );
+        ensure!(
             width == expected,
             "line {line} has {width} fields, and the first has {expected}: correct it, or give --delimiter or --quote, \
              or --skip with the number of lines above the header"
@@ -159,7 +237,9 @@ impl Layout {
         for (position, usage) in self.uses.iter().enumerate().filter(|(_, usage)| **usage != Use::Loaded) {
             let text = record.get(position).unwrap_or_default().trim();
             let is_unwanted = match usage {
-                Use::RowNumber => text.bytes().all(|byte| byte.is_ascii_digit()),
+                Use::RowNumber => {
+                    (text == "0" || !text.starts_with('0')) && text.bytes().all(|byte| byte.is_ascii_digit())
+                }
                 _ => *usage == Use::Ignored || text.is_empty(),
             };
             ensure!(
@@ -176,10 +256,33 @@ impl Layout {
 impl Rows<'_> {
     /// False at the end of the file.
     pub fn advance(&mut self) -> Result<bool> {
-        while self.records.read(&mut self.record)? {
-            if self.layout.takes(&self.record, self.records.is_at_end()?).map_err(BadRow::of)? {
+        loop {
+            if let Some(next) = self.ahead.pop_front() {
+                self.ahead_bytes -= next.memory_bytes();
+                self.record = next;
+            } else if !self.records.read(&mut self.record)? {
+                return Ok(false);
+            }
+            let is_last_total = self.is_last_total()?;
+            if self.layout.takes(&self.record, is_last_total).map_err(BadRow::of)? {
                 return Ok(true);
             }
+        }
+    }
+
+    /// Whether it is a total after which come only empty rows, notes, and totals of another rank.
+    fn is_last_total(&mut self) -> Result<bool> {
+        let Some(word) = total_word(&self.record) else { return Ok(false) };
+        let is_row = |next: &Record| {
+            !next.is_empty() && next.width() > 1 && total_word(next).is_none_or(|other| other == word)
+        };
+        while !self.ahead.back().is_some_and(is_row) {
+            let mut next = Record::default();
+            if self.ahead_bytes > AHEAD_BYTES_MAX || !self.records.read(&mut next)? {
+                return Ok(true);
+            }
+            self.ahead_bytes += next.memory_bytes();
+            self.ahead.push_back(next);
         }
         Ok(false)
     }
@@ -200,11 +303,19 @@ impl Rows<'_> {
     }
 }
 
-fn has_header(sample: &Sample, options: &Options, columns: &[String]) -> Result<bool> {
+fn numbered(position: usize) -> String {
+    format!("column{}", position + 1)
+}
+
+fn total_word(record: &Record) -> Option<&'static str> {
+    let first = record.get(0)?.trim().trim_end_matches(':');
+    TOTAL_WORDS.into_iter().find(|word| word.eq_ignore_ascii_case(first))
+}
+
+fn has_header(sample: &Sample, options: &Options, columns: &Names) -> Result<bool> {
     let Some(first) = sample.records.first() else { return Ok(false) };
-    let fields =
-        Vec::from_iter(first.texts().filter(|field| !field.trim().is_empty() && !options.ignores(field)));
-    let (line, named) = (first.line, fields.iter().find_map(|field| column_named(field, columns)));
+    let fields = options.wanted(first.texts().filter(|field| !field.trim().is_empty()), |field| field);
+    let (line, named) = (first.line, fields.iter().find_map(|field| columns.closest(field)));
     if let Some(name) = named {
         // The empty fields of a row are values, and those of a header are few.
         ensure!(

@@ -7,7 +7,6 @@ mod sample;
 use anyhow::{Result, bail};
 
 pub use self::layout::{Layout, Rows};
-pub use self::sample::column_named;
 use super::spelling::{Class, Speller};
 use super::{BadRow, Readable};
 
@@ -22,16 +21,13 @@ impl<'a> Values<'a> {
     /// `columns` are those of the fields, in their order.
     pub fn new(file: &'a dyn Readable, layout: &'a Layout, columns: &[(&'a str, Class)]) -> Values<'a> {
         let Layout { options, doubts_points, .. } = layout;
-        let speller = |class| Speller {
-            class,
-            order: options.dates,
-            mark: options.decimal_mark,
-            doubts_points: *doubts_points,
-        };
         Values {
             file,
             layout,
-            columns: columns.iter().map(|&(name, class)| (name, speller(class))).collect(),
+            columns: columns
+                .iter()
+                .map(|&(name, class)| (name, options.speller(name, class, *doubts_points)))
+                .collect(),
         }
     }
 

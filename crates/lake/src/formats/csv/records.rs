@@ -11,6 +11,7 @@ use csv_core::ReadFieldResult;
 use encoding_rs::Encoding;
 
 use crate::formats::Readable;
+use crate::formats::columns::COLUMNS_MAX;
 use crate::formats::text;
 
 #[derive(Clone, Copy)]
@@ -32,6 +33,8 @@ pub struct Record {
     text: String,
     /// Each with whether it was quoted.
     fields: Vec<(Range<usize>, bool)>,
+    /// Fields past any table's are only counted.
+    excess: usize,
 }
 
 pub struct Records {
@@ -49,7 +52,11 @@ pub struct Records {
 
 impl Record {
     pub fn width(&self) -> usize {
-        self.fields.len()
+        self.fields.len() + self.excess
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Record>() + self.text.len() + size_of_val(&self.fields[..])
     }
 
     pub fn get(&self, position: usize) -> Option<&str> {
@@ -88,7 +95,7 @@ impl Record {
 
     /// A line of nothing but delimiters and spaces.
     pub fn is_empty(&self) -> bool {
-        self.fields().all(|(text, is_quoted)| !is_quoted && text.trim().is_empty())
+        self.excess == 0 && self.fields().all(|(text, is_quoted)| !is_quoted && text.trim().is_empty())
     }
 }
 
@@ -120,12 +127,9 @@ impl Records {
         record.line = self.line;
         record.text.clear();
         record.fields.clear();
+        record.excess = 0;
         self.parse(first, record).with_context(|| format!("line {}", record.line))?;
         Ok(true)
-    }
-
-    pub fn is_at_end(&mut self) -> Result<bool> {
-        Ok(self.peek()?.is_none())
     }
 
     fn parse(&mut self, first: u8, record: &mut Record) -> Result<()> {
@@ -141,7 +145,10 @@ impl Records {
             }
             let is_quoted = self.dialect.quote.is_some() && self.peek()? == self.dialect.quote;
             let (end, terminator) = self.parse_field(len, is_quoted)?;
-            record.fields.push((len..end, is_quoted));
+            match record.fields.len() {
+                ..=COLUMNS_MAX => record.fields.push((len..end, is_quoted)),
+                _ => record.excess += 1,
+            }
             self.parsed[end] = b',';
             len = end + 1;
             if terminator != Some(self.dialect.delimiter) {

@@ -5,6 +5,7 @@ use anyhow::{Result, bail};
 use super::records::{Dialect, Record, Records};
 use crate::formats::Readable;
 use crate::formats::guess::{Guesser, Kind};
+use crate::formats::names::Names;
 use crate::formats::options::Options;
 use crate::formats::spelling::{DecimalMark, number};
 
@@ -20,14 +21,14 @@ pub struct Sample<'a> {
     /// The last line of the titles that were found.
     pub titles_end: Option<u64>,
     /// The table's. None if it is to be made from this file.
-    columns: Option<&'a [String]>,
+    columns: Option<&'a Names>,
     guesser: Guesser,
     /// What ended the sample early.
     error: Option<anyhow::Error>,
 }
 
 impl<'a> Sample<'a> {
-    pub fn of(file: &dyn Readable, options: &Options, columns: Option<&'a [String]>) -> Result<Sample<'a>> {
+    pub fn of(file: &dyn Readable, options: &Options, columns: Option<&'a Names>) -> Result<Sample<'a>> {
         let delimiters = options.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
         let samples = delimiters.iter().map(|&delimiter| Sample::with(delimiter, file, options, columns));
         let mut samples = samples.collect::<Result<Vec<_>>>()?;
@@ -39,7 +40,7 @@ impl<'a> Sample<'a> {
         delimiter: u8,
         file: &dyn Readable,
         options: &Options,
-        columns: Option<&'a [String]>,
+        columns: Option<&'a Names>,
     ) -> Result<Sample<'a>> {
         let quote = options.quote.map_or(Some(b'"'), |quote| quote.0);
         let dialect = Dialect {
@@ -77,8 +78,8 @@ impl<'a> Sample<'a> {
             match records.read(&mut record) {
                 Ok(true) if record.is_empty() => {}
                 Ok(true) => {
-                    bytes += record.texts().map(str::len).sum::<usize>();
-                    self.records.push(record.clone());
+                    bytes += record.texts().map(str::len).sum::<usize>() + record.width();
+                    self.records.push(std::mem::take(&mut record));
                 }
                 ended => {
                     self.error = ended.err();
@@ -111,7 +112,7 @@ impl<'a> Sample<'a> {
     /// How many fields of that record name a column of the table.
     pub fn named(&self, record: usize) -> usize {
         let fields = self.records.get(record).into_iter().flat_map(Record::texts);
-        fields.filter(|field| column_named(field, self.columns.unwrap_or_default()).is_some()).count()
+        fields.filter(|field| self.columns.and_then(|it| it.closest(field)).is_some()).count()
     }
 
     /// Whether it has several fields, and most name a column.
@@ -161,7 +162,7 @@ impl<'a> Sample<'a> {
 }
 
 /// The position of the sample whose delimiter is the file's.
-fn choose(samples: &[Sample], columns: Option<&[String]>) -> Result<usize> {
+fn choose(samples: &[Sample], columns: Option<&Names>) -> Result<usize> {
     let first_with_most = |score: &dyn Fn(&Sample) -> usize| {
         (0..samples.len()).rev().max_by_key(|&position| score(&samples[position])).unwrap_or(0)
     };
@@ -195,20 +196,4 @@ fn choose(samples: &[Sample], columns: Option<&[String]>) -> Result<usize> {
         );
     }
     Ok(widest)
-}
-
-/// `Port Code` names `port_code`, unless a column is closer to it.
-pub fn column_named<'a>(field: &str, columns: &'a [String]) -> Option<&'a String> {
-    fn letters(name: &str) -> impl Iterator<Item = char> {
-        name.chars().filter(|it| !it.is_whitespace() && !"_-".contains(*it)).flat_map(char::to_lowercase)
-    }
-    let find = |is_meant: &dyn Fn(&str) -> bool| columns.iter().find(|column| is_meant(column));
-    find(&|column| column == field)
-        .or_else(|| find(&|column| column == field.trim()))
-        .or_else(|| find(&|column| column.eq_ignore_ascii_case(field.trim())))
-        .or_else(|| {
-            find(&|column| {
-                field.trim().starts_with(char::is_alphabetic) && letters(column).eq(letters(field))
-            })
-        })
 }

@@ -4,19 +4,21 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray};
-use arrow::compute::cast;
+use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, Date32Type, Field, Int64Type, IntervalMonthDayNano, IntervalUnit};
 use berth_sql::values::{column_for, foreign};
-use berth_types::Textual;
+use berth_types::{Textual, UTC};
 use chrono::NaiveDate;
-use parquet::basic::{ConvertedType, Type as Physical};
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use postgres_types::Type;
 
 use super::calendar::LegacyCalendar;
 use super::footer::{self, Footer};
-use super::nested;
+use super::nested::{self, map_leaves};
+use crate::formats::BadRow;
+use crate::formats::names::Names;
 use crate::formats::options::Options;
-use crate::formats::spelling::{Class, Speller};
+use crate::formats::spelling::{Class, Doubt, Speller};
 
 pub struct Conversion {
     /// In the file.
@@ -31,7 +33,10 @@ pub struct Conversion {
 enum Step {
     Keep,
     Cast,
-    Json,
+    /// With whether each leaf is a UUID, if any is.
+    Json(Vec<bool>),
+    /// Times that do not say so are in UTC.
+    Instants,
     Interval,
     /// From pandas' periods of so many months, counted from 1970, to their first days.
     Months(i64),
@@ -46,8 +51,9 @@ impl Conversion {
         table: Option<&[(String, Type)]>,
         options: &Options,
     ) -> Result<Vec<Conversion>> {
+        let names = Names::from_iter(table.into_iter().flatten().map(|(name, _)| name));
         let is_wanted = |name: &String| {
-            !options.ignores(name) && table.is_none_or(|table| table.iter().any(|(column, _)| column == name))
+            !options.ignored(&[name])[0] && (table.is_none() || names.closest(name).is_some())
         };
         if let Some(name) = range_index(footer).filter(is_wanted) {
             bail!(
@@ -55,12 +61,12 @@ impl Conversion {
             );
         }
         let mut all = Vec::new();
-        for (position, field) in footer.reader.schema().fields().iter().enumerate() {
-            let name = field.name();
-            let target =
-                table.and_then(|table| table.iter().find(|(column, _)| column == name)).map(|(_, kind)| kind);
+        let fields = options.wanted(footer.reader.schema().fields().iter().enumerate(), |(_, it)| it.name());
+        let found = names.matched(&Vec::from_iter(fields.iter().map(|(_, field)| field.name())));
+        for ((position, field), found) in fields.into_iter().zip(found) {
+            let (name, target) = (field.name(), table.zip(found).map(|(table, at)| &table[at]));
             let is_spare_index = name.starts_with("__index_level_") && table.is_some() && target.is_none();
-            if !is_spare_index && !options.ignores(name) {
+            if !is_spare_index {
                 all.push(
                     Conversion::of(footer, position, target, options)
                         .with_context(|| format!("column {name}"))?,
@@ -73,13 +79,24 @@ impl Conversion {
     pub fn of(
         footer: &Footer,
         position: usize,
-        target: Option<&Type>,
+        column: Option<&(String, Type)>,
         options: &Options,
     ) -> Result<Conversion> {
         let (field, declared) = (footer.reader.schema().field(position), &footer.declared[position]);
+        let (all, target) = (footer.reader.parquet_schema(), column.map(|(_, kind)| kind));
+        let leaves = (0..all.num_columns()).filter(|leaf| all.get_column_root_idx(*leaf) == position);
+        let leaves = Vec::from_iter(leaves.map(|leaf| all.column(leaf)));
+        let is_int96 = leaves.iter().any(|leaf| leaf.physical_type() == Physical::INT96);
         let (kind, class) = (field.data_type(), target.map(Class::of));
         let is_held = column_for(field.name(), &foreign(kind)).is_some();
         let is_for_json = target.is_some_and(|target| [Type::JSON, Type::JSONB].contains(target));
+        let item = if let DataType::List(item) = kind { item.data_type() } else { kind };
+        let with_item = |item: DataType| match kind {
+            DataType::List(own) => DataType::List(Arc::new(own.as_ref().clone().with_data_type(item))),
+            _ => item,
+        };
+        let is_for_instants =
+            target.is_some_and(|it| [Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY].contains(it));
         let (step, sent) = match kind {
             _ if footer::is_interval(declared) => {
                 (Step::Interval, DataType::Interval(IntervalUnit::MonthDayNano))
@@ -99,27 +116,38 @@ impl Conversion {
             DataType::List(item) if item.data_type().is_null() && !is_for_json => {
                 (Step::Cast, DataType::new_list(DataType::Utf8, true))
             }
-            _ if kind.is_nested() && (is_for_json || !is_held) => (Step::Json, DataType::LargeUtf8),
+            _ if kind.is_nested() && (is_for_json || !is_held) => {
+                let uuids =
+                    Vec::from_iter(leaves.iter().map(|it| it.logical_type_ref() == Some(&LogicalType::Uuid)));
+                (Step::Json(if uuids.contains(&true) { uuids } else { Vec::new() }), DataType::LargeUtf8)
+            }
+            // Hive writes instants so too. Only Arrow's schema can say that they are none.
+            _ if is_int96
+                && is_for_instants
+                && footer.value("ARROW:schema").is_none()
+                && let DataType::Timestamp(unit, None) = item =>
+            {
+                (Step::Instants, with_item(DataType::Timestamp(*unit, Some(UTC.into()))))
+            }
             DataType::FixedSizeBinary(_) if !is_held || target == Some(&Type::BYTEA) => {
                 (Step::Cast, DataType::Binary)
             }
-            DataType::Utf8 if class == Some(Class::Dated) => {
-                (Step::Dates(Speller::of_dates(options.dates)), DataType::Utf8)
+            _ if *item == DataType::Utf8
+                && let Some(((name, _), class)) = column.zip(class.filter(|it| it.has_dates())) =>
+            {
+                (Step::Dates(options.speller(name, class, false)), kind.clone())
             }
             _ => (Step::Keep, kind.clone()),
         };
-        let leaves = footer.reader.parquet_schema();
-        let is_int96 = footer.value("org.apache.spark.version").is_some()
-            && (0..leaves.num_columns()).any(|leaf| {
-                leaves.get_column_root_idx(leaf) == position
-                    && leaves.column(leaf).physical_type() == Physical::INT96
-            });
         Ok(Conversion {
             position,
             field: Field::new(field.name(), sent, true),
-            is_json: matches!(step, Step::Json)
+            is_json: matches!(step, Step::Json(_))
                 || declared.get_basic_info().converted_type() == ConvertedType::JSON,
-            calendar: LegacyCalendar::of(footer, is_int96),
+            calendar: LegacyCalendar::of(
+                footer,
+                is_int96 && footer.value("org.apache.spark.version").is_some(),
+            ),
             step,
         })
     }
@@ -139,6 +167,19 @@ impl Conversion {
         })
     }
 
+    /// For values that have been given the shape and the types of their table of Iceberg, which override the file's.
+    pub fn reshaped(self) -> Conversion {
+        match self.step {
+            Step::Json(_) => Conversion { step: Step::Json(Vec::new()), ..self },
+            Step::Instants => Conversion { step: Step::Keep, ..self },
+            _ => self,
+        }
+    }
+
+    pub fn spells_dates(&self) -> bool {
+        matches!(self.step, Step::Dates(_))
+    }
+
     /// Whether the file's statistics speak of the values that it gives.
     pub fn keeps_values(&self) -> bool {
         matches!(self.step, Step::Keep) && (self.calendar.is_none() || !self.field.data_type().is_temporal())
@@ -149,24 +190,35 @@ impl Conversion {
         let counts = || values.as_primitive_opt::<Int64Type>().context("its periods are no numbers");
         Ok(match &self.step {
             Step::Keep => values.clone(),
-            Step::Cast => cast(values, self.field.data_type())?,
-            Step::Json => nested::as_json(values)?,
+            Step::Cast | Step::Instants => {
+                let strictly = CastOptions { safe: false, ..CastOptions::default() };
+                cast_with_options(values, self.field.data_type(), &strictly)
+                    .map_err(|it| BadRow::of(it.into()))?
+            }
+            Step::Json(uuids) if uuids.is_empty() => nested::as_json(values)?,
+            Step::Json(uuids) => {
+                let mut uuids = uuids.iter();
+                nested::as_json(&map_leaves(values, &mut |leaf| match uuids.next() {
+                    Some(true) => nested::uuids_as_text(leaf),
+                    _ => Ok(leaf.clone()),
+                })?)?
+            }
             Step::Interval => {
                 let intervals = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(interval));
                 Arc::new(IntervalMonthDayNanoArray::from_iter(intervals))
             }
             Step::Months(months) => Arc::new(counts()?.try_unary::<_, Date32Type, _>(|periods| {
-                first_day(periods.saturating_mul(*months)).context("a period is out of range")
+                first_day(periods.saturating_mul(*months))
+                    .context("a period is out of range")
+                    .map_err(BadRow::of)
             })?),
-            Step::Dates(speller) => {
-                let mut speller = speller.clone();
-                let values = cast(values, &DataType::Utf8)?;
-                let dates = values
-                    .as_string::<i32>()
-                    .iter()
-                    .map(|text| text.map(|text| speller.date(text)).transpose());
-                Arc::new(dates.collect::<Result<StringArray, _>>()?)
-            }
+            Step::Dates(speller) => map_leaves(values, &mut |texts| {
+                let texts = cast(texts, &DataType::Utf8)?;
+                // Each by itself, so that it does not matter how the rows are cut into batches.
+                let date = |text| speller.clone().dates(text).map_err(Doubt::into_error);
+                let dates = texts.as_string::<i32>().iter().map(|text| text.map(date).transpose());
+                Ok(Arc::new(dates.collect::<Result<StringArray>>()?))
+            })?,
         })
     }
 }
@@ -175,7 +227,10 @@ impl Conversion {
 fn range_index(footer: &Footer) -> Option<String> {
     let metadata: serde_json::Value = serde_json::from_str(footer.value("pandas")?).ok()?;
     let name = metadata["index_columns"][0]["name"].as_str()?;
-    footer.reader.schema().column_with_name(name).is_none().then(|| name.to_owned())
+    Names::from_iter(footer.reader.schema().fields().iter().map(|it| it.name()))
+        .closest(name)
+        .is_none()
+        .then(|| name.to_owned())
 }
 
 /// Its frequency, if pandas wrote the column as periods.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
+use berth_types::UTC;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{ConvertedType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
@@ -32,12 +33,25 @@ impl Footer {
             reader = ArrowReaderMetadata::try_new(with_bare_intervals(reader.metadata())?, options.clone())?;
         }
         let (leaves, mut fields) = (reader.parquet_schema(), reader.schema().fields().to_vec());
+        let mut keys = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let is_of_spark = keys.any(|pair| pair.key.starts_with("org.apache.spark."));
         // As nanoseconds, which is how they would be read, times outside the years 1677 to 2262 wrap around.
         for leaf in
             (0..leaves.num_columns()).filter(|leaf| leaves.column(*leaf).physical_type() == Physical::INT96)
         {
-            let field = &mut fields[leaves.get_column_root_idx(leaf)];
-            *field = in_microseconds(field);
+            let root = leaves.get_column_root_idx(leaf);
+            // The type does not say whether they are instants. Spark has it for no other times.
+            let mut is_instant = is_of_spark;
+            if let Some(written) = written.as_ref().and_then(|it| it.fields().get(root)) {
+                retyped(written, &mut |kind| {
+                    is_instant |= matches!(kind, DataType::Timestamp(_, Some(_)));
+                    None
+                });
+            }
+            fields[root] = retyped(&fields[root], &mut |kind| {
+                (*kind == DataType::Timestamp(TimeUnit::Nanosecond, None))
+                    .then(|| DataType::Timestamp(TimeUnit::Microsecond, is_instant.then(|| UTC.into())))
+            });
         }
         // Only the writer's schema has the unit of a duration.
         for (field, written) in fields.iter_mut().zip(written.iter().flat_map(|schema| schema.fields())) {
@@ -52,11 +66,14 @@ impl Footer {
         Ok(Footer { reader, declared, written })
     }
 
-    /// A `reader` whose texts share their pages, so that a long one in a dictionary is not copied for each row.
+    /// A `reader` whose texts and bytes share their pages, so that a long one in a dictionary is not copied for each row.
     pub fn reader_of_views(&self) -> Result<ArrowReaderMetadata> {
-        let field = |field: &FieldRef| match field.data_type() {
-            DataType::Utf8 => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View)),
-            _ => field.clone(),
+        let field = |field| {
+            retyped(field, &mut |kind| match kind {
+                DataType::Utf8 => Some(DataType::Utf8View),
+                DataType::Binary => Some(DataType::BinaryView),
+                _ => None,
+            })
         };
         let schema = Schema::new(Vec::from_iter(self.reader.schema().fields().iter().map(field)));
         let options = ArrowReaderOptions::new().with_schema(schema.into());
@@ -98,13 +115,14 @@ fn with_bare_intervals(metadata: &ParquetMetaData) -> Result<Arc<ParquetMetaData
     Ok(Arc::new(ParquetMetaData::new(file, metadata.row_groups().to_vec())))
 }
 
-fn in_microseconds(field: &FieldRef) -> FieldRef {
+/// With the types that `change` gives for its plain parts.
+fn retyped(field: &FieldRef, change: &mut dyn FnMut(&DataType) -> Option<DataType>) -> FieldRef {
     let kind = match field.data_type() {
-        DataType::Timestamp(TimeUnit::Nanosecond, None) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        DataType::List(item) => DataType::List(in_microseconds(item)),
-        DataType::Map(entries, is_sorted) => DataType::Map(in_microseconds(entries), *is_sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(in_microseconds).collect()),
-        other => other.clone(),
+        DataType::List(item) => DataType::List(retyped(item, change)),
+        DataType::LargeList(item) => DataType::LargeList(retyped(item, change)),
+        DataType::Map(entries, is_sorted) => DataType::Map(retyped(entries, change), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(|it| retyped(it, change)).collect()),
+        plain => change(plain).unwrap_or_else(|| plain.clone()),
     };
     Arc::new(field.as_ref().clone().with_data_type(kind))
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::{Array, ArrayRef, LargeStringBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, LargeStringBuilder, make_array};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use berth_sql::functions::text::print::printed;
 
 pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
     let field = Arc::new(Field::new("", values.data_type().clone(), true));
@@ -23,6 +24,37 @@ pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
         texts.append_option(Some(str::from_utf8(&json)?).filter(|json| !json.is_empty()));
     }
     Ok(Arc::new(texts.finish()))
+}
+
+/// The same shape around what `change` makes of each plain part. Those come in the order of Parquet's leaves.
+pub fn map_leaves(
+    values: &ArrayRef,
+    change: &mut dyn FnMut(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    if !matches!(values.data_type(), DataType::List(_) | DataType::Map(..) | DataType::Struct(_)) {
+        return change(values);
+    }
+    let data = values.to_data();
+    let parts =
+        data.child_data().iter().map(|part| Ok(map_leaves(&make_array(part.clone()), change)?.to_data()));
+    let parts = parts.collect::<Result<Vec<_>>>()?;
+    let retyped = |(at, field): (usize, &FieldRef)| {
+        Arc::new(field.as_ref().clone().with_data_type(parts[at].data_type().clone()))
+    };
+    let kind = match values.data_type() {
+        DataType::List(item) => DataType::List(retyped((0, item))),
+        DataType::Map(entries, is_sorted) => DataType::Map(retyped((0, entries)), *is_sorted),
+        _ => DataType::Struct(values.as_struct().fields().iter().enumerate().map(retyped).collect()),
+    };
+    Ok(make_array(data.into_builder().data_type(kind).child_data(parts).build()?))
+}
+
+/// JSON would have them as any other bytes, without their dashes.
+pub fn uuids_as_text(values: &ArrayRef) -> Result<ArrayRef> {
+    match values.data_type() {
+        DataType::FixedSizeBinary(16) => Ok(printed(std::slice::from_ref(values))?),
+        _ => Ok(values.clone()),
+    }
 }
 
 /// For the types of which the library would write some values as `null`, or as the text of an error.
