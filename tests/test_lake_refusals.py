@@ -1,7 +1,6 @@
 """What the lake refuses, since it would lose a row or close a place."""
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from lakes import text
 
 
@@ -19,7 +18,6 @@ def test_a_later_file_without_a_header_loses_no_row(db, tmp_path):
     assert ask(db, f"SELECT count(*) FROM read_csv('{tmp_path}', header => true)") == [(2,)]
 
 
-@known_bug("read_csv takes a later file's first row for a header if one of its values is a column's name")
 def test_a_row_that_has_a_columns_name_is_no_header(db, tmp_path):
     text(tmp_path / "0.csv", "name,city\nann,oslo\n"), text(tmp_path / "1.csv", "bob,city\ncy,paris\n")
-    expect(ask(db, f"SELECT count(*) FROM read_csv('{tmp_path}')") in ([(3,)], "42804"))
+    assert ask(db, f"SELECT count(*) FROM read_csv('{tmp_path}')") == "42804"

@@ -30,6 +30,10 @@ impl std::fmt::Debug for StatementFiles {
 }
 
 impl StatementFiles {
+    pub fn notices(&self) -> impl Iterator<Item = String> {
+        self.read.iter().flat_map(|(_, files)| files.notices().iter().cloned())
+    }
+
     pub(crate) fn result_reader(&self) -> ResultReader {
         match self.export {
             None => ResultReader::Client,

@@ -5,14 +5,18 @@ use std::sync::Arc;
 use anyhow::{bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, NullArray, StructArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{self, DataType};
-use berth_sql::values::column_for;
+use arrow::datatypes::{self, DataType, TimeUnit};
+use berth_sql::values::{column_for, pg_type};
 use berth_types::{Code, Column, ColumnType, JSONB, Result, Textual, UTC};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::formats::parquet::uuids_as_text;
+use crate::formats::json_lines;
+use crate::formats::parquet::bytes_as_text;
+
+/// No type of Iceberg: a time as a count.
+const NANOSECONDS: &str = "nanoseconds";
 
 /// As the table's metadata has it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -88,9 +92,21 @@ impl Field {
     }
 
     pub fn initial_default(&self) -> Option<String> {
-        self.initial_default
-            .as_ref()
-            .map(|json| json.as_str().map_or_else(|| json.to_string(), |text| self.literal(text)))
+        let json = self.kind.plain(self.initial_default.as_ref()?);
+        match json.as_str() {
+            Some(text) => Some(self.literal(text)),
+            None => json_lines::value(&json.to_string(), &pg_type(&self.column().ok()?.data_type())).ok()?,
+        }
+    }
+
+    /// As rows are deleted by it. A timestamp would not tell nanoseconds apart.
+    pub fn into_key(self) -> Field {
+        match self.primitive() {
+            Some("timestamp_ns" | "timestamptz_ns") => {
+                Field { kind: Kind::Primitive(NANOSECONDS.into()), ..self }
+            }
+            _ => self,
+        }
     }
 
     pub fn map_names(&mut self, all: &[Mapping]) {
@@ -133,6 +149,27 @@ pub fn positions(fields: &[Field], own: &datatypes::Fields) -> anyhow::Result<Ve
 }
 
 impl Kind {
+    /// A value of the metadata, which has a struct by ids and a map as two lists, in the shape that rows have.
+    fn plain(&self, json: &Value) -> Value {
+        let items = |list: &Value| list.as_array().cloned().unwrap_or_default().into_iter();
+        match self {
+            _ if json.is_null() => Value::Null,
+            Kind::Primitive(_) => json.clone(),
+            Kind::List { element } => items(json).map(|item| element.plain(&item)).collect(),
+            Kind::Map { value } => {
+                let keys =
+                    items(&json["keys"]).map(|key| key.as_str().map_or(key.to_string(), str::to_owned));
+                keys.zip(items(&json["values"]).map(|item| value.plain(&item))).collect()
+            }
+            Kind::Struct { fields } => {
+                let part = |it: &Field| {
+                    json.get(it.id.to_string()).or(it.initial_default.as_ref()).map(|own| it.kind.plain(own))
+                };
+                fields.iter().map(|it| (it.name.clone(), part(it))).collect()
+            }
+        }
+    }
+
     /// Fails with the name of a type that is not read.
     fn data_type(&self) -> Result<DataType, &str> {
         let name = match self {
@@ -152,7 +189,7 @@ impl Kind {
         Ok(match name {
             "boolean" => DataType::Boolean,
             "int" => DataType::Int32,
-            "long" => DataType::Int64,
+            "long" | NANOSECONDS => DataType::Int64,
             "float" => DataType::Float32,
             "double" => DataType::Float64,
             "date" => DataType::Date32,
@@ -176,6 +213,10 @@ impl Kind {
             ))
         };
         match (self, values.data_type()) {
+            (Kind::Primitive(name), DataType::Timestamp(_, zone)) if name == NANOSECONDS => Ok(cast(
+                &cast(values, &DataType::Timestamp(TimeUnit::Nanosecond, zone.clone()))?,
+                &DataType::Int64,
+            )?),
             // An adopted file need not say that its times are instants.
             (Kind::Primitive(name), DataType::Timestamp(unit, None)) if name.starts_with("timestamptz") => {
                 Ok(cast(values, &DataType::Timestamp(*unit, Some(UTC.into())))?)
@@ -186,7 +227,7 @@ impl Kind {
             {
                 Ok(cast(&cast(values, &DataType::Int64)?, &DataType::Timestamp(*unit, None))?)
             }
-            (Kind::Primitive(name), _) if name == "uuid" => uuids_as_text(values),
+            (Kind::Primitive(name), _) if name == "uuid" => bytes_as_text(values),
             (Kind::Primitive(_), _) => Ok(values.clone()),
             (Kind::Struct { fields }, DataType::Struct(own)) => {
                 let part = |(today, position): (&Field, Option<usize>)| {

@@ -15,7 +15,7 @@ use crate::deal;
 use crate::file::{File, Reach};
 use crate::formats::options::{Options, Settled};
 use crate::iceberg::{self, Snapshot};
-use crate::listing::list;
+use crate::leftovers::list_data;
 use crate::place::Place;
 use crate::reading::{BadRows, Piece, Purpose, REJECTS, Reading};
 use crate::settle::{Findings, Subject};
@@ -105,7 +105,7 @@ impl Files {
         if reading.format == FileFormat::Iceberg {
             return Files::of_snapshot(iceberg::snapshot(reach)?, reading, &options);
         }
-        let (files, mut counted) = (list(reach)?, Vec::new());
+        let ((files, notices), mut counted) = (list_data(reach)?, Vec::new());
         if let Purpose::Query { .. } = reading.purpose {
             let Survey { columns, guessed, of_folders, rows } =
                 survey(reach, &reading, &files, &reading.columns)?;
@@ -120,7 +120,7 @@ impl Files {
             let rows = counted.get(at).copied().flatten().unwrap_or(file.bytes / row_bytes);
             (Piece::whole(file), rows.min(u32::MAX.into()))
         };
-        Ok(Files { pieces: files.into_iter().enumerate().map(piece).collect(), reading, notices: Vec::new() })
+        Ok(Files { pieces: files.into_iter().enumerate().map(piece).collect(), reading, notices })
     }
 
     fn settled(mut self, reach: &Reach) -> Result<Files> {
@@ -134,7 +134,8 @@ impl Files {
         }
         let Findings { settled, needs_header, notices } =
             subject.settle(&Vec::from_iter(self.files().map(|file| (reach, file))))?;
-        (self.reading.settled, self.notices) = (settled, notices);
+        self.reading.settled = settled;
+        self.notices.extend(notices);
         if let Purpose::Load { needs_header: needed, .. } = &mut self.reading.purpose {
             *needed = needs_header;
         }

@@ -16,6 +16,7 @@ mod files;
 pub mod folders;
 pub mod formats;
 mod iceberg;
+mod leftovers;
 mod listing;
 mod logged;
 mod looking;
@@ -29,7 +30,7 @@ mod threads;
 
 pub use file::{File, Opened};
 pub use files::Files;
-pub use listing::list;
+pub use leftovers::list_data;
 pub use own_files::declare_own_files;
 pub use place::{Bounds, Place};
 pub use reading::{BadRows, REJECTS};

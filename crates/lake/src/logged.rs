@@ -78,7 +78,7 @@ pub async fn check_above(
 }
 
 /// Empty if the folder is not there, or may not be listed. After any other failure, nobody knows what it has.
-fn if_permitted<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
+pub fn if_permitted<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
     match listed {
         Err(error) if matches!(error.code, Code::UndefinedFile | Code::Forbidden) => Ok(Vec::new()),
         listed => listed,

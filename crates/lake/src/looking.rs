@@ -1,7 +1,7 @@
 //! A look at the start of a file, before its statement runs. No quota is charged for it, so it is bounded here.
 
 use std::hash::{BuildHasher, Hash, RandomState};
-use std::io::{self, Read};
+use std::io::Read;
 use std::sync::{Arc, OnceLock};
 
 use berth_types::Result;
@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::file::{File, Opened, Reach};
-use crate::formats::Readable;
+use crate::formats::{Gate, Readable};
 use crate::threads::Io;
 
 /// So much is looked at of all the files together, and at least so much of each.
@@ -18,10 +18,8 @@ const SAMPLE_BYTES: usize = 16 << 20;
 const SAMPLE_BYTES_OF_FILE_MIN: usize = 64 << 10;
 const KEPT_BYTES: u64 = 32 << 20;
 pub const FILES_AT_ONCE: usize = 256;
-/// A look that reads so much more than its sample may be in a row of 64 MiB, which takes several times that to parse.
-const OVERRUN_BYTES: usize = 256 << 10;
-/// So only one at a time goes on from there.
-static OVERRUN: Mutex<()> = Mutex::const_new(());
+/// A row may have 64 MiB, and takes several times that to parse. So only one look at a time goes on with a long one.
+static LONG_ROWS: Mutex<()> = Mutex::const_new(());
 
 /// What was seen, by a version of a file and a digest of how it was read. Drivers describe a statement before each run.
 pub struct Looks<T> {
@@ -30,15 +28,11 @@ pub struct Looks<T> {
 }
 
 /// A file that is being looked at.
-#[derive(Clone)]
 pub struct Looked {
     pub file: Opened,
     io: Io,
-    free_bytes: usize,
     turn: Arc<OnceLock<MutexGuard<'static, ()>>>,
 }
-
-struct Metered(Box<dyn Read + Send>, Looked);
 
 struct ByBytes<T>(fn(&T) -> usize);
 
@@ -68,8 +62,7 @@ impl<T> Looks<T> {
     ) -> Result<Arc<T>> {
         let look = || {
             let file = reach.open_all([file.clone()], from_end)?.remove(0);
-            let free_bytes = sample_bytes.min(SAMPLE_BYTES) + OVERRUN_BYTES;
-            let looked = Looked { file, io: reach.io.clone(), free_bytes, turn: Arc::default() };
+            let looked = Looked { file, io: reach.io.clone(), turn: Arc::default() };
             look(&looked).map(Arc::new).map_err(|error| looked.file.blame(error))
         };
         if reach.place.is_remote() && file.tag().is_none() {
@@ -82,17 +75,17 @@ impl<T> Looks<T> {
 
 impl Readable for Looked {
     fn stream(&self) -> anyhow::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(Metered(self.file.stream()?, self.clone())))
+        self.file.stream()
     }
-}
 
-impl Read for Metered {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let Metered(stream, Looked { io, free_bytes, turn, .. }) = self;
-        if *free_bytes == 0 && turn.get().is_none() {
-            _ = turn.set(io.wait(OVERRUN.lock()).map_err(io::Error::other)?);
-        }
-        stream.read(into).inspect(|bytes| *free_bytes = free_bytes.saturating_sub(*bytes))
+    fn long_row_gate(&self) -> Gate {
+        let (io, turn) = (self.io.clone(), self.turn.clone());
+        Box::new(move || {
+            if turn.get().is_none() {
+                _ = turn.set(io.wait(LONG_ROWS.lock())?);
+            }
+            Ok(())
+        })
     }
 }
 

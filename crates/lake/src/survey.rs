@@ -53,13 +53,15 @@ enum Seen {
 pub fn survey(reach: &Reach, reading: &Reading, files: &[File], declared: &[Column]) -> Result<Survey> {
     let (options, format) = (reading.parsed_options()?, reading.format);
     let bytes = if format.is_text() { sample_bytes(files.len()) } else { 0 };
-    let way = LOOKS.digest((format, &reading.options));
+    let declared_names = Names::from_iter(declared.iter().map(|it| &it.name));
+    let way = LOOKS.digest((format, &reading.options, &*declared_names));
     let sight = |file: &File| {
-        LOOKS
-            .at((reach, file), way, (bytes, !format.is_text()), |file| look_at(file, format, &options, bytes))
+        LOOKS.at((reach, file), way, (bytes, !format.is_text()), |file| {
+            look_at(file, format, &options, &declared_names, bytes)
+        })
     };
-    let declared_names = declared.iter().map(|it| &it.name).collect();
-    let mut union = Union { columns: Names::default(), types: Vec::new(), declared, declared_names };
+    let mut union =
+        Union { columns: Names::default(), types: Vec::new(), declared, declared_names: &declared_names };
     let mut rows = Vec::new();
     let mismatch =
         |file: &File, error: anyhow::Error| Code::DatatypeMismatch.error(error.to_string()).at(&file.address);
@@ -102,6 +104,7 @@ fn look_at(
     looked: &Looked,
     format: FileFormat,
     options: &Options,
+    declared: &Names,
     mut bytes_left: usize,
 ) -> anyhow::Result<Sighting> {
     let file = &looked.file;
@@ -124,7 +127,7 @@ fn look_at(
     }
     check_text(file)?;
     let guesses = match format {
-        FileFormat::Csv => of_csv(looked, options, bytes_left)?,
+        FileFormat::Csv => of_csv(looked, options, declared, bytes_left)?,
         _ => {
             let mut lines = json_lines::lines(looked, options)?;
             of_json(std::iter::from_fn(|| {
@@ -144,7 +147,7 @@ struct Union<'a> {
     columns: Names,
     types: Vec<Seen>,
     declared: &'a [Column],
-    declared_names: Names,
+    declared_names: &'a Names,
 }
 
 impl Union<'_> {

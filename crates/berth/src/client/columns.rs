@@ -23,7 +23,9 @@ impl Columns {
         let columns = match file.format {
             Format::Parquet => parquet::columns(&file.path, options)?,
             Format::Csv if options.header == Some(false) => bail!("only a header can name the columns"),
-            Format::Csv => of_csv(file, options, usize::MAX)?.into_iter().map(typed).collect(),
+            Format::Csv => {
+                of_csv(file, options, &Names::default(), usize::MAX)?.into_iter().map(typed).collect()
+            }
             Format::JsonLines => of_json(json_lines::objects(file, options)?.map(|it| Ok(it?.1)))?
                 .into_iter()
                 .map(typed)
@@ -46,6 +48,7 @@ impl Columns {
     /// Fails if a column would change a value of this later file.
     pub fn check(&self, file: &Plain, options: &Options) -> Result<()> {
         let names = self.names();
+        let mut matcher = json_lines::KeyMatcher::new(&names);
         let check = |line: u64, at: Option<usize>, text: &str, kind: Kind| match at.map(|at| &self.0[at]) {
             Some((name, column))
                 if !(column.is_string() || kind.fits(column) && keeps_digits(column, text)) =>
@@ -87,7 +90,8 @@ impl Columns {
             }
             Format::JsonLines => json_lines::objects(file, options)?.try_for_each(|object| {
                 let (line, object) = object?;
-                let mut values = json_lines::columns_of(line, &object, &names)?
+                let mut values = matcher
+                    .columns_of(line, &object)?
                     .into_iter()
                     .zip(&object)
                     .filter(|(_, (_, value))| value.get() != "null");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
-use berth_lake::formats::json_lines::{Values, columns_of, objects};
+use berth_lake::formats::json_lines::{KeyMatcher, Values, objects};
 use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use indicatif::ProgressBar;
@@ -30,11 +30,11 @@ pub struct Keys<'a> {
 impl<'a> Keys<'a> {
     /// One that the table lacks is an error.
     pub fn of(file: &Plain, columns: &'a Names, options: &Options) -> Result<Keys<'a>> {
-        let (mut lines, mut counts) = (0, BTreeMap::new());
+        let (mut lines, mut counts, mut matcher) = (0, BTreeMap::new(), KeyMatcher::new(columns));
         for object in objects(file, options)? {
             let (line, object) = object?;
             lines += 1;
-            for (column, (key, _)) in columns_of(line, &object, columns)?.into_iter().zip(&object) {
+            for (column, (key, _)) in matcher.columns_of(line, &object)?.into_iter().zip(&object) {
                 let Some(column) = column else {
                     bail!("line {line}: the table has no column {}", quote_identifier(key))
                 };
@@ -86,10 +86,10 @@ pub async fn copy(
             ),
         });
     }
-    let mut lines = objects(file, options)?;
+    let (mut lines, mut matcher) = (objects(file, options)?, KeyMatcher::new(keys.columns));
     let next_row = |row: &mut Vec<u8>| {
         let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
-        let found = columns_of(line, &object, keys.columns)?.into_iter().zip(&object);
+        let found = matcher.columns_of(line, &object)?.into_iter().zip(&object);
         let object =
             BTreeMap::from_iter(found.filter_map(|(at, (_, json))| Some((&keys.columns[at?], json))));
         for column in &mut given {

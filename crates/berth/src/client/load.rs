@@ -169,11 +169,16 @@ async fn stage(
             match file.format {
                 Format::Parquet => Ok(0),
                 Format::Csv => {
-                    let layout = Layout::of(file, options, Some(names))?;
+                    let mut layout = Layout::of(file, options, Some(names))?;
                     for notice in layout.notices.iter().filter(|_| !keeps_order) {
                         progress.suspend(|| eprintln!("notice: {}: {notice}", input.name));
                     }
-                    input.check_partitions(names, layout.names.as_deref().unwrap_or(names))?;
+                    let given = layout.names.clone().or(key.clone()).unwrap_or_else(|| {
+                        let of_folders = names.matched(&input.partitioned_by);
+                        let own = layout.go_by_position(names.len(), |at| of_folders.contains(&Some(at)));
+                        own.into_iter().map(|at| names[at].clone()).collect()
+                    });
+                    input.check_partitions(key.as_deref().unwrap_or(names), &given)?;
                     layout
                         .check_labels(options.wanted(key.as_deref().unwrap_or(names), |it| it).into_iter())?;
                     parts.add(input, &layout, names, key.as_deref())?;

@@ -44,7 +44,8 @@ pub async fn list(addresses: &[String], options: &Options) -> Result<Vec<Source>
     for address in addresses {
         let place = Place::of_client(address)?;
         let listed = place.clone();
-        let files = apart(move |io| berth_lake::list(&io.reach(&listed))).await?;
+        let (files, notices) = apart(move |io| berth_lake::list_data(&io.reach(&listed))).await?;
+        notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
         let source = |file: berth_lake::File| Source {
             name: file.address.clone(),
             bytes: file.bytes,

@@ -27,8 +27,13 @@ pub fn sql_name(kind: &DataType) -> String {
     type_name(&pg_type(kind), Some(type_modifier(kind)))
 }
 
-/// By the values in about its first `bytes_left`.
-pub fn of_csv(file: &dyn Readable, options: &Options, mut bytes_left: usize) -> Result<Guesses> {
+/// By the values in about its first `bytes_left`. The `declared` ones get no guessed type.
+pub fn of_csv(
+    file: &dyn Readable,
+    options: &Options,
+    declared: &Names,
+    mut bytes_left: usize,
+) -> Result<Guesses> {
     let layout = csv::Layout::of(file, options, None)?;
     let guesser = Guesser::new(options, layout.dialect.delimiter);
     let mut guesses = Vec::from_iter(layout.names_or_numbers().into_iter().map(|name| (name, None)));
@@ -49,7 +54,9 @@ pub fn of_csv(file: &dyn Readable, options: &Options, mut bytes_left: usize) -> 
         Ok(bytes_left > 0)
     })?;
     for ((name, guess), pair) in guesses.iter().zip(pairs) {
-        if let (Some(Kind::Double), Some((line, text))) = (guess, pair) {
+        if let (Some(Kind::Double), Some((line, text))) = (guess, pair)
+            && declared.closest(name).is_none()
+        {
             bail!(
                 "line {line}, column {name}: {} may be a fraction or a list: give --decimal-mark comma, or point to \
                  keep it as text",

@@ -25,12 +25,16 @@ pub struct Values {
 /// Those that are not blank, each with its number.
 pub fn lines(file: &dyn Readable, options: &Options) -> Result<impl Iterator<Item = Result<(u64, String)>>> {
     let (mut input, mut number) = (text::open(file, options.encoding)?, 0);
-    let mut line = Vec::new();
+    let (mut line, gate) = (Vec::new(), file.long_row_gate());
     let mut next = move || loop {
         line.clear();
         number += 1;
-        if input.by_ref().take(text::ROW_BYTES_MAX as u64).read_until(b'\n', &mut line)? == 0 {
+        if input.by_ref().take(text::LONG_ROW_BYTES as u64).read_until(b'\n', &mut line)? == 0 {
             return Ok(None);
+        }
+        if line.len() == text::LONG_ROW_BYTES && !line.ends_with(b"\n") {
+            gate()?;
+            input.by_ref().take((text::ROW_BYTES_MAX - line.len()) as u64).read_until(b'\n', &mut line)?;
         }
         ensure!(
             line.len() < text::ROW_BYTES_MAX,
@@ -58,10 +62,31 @@ pub fn owned(object: Object<&RawValue>) -> Object {
     object.into_iter().map(|(key, value)| (key, value.to_owned())).collect()
 }
 
-/// For each key, its position among `columns`.
-pub fn columns_of<V>(number: u64, object: &Object<V>, columns: &Names) -> Result<Vec<Option<usize>>> {
-    let found = columns.matched_once(&Vec::from_iter(object.iter().map(|(key, _)| key)));
-    found.with_context(|| format!("line {number}")).map_err(BadRow::of)
+/// Finds the columns of a line's keys, which are mostly those of the line before.
+pub struct KeyMatcher<'a> {
+    columns: &'a Names,
+    keys: Vec<String>,
+    found: Vec<Option<usize>>,
+}
+
+impl<'a> KeyMatcher<'a> {
+    pub fn new(columns: &'a Names) -> KeyMatcher<'a> {
+        KeyMatcher { columns, keys: Vec::new(), found: Vec::new() }
+    }
+
+    /// For each key, its position among the columns.
+    pub fn columns_of<V>(&mut self, number: u64, object: &Object<V>) -> Result<Vec<Option<usize>>> {
+        if !object.iter().map(|(key, _)| key).eq(&self.keys) {
+            let keys = Vec::from_iter(object.iter().map(|(key, _)| key.clone()));
+            self.found = self
+                .columns
+                .matched_once(&keys)
+                .with_context(|| format!("line {number}"))
+                .map_err(BadRow::of)?;
+            self.keys = keys;
+        }
+        Ok(self.found.clone())
+    }
 }
 
 /// Each with the number of its line.

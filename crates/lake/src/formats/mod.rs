@@ -29,7 +29,14 @@ const UNREAD_FORMATS: [(&[u8], &str); 7] = [
 pub trait Readable {
     /// From its start, and unpacked.
     fn stream(&self) -> Result<Box<dyn Read + Send>>;
+
+    fn long_row_gate(&self) -> Gate {
+        Box::new(|| Ok(()))
+    }
 }
+
+/// A reader calls it before a row grows past `LONG_ROW_BYTES`. It may wait for room.
+pub type Gate = Box<dyn Fn() -> Result<()> + Send>;
 
 /// What is wrong with one row. Those after it can still be read.
 #[derive(Debug, thiserror::Error)]

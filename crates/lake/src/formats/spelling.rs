@@ -177,15 +177,20 @@ impl Speller {
         if self.class == Class::Dated || !text.contains('{') {
             return self.date(text);
         }
-        let (mut respelt, mut is_quoted, mut start) = (String::new(), false, 0);
+        let (mut items, mut is_quoted, mut start) = (Vec::new(), false, 0);
         for (at, sign) in text.match_indices(['{', '}', ',', '"']) {
             if sign == "\"" || !is_quoted {
-                respelt.extend([&self.date(&text[start..at])?, sign]);
+                items.push((&text[start..at], sign));
                 start = at + 1;
             }
             is_quoted ^= sign == "\"";
         }
-        Ok((respelt + &text[start..]).into())
+        // A later item may settle an earlier one.
+        if !self.is_settled() {
+            items.iter().for_each(|(item, _)| _ = self.date(item));
+        }
+        let respelt = items.into_iter().map(|(item, sign)| Ok(self.date(item)? + sign));
+        Ok((respelt.collect::<Result<String, Doubt>>()? + &text[start..]).into())
     }
 
     fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {

@@ -9,6 +9,7 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use super::Readable;
 
 const READ_BYTES: usize = 64 << 10;
+pub const LONG_ROW_BYTES: usize = 256 << 10;
 /// As for COPY.
 pub const ROW_BYTES_MAX: usize = 64 << 20;
 

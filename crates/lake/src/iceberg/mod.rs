@@ -120,9 +120,9 @@ fn deleted_by(table: &Table, Entry { file, .. }: &Entry) -> Result<Deleted> {
         ) {
             (1, Some((start, bytes)), _) => Deleted::Vector(start..start.saturating_add(bytes)),
             (1, None, _) => Deleted::Positions,
-            (2, _, Some(ids @ [_, ..])) => {
-                Deleted::Equal(ids.iter().map(|id| table.field(*id)).collect::<Result<_>>()?)
-            }
+            (2, _, Some(ids @ [_, ..])) => Deleted::Equal(
+                ids.iter().map(|id| table.field(*id).map(Field::into_key)).collect::<Result<_>>()?,
+            ),
             _ => return Err(unsupported(format_args!("the kind of deletes in {}", file.file_path))),
         },
     )

@@ -124,12 +124,11 @@ pub fn read_json(file: &Opened, options: &Options, output: &mut Output) -> Resul
     );
     let mut gathered =
         Gathered::new(output.needed.clone().into_iter().filter(|at| !reading.is_of_folders(*at)), output)?;
+    let mut matcher = json_lines::KeyMatcher::new(output.names);
     for line in json_lines::lines(file, options)? {
         let (number, line) = line?;
         let outcome = json_lines::object(number, &line, options).and_then(|object| {
-            for (column, (key, json)) in
-                json_lines::columns_of(number, &object, output.names)?.into_iter().zip(&object)
-            {
+            for (column, (key, json)) in matcher.columns_of(number, &object)?.into_iter().zip(&object) {
                 let json = json.get();
                 match column {
                     Some(column) if reading.is_of_folders(column) => bail!(

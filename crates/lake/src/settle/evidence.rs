@@ -167,11 +167,12 @@ impl<'a> Witness<'a> {
 
     fn read_json(&mut self, looked: &Looked) -> Result<()> {
         let Subject { names, options, columns, .. } = self.subject;
+        let mut matcher = json_lines::KeyMatcher::new(names);
         for line in json_lines::lines(looked, options)? {
             let (number, line) = line?;
             let object = json_lines::object(number, &line, options).unwrap_or_default();
             self.keep(object.iter().map(|(key, _)| &**key));
-            let found = json_lines::columns_of(number, &object, names).unwrap_or_default();
+            let found = matcher.columns_of(number, &object).unwrap_or_default();
             for (column, (_, json)) in found.into_iter().zip(&object) {
                 if let Some(column) = column.filter(|it| self.open.contains_key(it))
                     && let Ok(Some(text)) = json_lines::value(json.get(), &columns[column].1)

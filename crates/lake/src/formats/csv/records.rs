@@ -10,9 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use csv_core::ReadFieldResult;
 use encoding_rs::Encoding;
 
-use crate::formats::Readable;
 use crate::formats::columns::COLUMNS_MAX;
 use crate::formats::text;
+use crate::formats::{Gate, Readable};
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
@@ -39,6 +39,7 @@ pub struct Record {
 
 pub struct Records {
     input: text::Input,
+    gate: Gate,
     dialect: Dialect,
     parser: csv_core::Reader,
     line: u64,
@@ -109,7 +110,16 @@ impl Records {
             .build();
         let input = text::open(file, dialect.encoding)?;
         let (parsed, written) = (vec![0; 1024], Vec::new());
-        let mut records = Records { input, dialect, parser, line: 1, ends_in_return: None, parsed, written };
+        let mut records = Records {
+            input,
+            gate: file.long_row_gate(),
+            dialect,
+            parser,
+            line: 1,
+            ends_in_return: None,
+            parsed,
+            written,
+        };
         while records.line <= dialect.skipped_lines
             && let Some(byte) = records.peek()?
         {
@@ -153,6 +163,11 @@ impl Records {
             len = end + 1;
             if terminator != Some(self.dialect.delimiter) {
                 record.text.push_str(text::checked(&self.parsed[..len], self.dialect.encoding)?);
+                // The decoder puts this in the place of half a character.
+                ensure!(
+                    terminator.is_some() || is_quoted || !record.text.ends_with("\u{fffd},"),
+                    "it ends inside a character, so the file may be cut short"
+                );
                 return terminator.map_or(Ok(()), |byte| self.end_line(byte));
             }
         }
@@ -164,6 +179,9 @@ impl Records {
         let terminator = loop {
             if len + 1 >= self.parsed.len() {
                 ensure!(len < text::ROW_BYTES_MAX, "the row is longer than 64 MiB: is a quote not closed?");
+                if len >= text::LONG_ROW_BYTES {
+                    (self.gate)()?;
+                }
                 self.parsed.resize(2 * self.parsed.len() + 1, 0);
             }
             let (input, room) = (self.input.fill_buf()?, self.parsed.len() - 1);

@@ -78,7 +78,7 @@ impl<'a> Sample<'a> {
             match records.read(&mut record) {
                 Ok(true) if record.is_empty() => {}
                 Ok(true) => {
-                    bytes += record.texts().map(str::len).sum::<usize>() + record.width();
+                    bytes += record.texts().map(str::len).sum::<usize>().max(record.memory_bytes() / 4);
                     self.records.push(std::mem::take(&mut record));
                 }
                 ended => {

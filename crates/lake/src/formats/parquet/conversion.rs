@@ -5,7 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray};
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, Date32Type, Field, Int64Type, IntervalMonthDayNano, IntervalUnit};
+use arrow::datatypes::{
+    DataType, Date32Type, Field, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, TimeUnit,
+};
 use berth_sql::values::{column_for, foreign};
 use berth_types::{Textual, UTC};
 use chrono::NaiveDate;
@@ -33,11 +36,12 @@ pub struct Conversion {
 enum Step {
     Keep,
     Cast,
-    /// With whether each leaf is a UUID, if any is.
+    /// With whether each leaf is a UUID or an enum, if any is.
     Json(Vec<bool>),
     /// Times that do not say so are in UTC.
     Instants,
     Interval,
+    SoManyMonths,
     /// From pandas' periods of so many months, counted from 1970, to their first days.
     Months(i64),
     /// Text for a column of dates.
@@ -117,9 +121,11 @@ impl Conversion {
                 (Step::Cast, DataType::new_list(DataType::Utf8, true))
             }
             _ if kind.is_nested() && (is_for_json || !is_held) => {
-                let uuids =
-                    Vec::from_iter(leaves.iter().map(|it| it.logical_type_ref() == Some(&LogicalType::Uuid)));
-                (Step::Json(if uuids.contains(&true) { uuids } else { Vec::new() }), DataType::LargeUtf8)
+                let texts = Vec::from_iter(leaves.iter().map(|it| {
+                    it.logical_type_ref() == Some(&LogicalType::Uuid)
+                        || it.converted_type() == ConvertedType::ENUM
+                }));
+                (Step::Json(if texts.contains(&true) { texts } else { Vec::new() }), DataType::LargeUtf8)
             }
             // Hive writes instants so too. Only Arrow's schema can say that they are none.
             _ if is_int96
@@ -128,6 +134,19 @@ impl Conversion {
                 && let DataType::Timestamp(unit, None) = item =>
             {
                 (Step::Instants, with_item(DataType::Timestamp(*unit, Some(UTC.into()))))
+            }
+            DataType::Binary
+                if leaves[0].converted_type() == ConvertedType::ENUM && target != Some(&Type::BYTEA) =>
+            {
+                (Step::Cast, DataType::Utf8)
+            }
+            DataType::Int32 | DataType::Int64
+                if !class.is_some_and(Class::is_number) && is_sparks_interval(footer, position) =>
+            {
+                match kind {
+                    DataType::Int32 => (Step::SoManyMonths, DataType::Interval(IntervalUnit::MonthDayNano)),
+                    _ => (Step::Cast, DataType::Duration(TimeUnit::Microsecond)),
+                }
             }
             DataType::FixedSizeBinary(_) if !is_held || target == Some(&Type::BYTEA) => {
                 (Step::Cast, DataType::Binary)
@@ -195,17 +214,23 @@ impl Conversion {
                 cast_with_options(values, self.field.data_type(), &strictly)
                     .map_err(|it| BadRow::of(it.into()))?
             }
-            Step::Json(uuids) if uuids.is_empty() => nested::as_json(values)?,
-            Step::Json(uuids) => {
-                let mut uuids = uuids.iter();
-                nested::as_json(&map_leaves(values, &mut |leaf| match uuids.next() {
-                    Some(true) => nested::uuids_as_text(leaf),
+            Step::Json(texts) if texts.is_empty() => nested::as_json(values)?,
+            Step::Json(texts) => {
+                let mut texts = texts.iter();
+                nested::as_json(&map_leaves(values, &mut |leaf| match texts.next() {
+                    Some(true) => nested::bytes_as_text(leaf),
                     _ => Ok(leaf.clone()),
                 })?)?
             }
             Step::Interval => {
                 let intervals = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(interval));
                 Arc::new(IntervalMonthDayNanoArray::from_iter(intervals))
+            }
+            Step::SoManyMonths => {
+                let months = values.as_primitive::<Int32Type>();
+                Arc::new(
+                    months.unary::<_, IntervalMonthDayNanoType>(|it| IntervalMonthDayNano::new(it, 0, 0)),
+                )
             }
             Step::Months(months) => Arc::new(counts()?.try_unary::<_, Date32Type, _>(|periods| {
                 first_day(periods.saturating_mul(*months))
@@ -240,6 +265,14 @@ fn period(footer: &Footer, position: usize) -> Option<String> {
         field.extension_type_metadata().filter(|_| field.extension_type_name() == Some("pandas.period"))?;
     let metadata: serde_json::Value = serde_json::from_str(metadata).unwrap_or_default();
     Some(metadata["freq"].as_str().unwrap_or("an unknown length").to_owned())
+}
+
+/// Spark writes one as a count of months or of microseconds, and says so only in its own schema.
+fn is_sparks_interval(footer: &Footer, position: usize) -> bool {
+    let schema =
+        footer.value("org.apache.spark.sql.parquet.row.metadata").filter(|it| it.contains("\"interval "));
+    let schema: serde_json::Value = schema.and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
+    schema["fields"][position]["type"].as_str().is_some_and(|kind| kind.starts_with("interval "))
 }
 
 /// Of the month that is so many after January 1970.

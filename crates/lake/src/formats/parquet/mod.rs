@@ -7,4 +7,4 @@ mod nested;
 
 pub use self::conversion::Conversion;
 pub use self::footer::Footer;
-pub use self::nested::{as_json, map_leaves, uuids_as_text};
+pub use self::nested::{as_json, bytes_as_text, map_leaves};

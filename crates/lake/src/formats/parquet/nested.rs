@@ -3,18 +3,23 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::{Array, ArrayRef, AsArray, LargeStringBuilder, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, LargeStringBuilder, StringArray, make_array};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_sql::functions::text::print::printed;
 
+use crate::formats::BadRow;
+
 pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
     let field = Arc::new(Field::new("", values.data_type().clone(), true));
     let options =
         EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Lossless));
-    let mut encoder = make_encoder(&field, values, &options)?;
+    let mut encoder = make_encoder(&field, values, &options).map_err(|error| match error {
+        ArrowError::CastError(_) => BadRow::of(error.into()),
+        _ => error.into(),
+    })?;
     let (mut texts, mut json) = (LargeStringBuilder::new(), Vec::new());
     for row in 0..values.len() {
         json.clear();
@@ -49,10 +54,11 @@ pub fn map_leaves(
     Ok(make_array(data.into_builder().data_type(kind).child_data(parts).build()?))
 }
 
-/// JSON would have them as any other bytes, without their dashes.
-pub fn uuids_as_text(values: &ArrayRef) -> Result<ArrayRef> {
+/// For UUIDs and the labels of an enum, which JSON would have in hexadecimal as any other bytes.
+pub fn bytes_as_text(values: &ArrayRef) -> Result<ArrayRef> {
     match values.data_type() {
         DataType::FixedSizeBinary(16) => Ok(printed(std::slice::from_ref(values))?),
+        DataType::Binary => Ok(Arc::new(StringArray::try_from_binary(values.as_binary().clone())?)),
         _ => Ok(values.clone()),
     }
 }

@@ -1,0 +1,116 @@
+//! Files that lie among a place's data but are no part of it, which only their neighbours or a log can tell.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+
+use anyhow::Context;
+use berth_types::{Code, Result};
+use glob::Pattern;
+use serde::Deserialize;
+
+use crate::file::{File, Reach};
+use crate::folders;
+use crate::formats::Readable;
+use crate::listing::{list, list_all};
+use crate::logged::if_permitted;
+use crate::threads::side_by_side;
+
+/// Where a stream of Spark lists the files of each batch that it has committed.
+const STREAM_LOG: &str = "_spark_metadata";
+
+/// A line of that log.
+#[derive(Deserialize)]
+struct Logged {
+    path: String,
+}
+
+/// The files of a place, in the order of their names, and notices of those that are left out.
+pub fn list_data(reach: &Reach) -> Result<(Vec<File>, Vec<String>)> {
+    let (mut files, place) = (list(reach)?, &reach.place.address);
+    drop_hidden(&mut files, place);
+    let notices = drop_uncommitted(&mut files, reach)?;
+    if files.is_empty() {
+        let why = notices.first().map_or("names that begin with _ are left out", String::as_str);
+        return Err(Code::UndefinedFile.error(format!("there are no files in {place}: {why}")));
+    }
+    Ok((files, notices))
+}
+
+/// `_day=1/` gives a column if all files have that. `_old_year=2025/` beside `year=2025/` has been set aside.
+fn drop_hidden(files: &mut Vec<File>, place: &str) {
+    let written = Vec::from_iter(
+        place.split('/').filter(|name| name.starts_with('_')).map(|it| (it, Pattern::new(it))),
+    );
+    let is_hidden = |name: &str| {
+        let is_written = || {
+            written.iter().any(|(own, glob)| *own == name || glob.as_ref().is_ok_and(|it| it.matches(name)))
+        };
+        name.starts_with('_') && name.contains('=') && !is_written()
+    };
+    files.retain(|file| !is_hidden(name_of(&file.address)));
+    let columns = |file: &File| {
+        let names = folders::pairs(&file.address).filter(|(name, _)| name.starts_with('_'));
+        BTreeSet::from_iter(names.map(|(name, _)| name.to_owned()))
+    };
+    let shared = files.iter().map(columns).reduce(|all, own| &all & &own).unwrap_or_default();
+    let is_column = |folder: &str| folder.split_once('=').is_some_and(|(name, _)| shared.contains(name));
+    files.retain(|file| file.address.split('/').all(|name| !is_hidden(name) || is_column(name)));
+}
+
+/// A batch that failed is run again, and its first files stay.
+fn drop_uncommitted(files: &mut Vec<File>, reach: &Reach) -> Result<Vec<String>> {
+    let of_spark = files.iter().filter(|file| is_of_spark(file));
+    let tables = Vec::from_iter(BTreeSet::from_iter(of_spark.map(|file| table_of(file).to_owned())));
+    let logs = side_by_side(&tables, |table| committed(reach, table))?;
+    let (logs, mut dropped) =
+        (HashMap::<_, _>::from_iter(tables.iter().map(String::as_str).zip(logs)), BTreeSet::new());
+    files.retain(|file| match logs.get_key_value(table_of(file)) {
+        Some((table, Some(names))) if is_of_spark(file) && !names.contains(name_of(&file.address)) => {
+            dropped.insert(table);
+            false
+        }
+        _ => true,
+    });
+    let notice = |table| format!("files that {table}{STREAM_LOG} does not list as committed are left out");
+    Ok(dropped.into_iter().map(notice).collect())
+}
+
+/// Their names, each of which has a UUID. None if no stream writes there.
+fn committed(reach: &Reach, table: &str) -> Result<Option<HashSet<String>>> {
+    let mut within = reach.clone();
+    Arc::make_mut(&mut within.place).address = format!("{table}{STREAM_LOG}/");
+    let numbered =
+        |file: File| Some((name_of(&file.address).trim_end_matches(".compact").parse::<u64>().ok()?, file));
+    let batches = Vec::from_iter(if_permitted(list_all(&within))?.into_iter().filter_map(numbered));
+    // A compacted one has all those before it.
+    let first = batches.iter().filter(|(_, file)| file.address.ends_with(".compact")).map(|it| it.0).max();
+    let mut names = HashSet::new();
+    for (_, file) in batches.iter().filter(|(number, _)| Some(*number) >= first) {
+        let file = reach.open(file.clone())?;
+        let mut read = || {
+            // The first line is the version.
+            for line in BufReader::new(file.stream()?).lines().skip(1) {
+                names.insert(name_of(&serde_json::from_str::<Logged>(&line?)?.path).to_owned());
+            }
+            anyhow::Ok(())
+        };
+        read().context("it is no log of a stream of Spark").map_err(|error| file.blame(error))?;
+    }
+    Ok((!batches.is_empty()).then_some(names))
+}
+
+fn name_of(address: &str) -> &str {
+    address.rsplit('/').next().unwrap_or(address)
+}
+
+/// `part-00000-UUID-c000.snappy.parquet`, or with `.c000`.
+fn is_of_spark(file: &File) -> bool {
+    name_of(&file.address).strip_prefix("part-").is_some_and(|rest| rest.matches('-').count() >= 5)
+}
+
+/// The folder above those of its partition, with a last slash.
+fn table_of(file: &File) -> &str {
+    let names = file.address.split_inclusive('/').rev().skip(1).skip_while(|name| name.contains('='));
+    &file.address[..names.map(str::len).sum()]
+}

@@ -1,0 +1,100 @@
+"""Values of Parquet that only a footer explains, or that are at the edge of a type, and the rows that REJECTS gets."""
+
+import datetime
+import json
+import uuid
+
+import pyarrow as pa
+import pytest
+
+from cluster import ask, berth
+from lakes import failure, parquet, text
+
+NOON = datetime.datetime(2026, 1, 2, 12, tzinfo=datetime.UTC)
+NEVER = 2**63 - 1
+
+
+@pytest.mark.parametrize("writer", ["Spark", "Arrow", "Hive"])
+def test_an_instant_in_int96_does_not_move_with_the_sessions_zone(db, tmp_path, writer):
+    at = NOON if writer == "Arrow" else NOON.replace(tzinfo=None)
+    footer = {"org.apache.spark.version": "3.5.1"} if writer == "Spark" else None
+    rows = pa.table({"at": [at], "ats": [[at]]}, metadata=footer)
+    path = parquet(tmp_path / "a.parquet", rows, use_deprecated_int96_timestamps=True, store_schema=writer != "Hive")
+    db.execute("SET TIME ZONE 'Asia/Tokyo'; CREATE TEMP TABLE t (at TIMESTAMPTZ, ats TIMESTAMPTZ[])")
+    db.execute(f"COPY t FROM '{path}'")
+    if writer != "Hive":
+        db.execute(f"INSERT INTO t SELECT * FROM read_parquet('{path}')")
+    assert ask(db, "SELECT DISTINCT * FROM t") == [(NOON, [NOON])]
+
+
+def test_berth_load_makes_instants_of_sparks_int96(cluster, db, tmp_path):
+    rows = pa.table({"at": [NOON.replace(tzinfo=None)]}, metadata={"org.apache.spark.version": "3.5.1"})
+    path = parquet(tmp_path / "a.parquet", rows, use_deprecated_int96_timestamps=True)
+    berth("load", "--url", cluster.url, "--table", "made", "--create", path)
+    assert ask(db, "TABLE made") == [(NOON,)]
+
+
+def test_a_uuid_keeps_its_form_inside_another_value(db, tmp_path):
+    id = uuid.UUID(int=2**100)
+    ids, digests = pa.array([id.bytes], pa.uuid()), pa.array([id.bytes], pa.binary(16))
+    inside = pa.StructArray.from_arrays([digests, ids], ["digest", "id"])
+    path = parquet(tmp_path / "a.parquet", {"listed": pa.ListArray.from_arrays([0, 1], ids), "inside": inside})
+    assert ask(db, f"SELECT * FROM read_parquet('{path}')") == [([str(id)], {"digest": id.hex, "id": str(id)})]
+
+
+def test_an_enum_is_text(db, tmp_path):
+    path = parquet(tmp_path / "a.parquet", {"tint": ["red"], "at": [{"tint": "blue"}]}, store_schema=False)
+    # pyarrow writes no ENUM. These are the converted and the logical type after each name, in Thrift.
+    string, enum = b"tint\x25\x00\x4c\x1c", b"tint\x25\x08\x4c\x4c"
+    assert path.read_bytes().count(string) == 2
+    text(path, path.read_bytes().replace(string, enum))
+    assert ask(db, f"SELECT * FROM read_parquet('{path}')") == [("red", {"tint": "blue"})]
+
+
+def test_sparks_intervals_are_no_numbers(db, tmp_path):
+    fields = [{"type": kind} for kind in ("interval year to month", "interval day to second", "long")]
+    footer = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"fields": fields})}
+    rows = pa.table({"a": pa.array([14], pa.int32()), "b": [90_000_000], "c": [3]}, metadata=footer)
+    query = f"SELECT a::text, b::text, c FROM read_parquet('{parquet(tmp_path / 'a.parquet', rows)}')"
+    assert ask(db, query) == [("1 year 2 mons", "00:01:30", 3)]
+
+
+def test_a_list_of_integers_is_not_rounded_beside_one_of_doubles(db, tmp_path):
+    parquet(tmp_path / "a.parquet", {"x": [[1], [2**53 + 1]]}), parquet(tmp_path / "b.parquet", {"x": [[0.5]]})
+    assert "row 2, column x: 9007199254740993 is no double" in failure(db, f"SELECT x FROM read_parquet('{tmp_path}')")
+
+
+@pytest.mark.parametrize("kind", [pa.float32(), pa.float64()], ids=str)
+def test_negative_zero_is_an_integer(db, tmp_path, kind):
+    path = parquet(tmp_path / "a.parquet", {"n": pa.array([-0.0], kind), "ns": pa.array([[-0.0]], pa.list_(kind))})
+    db.execute(f"CREATE TEMP TABLE t (n INT, ns INT[]); COPY t FROM '{path}'")
+    assert ask(db, "TABLE t") == [(0, [0])]
+
+
+ONE_BAD_VALUE = {
+    "bytes that are no text": ("TEXT", [b"Oslo", b"Troms\xf8", b"Rome"]),
+    "bytes that are no JSON": ("JSONB", [b"1", b'"\xf8"', b"2"]),
+    "a date in another order": ("DATE", ["25/04/2024", "04/25/2024", "03/04/2024"]),
+    "an endless duration": ("INTERVAL", pa.array([1, NEVER, None], pa.duration("ms"))),
+    "an endless duration as text": ("TEXT", pa.array([1, NEVER, None], pa.duration("s"))),
+    "an endless time in a list": ("TIMESTAMP[]", pa.array([[None], [NEVER], [1]], pa.list_(pa.timestamp("ms")))),
+    "an endless time in a struct": ("JSONB", pa.array([(1,), (NEVER,), None], pa.struct({"at": pa.timestamp("ms")}))),
+}
+
+
+@pytest.mark.parametrize("name", ONE_BAD_VALUE)
+def test_only_the_row_of_a_bad_value_is_set_aside(db, tmp_path, name):
+    kind, values = ONE_BAD_VALUE[name]
+    path = parquet(tmp_path / "a.parquet", {"x": values})
+    db.execute(f"DROP TABLE IF EXISTS bad; CREATE TEMP TABLE t (x {kind})")
+    assert "row 2, column x" in failure(db, f"COPY t FROM '{path}'")
+    assert db.execute(f"COPY t FROM '{path}' (REJECTS bad, REJECT_LIMIT 9)").rowcount == 2
+    assert ask(db, "SELECT line FROM bad") == [(2,)]
+
+
+@pytest.mark.parametrize("first", ["1", "1,2,3"])
+def test_a_first_row_of_another_width_is_set_aside(db, tmp_path, first):
+    text(tmp_path / "a.csv", f"{first}\n4,5\n")
+    db.execute("DROP TABLE IF EXISTS bad; CREATE TEMP TABLE t (a INT, b INT)")
+    db.execute(f"COPY t FROM '{tmp_path}' (FORMAT csv, DELIMITER ',', REJECTS bad, REJECT_LIMIT 9)")
+    assert (ask(db, "TABLE t"), ask(db, "SELECT line FROM bad")) == ([(4, 5)], [(1,)])
