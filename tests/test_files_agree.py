@@ -258,6 +258,13 @@ def test_a_stream_of_spark_has_only_the_files_that_it_committed(read, way, tmp_p
     assert read(way, "n INT", {part(n): {"n": [n]} for n in range(1, 6)}) == [(1,), (2,), (4,)]
 
 
+def test_copy_tells_what_it_leaves_out(db, tmp_path):
+    path, notices = text(tmp_path / "a.csv", "Calls in April\n,a,b\n0,1,2\n"), []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute(f"CREATE TEMP TABLE calls (a INT, b INT); COPY calls FROM '{path}' (FORMAT csv)")
+    assert len(notices) == 2 and "row numbers" in notices[0] and "is a title" in notices[1]
+
+
 def test_header_match_is_checked(db, tmp_path):
     db.execute("CREATE TEMP TABLE paid (payer TEXT, payee TEXT)")
     load = f"COPY paid FROM '{tmp_path}' (FORMAT csv, HEADER MATCH)"

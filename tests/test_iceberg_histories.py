@@ -11,6 +11,7 @@ from pyiceberg.types import LongType, NestedField, StringType
 
 import test_iceberg
 from cluster import ask
+from known_bugs import expect, known_bug
 from lakes import iceberg_catalog
 from test_iceberg import VALUES, add_file, local, read, with_ids
 
@@ -100,6 +101,16 @@ def test_a_hint_against_the_highest_metadata_file_is_a_doubt(db, create):
     # Such a name is given by the commit itself.
     shutil.copy(first, first.with_name("v9.metadata.json"))
     assert read(db, table) == [(1,)]
+
+
+@known_bug("only its catalog knows that a table's last commit failed")
+def test_a_failed_commit_that_leaves_no_sign_is_not_read(db, create):
+    table = create(pa.table({"n": [1]}))
+    committed = table.metadata_location
+    table.append(pa.table({"n": [2]}))
+    table.catalog.drop_table("n.t")
+    table = table.catalog.register_table("n.t", committed)
+    expect(read(db, table) in ([(1,)], "58030"))
 
 
 def test_a_dropped_table_is_not_read_for_its_successor(db, tmp_path):

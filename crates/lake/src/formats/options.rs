@@ -114,9 +114,14 @@ impl Options {
 
     /// For each of the names that stand together in a file or a line, whether it is left out.
     pub fn ignored(&self, names: &[impl AsRef<str>]) -> Vec<bool> {
-        let found = self.ignored.get_or_init(|| Box::new(self.ignore.iter().collect())).matched(names);
-        let is_kept = |name: &str| self.settled.kept.contains(name.trim());
-        found.iter().zip(names).map(|(found, name)| found.is_some() && !is_kept(name.as_ref())).collect()
+        let ignored = self.ignored.get_or_init(|| Box::new(self.ignore.iter().map(|it| it.trim()).collect()));
+        let names = || names.iter().map(|name| name.as_ref().trim());
+        let is_ignored = |name: &str| {
+            ignored.closest(name).is_some_and(|written| {
+                written == name || !self.settled.kept.contains(name) && names().all(|other| other != written)
+            })
+        };
+        names().map(is_ignored).collect()
     }
 
     /// Those of `all` that are not left out.

@@ -119,8 +119,7 @@ impl<'a> Witness<'a> {
     fn keep<'n>(&mut self, names: impl Iterator<Item = &'n str>) {
         let options = self.subject.options;
         let akin = names.filter(|name| !options.ignore.is_empty() && options.ignored(&[name])[0]);
-        let is_written = |name: &&str| options.ignore.iter().any(|it| it.trim() == *name);
-        self.evidence.kept.extend(akin.map(str::trim).filter(|it| !is_written(it)).map(str::to_owned));
+        self.evidence.kept.extend(akin.map(|name| name.trim().to_owned()));
     }
 
     fn read_csv(&mut self, looked: &Looked, mut layout: Layout) -> Result<()> {

@@ -80,13 +80,10 @@ impl Layout {
                 name => name.to_owned(),
             };
             let ignored = options.ignored(&Vec::from_iter(header.texts().enumerate().map(named)));
-            // A name may be there twice.
-            let is_ignored = |name| header.texts().zip(&ignored).any(|(it, is)| *is && it.trim() == name);
             for (position, field) in header.texts().enumerate() {
                 match field.trim() {
                     _ if ignored[position] => uses[position] = Use::Ignored,
                     "" => uses[position] = if position == 0 { Use::RowNumber } else { Use::Empty },
-                    name if !options.ignore.is_empty() && is_ignored(name) => uses[position] = Use::Ignored,
                     name => {
                         names.push(columns.and_then(|it| it.closest(field)).map_or(name, |it| it).to_owned())
                     }

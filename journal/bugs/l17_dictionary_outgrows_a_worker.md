@@ -1,0 +1,12 @@
+# A Parquet file of 10 KB took a worker past its memory
+
+**How it showed.** A value of 200 KB, repeated as bytes or inside a struct or a list, took gigabytes.
+An outside test of the lake found it at c10d57bf.
+
+**Cause.** Batches were sized by what the file holds, which is the value once.
+
+**Fix.** All texts and bytes are read as views of their pages. A batch is halved until its copies are small, and a single large row is charged first. Bounding rows by the dictionary's longest value would have needed its page beforehand.
+
+**Test.** `tests/test_lake_memory.py`.
+
+**Cost.** Nested columns are copied once more. `berth load` still takes such memory on its own machine.
