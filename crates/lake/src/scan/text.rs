@@ -100,7 +100,7 @@ fn layout_of(file: &Opened, options: &Options, output: &Output) -> Result<(Layou
         Some(names) => {
             let columns = output.columns_of(names)?;
             ensure!(
-                !options.settled.goes_by_position || layout.is_in_order(table, &file.file().address),
+                !options.settled.goes_by_position || layout.is_in_order(table, is_of_folder),
                 "it has the columns in another order than the table, and another file does not name them: give each file a header"
             );
             columns

@@ -124,23 +124,17 @@ impl<'a> Witness<'a> {
 
     fn read_csv(&mut self, looked: &Looked, mut layout: Layout) -> Result<()> {
         let Subject { names, options, key, guessed, .. } = self.subject;
+        let folders = folders::by_column(folders::values(&looked.file.file().address), names, options);
+        let is_of_folder = |at| folders.contains_key(&at);
         let columns = match key {
             _ if layout.names.is_some() || guessed.is_some() => names.matched(&layout.names_or_numbers()),
             Some(key) => names.matched(key),
-            None => {
-                let folders =
-                    folders::by_column(folders::values(&looked.file.file().address), names, options);
-                layout
-                    .go_by_position(names.len(), |at| folders.contains_key(&at))
-                    .into_iter()
-                    .map(Some)
-                    .collect()
-            }
+            None => layout.go_by_position(names.len(), is_of_folder).into_iter().map(Some).collect(),
         };
         self.keep(options.wanted(layout.header.iter().flat_map(|it| it.texts()), |name| name).into_iter());
         self.evidence.fields = match &layout.names {
             None if layout.has_rows() => Fields::ByPosition,
-            Some(_) if !layout.is_in_order(names, &looked.file.file().address) => Fields::InAnotherOrder,
+            Some(_) if !layout.is_in_order(names, is_of_folder) => Fields::InAnotherOrder,
             _ => Fields::InOrder,
         };
         self.evidence.delimiter = layout.has_rows().then_some(layout.dialect.delimiter);

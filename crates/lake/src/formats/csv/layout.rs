@@ -7,7 +7,6 @@ use berth_sql::literals::excerpt;
 
 use super::records::{Dialect, Record, Records};
 use super::sample::Sample;
-use crate::folders;
 use crate::formats::columns::COLUMNS_MAX;
 use crate::formats::names::Names;
 use crate::formats::options::{Options, RowAction};
@@ -150,12 +149,10 @@ impl Layout {
         found
     }
 
-    /// Whether its header has the first of `columns` in their order, with or without those that the folders of its
-    /// `address` give.
-    pub fn is_in_order(&self, columns: &Names, address: &str) -> bool {
-        let (own, folders) = (self.names.as_deref().unwrap_or_default(), folders::values(address));
-        let folders = folders::by_column(folders, columns, &self.options);
-        let rest = columns.iter().enumerate().filter(|(at, _)| !folders.contains_key(at));
+    /// Whether its header has the first of `columns` in their order, with or without those that its folders give.
+    pub fn is_in_order(&self, columns: &Names, is_of_folder: impl Fn(usize) -> bool) -> bool {
+        let own = self.names.as_deref().unwrap_or_default();
+        let rest = columns.iter().enumerate().filter(|(at, _)| !is_of_folder(*at));
         columns.starts_with(own) || rest.map(|(_, name)| name).take(own.len()).eq(own)
     }
 
