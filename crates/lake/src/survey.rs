@@ -9,7 +9,8 @@ use berth_types::{Code, Column, FileFormat, NUMERIC, Result, Textual};
 
 use crate::file::{File, Reach};
 use crate::folders;
-use crate::formats::columns::{COLUMNS_MAX, of_csv, of_json, sql_name};
+use crate::formats::COLUMNS_MAX;
+use crate::formats::columns::{of_csv, of_json, sql_name};
 use crate::formats::guess::Kind;
 use crate::formats::json_lines;
 use crate::formats::names::{Names, check_distinct};
@@ -205,8 +206,8 @@ impl Union<'_> {
         let mut columns =
             self.columns.iter().zip(self.types).map(typed).collect::<anyhow::Result<Vec<_>>>()?;
         let mut guessed = Vec::from_iter(0..columns.len());
-        check_distinct(&self.declared_names)?;
-        for (found, declared) in self.columns.matched(&self.declared_names).into_iter().zip(self.declared) {
+        check_distinct(self.declared_names)?;
+        for (found, declared) in self.columns.matched(self.declared_names).into_iter().zip(self.declared) {
             match found {
                 Some(at) => columns[at] = Column { name: columns[at].name.clone(), ..declared.clone() },
                 // Only a later line may have the key.

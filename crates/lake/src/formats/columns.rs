@@ -10,10 +10,7 @@ use super::guess::{Guesser, Kind};
 use super::names::Names;
 use super::options::Options;
 use super::spelling::{DecimalMark, number};
-use super::{Readable, csv};
-
-/// Far more than a table may have. Objects whose keys are data have no end of them.
-pub const COLUMNS_MAX: usize = 10_000;
+use super::{COLUMNS_MAX, Readable, csv};
 
 /// Each with no kind if it has only NULLs.
 pub type Guesses = Vec<(String, Option<Kind>)>;

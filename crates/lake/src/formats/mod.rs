@@ -14,6 +14,9 @@ use std::io::Read;
 
 use anyhow::{Result, bail};
 
+/// Far more than a table may have. Objects whose keys are data have no end of them.
+pub const COLUMNS_MAX: usize = 10_000;
+
 /// How files begin that would otherwise be taken for CSV in a wrong encoding.
 const UNREAD_FORMATS: [(&[u8], &str); 7] = [
     (b"PK\x03\x04", "a workbook or a zip archive"),

@@ -7,10 +7,9 @@ use berth_sql::literals::excerpt;
 
 use super::records::{Dialect, Record, Records};
 use super::sample::Sample;
-use crate::formats::columns::COLUMNS_MAX;
 use crate::formats::names::Names;
 use crate::formats::options::{Options, RowAction};
-use crate::formats::{BadRow, Readable};
+use crate::formats::{BadRow, COLUMNS_MAX, Readable};
 
 /// What a spreadsheet has in the first field of its row of sums.
 const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];

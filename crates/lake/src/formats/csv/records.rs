@@ -10,9 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use csv_core::ReadFieldResult;
 use encoding_rs::Encoding;
 
-use crate::formats::columns::COLUMNS_MAX;
 use crate::formats::text;
-use crate::formats::{Gate, Readable};
+use crate::formats::{COLUMNS_MAX, Gate, Readable};
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
