@@ -43,10 +43,6 @@ pub fn add(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Also adds the sizes of its columns to `sizes`.
 fn fenced(plan: LogicalPlan, sizes: &mut Sizes) -> Result<LogicalPlan> {
-    // DataFusion runs it whole, and knows no fences.
-    if matches!(plan, LogicalPlan::RecursiveQuery(_)) {
-        return Ok(plan);
-    }
     let mut below = Sizes::new();
     let plan = plan.map_children(|input| fenced(input, &mut below).map(Transformed::yes))?.data;
     let plan = plan.map_subqueries(|subquery| add(subquery).map(Transformed::yes))?.data;

@@ -69,7 +69,7 @@ pub(crate) fn reads_outer_round(plan: &LogicalPlan) -> Result<bool> {
 }
 
 /// The name of the recursive query, if the operator is a scan of its previous round.
-pub(crate) fn round_read_by(operator: &LogicalPlan) -> Option<String> {
+pub fn round_read_by(operator: &LogicalPlan) -> Option<String> {
     let LogicalPlan::TableScan(scan) = operator else { return None };
     Some(source_as_provider(&scan.source).ok()?.downcast_ref::<CteWorkTable>()?.name().to_owned())
 }

@@ -1,16 +1,14 @@
 //! Builds a plan from one of DataFusion's logical plans, as it stands: no rows move, and a join builds on its left side.
 //!
-//! This is for what the planner does not distribute: VALUES, series, the rounds of a recursive query, and queries of
-//! the catalog.
+//! This is for what the planner does not distribute: VALUES, series, and queries of the catalog.
 
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_sql::functions::only_row;
-use berth_sql::search::{nulled_in_each_set, recurses};
+use berth_sql::search::{nulled_in_each_set, round_read_by};
 use berth_sql::session::SESSION;
-use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, JoinType, NullEquality, ScalarValue, internal_err, not_impl_err};
 use datafusion::datasource::source_as_provider;
@@ -35,8 +33,6 @@ struct Builder<'a> {
     input_of: InputOf<'a>,
     functions: Functions,
     subqueries: usize,
-    /// The recursive queries whose rounds are being built, and whether each has read its last round yet.
-    recursing: Vec<(String, bool)>,
 }
 
 /// An operator's input, and after its columns the values of the operator's scalar subqueries.
@@ -48,7 +44,22 @@ struct Scope {
 impl Plan {
     /// `plan` must have been optimised.
     pub fn of_logical(plan: &LogicalPlan, input_of: InputOf) -> Result<Plan> {
-        Builder { input_of, functions: FUNCTIONS.clone(), subqueries: 0, recursing: Vec::new() }.build(plan)
+        Builder { input_of, functions: FUNCTIONS.clone(), subqueries: 0 }.build(plan)
+    }
+
+    pub fn recursive(query: &logical::RecursiveQuery, first: Plan, again: Plan) -> Result<Plan> {
+        Plan::new(
+            Step::Recursive { name: query.name.clone(), is_distinct: query.is_distinct },
+            vec![first, again],
+        )
+    }
+
+    /// Only for the second term of the recursive query with this name.
+    pub fn last_round(name: String, scan: &TableScan) -> Result<Plan> {
+        projected(
+            Plan::leaf(Step::WorkTable { name, schema: EncodedSchema::new(&scan.source.schema())? })?,
+            scan,
+        )
     }
 
     /// With the functions and the time zone of `session`, which no worker has.
@@ -57,7 +68,7 @@ impl Plan {
         plan: &LogicalPlan,
         input_of: InputOf,
     ) -> Result<Plan> {
-        Builder { input_of, functions: session.task_ctx(), subqueries: 0, recursing: Vec::new() }.build(plan)
+        Builder { input_of, functions: session.task_ctx(), subqueries: 0 }.build(plan)
     }
 }
 
@@ -98,14 +109,7 @@ impl Builder<'_> {
             LogicalPlan::Window(window) => self.window(window),
             LogicalPlan::Unnest(unnest) => self.build(&unnest.input)?.unnest(unnest),
             LogicalPlan::RecursiveQuery(query) => {
-                let first = self.build(&query.static_term)?;
-                self.recursing.push((query.name.clone(), false));
-                let rounds = vec![first, self.build(&query.recursive_term)?];
-                self.recursing.pop();
-                Plan::new(
-                    Step::Recursive { name: query.name.clone(), is_distinct: query.is_distinct },
-                    rounds,
-                )
+                Plan::recursive(query, self.build(&query.static_term)?, self.build(&query.recursive_term)?)
             }
             leaf => Ok(Plan { functions: self.functions.clone(), ..self.leaf(leaf)? }),
         }
@@ -123,28 +127,12 @@ impl Builder<'_> {
                 let columns = schema.fields().iter().map(|field| new_null_array(field.data_type(), rows));
                 Plan::values(&batch_of(columns.collect(), rows)?)
             }
-            LogicalPlan::TableScan(scan) if scan.filters.is_empty() => {
-                let whole = if recurses(leaf)? { self.work_table(scan)? } else { series(scan)? };
-                match &scan.projection {
-                    Some(kept) => whole.select(kept.iter().copied()),
-                    None => Ok(whole),
-                }
-            }
-            other => not_impl_err!("{} in a recursive query, or in a query of the catalog", other.display()),
+            LogicalPlan::TableScan(scan) if scan.filters.is_empty() => match round_read_by(leaf) {
+                Some(name) => Plan::last_round(name, scan),
+                None => projected(series(scan)?, scan),
+            },
+            other => not_impl_err!("{} in a query of the catalog", other.display()),
         }
-    }
-
-    fn work_table(&mut self, scan: &TableScan) -> Result<Plan> {
-        let table = source_as_provider(&scan.source)?;
-        let name = table.downcast_ref().map(CteWorkTable::name).expect("the scan recurses");
-        match self.recursing.iter_mut().rfind(|(query, _)| query == name) {
-            Some((_, true)) => {
-                return not_impl_err!("more than one reference to {name} in its own definition");
-            }
-            Some((_, is_read)) => *is_read = true,
-            None => return internal_err!("{name} is read outside its recursive query"),
-        }
-        Plan::leaf(Step::WorkTable { name: name.into(), schema: EncodedSchema::new(&scan.source.schema())? })
     }
 
     fn scope(&mut self, input: &LogicalPlan) -> Result<Scope> {
@@ -259,6 +247,13 @@ impl Builder<'_> {
             plan = keyed.window(partition, order, calls, &scope.names)?;
         }
         plan.select(kept)
+    }
+}
+
+fn projected(whole: Plan, scan: &TableScan) -> Result<Plan> {
+    match &scan.projection {
+        Some(kept) => whole.select(kept.iter().copied()),
+        None => Ok(whole),
     }
 }
 

@@ -39,6 +39,7 @@ mod ordered;
 mod percentile;
 mod positions;
 mod ranges;
+mod recursion;
 mod result;
 mod running;
 mod scan;
@@ -50,8 +51,9 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
+use berth_sql::search::round_read_by;
 use berth_types::Assembly;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 pub use cost::Costs;
 use cost::Volume;
@@ -250,6 +252,10 @@ impl Distributor<'_> {
                 let input = self.place(&tree.inputs[0], &from.iter().copied().collect(), &[]);
                 input.each(|arm| arm.then(tree.op.clone()))
             }
+            Op::Opaque { plan: LogicalPlan::RecursiveQuery(_), .. } => self.recursive(tree),
+            Op::Opaque { plan, .. } if round_read_by(plan).is_some() => {
+                Placed { tree: tree.clone(), distribution: Distribution::Single(None) }
+            }
             Op::Opaque { .. } => self.opaque(tree),
             // One run has no exchange to share.
             Op::Shared(pairs)
@@ -304,20 +310,9 @@ impl Distributor<'_> {
     }
 
     fn opaque(&mut self, tree: &Tree) -> Placed {
-        let mut input = |input: &Tree| {
-            let placed = self.place(input, &input.output.iter().copied().collect(), &[]);
-            // Two gathers in a row, if it is a union, so that each input is one exchange.
-            let placed = if matches!(placed.distribution, Distribution::Arms(_)) {
-                self.gather(placed)
-            } else {
-                placed
-            };
-            self.send(placed, &Route::Gather).tree
-        };
-        let inputs = tree.inputs.iter().map(&mut input).collect();
         let is_small = tree.rows() <= LITERAL_ROWS_REPLICATED_MAX;
         let distribution = if is_small { Distribution::Replicated } else { Distribution::Single(None) };
-        self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), inputs), distribution })
+        self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), Vec::new()), distribution })
     }
 
     /// Every use reads the same exchange, and so sees the same rows.

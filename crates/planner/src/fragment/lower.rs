@@ -4,15 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_exec::{Aggregation, Decomposition, JoinColumn, JoinOn, Plan};
+use berth_sql::search::round_read_by;
 use berth_types::{Decomposable, Fragment, Input};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, RecursiveQuery, lit};
 
 use super::positions;
 use crate::options::Summaries;
 use crate::summaries::{Path, Reason};
-use crate::tree::{Aggregate, Col, ColSet, Columns, InputNode, Join, Node, Op, Phase, SortKey, substitute};
+use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Phase, SortKey, Tree, substitute};
 
 /// The number of a row's slice, on its way from a scan to the aggregate that is decomposable over that.
 const SLICE: Col = Col::numbered(u32::MAX as usize);
@@ -34,6 +35,8 @@ pub struct Lowering<'a> {
     next_line: usize,
     /// A column is named by its position here, so that like fragments are the same bytes.
     named: HashMap<Col, usize>,
+    /// The recursive queries whose second term is being lowered.
+    recursing: Vec<String>,
     pub is_volatile: bool,
     pub decomposable: Vec<Decomposable>,
     pub unsummarised: Reason,
@@ -57,6 +60,7 @@ impl<'a> Lowering<'a> {
             next_input: 0,
             next_line: 0,
             named: HashMap::new(),
+            recursing: Vec::new(),
             is_volatile: false,
             decomposable: Vec::new(),
         }
@@ -118,7 +122,10 @@ impl<'a> Lowering<'a> {
                 (Plan::union(arms.collect::<Result<_>>()?)?, node.output.clone())
             }
             Op::Unnest { plan, from, to } => (self.exactly(&node.inputs[0], from)?.unnest(plan)?, to.clone()),
-            Op::Opaque { plan, columns } => (self.opaque(plan, node.inputs.len())?, columns.clone()),
+            Op::Opaque { plan: LogicalPlan::RecursiveQuery(query), columns } => {
+                (self.recursive(query, &node.inputs, columns)?, columns.clone())
+            }
+            Op::Opaque { plan, columns } => (self.opaque(plan)?, columns.clone()),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
             Op::Barrier => unreachable!("a placed tree has none"),
         };
@@ -276,19 +283,26 @@ impl<'a> Lowering<'a> {
         digest.finalize().into()
     }
 
-    /// Its inputs are exchanges, each with a line of its own.
-    fn opaque(&mut self, plan: &LogicalPlan, inputs: usize) -> Result<Plan> {
-        let (first_input, first_line) = (self.next_input, self.next_line);
-        (self.next_input, self.next_line) = (first_input + inputs, first_line + inputs);
-        self.is_volatile |= matches!(plan, LogicalPlan::RecursiveQuery(_));
-        Plan::of_logical(plan, &mut |leaf| {
-            let LogicalPlan::Extension(extension) = leaf else { return None };
-            let index = extension.node.as_any().downcast_ref::<InputNode>()?.index;
-            Some(
-                Plan::input(first_input + index, leaf.schema().inner())
-                    .and_then(|plan| plan.on_line(first_line + index)),
-            )
-        })
+    fn recursive(&mut self, query: &RecursiveQuery, terms: &[Tree], columns: &[Col]) -> Result<Plan> {
+        self.is_volatile = true;
+        let first = self.exactly(&terms[0], columns)?;
+        self.recursing.push(query.name.clone());
+        let again = self.exactly(&terms[1], columns)?;
+        self.recursing.pop();
+        Plan::recursive(query, first, again)
+    }
+
+    fn opaque(&mut self, plan: &LogicalPlan) -> Result<Plan> {
+        match (plan, round_read_by(plan)) {
+            (LogicalPlan::TableScan(scan), Some(name)) if self.recursing.contains(&name) => {
+                Plan::last_round(name, scan)
+            }
+            // It has been shared, which takes a fragment of its own.
+            (_, Some(_)) => not_impl_err!(
+                "a subquery of a recursive term over rows that could differ between two evaluations, as after a LIMIT"
+            ),
+            _ => Plan::of_logical(plan, &mut |_| None),
+        }
     }
 
     fn name(&mut self, column: Col) -> String {

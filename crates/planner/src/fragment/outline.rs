@@ -57,7 +57,10 @@ impl Outline<'_> {
             Op::Union => "union all".into(),
             Op::Unnest { .. } => "unnest".into(),
             Op::Opaque { plan: LogicalPlan::RecursiveQuery(query), .. } => {
-                format!("recursive query {}", query.name)
+                format!("recursive query {}", berth_sql::suffix::as_written(&query.name))
+            }
+            Op::Opaque { plan, .. } if berth_sql::search::round_read_by(plan).is_some() => {
+                "last round".into()
             }
             Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } => {
                 format!("call {}", berth_sql::suffix::as_written(scan.table_name.table()))

@@ -15,23 +15,22 @@ use berth_binder::files::FileSource;
 use berth_binder::plan::Bound;
 use berth_sql::Tables;
 use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
-use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
+use berth_sql::search::{nulled_in_each_set, takes_rows_in_order};
 use berth_sql::source::Source;
 use berth_types::View;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{
     DFSchema, DataFusionError, JoinType, NullEquality, Result, TableReference, internal_err, not_impl_err,
 };
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
-    self as logical, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr,
-    binary_expr, lit,
+    self as logical, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr, binary_expr,
 };
 
 use crate::prune;
 use crate::tree::barrier::behind_barrier;
 use crate::tree::{
-    Aggregate, Col, Columns, Files, GroupingSets, InputNode, Join, Node, Op, Scan, SortKey, Tree, Window,
+    Aggregate, Col, Columns, Files, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window,
 };
 
 /// A tree, and its columns in the order of the plan's schema.
@@ -156,9 +155,8 @@ impl Importer<'_> {
                 Ok(Relation { tree: Node::new(op, vec![input]), columns: to })
             }
             LogicalPlan::Values(_) if let Some(relation) = self.values_for_each_row(plan)? => Ok(relation),
-            LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::RecursiveQuery(_) => {
-                self.opaque(plan)
-            }
+            LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => self.opaque(plan),
+            LogicalPlan::RecursiveQuery(_) => self.recursive(plan),
             LogicalPlan::Extension(extension)
                 if let Some(fence) = extension.node.as_any().downcast_ref::<Fence>() =>
             {
@@ -451,31 +449,23 @@ impl Importer<'_> {
         Ok(Relation { tree: Node::new(Op::Limit { skip, fetch, early: false }, vec![tree]), columns })
     }
 
-    /// Those parts of a recursive query that do not recurse become inputs, and run wherever they like.
     fn opaque(&mut self, plan: &LogicalPlan) -> Result<Relation> {
-        let mut inputs = Vec::new();
-        let mut is_root = true;
-        let cut = plan.clone().transform_down_with_subqueries(|part| {
-            if std::mem::take(&mut is_root) || matches!(part, LogicalPlan::Subquery(_)) || recurses(&part)? {
-                return Ok(Transformed::no(part));
-            }
-            // Rows need a column to be counted by. The plan that has it is cut off next.
-            if part.schema().fields().is_empty() {
-                let counted = LogicalPlanBuilder::from(part).project([lit(true).alias("row")])?;
-                return counted.project(Vec::<Expr>::new())?.build().map(Transformed::yes);
-            }
-            let names = self.number(part.schema());
-            let tree = self.renamed(&part, &names)?;
-            let leaf = InputNode::plan(inputs.len(), part.schema().clone());
-            inputs.push(tree);
-            Ok(Transformed::new(leaf, true, TreeNodeRecursion::Jump))
-        })?;
-        if !cut.data.get_parameter_names()?.is_empty() {
-            return not_impl_err!("a recursive term that refers to an outer query");
+        if !plan.get_parameter_names()?.is_empty() {
+            return not_impl_err!("VALUES that refer to an outer query");
         }
         let columns = self.number(plan.schema());
-        let op = Op::Opaque { plan: self.without_draws(cut.data)?, columns: columns.clone() };
-        Ok(Relation { tree: Node::new(op, inputs), columns })
+        let op = Op::Opaque { plan: self.without_draws(plan.clone())?, columns: columns.clone() };
+        Ok(Relation { tree: Node::new(op, Vec::new()), columns })
+    }
+
+    fn recursive(&mut self, plan: &LogicalPlan) -> Result<Relation> {
+        let columns = self.number(plan.schema());
+        let terms =
+            plan.inputs().into_iter().map(|term| self.renamed(term, &columns)).collect::<Result<_>>()?;
+        Ok(Relation {
+            tree: Node::new(Op::Opaque { plan: plan.clone(), columns: columns.clone() }, terms),
+            columns,
+        })
     }
 }
 

@@ -11,7 +11,6 @@ use berth_sql::search::any_expression;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_err, not_impl_err};
 use datafusion::functions::string::expr_fn::uuid;
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ScalarUDFImpl, when};
 
 use super::domain::Outer;
@@ -61,31 +60,22 @@ impl Importer<'_> {
     fn note_in_place(&mut self, name: &str) -> Result<()> {
         self.note_evaluated(name).or_else(|_| {
             not_impl_err!(
-                "a volatile value that is needed twice, in an outer join's ON, VALUES or a recursive query; \
+                "a volatile value that is needed twice, in an outer join's ON or in VALUES; \
                  make it a column of a subquery"
             )
         })
     }
 
-    /// For a plan that runs as it stands.
-    pub(super) fn without_draws(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let plain = plan.transform_up_with_subqueries(|operator| {
-            if !any_expression(&operator, Expr::is_volatile_node)? {
-                return Ok(Transformed::no(operator));
-            }
-            let (names, has_sets) = (NamePreserver::new(&operator), any_expression(&operator, is_sets)?);
-            operator.map_expressions(|expr| {
-                let name = names.save(&expr);
-                let plain = expr.transform_up(|part| match Draw::of(&part) {
-                    // Each set has a copy of its keys, and those are computed once.
-                    Some((_, value)) if has_sets => Ok(Transformed::yes(value.clone())),
-                    Some((draw, value)) => self.note_in_place(draw).map(|()| Transformed::yes(value.clone())),
-                    None => Ok(Transformed::no(part)),
-                })?;
-                Ok(plain.update_data(|expr| name.restore(expr)))
-            })
-        });
-        plain.data()
+    /// For a leaf that runs as it stands.
+    pub(super) fn without_draws(&mut self, leaf: LogicalPlan) -> Result<LogicalPlan> {
+        if !any_expression(&leaf, Expr::is_volatile_node)? {
+            return Ok(leaf);
+        }
+        let mut plain = |part: Expr| match Draw::of(&part) {
+            Some((draw, value)) => self.note_in_place(draw).map(|()| Transformed::yes(value.clone())),
+            None => Ok(Transformed::no(part)),
+        };
+        leaf.map_expressions(|expr| expr.transform_up(&mut plain)).data()
     }
 
     /// Volatile VALUES in a correlated subquery, as a union whose arms can depend on the outer row.
@@ -165,10 +155,6 @@ impl Importer<'_> {
         self.outer.extend(further_in);
         Ok(relation)
     }
-}
-
-fn is_sets(expr: &Expr) -> bool {
-    matches!(expr, Expr::GroupingSet(_))
 }
 
 /// Their positions, from zero.

@@ -12,7 +12,6 @@ pub mod estimate;
 mod files;
 mod ids;
 mod inexact;
-mod input_node;
 pub mod key_bitmaps;
 mod order;
 mod ties;
@@ -24,7 +23,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
-use berth_sql::search::{any_expression, ignores_order};
+use berth_sql::search::{any_expression, ignores_order, round_read_by};
 use berth_types::{BucketSet, ColumnRange, Layout, RollupId, TableState};
 use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
@@ -37,7 +36,6 @@ pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
 pub use distribution::{Distribution, Route, Space};
 pub use files::Files;
-pub use input_node::InputNode;
 
 pub type Tree = Rc<Node>;
 
@@ -83,8 +81,8 @@ pub enum Op {
         from: Vec<Col>,
         to: Vec<Col>,
     },
-    /// VALUES, a table function or a recursive query, which runs as it stands. Its `InputNode`s
-    /// name this node's inputs.
+    /// VALUES or a table function, which runs as it stands. Or a recursive query, whose inputs are its two terms, with its
+    /// own columns. The second term reads the rows of the last round from a leaf of this kind.
     Opaque {
         plan: LogicalPlan,
         columns: Vec<Col>,
@@ -318,6 +316,8 @@ impl Op {
                 .iter()
                 .all(|(column, call)| ignores_order(call, columns.kind(*column).is_floating())),
             Op::Window(_) | Op::Limit { .. } | Op::Sort { fetch: Some(_), .. } => false,
+            // Within one round.
+            Op::Opaque { plan, .. } if round_read_by(plan).is_some() => true,
             Op::Opaque { plan, .. } => {
                 is_literal(plan) && any_expression(plan, Expr::is_volatile_node).is_ok_and(|found| !found)
             }

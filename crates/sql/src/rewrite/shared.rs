@@ -11,7 +11,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchemaRef, Result};
+use datafusion::common::{DFSchemaRef, Result, not_impl_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{
     Expr, Extension, LogicalPlan, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
@@ -96,6 +96,11 @@ impl Extractor<'_> {
             (Named::View, false) => false,
         };
         if !is_wanted || reads_outer_round(query)? {
+            if is_wanted && self.uses[&name] > 1 {
+                return not_impl_err!(
+                    "two uses of a WITH query that reads a recursive query's last round, and could differ between them"
+                );
+            }
             return self.replace_inside(plan);
         }
         // Once its parts are shared, it may have nothing left that differs.

@@ -52,8 +52,6 @@ impl<'a> Hider<'a> {
     /// Works from the inside out, so that a reference past a subquery has become an argument within it.
     pub fn hide(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         match plan {
-            // DataFusion runs it whole, with its subqueries.
-            LogicalPlan::RecursiveQuery(_) => return Ok(Transformed::no(plan)),
             LogicalPlan::Values(_) if has_subquery(&plan)? => {
                 return not_impl_err!("a subquery in these VALUES; write UNION ALL");
             }
@@ -64,18 +62,17 @@ impl<'a> Hider<'a> {
             }
             _ => {}
         }
-        let plan = plan.map_children(|input| self.hide(input))?.data;
         if let LogicalPlan::Join(join) = &plan
             && let Some(subquery) = lateral_subquery(join)?
         {
-            let mut arguments = Vec::new();
-            let schema = join.left.schema().clone();
+            let (left, subquery) = (self.hide(join.left.as_ref().clone())?.data, self.hide(subquery)?.data);
+            let (schema, mut arguments) = (left.schema().clone(), Vec::new());
             let subquery = (self.optimise)(with_placeholders(subquery, &schema, &mut arguments)?)?;
             let added = subquery.schema().clone();
             let call = self.call_of(subquery, true, arguments, &schema)?;
-            return Lateral::plan(join.left.as_ref().clone(), call, join.join_type, &added)
-                .map(Transformed::yes);
+            return Lateral::plan(left, call, join.join_type, &added).map(Transformed::yes);
         }
+        let plan = plan.map_children(|input| self.hide(input))?.data;
         if !has_subquery(&plan)? {
             return Ok(Transformed::yes(plan));
         }
@@ -411,9 +408,7 @@ fn lateral_subquery(join: &Join) -> Result<Option<LogicalPlan>> {
         LogicalPlan::SubqueryAlias(aliased) => (aliased.input.as_ref(), Some(aliased.alias.clone())),
         other => (other, None),
     };
-    let is_plain = matches!(join.join_type, JoinType::Inner | JoinType::Left)
-        && join.on.is_empty()
-        && !join.filter.as_ref().is_some_and(has_call);
+    let is_plain = matches!(join.join_type, JoinType::Inner | JoinType::Left) && join.on.is_empty();
     let (LogicalPlan::Subquery(inner), true) = (inner, is_plain) else { return Ok(None) };
     let mut rows = LogicalPlanBuilder::from(inner.subquery.clone());
     if let Some(alias) = alias {

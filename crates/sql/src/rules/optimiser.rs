@@ -61,9 +61,6 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
         // These two see only the subqueries that `rewrite::subquery` has found simple.
         rule(upstream::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()).of(Subquery),
         rule(upstream::scalar_subquery_to_join::ScalarSubqueryToJoin::new()).of(Subquery),
-        rule(upstream::decorrelate_lateral_join::DecorrelateLateralJoin::new())
-            .of(Subquery)
-            .with_joins(Joins::Rewritten),
         rule(upstream::extract_equijoin_predicate::ExtractEquijoinPredicate::new())
             .of(Join)
             .guarded(keep_null_safe_keys_out),
