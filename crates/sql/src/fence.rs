@@ -37,6 +37,11 @@ pub fn is_barrier(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Extension(it) if it.node.as_any().downcast_ref::<Fence>().is_some_and(|it| it.is_barrier))
 }
 
+/// Whether it is a query that [only safe conditions](crate::suffix::MATERIALIZED) may enter.
+pub fn is_materialized(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::SubqueryAlias(query) if query.alias.table() == crate::suffix::MATERIALIZED)
+}
+
 pub fn add(plan: LogicalPlan) -> Result<LogicalPlan> {
     fenced(plan, &mut Sizes::new())
 }

@@ -6,8 +6,8 @@ use datafusion::common::{Column, DFSchema, JoinType, NullEquality};
 use datafusion::datasource::source_as_provider;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, GroupingSet, Join, LogicalPlan, Operator, WindowFrameUnits};
+use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
+use datafusion::logical_expr::{Expr, GroupingSet, Join, LogicalPlan, WindowFrameUnits};
 
 /// Whether any operator of the plan, or of a subquery in it, passes the test.
 pub fn any_operator(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> Result<bool>) -> Result<bool> {
@@ -44,6 +44,16 @@ pub(crate) fn rewrite_node(
         Expr::GroupingSet(_) => expr.map_children(named)?.transform_data(|sets| rewrite(sets, &schema)),
         _ => named(expr),
     })
+}
+
+/// The conditions of the filters at its top, from the lowest, and their input.
+pub(crate) fn run_of_filters(mut plan: &LogicalPlan) -> (Vec<&Expr>, &LogicalPlan) {
+    let mut conditions = Vec::new();
+    while let LogicalPlan::Filter(filter) = plan {
+        conditions.splice(..0, split_conjunction(&filter.predicate));
+        plan = &filter.input;
+    }
+    (conditions, plan)
 }
 
 /// Before the optimiser has run, only set operations let NULLs match.
@@ -133,22 +143,6 @@ pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
             "sum" | "avg" => !gives_float,
             _ => false,
         }
-}
-
-/// Whether this part of an analysed expression refuses some ordinary values, as a division and a cast of text do.
-pub fn has_domain(part: &Expr) -> bool {
-    let varies = |operand: &Expr| operand.as_literal().is_none();
-    match part {
-        Expr::BinaryExpr(pair) => {
-            matches!(pair.op, Operator::Divide | Operator::Modulo) && varies(&pair.right)
-        }
-        Expr::ScalarFunction(call) => match call.name().trim_start_matches("numeric_") {
-            "/" | "%" | "div" | "ln" | "log" | "sqrt" => call.args.last().is_some_and(varies),
-            "read_as" => call.args.first().is_some_and(varies),
-            _ => false,
-        },
-        _ => false,
-    }
 }
 
 /// For each of the grouping sets, which of `all` their keys it leaves NULL.

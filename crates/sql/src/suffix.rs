@@ -29,6 +29,9 @@ impl Named {
     }
 }
 
+/// The alias of a query into which PostgreSQL would move no condition. Berth moves those that cannot fail.
+pub const MATERIALIZED: &str = "materialized\u{1}";
+
 /// For a name that a client gives.
 pub fn check_name(name: &str) -> Result<()> {
     match is_made_up(name) {

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::{Binder, WithQuery, rename, unsupported};
 use crate::tree::{Body, Column, Expr, FromItem, JoinKind, Kind, Query, SetOperator, Source, With, WithId};
+use crate::types::Type;
 
 impl Binder<'_> {
     /// Leaves its queries in sight.
@@ -23,6 +24,10 @@ impl Binder<'_> {
             }
             query.columns = self.define(place, &query.columns)?;
             let WithQuery { id, alias, reads, .. } = &self.with_queries[place];
+            // To the optimiser the two mean the same.
+            if each.materialized == Some(ast::CteAsMaterialized::Materialized) && *reads == 0 {
+                query.offset.get_or_insert(Expr { kind: Kind::Constant(0i64.into()), of: Type::INT8 });
+            }
             let with = With { id: *id, name: folded(&alias.name), is_recursive: *reads > 0, query };
             if with.is_recursive {
                 check_recursion(&with, *reads)?;

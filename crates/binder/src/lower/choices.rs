@@ -1,5 +1,6 @@
 //! Expressions that choose between values, or compare one with several.
 
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::{self as logical, BinaryExpr, Case, Operator, binary_expr, when};
 
@@ -16,7 +17,9 @@ impl<'a> Lowerer<'a> {
         otherwise: &'a Expr,
     ) -> Result<Value> {
         let operand = operand.map(|operand| self.repeated(operand)).transpose()?;
-        let (has_operand, outer) = (operand.is_some(), self.operands.len());
+        // DataFusion's table of constants for an operand panics on a uuid.
+        let has_operand = operand.as_ref().is_some_and(|it| !matches!(it.form, DataType::FixedSizeBinary(_)));
+        let outer = self.operands.len();
         self.operands.extend(operand);
         let tests = arms.iter().map(|(test, _)| Ok(self.expr(test)?.expr)).collect::<Result<Vec<_>>>()?;
         self.operands.truncate(outer);

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use berth_sql::rewrite::has_call;
-use berth_sql::suffix::Named;
+use berth_sql::suffix::{MATERIALIZED, Named};
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::{
     DFSchema, JoinConstraint, JoinType, NullEquality, Result, TableReference, internal_err,
 };
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{self as logical, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Union};
+use datafusion::logical_expr::{
+    self as logical, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, SkipType, Union,
+};
 
 use super::{Lowerer, Open, names, numbered, one_row, output, outputs, with_alias};
 use crate::functions::{self, Value};
@@ -22,7 +24,17 @@ impl<'a> Lowerer<'a> {
         self.open.push(Open::new(self.level));
         let plan = berth_sql::with_room(|| self.clauses(query));
         self.open.pop();
-        plan
+        match plan? {
+            // The optimiser would drop an `OFFSET 0`, which is written to keep conditions out.
+            LogicalPlan::Limit(limit)
+                if limit.fetch.is_none() && matches!(limit.get_skip_type()?, SkipType::Literal(0)) =>
+            {
+                let whole = with_alias(Arc::unwrap_or_clone(limit.input), MATERIALIZED.into())?;
+                let values = outputs(&whole, &query.columns);
+                self.project(whole, names(&query.columns).zip(values))
+            }
+            plan => Ok(plan),
+        }
     }
 
     fn clauses(&mut self, query: &'a Query) -> Result<LogicalPlan> {

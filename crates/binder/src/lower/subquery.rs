@@ -21,8 +21,10 @@ use crate::types::Type;
 
 impl<'a> Lowerer<'a> {
     pub(super) fn subquery(&mut self, kind: &'a SubqueryKind, query: &'a Query, of: Type) -> Result<Value> {
+        // Outside its subquery, a value would be taken for a key that some grouping set lacks.
+        let has_sets = self.innermost().keys.iter().any(|key| key.bit.is_some());
         match kind {
-            SubqueryKind::Scalar if let Some(value) = only_value(query) => self.expr(value),
+            SubqueryKind::Scalar if !has_sets && let Some(value) = only_value(query) => self.expr(value),
             SubqueryKind::Scalar => Ok(scalar(self.correlated(query)?, of)),
             SubqueryKind::Exists => Ok(truth(exists(self.correlated(query)?, false))),
             SubqueryKind::Array => {

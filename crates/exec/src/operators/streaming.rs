@@ -116,10 +116,11 @@ impl Filter {
     fn apply(&self, chunk: &Chunk, has_passed: bool, memos: &mut Memos) -> Result<Option<(Chunk, usize)>> {
         let wanted = match chunk.columns.iter().all(|column| matches!(column, Column::Plain(_))) {
             _ if has_passed => Ok(bits::all(true, chunk.rows)),
-            true => truths_of(&Column::Plain(evaluate(
-                &self.condition.expr,
-                &chunk.to_batch(self.input.schema())?,
-            )?)),
+            true => match evaluate(&self.condition.expr, &chunk.to_batch(self.input.schema())?) {
+                Ok(truths) => truths_of(&Column::Plain(truths)),
+                // This way tests each term only for the rows that the earlier ones leave open.
+                Err(_) => self.condition.truths(chunk, memos),
+            },
             false => self.condition.truths(chunk, memos),
         };
         let columns = self.kept.iter().map(|column| chunk.columns[*column].clone()).collect();

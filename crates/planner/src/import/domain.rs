@@ -126,6 +126,7 @@ fn source_of(tree: &Tree, wanted: &ColSet, is_deep: bool) -> Tree {
         Op::Sort { .. } | Op::Limit { .. } if is_deep && is_correlated(tree) => {
             source_of(&tree.inputs[0], wanted, is_deep)
         }
+        Op::Window(_) if tree.inputs[0].has(wanted) => source_of(&tree.inputs[0], wanted, is_deep),
         Op::Compute(values) => {
             let values: Vec<_> = values.iter().filter(|value| wanted.contains(&value.0)).cloned().collect();
             let used = wanted | &Col::used_by(values.iter().map(|value| &value.1));

@@ -14,6 +14,7 @@ use arrow::compute::SortOptions;
 use berth_binder::files::FileSource;
 use berth_binder::plan::Bound;
 use berth_sql::Tables;
+use berth_sql::failure::Failure;
 use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, takes_rows_in_order};
 use berth_sql::source::Source;
@@ -122,6 +123,9 @@ impl Importer<'_> {
             }
             LogicalPlan::Filter(filter) => {
                 let mut scope = self.scope(&filter.input)?;
+                if self.tables.is_some() && must_stay_above(filter)? {
+                    scope.tree = Node::new(Op::Barrier, vec![scope.tree]);
+                }
                 self.filter(split_conjunction(&filter.predicate), &mut scope)?;
                 Ok(Relation { tree: scope.tree, columns: scope.columns })
             }
@@ -467,6 +471,16 @@ impl Importer<'_> {
             columns,
         })
     }
+}
+
+/// Whether the optimiser has kept it out of a materialized query, on some of whose dropped rows it may fail.
+fn must_stay_above(filter: &logical::Filter) -> Result<bool> {
+    let mut input = filter.input.as_ref();
+    while let LogicalPlan::Projection(list) = input {
+        input = &list.input;
+    }
+    let may_fail = |part: &Expr| Ok(Failure::in_place(part, filter.input.schema()) != Failure::Never);
+    Ok(berth_sql::fence::is_materialized(input) && filter.predicate.exists(may_fail)?)
 }
 
 /// The sides of a semi join may share names, which `DFSchema::join` refuses.

@@ -141,6 +141,9 @@ impl Importer<'_> {
         let correlated = &mut self.correlated();
         if !correlated.contains(&tree) {
             self.attach(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });
+        } else if let Some((row, value)) = under_values(&tree, value.clone(), correlated) {
+            self.attach(scope, JoinType::Inner, None, Decorrelated { tree: row, conditions: vec![] });
+            return Ok(value);
         } else if let Some((grouped, above)) = decorrelate::group_by_keys(&tree, correlated, self.columns)? {
             // A lookup by a unique key needs no check, which would keep a condition on its value above the join.
             if let (Expr::ScalarFunction(check), Op::Aggregate(by_keys)) = (&value, &grouped.tree.op)
@@ -216,6 +219,17 @@ impl Importer<'_> {
     fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
         let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
         scope.tree = self.joined(join, scope.tree.clone(), inner.tree, true);
+    }
+}
+
+/// If only the values at its top name outer columns: the tree below those, and `value` with them written out.
+fn under_values(tree: &Tree, value: Expr, correlated: &mut Correlated) -> Option<(Tree, Expr)> {
+    match &tree.op {
+        _ if !correlated.contains(tree) => Some((tree.clone(), value)),
+        Op::Compute(values) if !values.iter().any(|(_, value)| value.is_volatile()) => {
+            under_values(&tree.inputs[0], decorrelate::inline(&value, values), correlated)
+        }
+        _ => None,
     }
 }
 

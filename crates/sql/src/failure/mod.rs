@@ -12,6 +12,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 
 use crate::functions::keys::CANONICAL;
 use crate::numeric::Numeric;
+use crate::once::SubqueryCall;
 use crate::with_room;
 
 pub use casts::{uncast, unwidened};
@@ -20,6 +21,8 @@ pub use casts::{uncast, unwidened};
 pub const NEVER: &str =
     "labelled coalesce nullif nullif_by_key greatest least greatest_by_key least_by_key canonical to_numeric
     isnan character_length octet_length starts_with ends_with";
+/// Begins the name of a call that stands for a comparison with constants, in a [shape](crate::shapes).
+pub(crate) const SLOT: &str = "slot_";
 /// They fail only by an overflow, and give equal results for 0 and -0.
 pub const ARITHMETIC: &str =
     "+ - * negate abs signum ceil floor round round_to_even trunc cast_number try_cast_number to_numeric numeric_abs
@@ -65,6 +68,13 @@ impl Failure {
     pub fn of_part(part: &Expr, schema: &dyn ExprSchema) -> Failure {
         of_operation(part, &[], schema)
     }
+
+    /// The same, for what is computed in its own operator. The planner joins a subquery, and only reads its answer there.
+    pub fn in_place(part: &Expr, schema: &dyn ExprSchema) -> Failure {
+        let is_subquery = matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_))
+            || SubqueryCall::of(part).is_some();
+        if is_subquery { Failure::Never } else { Failure::of_part(part, schema) }
+    }
 }
 
 pub fn is_among(names: &str, name: &str) -> bool {
@@ -107,7 +117,7 @@ fn of_operation<'e>(expr: &'e Expr, nonzero: &[&'e Expr], schema: &dyn ExprSchem
             _ => Maybe,
         },
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            (name, _) if is_among(NEVER, name) => Never,
+            (name, _) if is_among(NEVER, name) || name.starts_with(SLOT) => Never,
             ("/" | "%" | "numeric_div" | "interval_div", [_, divisor]) => {
                 by_overflow_if(is_never_zero(divisor, nonzero, schema))
             }

@@ -13,7 +13,7 @@
 //!
 //! Invariant: all copies of a draw or of such a call stay in one operator, where the planner gives them one column.
 //! `rules::volatile` sees to that, and the planner fails a plan that breaks it. Where a draw cannot be a column, as in
-//! an outer join's condition or a recursive query, a second copy is refused.
+//! an outer join's condition, a second copy is refused.
 //!
 //! Upstream bug: filters are moved and copied, and expressions are written out twice, whether or not they are volatile.
 

@@ -11,15 +11,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchemaRef, Result, not_impl_err};
+use datafusion::common::{DFSchemaRef, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{
-    Expr, Extension, LogicalPlan, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
+    Expr, Extension, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
 };
 
 use crate::once::{CorrelatedWith, has_outer_draw, is_volatile, may_differ};
 use crate::search::{has_outer_columns, reads_outer_round};
-use crate::suffix::Named;
+use crate::suffix::{MATERIALIZED, Named};
 
 /// A leaf that stands for one of [`Optimised::shared`](crate::optimise::Optimised::shared).
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -85,8 +85,9 @@ impl Extractor<'_> {
         if let Some(known) = self.named.get(&name) {
             return Ok(known.clone());
         }
+        let is_read_again = self.uses.get(&name).is_some_and(|uses| *uses > 1);
         // As in PostgreSQL, each use of a view draws anew, and a WITH query does not for each row of a query around it.
-        let is_wanted = match (named, self.uses.get(&name).is_some_and(|uses| *uses > 1)) {
+        let is_wanted = match (named, is_read_again) {
             (Named::With, true) => may_differ(query)?,
             (Named::View, true) => may_differ(query)? && !is_volatile(query)?,
             // A correlated one is itself defined in a subquery.
@@ -96,10 +97,16 @@ impl Extractor<'_> {
             (Named::View, false) => false,
         };
         if !is_wanted || reads_outer_round(query)? {
-            if is_wanted && self.uses[&name] > 1 {
+            if is_wanted && is_read_again {
                 return not_impl_err!(
                     "two uses of a WITH query that reads a recursive query's last round, and could differ between them"
                 );
+            }
+            // As PostgreSQL would compute it once, a condition must not fail on the rows that it leaves out.
+            if named == Named::With && is_read_again {
+                let whole = LogicalPlanBuilder::from(self.replace(query.clone())?)
+                    .alias(TableReference::bare(MATERIALIZED))?;
+                return whole.alias(alias.alias.clone())?.build();
             }
             return self.replace_inside(plan);
         }

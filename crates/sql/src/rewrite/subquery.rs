@@ -27,13 +27,13 @@ use datafusion::logical_expr::{
 
 use super::lateral::Lateral;
 use super::{outer_zeros, unreached};
-use crate::functions::arrays::dimensions;
+use crate::failure::Failure;
 use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, has_call, is_volatile, may_differ};
 use crate::rules::constant_rows::constant_row;
 use crate::rules::optimiser::RuleSet;
-use crate::search::{any_expression, has_domain, outer_columns};
+use crate::search::{any_expression, outer_columns};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
 const SHOWN_NESTING_MAX: usize = 3;
@@ -121,14 +121,13 @@ impl<'a> Hider<'a> {
             (true, LogicalPlan::Filter(filter)) if let Some(tested) = tested => {
                 !is_correlated(&subquery.subquery)?
                     && (subquery.subquery.schema().qualified_field(0).0.is_some()
-                        && !tested.exists(|part| Ok(may_fail(part, schema)))?
+                        && Failure::of(tested, schema) == Failure::Never
                         || split_conjunction(&filter.predicate).contains(&&expr))
             }
             (true, LogicalPlan::Filter(filter)) => {
                 let refuses_outer = |operator: &LogicalPlan| {
                     any_expression(operator, |part| {
-                        (may_fail(part, operator.schema()) || matches!(part, Expr::ScalarFunction(_)))
-                            && part.contains_outer()
+                        Failure::in_place(part, operator.schema()) != Failure::Never && part.contains_outer()
                     })
                 };
                 // Under an OR it may need a guard.
@@ -326,14 +325,10 @@ fn is_simple_aggregate(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
 
 /// Whether it is a plain aggregate, of values that every row has.
 fn is_total(call: &Expr, input: &DFSchema) -> bool {
-    matches!(call, Expr::AggregateFunction(own) if matches!(own.func.name(), "min" | "max" | "sum" | "avg" | "count"))
-        && call.exists(|part| Ok(may_fail(part, input))).is_ok_and(|found| !found)
-}
-
-/// [`has_domain`], before the analyser has made calls of casts.
-fn may_fail(part: &Expr, schema: &DFSchema) -> bool {
-    let is_text = |form: DataType| dimensions(&form).1.is_string();
-    has_domain(part) || matches!(part, Expr::Cast(to) if to.expr.get_type(schema).is_ok_and(is_text))
+    let Expr::AggregateFunction(own) = call else { return false };
+    let mut read = own.params.args.iter().chain(own.params.filter.as_deref());
+    matches!(own.func.name(), "min" | "max" | "sum" | "avg" | "count")
+        && read.all(|value| Failure::of(value, input) == Failure::Never)
 }
 
 /// Whether `value`, which is over the `groups`, is NULL for no rows and cannot fail. An average is a sum by a count.

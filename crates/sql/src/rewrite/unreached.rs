@@ -1,15 +1,21 @@
-//! Keeps a correlated subquery from failing for a row that does not come to it, as in
+//! Keeps a subquery from failing for a row that does not come to it, as in
 //! `CASE WHEN stops <> 'none' THEN (SELECT ... stops::int ...) END`.
 //!
 //! The planner joins a subquery to all rows, before the CASE chooses. So if the subquery has an operation that refuses
-//! some values, it is given NULLs for the rows that have chosen otherwise.
+//! some values, it is given NULLs for the rows that have chosen otherwise. One that names no outer column gets an
+//! argument for that, on which those operations depend.
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, when};
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator, ScalarUDF, Signature, lit, when};
 
+use crate::failure::Failure;
 use crate::once::{Draw, SubqueryCall, has_call};
-use crate::search::{any_expression, any_operator, has_domain};
+use crate::search::{any_expression, any_operator};
 
 /// For an expression whose subqueries are calls. The planner tests the conjuncts of a filter one after another.
 pub(super) fn guarded(expr: Expr, is_filter: bool) -> Result<Expr> {
@@ -25,28 +31,70 @@ pub(super) fn guarded(expr: Expr, is_filter: bool) -> Result<Expr> {
 }
 
 fn needs_guard(part: &Expr) -> Result<bool> {
-    match SubqueryCall::of(part) {
-        Some((call, arguments @ [_, ..])) => {
-            Ok(arguments.iter().any(|argument| argument.exists(|part| Ok(has_domain(part))).unwrap_or(true))
-                || may_refuse(&call.plan)?)
-        }
-        _ => Ok(false),
+    let Some((call, arguments)) = SubqueryCall::of(part) else { return Ok(false) };
+    let in_operator = |operator: &LogicalPlan| {
+        let schema = merge_schema(&operator.inputs());
+        any_expression(operator, |part| may_refuse(part, &schema))
+    };
+    Ok(arguments.iter().any(|argument| Failure::of(argument, &DFSchema::empty()) != Failure::Never)
+        || any_operator(&call.plan, in_operator)?)
+}
+
+/// For a part of a subquery's expression.
+fn may_refuse(part: &Expr, schema: &DFSchema) -> bool {
+    match part {
+        // Its state is far wider than its argument.
+        Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::GroupingSet(_) => false,
+        _ => Failure::in_place(part, schema) != Failure::Never || needs_guard(part).unwrap_or(true),
     }
 }
 
-fn may_refuse(plan: &LogicalPlan) -> Result<bool> {
-    let refuses =
-        |part: &Expr| has_domain(part) || is_call_of_argument(part) || needs_guard(part).unwrap_or(true);
-    any_operator(plan, |operator| any_expression(operator, refuses))
+/// Gives each uncorrelated subquery in a choice an argument that is true, so that it too can be guarded.
+fn with_switches(choice: Expr) -> Result<Expr> {
+    let switched = choice.transform_down(|part| match SubqueryCall::of(&part) {
+        _ if Draw::of(&part).is_some() => Ok(Transformed::new(part, false, TreeNodeRecursion::Jump)),
+        Some((call, [])) if !call.may_differ() && needs_guard(&part)? && can_be_correlated(&call.plan)? => {
+            let (kinds, signature) =
+                (vec![DataType::Boolean], Signature::user_defined(call.signature.volatility));
+            let plan = call.plan.clone().transform_up(only_if_asked).data()?;
+            let call = ScalarUDF::from(SubqueryCall { plan, kinds, signature, ..call.clone() });
+            Ok(Transformed::yes(call.call(vec![lit(true)])))
+        }
+        _ => Ok(Transformed::no(part)),
+    });
+    switched.data()
 }
 
-/// Any function may refuse an outer value, as `jsonb_array_elements` does one that is no array. Those of keys do not.
-fn is_call_of_argument(part: &Expr) -> bool {
-    const OF_KEYS: [&str; 8] =
-        ["+", "-", "*", "canonical", "interval_span", "rtrim", "stored_as", "to_numeric"];
-    matches!(part, Expr::ScalarFunction(call) if !OF_KEYS.contains(&call.name()))
-        && SubqueryCall::of(part).is_none()
-        && part.exists(|inner| Ok(matches!(inner, Expr::Placeholder(_)))).unwrap_or(true)
+/// The planner carries no argument through these.
+fn can_be_correlated(plan: &LogicalPlan) -> Result<bool> {
+    let is_closed = |operator: &LogicalPlan| {
+        Ok(matches!(operator, LogicalPlan::RecursiveQuery(_))
+            || any_expression(operator, |part| matches!(part, Expr::GroupingSet(_)))?
+            || matches!(operator, LogicalPlan::Extension(_)) && !operator.inputs().is_empty())
+    };
+    Ok(!any_operator(plan, is_closed)?)
+}
+
+/// Makes what may fail in it depend on the first argument. A join's keys would no longer be keys.
+fn only_if_asked(operator: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(operator, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_)) {
+        return Ok(Transformed::no(operator));
+    }
+    let field = Field::new("", DataType::Boolean, true);
+    let is_asked = Expr::Placeholder(Placeholder::new_with_field("$1".into(), Some(field.into())));
+    let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
+    operator.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let asked = expr.transform_down(|part| match may_refuse(&part, &schema) {
+            true => Ok(Transformed::new(
+                under(when(is_asked.clone(), part).end()?, &[])?,
+                true,
+                TreeNodeRecursion::Jump,
+            )),
+            false => Ok(Transformed::no(part)),
+        });
+        Ok(asked?.update_data(|expr| name.restore(expr)))
+    })
 }
 
 /// The rows that come to `expr` pass all the tests of `reached`.
@@ -63,15 +111,15 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
                 in_place(operand, &reached)?;
             }
             for (test, result) in &mut case.when_then_expr {
-                in_place(test, &reached)?;
+                in_arm(test, &reached)?;
                 let test = case
                     .expr
                     .clone()
                     .map_or(test.as_ref().clone(), |operand| Expr::eq(*operand, test.as_ref().clone()));
-                in_place(result, &with(&reached, test.clone()))?;
+                in_arm(result, &with(&reached, test.clone()))?;
                 reached = with(&reached, test.is_not_true());
             }
-            case.else_expr.iter_mut().try_for_each(|otherwise| in_place(otherwise, &reached))?;
+            case.else_expr.iter_mut().try_for_each(|otherwise| in_arm(otherwise, &reached))?;
         }
         Expr::BinaryExpr(both) if both.op.is_logic_operator() => {
             in_place(&mut both.left, &reached)?;
@@ -83,7 +131,7 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
         }
         Expr::ScalarFunction(call) if call.name() == "coalesce" => {
             for value in &mut call.args {
-                in_place(value, &reached)?;
+                in_arm(value, &reached)?;
                 reached = with(&reached, value.clone().is_null());
             }
         }
@@ -99,6 +147,14 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
         _ => return expr.map_children(|part| under(part, &reached).map(Transformed::yes)).data(),
     }
     Ok(expr)
+}
+
+/// Only a choice promises to leave out what names no column. AND and OR do not.
+fn in_arm(arm: &mut Expr, reached: &[Expr]) -> Result<()> {
+    if !reached.is_empty() {
+        *arm = with_switches(std::mem::take(arm))?;
+    }
+    in_place(arm, reached)
 }
 
 fn in_place(expr: &mut Expr, reached: &[Expr]) -> Result<()> {

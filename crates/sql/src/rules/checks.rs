@@ -30,6 +30,7 @@ use datafusion::scalar::ScalarValue;
 use super::comparisons::compares;
 use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
+use crate::failure::Failure;
 use crate::functions::aggregate::{distinct_numerics, in_order};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
@@ -63,7 +64,15 @@ impl AnalyzerRule for Checks {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         plan.transform_up_with_subqueries(|mut node| {
             keys::in_operator(&mut node)?;
-            rewrite_node(node, |expr, schema| rewrite(expr, schema).map(Transformed::yes))?.map_data(regroup)
+            let is_condition = matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+            let rewritten = rewrite_node(node, |expr, schema| match expr {
+                Expr::BinaryExpr(both) if both.op.is_logic_operator() => {
+                    let may_part = is_condition && both.op == Operator::And;
+                    short_circuit::guarded(both, may_part, schema).map(Transformed::yes)
+                }
+                other => rewrite(other, schema).map(Transformed::yes),
+            });
+            rewritten?.map_data(regroup)
         })
         .data()
     }
@@ -86,7 +95,6 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             for_equality(compared.map(Box::as_mut), schema)?;
             Expr::Case(case)
         }
-        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => short_circuit::guarded(binary, schema)?,
         Expr::BinaryExpr(mut test) if compares(test.op) => {
             let (kind, sides) = (test.left.get_type(schema)?, [test.left.as_mut(), test.right.as_mut()]);
             let is_order = matches!(test.op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq);
@@ -298,23 +306,14 @@ fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Resu
     Ok(if operation.return_type(&operands)? == kind { call } else { cast(call, kind) })
 }
 
-/// With groups, an argument is computed even for the rows that FILTER leaves out, as `n / 0` must not be.
+/// An argument may be computed even for the rows that FILTER leaves out, as `n / 0` must not be. With an ORDER BY it always
+/// is, and so are the keys.
 fn guard_arguments(call: &mut AggregateFunctionParams, schema: &DFSchema) -> Result<()> {
-    let filter = call.filter.as_deref().filter(|filter| !filter.is_volatile() && call.order_by.is_empty());
-    let Some(filter) = filter else { return Ok(()) };
-    let has_domain = |part: &Expr| {
-        Ok(match part {
-            Expr::ScalarFunction(inner) => {
-                !["+", "-", "*", "labelled", "coalesce", "to_numeric"].contains(&inner.name())
-            }
-            Expr::BinaryExpr(binary) => matches!(binary.op, Operator::Divide | Operator::Modulo),
-            Expr::Cast(cast) => cast.expr.get_type(schema)?.is_string(),
-            _ => false,
-        })
-    };
-    for argument in call.args.iter_mut().filter(|argument| argument.any_column_refs()) {
-        if argument.exists(has_domain)? {
-            *argument = when(filter.clone(), std::mem::take(argument)).end()?;
+    let Some(filter) = call.filter.as_deref().filter(|filter| !filter.is_volatile()) else { return Ok(()) };
+    let allowed = if call.order_by.is_empty() { Failure::ByOverflow } else { Failure::Never };
+    for value in call.args.iter_mut().chain(sort_keys(&mut call.order_by)) {
+        if value.any_column_refs() && Failure::of(value, schema) > allowed {
+            *value = when(filter.clone(), std::mem::take(value)).end()?;
         }
     }
     Ok(())

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, lit};
 
 use crate::search::{any_expression, rewrite_node};
 
@@ -63,28 +63,6 @@ fn compared(column: Expr, op: Operator, value: ScalarValue) -> Expr {
         ScalarValue::Float64(Some(number)) => binary_expr(column, op, lit(number + 0.0)),
         _ => binary_expr(column, op, lit(value)),
     }
-}
-
-/// Whether a filter or a join has a condition that may tell a key's zeros apart, as `a.f::text = '-0'` does.
-/// From `a.f = b.f`, `push_down_filter` would conclude the same of `b.f`.
-pub(super) fn would_cross_zeros(mut plan: &LogicalPlan) -> bool {
-    let mut conditions = Vec::new();
-    while let LogicalPlan::Filter(filter) = plan {
-        conditions.push(&filter.predicate);
-        plan = &filter.input;
-    }
-    let LogicalPlan::Join(join) = plan else { return false };
-    let of_floats = join
-        .on
-        .iter()
-        .filter(|(key, _)| key.get_type(join.left.schema()).is_ok_and(|kind| kind.is_floating()));
-    let keys: Vec<_> =
-        of_floats.flat_map(|(left, right)| [left, right]).filter_map(Expr::try_as_col).collect();
-    let reads_key = |part: &Expr| {
-        Ok(matches!(part, Expr::ScalarFunction(_)) && keys.iter().any(|key| part.column_refs().contains(key)))
-    };
-    !keys.is_empty()
-        && conditions.into_iter().chain(&join.filter).any(|test| test.exists(reads_key).unwrap_or(true))
 }
 
 /// For the expressions of one node.

@@ -19,19 +19,25 @@ use datafusion::logical_expr::{
     BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when,
 };
 
+use crate::failure::Failure;
 use crate::functions::text::reading::READ;
 use crate::once::SubqueryCall;
 use crate::search::{any_expression, rewrite_node};
 
-/// For an AND or an OR.
-pub fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
+/// For an AND or an OR. The sides of one that `may_part` can go to different operators. Those that stay in one filter
+/// are tested in turn by the executor.
+pub fn guarded(
+    BinaryExpr { left, op, right }: BinaryExpr,
+    may_part: bool,
+    schema: &DFSchema,
+) -> Result<Expr> {
     let guard = |mut part: Expr| {
         let Some(operand) = operand_with_domain(&mut part, schema) else { return Ok(Transformed::no(part)) };
         // With no other columns, the second side can still go wherever it could.
         let columns = variables(operand);
         let tests = split_binary(&left, op).into_iter().filter(|test| {
             let own = variables(test);
-            !own.is_empty() && own.is_subset(&columns) && is_harmless(test, schema)
+            !own.is_empty() && (!may_part || own.is_subset(&columns)) && is_harmless(test, schema)
         });
         let Some(test) = tests.cloned().reduce(|all, test| binary_expr(all, op, test)) else {
             return Ok(Transformed::no(part));
@@ -51,7 +57,7 @@ pub fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
     {
         let both =
             BinaryExpr::new(lower.predicate.clone().into(), Operator::And, upper.predicate.clone().into());
-        if let Expr::BinaryExpr(both) = guarded(both, lower.input.schema())? {
+        if let Expr::BinaryExpr(both) = guarded(both, true, lower.input.schema())? {
             upper.predicate = *both.right;
         }
     }
@@ -60,19 +66,21 @@ pub fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// For a node that the simplifier is about to see. It leaves `CASE true WHEN ...` whole, which means the same.
 pub fn keep_choices(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !any_expression(&plan, protects_an_arm)? {
+    // Without the types, more is taken to fail.
+    let no_columns = DFSchema::empty();
+    if !any_expression(&plan, |part| protects_an_arm(part, &no_columns))? {
         return Ok(plan);
     }
     let kept = rewrite_node(plan, |mut expr, schema| {
         let mut changed = false;
-        if protects_an_arm(&expr) && expr.get_type(schema)? == DataType::Boolean {
+        if protects_an_arm(&expr, schema) && expr.get_type(schema)? == DataType::Boolean {
             changed = make_opaque(&mut expr);
         } else if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, right }) =
             &mut expr
         {
             // It moves a comparison with a constant into the arms, which makes them boolean.
             for side in [left, right].map(|side| unlabelled(side)) {
-                if protects_an_arm(side) && has_constant_results(side) {
+                if protects_an_arm(side, schema) && has_constant_results(side) {
                     changed |= make_opaque(side);
                 }
             }
@@ -83,7 +91,7 @@ pub fn keep_choices(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Whether it is a choice with a part that could fail, and that some rows do not reach.
-fn protects_an_arm(expr: &Expr) -> bool {
+fn protects_an_arm(expr: &Expr, schema: &DFSchema) -> bool {
     let later: Vec<&Expr> = match expr {
         // The simplifier decides a constant condition first.
         Expr::Case(Case { expr: None, when_then_expr: arms, else_expr })
@@ -104,7 +112,8 @@ fn protects_an_arm(expr: &Expr) -> bool {
         }
         _ => return false,
     };
-    later.iter().any(|part| may_fail(part))
+    let may_fail = |part: &Expr| Ok(Failure::in_place(part, schema) != Failure::Never && varies(part));
+    later.iter().any(|arm| arm.exists(may_fail).unwrap_or(true))
 }
 
 fn is_subquery(call: &ScalarFunction) -> bool {
@@ -151,22 +160,11 @@ fn varies(expr: &Expr) -> bool {
     expr.exists(is_variable).unwrap_or(true)
 }
 
-fn may_fail(expr: &Expr) -> bool {
-    let has_domain = |part: &Expr| {
-        let is_partial = match part {
-            Expr::ScalarFunction(call) => {
-                !["labelled", "coalesce"].contains(&call.name()) && !is_subquery(call)
-            }
-            Expr::BinaryExpr(binary) => binary.op.is_numerical_operators(),
-            Expr::Cast(to) => !to.field.data_type().is_string(),
-            _ => false,
-        };
-        Ok(is_partial && varies(part))
-    };
-    expr.exists(has_domain).unwrap_or(true)
-}
-
+/// Of an operation that may fail, the one operand that decides whether it does.
 fn operand_with_domain<'a>(expr: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> {
+    if Failure::of_part(expr, schema) != Failure::Maybe {
+        return None;
+    }
     match expr {
         Expr::ScalarFunction(call) => match call.name() {
             "/" | "%" | "ln" | "log" | "sqrt" => call.args.last_mut(),

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Filter, Join, LogicalPlan, Oper
 
 use crate::once::CorrelatedWith;
 use crate::once::is_volatile_call;
+use crate::search::run_of_filters;
 
 /// Calls `push_down` on a filter or a join, without the conditions that must stay.
 pub(super) fn stay_in_place(
@@ -20,11 +21,7 @@ pub(super) fn stay_in_place(
     push_down: &dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
 ) -> Result<Transformed<LogicalPlan>> {
     // The rule merges a run of filters in one call.
-    let (mut input, mut conditions) = (&plan, Vec::new());
-    while let LogicalPlan::Filter(filter) = input {
-        conditions.splice(..0, split_conjunction(&filter.predicate));
-        input = &filter.input;
-    }
+    let (conditions, input) = run_of_filters(&plan);
     let (mut volatile_keys, mut has_volatile_on) = (Vec::new(), false);
     match input {
         LogicalPlan::Extension(with) if with.node.as_any().is::<CorrelatedWith>() => {
@@ -89,7 +86,7 @@ fn moved_into(join: &mut Join, condition: Expr) -> Result<Option<Expr>> {
     Ok(None)
 }
 
-fn filtered(input: LogicalPlan, condition: Option<Expr>) -> Result<LogicalPlan> {
+pub(super) fn filtered(input: LogicalPlan, condition: Option<Expr>) -> Result<LogicalPlan> {
     let Some(condition) = condition else { return Ok(input) };
     Filter::try_new(condition, Arc::new(input)).map(LogicalPlan::Filter)
 }

@@ -9,6 +9,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::bounds::needs_bound;
+use crate::failure::SLOT;
 use crate::once::SubqueryCall;
 
 /// A comparison, an IN list or a LIKE, without its *subject*: the value that it tests. Unless a constant is NULL, it is
@@ -94,7 +95,7 @@ impl Test {
     }
 
     pub fn slot(&self, number: usize, subject: Expr) -> Expr {
-        let (name, signature) = (format!("slot_{number}"), Signature::any(1, Volatility::Immutable));
+        let (name, signature) = (format!("{SLOT}{number}"), Signature::any(1, Volatility::Immutable));
         ScalarUDF::from(Slot { number, name, form: self.form.clone(), signature }).call(vec![subject])
     }
 
