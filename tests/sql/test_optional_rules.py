@@ -22,12 +22,13 @@ def answer(db, sql):
 @pytest.mark.parametrize("kind", VALUES)
 def test_answers_are_the_same_without_them(cluster, db, kind):
     nests = Nests(kind, SEED)
-    setup = list(nests.setup())
+    schema = f"nests_{list(VALUES).index(kind)}"
+    setup = [f"CREATE SCHEMA {schema}", f"SET search_path = {schema}", *nests.setup()]
     for sql in setup:
         db.execute(sql)
     with_rows = 0
     with cluster.connect() as plain:
-        plain.execute("SET berth.optional_rules = off")
+        plain.execute(f"SET search_path = {schema}; SET berth.optional_rules = off")
         for _ in range(STATEMENTS):
             sql = nests.statement()
             expected, script = answer(plain, sql), ";\n".join([*setup, sql])
