@@ -3,7 +3,7 @@
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
+from known_bugs import expect
 
 
 @pytest.fixture
@@ -302,7 +302,6 @@ def test_cases_as_operands(compare):
     compare([], {f"SELECT {value} FROM (VALUES (1)) v(n)": [(1,)]})
 
 
-@known_bug("a subquery that names no outer column is run even if no row reaches its arm of a CASE")
 def test_an_uncorrelated_subquery_in_an_arm(compare):
     arm = "SELECT CASE WHEN n > 9 THEN (SELECT 10 / min(n) FROM parts) END FROM parts"
     compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})

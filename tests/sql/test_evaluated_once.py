@@ -233,10 +233,14 @@ def test_distinct_on_and_unnest_keep_their_order_and_draws(db):
 def test_copies_that_cannot_share_a_column_are_refused(db):
     both = "random() > ALL (ARRAY[0.1, 0.2])"
     assert ask(db, f"SELECT count(*) FROM n a LEFT JOIN n b ON a.id = b.id AND {both}") == "0A000"
-    assert (
-        ask(db, f"WITH RECURSIVE w (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM w WHERE {both}) SELECT * FROM w")
-        == "0A000"
-    )
+
+
+def test_copies_in_a_recursive_term_share_a_draw(db):
+    # Two draws would pass neither test for a quarter of the rows.
+    either = "(random() < 0.5) <> ANY (ARRAY[id > 0, id <= 0])"
+    again = f"SELECT id, 1 FROM w WHERE round = 0 AND {either}"
+    sql = f"WITH RECURSIVE w (id, round) AS (SELECT id, 0 FROM n UNION ALL {again}) SELECT sum(round) FROM w"
+    assert ask(db, sql) == [(1000,)]
 
 
 def test_subqueries_over_other_series_are_not_one(db):
