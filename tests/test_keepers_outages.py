@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import random
+import time
 from types import SimpleNamespace
 
 import psycopg
@@ -12,6 +13,7 @@ import pytest
 from cluster import Cluster, ask, wait_until
 from faults import machines
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, keepers_of, paused, snapshot, start
+from known_bugs import expect, known_bug
 
 
 @pytest.mark.root
@@ -73,3 +75,40 @@ def test_an_outage_of_the_keepers_refuses_commits_by_their_names(start_cluster):
             with pytest.raises(psycopg.Error, match="start w0") as refusal:
                 db.execute("CREATE SCHEMA s")
             assert "etcd" not in str(refusal.value)
+
+
+def commit_something_large(cluster):
+    return answer(cluster, f"COMMENT ON SCHEMA s IS '{random.Random(0).randbytes(6000).hex()}'")
+
+
+@known_bug("with etcd, a coordinator that restarts without most keepers answers no query")
+def test_a_coordinator_that_restarts_answers_without_most_keepers(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    commit(cluster, "s")
+    cut_power([*cluster.workers[:2], *cluster.coordinators])
+    start(cluster.coordinators)
+    wait_until(lambda: answer(cluster, "SELECT count(*) FROM system.workers") == [(3,)], "its start")
+    expect(answer(cluster, SCHEMA) == [(1,)])
+
+
+@pytest.mark.root
+@known_bug("with etcd and two workers, the loss of one in a commit stops queries")
+def test_two_workers_answer_without_one_that_died_in_a_commit(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=2)
+    commit(cluster, "s")
+    with machines.dropping([f"ip daddr {cluster.workers[1].host} meta length > 5000"]):
+        assert commit_something_large(cluster) == "40003"
+        cluster.workers[1].kill()
+    expect(answer(cluster, SCHEMA) == [(1,)])
+
+
+@pytest.mark.root
+@known_bug("under a leader of etcd that commits nothing, 58000 takes 20 s")
+def test_a_leader_that_commits_nothing_fails_a_statement_as_soon_as_no_quorum_does(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    commit(cluster, "s")
+    hosts = "{" + ", ".join(member.host for member in cluster.catalogs) + "}"
+    with machines.dropping([f"ip saddr {hosts} ip daddr {hosts} meta length > 200"]):
+        began = time.monotonic()
+        assert answer(cluster, "CREATE SCHEMA later") in ["58000", "40003"]
+        expect(time.monotonic() - began < 6)

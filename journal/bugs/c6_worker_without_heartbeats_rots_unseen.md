@@ -8,7 +8,7 @@ A reader who wrote none of the code found it at fcc8f3c.
 **Fix.** Renewals carry their coordinator's address, and heartbeats go to those too. After 30 s of failed heartbeats a worker is not healthy, is `suspect`, and refuses
 probes, which gets it replaced. Its replicas are `unknown`, as are those of a worker that is down.
 
-**Test.** `faults/test_repair.py`: with replaced coordinators, and with heartbeats dropped.
+**Test.** `faults/test_repair.py`: with replaced coordinators, and with heartbeats dropped. `faults/test_out_of_touch.py` also reads the rows from that worker alone.
 
 **Cost.** Renewals, which pass only within a build, are longer. `system.replicas` has a third state. While etcd is away for 30 s, no worker is healthy.
 

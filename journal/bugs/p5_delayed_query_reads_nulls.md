@@ -8,6 +8,6 @@ A reader who wrote none of the code found it at fcc8f3c.
 
 **Fix.** The same: a dropped column keeps the value of its older rows.
 
-**Test.** `test_a_reader_from_before_a_drop_finds_the_columns_default_in_sealed_files` holds the version by a transaction, which needs no timing.
+**Test.** `test_a_reader_from_before_a_drop_finds_the_columns_default_in_sealed_files` holds the version by a transaction, which needs no timing. `faults/test_out_of_touch.py` holds a plain query up by a cut.
 
 **Cost.** None.

@@ -27,28 +27,32 @@ def table_beside_most_keepers(cluster, columns):
 
 @pytest.mark.root
 def test_a_worker_whose_coordinators_were_replaced_gets_the_commit_that_it_missed(start_cluster):
-    cluster = start_cluster(workers=6, coordinators=2, flags=settings(worker="threads=1"))
+    cluster = start_cluster(workers=3, coordinators=2, flags=settings(worker="threads=1"))
     old, new = cluster.coordinators
     port = tomllib.loads(Path(old.argv[-1]).read_text())["node-port"]
     for worker in cluster.workers:
         worker.argv += ["--coordinators", f"{old.host}:{port}"]
         worker.restart()
-    table, (first, second, laggard) = table_beside_most_keepers(cluster, "x INT")
-    cluster.sql(f"INSERT INTO {table} SELECT generate_series(1, 100)")
-    old.kill()
+    first, second, laggard = cluster.workers
     with cluster.connect(1) as db:
+        db.execute("CREATE TABLE t WITH (buckets = 6) AS SELECT x FROM generate_series(1, 100) AS s(x)")
+        old.kill()
         with machines.cut([laggard], [new]):
-            state = f"SELECT state FROM system.workers WHERE name = '{laggard.name}'"
-            wait_until(lambda: ask(db, state) == [("down",)], "its connections to end")
-            db.execute(f"INSERT INTO {table} SELECT generate_series(101, 200)")
-            # Until the coordinator has given up sending it the commit.
+            # So long that no connection outlives the cut, and delivers the commit late.
             time.sleep(5)
+            db.execute("INSERT INTO t SELECT generate_series(101, 200)")
+            time.sleep(5)
+        time.sleep(25)
         wait_until(lambda: laggard.is_healthy() and not laggard.metric("berth_replicas_lagging"), "it to be well")
         wait_until(lambda: ask(db, "SELECT DISTINCT state FROM system.replicas") == [("ok",)], "all to look well")
         first.kill()
-        assert ask(db, f"INSERT INTO {table} SELECT generate_series(201, 300)") is None
+        assert ask(db, "INSERT INTO t SELECT generate_series(201, 300)") is None
         second.kill()
-        assert ask(db, f"SELECT count(*) FROM {table} WHERE x <= 200") == [(200,)]
+        # Empty, they only make up the keepers. The rows can come from the laggard alone.
+        for worker in first, second:
+            worker.wipe()
+            worker.start(wait=False)
+        wait_until(lambda: ask(db, "SELECT count(*) FROM t WHERE x <= 200") == [(200,)], "its rows")
 
 
 @pytest.mark.root
