@@ -80,3 +80,14 @@ def test_rows_that_found_no_quorum_are_stored_after_a_rollback_to_a_savepoint(st
         cluster.up()
         assert ask(db, "ROLLBACK TO s; COMMIT") is None
         assert ask(db, "SELECT count(*), count(DISTINCT k) FROM t") == [(100000, 100000)]
+
+
+def test_rows_that_are_carried_over_to_a_new_layout_keep_their_savepoints(db, connect):
+    db.execute("CREATE TABLE t (k INT, p TEXT) WITH (buckets = 2); CREATE TABLE keyed (k INT PRIMARY KEY)")
+    db.execute("BEGIN; INSERT INTO t VALUES (-1, '')")
+    connect().execute("ALTER TABLE t SET (buckets = 3)")
+    with db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write("".join(f"{n}\t{'x' * 200}\n" for n in range(10_000)))
+    db.execute("SAVEPOINT a; INSERT INTO t VALUES (-2, ''); SAVEPOINT b; INSERT INTO keyed VALUES (1)")
+    db.execute("ROLLBACK TO a; COMMIT")
+    assert ask(db, "SELECT count(*), min(k) FROM t") == [(10_001, -1)]

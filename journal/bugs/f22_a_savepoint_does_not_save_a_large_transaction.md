@@ -13,6 +13,8 @@
 
 **What else was weighed.** A new commit id for each branch would orphan what is staged. Hashing the branch into the head would keep a worker from telling private heads from commits, which it must when a loss is accepted.
 
+**What failed on the way.** At first, a transaction that was carried over to a new layout forgot its savepoints, so a rollback could take earlier rows along. An outside test of the fix pointed there, before any release.
+
 **Elsewhere.** The 1,001st `SAVEPOINT` failed, and a driver's `ROLLBACK TO` then went to the last one of that name, which undid a statement that had succeeded. That now loses the savepoints, as the time limit of `REPEATABLE READ` does, and `COMMIT` says so.
 
 **Test.** `tests/test_large_savepoints.py`, and `test_rollback_to_goes_on_after_a_timeout_while_rows_are_staged`.

@@ -124,6 +124,23 @@ public class JdbcClient {
         expect(rows(slow.executeQuery("SELECT 1 AS one"), "one"), "[1]");
     }
 
+    /** The driver rolls a failed statement back by itself, and takes COMMIT's tag ROLLBACK for a success. */
+    static void autosave(Connection db) throws SQLException {
+        Statement statement = db.createStatement();
+        statement.execute("CREATE TABLE saved (k INT PRIMARY KEY, p TEXT) WITH (buckets = 4)");
+        db.unwrap(PGConnection.class).setAutosave(org.postgresql.jdbc.AutoSave.ALWAYS);
+        db.setAutoCommit(false);
+        statement.execute("INSERT INTO saved SELECT n, md5(n::text) FROM generate_series(1, 50000) g(n)");
+        try {
+            statement.execute("INSERT INTO saved VALUES (1)");
+            throw new AssertionError("it was inserted");
+        } catch (SQLException error) {
+            expect(error.getSQLState(), "23505");
+        }
+        db.commit();
+        expect(rows(statement.executeQuery("SELECT count(*) AS n FROM saved"), "n"), "[50000]");
+    }
+
     static List<String> rows(ResultSet result, String... columns) throws SQLException {
         List<String> rows = new ArrayList<>();
         while (result.next()) {

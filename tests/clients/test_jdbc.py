@@ -8,7 +8,9 @@ HERE = Path(__file__).parent
 DRIVER = HERE.parents[1] / ".venv" / "jdbc" / "postgresql.jar"
 
 
-@pytest.mark.parametrize("scenario", ["metadata", "prepared", "scales", "batchesAndPieces", "timeout", "timeZone"])
+@pytest.mark.parametrize(
+    "scenario", ["metadata", "prepared", "scales", "batchesAndPieces", "timeout", "timeZone", "autosave"]
+)
 def test_jdbc(access, scenario):
     name, password = access.admin
     url = f"jdbc:postgresql://{access.host}:{access.port}/berth?user={name}&password={password}"

@@ -113,6 +113,7 @@ impl Transaction {
         }
         let mut again = Transaction::new(self.writer.clone());
         (again.label, again.labelled, again.statement) = (self.label, self.labelled.clone(), self.statement);
+        again.savepoints = self.savepoints.clone();
         again.rely_on(premises);
         let kept = Vec::from_iter(self.kept_rows().map(|(table, rows)| (as_now(table), rows.clone())));
         for (table, rows) in kept {

@@ -76,25 +76,30 @@ impl Template {
         self.fraction.as_ref().map_or(0, String::len)
     }
 
-    /// It shows no places beyond the digits that the float is `sure` of.
+    /// It shows no places beyond the digits that the float is `sure` of. Unlike a numeric, one that rounds to zero
+    /// keeps its sign.
     pub fn format_float(&self, float: f64, sure: usize, out: &mut String) -> Result<()> {
         let places = self.places().min(sure.saturating_sub(format!("{:.0}", float.abs()).len()));
         let number = format!("{float:.places$}");
         if places == self.places() {
-            return self.format(&number, out);
+            return self.format_signed(&number, true, out);
         }
         let fraction = self.fraction.as_ref().filter(|_| places > 0).map(|all| all[..places].to_owned());
-        Template { fraction, ..self.clone() }.format(&number, out)
+        Template { fraction, ..self.clone() }.format_signed(&number, true, out)
     }
 
     /// `number` is written in full, with or without a point.
     pub fn format(&self, number: &str, out: &mut String) -> Result<()> {
+        self.format_signed(number, false, out)
+    }
+
+    fn format_signed(&self, number: &str, zero_has_sign: bool, out: &mut String) -> Result<()> {
         if !number.ends_with(|c: char| c.is_ascii_digit()) {
             return exec_err!("{number} is out of range for to_char");
         }
         let (mut whole, mut fraction) = rounded(number.trim_start_matches('-'), self.places());
-        let is_negative =
-            number.starts_with('-') && whole.iter().chain(&fraction).any(|digit| *digit != b'0');
+        let is_negative = number.starts_with('-')
+            && (zero_has_sign || whole.iter().chain(&fraction).any(|digit| *digit != b'0'));
         let room = |template: &str| template.matches(['0', '9']).count();
         if whole.len() > room(&self.whole) {
             (whole, fraction) = (vec![b'#'; room(&self.whole)], vec![b'#'; self.places()]);
