@@ -97,6 +97,9 @@ def breaches(events, upgraded_at=-math.inf):
                 most -= 1
                 if refusal not in refusals:
                     yield "clear error", f"a write to hauls got {refusal}: {event['message']}", None
+            # 0.1.0 has no such setting.
+            case {"unread": "22P02", "message": text} if "berth.writes" in text and event["at"] < upgraded_at:
+                pass
             case {"unread": error} if error not in READ_ERRORS:
                 yield "clear error", f"a read of hauls got {error}: {event['message']}", None
             case {"rows": [[turn, rows, sound]]} if rows == sound == ROWS:

@@ -191,7 +191,7 @@ def beside_one_neighbour(cluster, work):
         hoard(cluster, neighbour)
         with ThreadPoolExecutor(1) as pool:
             answer = pool.submit(work, db)
-            wait([answer], timeout=1.5)
+            wait([answer], timeout=10)
             neighbour.close()
         try:
             return answer.result()
@@ -201,7 +201,7 @@ def beside_one_neighbour(cluster, work):
             raise
 
 
-@known_bug("later rows and long requests do not wait for a coordinator's memory", race=True)
+@known_bug("later rows and long requests do not wait for a coordinator's memory")
 @pytest.mark.parametrize(
     ("sql", "parameters", "count"),
     [
@@ -215,7 +215,7 @@ def test_a_user_with_a_cursor_waits_for_what_one_neighbour_holds(cluster, stack,
     assert len(beside_one_neighbour(cluster, lambda db: db.execute(sql, parameters).fetchall())) == count
 
 
-@known_bug("a load does not wait for a coordinator's memory", race=True)
+@known_bug("a load does not wait for a coordinator's memory")
 def test_a_load_waits_for_what_one_neighbour_holds(cluster, stack):
     def load(db):
         with db.cursor().copy("COPY notes FROM STDIN") as copy:

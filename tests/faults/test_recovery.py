@@ -47,7 +47,7 @@ def test_a_query_outlives_its_relay_or_the_worker_of_a_skew_split(start_cluster,
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
 
 
-@known_bug("four kills under one unfinished part of a query end it, whatever their cause", race=True)
+@known_bug("four kills under one unfinished part of a query end it, whatever their cause")
 def test_a_long_query_outlives_four_kills_in_turn(start_cluster):
     cluster = start_cluster(workers=3, flags=["--worker-set", "threads=1"])
     cluster.sql("CREATE TABLE texts WITH (buckets = 1) AS SELECT md5(n::text) AS s FROM generate_series(1, 15000) g(n)")
@@ -60,10 +60,11 @@ def test_a_long_query_outlives_four_kills_in_turn(start_cluster):
         db.execute("SET berth.hedging = off; SET berth.skew_splitting = off")
         answer = pool.submit(ask, db, endless)
         for _ in range(4):
-            for node in comes_true(busy, 5)[:1]:
-                node.restart()
+            wait_until(busy, "a worker to run the query")[0].restart()
+            wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
         if not comes_true(answer.done, 3):
             db.cancel()
+    assert answer.result() in ("58000", "57014")
     expect(answer.result() != "58000")
 
 

@@ -249,15 +249,17 @@ def test_a_sort_by_long_keys_leaves_its_sample_on_no_worker(cluster, db):
     assert all(one[1] <= other[1] for one, other in itertools.pairwise(rows))
 
 
-@known_bug("one kill fails a large result that depends on ties, or on a sum of floats in a subquery", race=True)
+@known_bug("one kill fails a large result that depends on ties, or on a sum of floats in a subquery")
 def test_a_subquerys_sums_of_floats_are_made_again(cluster, db):
     sql = """SELECT k, repeat(body, 4), total FROM notes
         JOIN (SELECT n % 60000 AS k, sum(sqrt(n::FLOAT8)) AS total FROM notes GROUP BY 1) sums ON n = k ORDER BY k"""
-    try:
-        read_through_a_lost_input(cluster, db, sql, rows := [])
-    except psycopg.errors.SystemError as error:
-        expect(False, error)
-    assert [row[0] for row in rows] == list(range(60000))
+    # The sums may come out the same by chance, so one kill does not always show it.
+    for _ in range(20):
+        try:
+            read_through_a_lost_input(cluster, db, sql, rows := [])
+        except psycopg.errors.SystemError as error:
+            expect(False, error)
+        assert [row[0] for row in rows] == list(range(60000))
 
 
 @pytest.mark.parametrize("order", ["", "ORDER BY 1", "ORDER BY 4"])
