@@ -20,6 +20,7 @@ const TICK: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 /// With the wait for the next probe, this is well within the 30 s that are promised.
 const TICKS_HUNG: u32 = 15;
+const STILL_MAX: Duration = Duration::from_secs(2);
 /// In a row. A moment's outage costs only the commits that meet it.
 const PROBES_FAILED: u32 = 5;
 const PROBES_RECOVERED: u32 = 3;
@@ -52,6 +53,32 @@ impl Replicas {
             Ok(fault) = faults.wait_for(Option::is_some) => {
                 Err(self.describe(fault.as_ref().expect("it waited for one")))
             }
+        }
+    }
+
+    /// Gives up `work` once it has stood still for a while on a disk that hangs. `progress` changes whenever it moves.
+    /// Work that moves goes on, since only writes may hang, and this may be the last copy of its rows.
+    pub async fn unless_stuck_on_disk<T>(
+        &self,
+        work: impl Future<Output = T>,
+        progress: impl Fn() -> u64,
+    ) -> Result<T> {
+        let is_hung = |fault: &Option<Fault>| *fault == Some(Fault::Hung);
+        let stuck = async {
+            let mut faults = self.disk_fault.subscribe();
+            loop {
+                _ = faults.wait_for(is_hung).await;
+                let before = progress();
+                sleep(STILL_MAX).await;
+                if progress() == before && is_hung(&faults.borrow()) {
+                    return self.describe(&Fault::Hung);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => Ok(outcome),
+            error = stuck => Err(error),
         }
     }
 

@@ -11,6 +11,7 @@
 //!
 //! Invariant: the disk itself is given only a few megabytes at a time. The order is ours only while the rest wait here.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -49,6 +50,7 @@ pub(crate) type Reply = oneshot::Receiver<io::Result<Vec<u8>>>;
 pub(crate) struct Disk {
     queue: Mutex<Queue>,
     has_work: Condvar,
+    has_read: Condvar,
     is_in_memory: OnceLock<bool>,
     /// These two are copies, for those who would not take the lock.
     queued_bytes: AtomicU64,
@@ -63,6 +65,8 @@ struct Queue {
     /// By deadline, and then by number.
     requests: FairQueue<(Instant, u64), Request>,
     last_number: u64,
+    /// The reads that the disk has been given, numbered as they began.
+    in_flight: BTreeSet<u64>,
     in_flight_bytes: u64,
     threads: usize,
     idle_threads: usize,
@@ -208,6 +212,13 @@ impl Disk {
         Ok(bytes)
     }
 
+    /// Blocks until the reads that the disk has now been given have ended.
+    pub fn await_reads_in_flight(&self) {
+        let mut queue = self.queue.lock();
+        let last = queue.last_number;
+        self.has_read.wait_while(&mut queue, |queue| queue.in_flight.first().is_some_and(|it| *it <= last));
+    }
+
     /// If there is work that may begin.
     fn call_a_thread(self: &Arc<Self>, queue: &mut Queue) {
         if !queue.may_begin() || self.has_work.notify_one() {
@@ -237,7 +248,12 @@ impl Disk {
             (queue.in_flight_bytes, queue.idle_threads) =
                 (queue.in_flight_bytes + bytes, queue.idle_threads - 1);
             self.call_a_thread(&mut queue);
+            queue.last_number += 1;
+            let number = queue.last_number;
+            queue.in_flight.insert(number);
             MutexGuard::unlocked(&mut queue, || self.answer(request));
+            queue.in_flight.remove(&number);
+            self.has_read.notify_all();
             (queue.in_flight_bytes, queue.idle_threads) =
                 (queue.in_flight_bytes - bytes, queue.idle_threads + 1);
         }
@@ -260,6 +276,7 @@ impl Default for Queue {
         Queue {
             requests: FairQueue::new(FAIRNESS),
             last_number: 0,
+            in_flight: BTreeSet::new(),
             in_flight_bytes: 0,
             threads: 0,
             idle_threads: 0,

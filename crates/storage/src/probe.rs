@@ -15,8 +15,9 @@ const BLOCK_BYTES: usize = 4096;
 
 impl Store {
     /// Writes a block, syncs it and reads it back. A full disk passes: it still serves what it has, and dropping a
-    /// table makes room. If the disk hangs, so does this.
+    /// table makes room. If the disk hangs, so does this, even if that is only under a scan's read.
     pub fn probe(&self) -> Result<()> {
+        self.cache.disk.await_reads_in_flight();
         match self.write_and_read_back().map_err(disk_error) {
             Err(error) if error.code != Code::DiskFull => Err(error),
             _ => self.check_syncs(),

@@ -302,10 +302,9 @@ impl Worker {
             run,
         });
         attempt.listed.show_time_of(&attempt.account);
-        let ended = attempt
-            .cancel
-            .run_until_cancelled(self.resources.cpu.spawn(attempt.account.clone(), attempt.clone().finish()))
-            .await;
+        let running = self.resources.cpu.spawn(attempt.account.clone(), attempt.clone().finish());
+        let running = self.resources.replicas.unless_stuck_on_disk(running, || attempt.account.used_us());
+        let ended = attempt.cancel.run_until_cancelled(running).await;
         let (cpu_us, scanned_rows) = (attempt.account.used_us(), attempt.scanned_rows.load(Relaxed));
         self.resources.metrics.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
         self.resources.metrics.scanned_rows.inc_by(scanned_rows);
@@ -315,7 +314,7 @@ impl Worker {
         // A fragment plan that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
         let ended = ended.filter(|_| !attempt.cancel.is_cancelled()).ok_or_else(stopped)?;
-        let Finished { output_stats, output, drivers, is_result } = ended??;
+        let Finished { output_stats, output, drivers, is_result } = ended.map_err(Failure::Worker)???;
         let mut cursors = Vec::new();
         let inline = match output {
             AttemptOutput::Inline(rows) => rows,
@@ -348,8 +347,8 @@ impl Worker {
         let Some(materialized) = self.queries.materialized(fetch.query, fetch.attempt) else {
             return (None, None);
         };
-        let served =
-            fetch::serve(&self.resources.cpu, materialized, fetch, self.memory.query(0), backlog).await;
+        let serving = fetch::serve(&self.resources.cpu, materialized, fetch, self.memory.query(0), backlog);
+        let served = self.resources.replicas.unless_stuck_on_disk(serving, || 0).await.flatten();
         let served =
             served.inspect_err(|error| tracing::warn!(%error, "a materialized output cannot be read"));
         served.ok().flatten().unzip()

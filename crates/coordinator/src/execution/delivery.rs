@@ -17,6 +17,7 @@ use berth_exchange::{Extent, SpillDisk, SpillFile, place_in_order};
 use berth_scheduler::supervisor::{Delivery, Event, Outputs, Sequel};
 use berth_types::{Assembly, Code, Error, Graph, Result, SortColumn, batch_bytes};
 use futures::StreamExt;
+use tokio::task::block_in_place;
 
 use super::QueryExecution;
 use super::delivered::{Delivered, Digest, Tally, digests};
@@ -126,7 +127,7 @@ impl Outbox {
     /// The next rows, with a charge for their [`excess`].
     pub fn pop(&mut self) -> Result<Option<(RecordBatch, Charge)>> {
         let rows = match self.spool.as_ref().zip(self.spooled.pop_front()) {
-            Some((spool, extent)) => Some(named(&spool.read(extent)?, &self.schema)?),
+            Some((spool, extent)) => Some(named(&block_in_place(|| spool.read(extent))?, &self.schema)?),
             None => self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows)),
         };
         let Some(rows) = rows else { return Ok(None) };
@@ -142,13 +143,14 @@ impl Outbox {
     }
 
     /// Moves the ready rows to disk, which makes room to read more. Those that it cannot stay ready.
+    /// The thread's other tasks are handed over first, or a disk that hangs would stop every session.
     pub fn spool(&mut self, disk: &Arc<SpillDisk>) -> Result<()> {
         let spool = match &mut self.spool {
             Some(spool) => spool,
-            none => none.insert(SpillFile::create(disk.clone())?),
+            none => none.insert(block_in_place(|| SpillFile::create(disk.clone()))?),
         };
         while let Some(rows) = self.ready.front() {
-            self.spooled.push_back(spool.append(rows)?);
+            self.spooled.push_back(block_in_place(|| spool.append(rows))?);
             self.ready_bytes -= size_bytes(rows);
             self.ready.pop_front();
         }

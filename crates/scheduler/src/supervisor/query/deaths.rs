@@ -14,6 +14,7 @@ use berth_protocol::query::Failure;
 use berth_types::{AttemptId, Code, Error, FragmentId, Partition, Result, WorkerId, Zone};
 
 use super::outage::is_only_zone;
+use crate::placement::Work;
 use crate::supervisor::attempts::State;
 use crate::supervisor::{Cluster, Role, Supervisor, Task};
 use crate::tuning::recovery::{DEATHS_OF_ONE_PARTITION_MAX, RETURN_NOTICED_WITHIN};
@@ -41,6 +42,13 @@ impl Deaths {
             for partition in task.assignment.whole.iter().copied().map(Some).chain([None]) {
                 death.work.remove(&(task.fragment, partition));
             }
+        }
+    }
+
+    /// No one attempt makes a partition that was split, so that has succeeded only with its whole stage.
+    pub fn note_complete(&mut self, fragment: FragmentId, work: &[Work]) {
+        for death in &mut self.met {
+            work.iter().for_each(|work| _ = death.work.remove(&(fragment, Some(work.partition))));
         }
     }
 

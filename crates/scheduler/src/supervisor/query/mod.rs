@@ -375,6 +375,7 @@ impl Supervisor {
             return Ok(());
         }
         self.audit(index)?;
+        self.recovery.deaths.note_complete(self.fragment_of(index), &self.stages[index].work);
         self.stages[index].phase = Phase::Complete(Arc::new(self.sources(&self.stages[index].roots)));
         match self.stages[index].wave {
             Some(_) => self.complete_wave(index),
