@@ -182,6 +182,7 @@ impl Connection {
     ) -> io::Result<()> {
         let tcp = stream::connect(self.dialler.from, self.address).await?;
         socket.get_or_init(|| tcp.as_raw_fd());
+        let revoked = self.dialler.security.revoked();
         let Greeted { stream, is_same_build, is_worker } = self.dialler.security.introduce(tcp).await?;
         self.is_same_build.store(is_same_build, Relaxed);
         *is_open = true;
@@ -201,6 +202,7 @@ impl Connection {
         let written = |bytes| _ = self.queued_bytes.fetch_sub(bytes, Relaxed);
         tokio::select! {
             biased;
+            error = revoked => Err(error),
             ended = frame::write_all(sink, frames, written) => ended,
             ended = read => ended,
         }

@@ -1,8 +1,12 @@
-//! A node's certificate, which can be replaced while the node runs. Open connections keep the one that they began with.
+//! A node's certificate, which can be replaced while the node runs. Open connections keep the one that they began with,
+//! but end when an authority is no longer trusted. That is how a key is revoked.
 
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
 
 /// What a node shows and what it trusts, as PEM.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -15,7 +19,7 @@ pub struct Identity {
 
 /// The present [`Identity`]. Its clones share it.
 #[derive(Clone, Default)]
-pub struct Renewable(Arc<RwLock<Arc<Identity>>>);
+pub struct Renewable(watch::Sender<Arc<Identity>>);
 
 /// Something that is made from an identity, such as a TLS configuration, and made again after each renewal.
 pub struct Derived<T> {
@@ -27,17 +31,23 @@ pub struct Derived<T> {
 type Derivation<T> = Box<dyn Fn(&Identity) -> Result<T, AnyError> + Send + Sync>;
 pub type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
+impl Identity {
+    fn authorities(&self) -> impl Iterator<Item = CertificateDer<'static>> {
+        CertificateDer::pem_slice_iter(&self.authority).flatten()
+    }
+}
+
 impl Renewable {
     pub fn new(identity: Identity) -> Renewable {
-        Renewable(Arc::new(RwLock::new(Arc::new(identity))))
+        Renewable(watch::Sender::new(Arc::new(identity)))
     }
 
     pub fn get(&self) -> Arc<Identity> {
-        self.0.read().clone()
+        self.0.borrow().clone()
     }
 
     pub fn renew(&self, identity: Identity) {
-        *self.0.write() = Arc::new(identity);
+        self.0.send_replace(Arc::new(identity));
     }
 
     pub fn derive<T>(
@@ -51,6 +61,16 @@ impl Renewable {
 }
 
 impl<T: Clone> Derived<T> {
+    /// Ends once an authority that is trusted at the time of this call no longer is.
+    pub fn revoked(&self) -> impl Future<Output = ()> + use<T> {
+        let (then, mut renewals) = (self.source.get(), self.source.0.subscribe());
+        async move {
+            let lacks_one =
+                |now: &Arc<Identity>| then.authorities().any(|old| now.authorities().all(|new| new != old));
+            _ = renewals.wait_for(lacks_one).await;
+        }
+    }
+
     /// From the newest identity that could be used.
     pub fn get(&self) -> T {
         let (identity, mut last) = (self.source.get(), self.last.lock());

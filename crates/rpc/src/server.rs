@@ -153,6 +153,7 @@ impl Server {
 }
 
 async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router: &Router) -> io::Result<()> {
+    let revoked = security.revoked();
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp));
     let Greeted { stream, is_same_build, is_worker } =
         pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
@@ -171,6 +172,7 @@ async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router:
         (Caller { is_same_build, is_worker }, Backlog::default(), AtomicBool::new(false));
     tokio::select! {
         biased;
+        error = revoked => Err(error),
         ended = answer(frame::Reader::new(source), router, caller, replies, &backlog, &heard) => ended,
         ended = frame::write_all(sink, &mut queue, |_| has_written.store(true, Relaxed)) => ended,
         ended = watch => ended,

@@ -76,6 +76,18 @@ impl Security {
         &self.build
     }
 
+    /// For a connection that is about to begin: ends with the error that must end it.
+    pub(crate) fn revoked(&self) -> impl Future<Output = io::Error> + use<> {
+        let revoked = self.tls.as_ref().map(|tls| tls.revoked());
+        async move {
+            match revoked {
+                Some(revoked) => revoked.await,
+                None => std::future::pending().await,
+            }
+            io::Error::new(io::ErrorKind::ConnectionAborted, "an authority is no longer trusted")
+        }
+    }
+
     pub async fn introduce(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
         let socket = SockRef::from(&tcp).try_clone()?;

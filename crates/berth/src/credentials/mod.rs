@@ -32,9 +32,26 @@ pub struct Args {
     /// Nodes take up renewed certificates while they run
     #[arg(long, default_value = "365d", value_parser = humantime::parse_duration)]
     valid_for: Duration,
+    /// Makes a new key for the workers, under a new authority. Nodes that get the new files refuse the old key
+    #[arg(long)]
+    revoke_worker_key: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if args.revoke_worker_key {
+        anyhow::ensure!(
+            args.dir.join("authority.key").exists(),
+            "{} has no authority.key: name the folder in which the credentials were made",
+            args.dir.display()
+        );
+        // The certificate goes before its key, so that a run which is cut short leaves no pair that does not match.
+        for name in ["worker-authority.pem", "worker-authority.key", "worker.key"] {
+            let path = args.dir.join(name);
+            if path.exists() {
+                std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+            }
+        }
+    }
     Credentials(args.dir.clone()).make(args.hosts, args.valid_for)?;
     println!(
         "{} now holds:
