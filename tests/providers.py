@@ -92,7 +92,7 @@ class Issuer(Server):
             return urllib.request.Request(self.url + path, body.encode(), headers, **options)
 
         encode, client = urllib.parse.urlencode, {"client_id": audience, "redirect_uri": self.url}
-        fetch(request(f"/users/{name}", json.dumps({"groups": groups}), "json", method="PUT"))
+        fetch(request(f"/users/{urllib.parse.quote(name)}", json.dumps({"groups": groups}), "json", method="PUT"))
         asked = encode({**client, "response_type": "code", "scope": "openid"})
         try:
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), NoRedirect)

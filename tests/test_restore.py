@@ -9,7 +9,6 @@ import duckdb
 import pytest
 
 from cluster import ROOT, ask, wait_until
-from known_bugs import expect, known_bug
 
 FIRST_FORMAT = ROOT / "tests/compat/backups/fcc8f3c.tar.xz"
 read_backup = runpy.run_path(str(ROOT / "scripts/read-backup"))["connect"]
@@ -86,7 +85,8 @@ def test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle(start_
         ("id INT, name TEXT, mobile TEXT, more INT", [(1, "Ann")]),
         ("id INT, mobile TEXT, name TEXT", "2BP01"),
         ("id INT, name JSON, mobile TEXT", "2BP01"),
-        (None, "2BP01"),
+        ("id INT, called TEXT, phone TEXT", "2BP01"),
+        (None, [(1, "Ann")]),
     ],
 )
 def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, columns, outcome):
@@ -108,14 +108,13 @@ def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, 
         db.execute("DROP TABLE staff CASCADE")
 
 
-@known_bug("a restore cannot tell a column that was renamed from another one")
 def test_a_view_is_restored_by_itself_after_its_column_was_renamed(db, tmp_path):
     db.execute("CREATE TABLE crew (name TEXT); CREATE VIEW roll AS SELECT name FROM crew")
     back_up(db, tmp_path)
     db.execute("DROP VIEW roll; ALTER TABLE crew RENAME name TO called")
     outcome = ask(db, f"RESTORE TABLE roll FROM '{tmp_path}'")
     db.execute("DROP TABLE crew CASCADE")
-    expect(not isinstance(outcome, str), outcome)
+    assert not isinstance(outcome, str), outcome
 
 
 def test_a_restored_view_reads_no_other_column_of_a_view_with_a_list_of_names(db, tmp_path):

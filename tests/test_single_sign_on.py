@@ -80,6 +80,23 @@ def test_a_directorys_groups_are_followed_at_each_login(cluster, directory):
     assert "-secret" not in "".join(node.log.read_text() for node in cluster.coordinators)
 
 
+@pytest.mark.parametrize("leave", ["REVOKE berth_ldap FROM ann", "DROP ROLE berth_ldap"])
+def test_a_password_that_a_directorys_user_gave_herself_never_counts(cluster, directory, leave):
+    directory.serve({"staff": ["ann"]})
+    with cluster.connect(user="ann", password="ann-secret") as ann:
+        ann.execute("ALTER ROLE ann PASSWORD 'own'")
+    cluster.sql(leave)
+    assert reads(cluster, "ann", "own") == "refused"
+    cluster.sql("ALTER ROLE ann PASSWORD 'given'")
+    assert reads(cluster, "ann", "given") == ["calls"]
+
+
+def test_a_token_makes_no_role_that_sql_cannot_name(cluster, issuer):
+    issuer.serve()
+    for name in ["a\0b", "a" * 2000]:
+        assert over_http(cluster, f"Bearer {issuer.token(name, ['staff'])}") == 401, name[:9]
+
+
 def test_a_directory_opens_only_its_own_users_and_only_by_their_passwords(cluster, directory):
     taken = ["admin", "local", "billing", "berth_oidc"]
     directory.serve({"staff": ["ann", *taken]})

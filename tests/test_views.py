@@ -113,7 +113,6 @@ def test_a_view_is_listed(db, sales):
         ("SELECT count(*) FROM (SELECT * FROM sales LIMIT 5) few", "it needs a GROUP BY"),
         ("SELECT count(*) FROM sales UNION ALL SELECT count(*) FROM shops", "more than one place"),
         ("SELECT count(*) FROM system.workers", "system tables"),
-        ("SELECT count(*) FROM sales WITH NO DATA", "always up to date"),
     ],
 )
 def test_what_cannot_be_kept_up_is_refused_with_the_reason(db, sales, query, reason):

@@ -26,6 +26,9 @@ pub(crate) struct Manifest {
     /// It has only the tables that were named, and their schemas.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,
+    /// If it is partial: the other tables that its views and policies read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<Table>,
     /// `public` too.
     #[serde(default)]
     pub schemas: Vec<SavedSchema>,

@@ -5,10 +5,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, Object, SchemaEdit, Snapshot};
+use berth_catalog::{
+    Access, AccessEdit, Acl, BucketDelta, Catalog, EVERYONE, Edit, Object, SchemaEdit, Snapshot,
+};
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
-use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table};
+use berth_types::{Bucket, Code, Column, CommitId, Name, PUBLIC, PlainSource, RelationKind, Result, Table};
 use berth_writer::{Imported, Transaction};
 
 use crate::Report;
@@ -61,7 +63,11 @@ pub async fn restore(
                 .into_iter()
                 .for_each(|edit| transaction.edit(edit));
         }
+        let mut then = Access::default();
+        then.roles = std::mem::take(&mut manifest.roles);
         let mut tables = selected(manifest, selection, &present)?;
+        let now = catalog.latest().await?.as_edited(transaction.edits())?;
+        tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
         restoration.restore(transaction, tables, &mut report).await
     };
@@ -97,6 +103,7 @@ impl Restoration<'_> {
             }
             report.notices.extend(expiry_notice(saved, draft));
         }
+        present.check_features_of(transaction.edits())?;
         for (saved, draft) in tables.iter().zip(&drafts) {
             let mut copied_bytes = 0;
             if saved.rows + saved.markers > 0 {
@@ -254,39 +261,85 @@ fn retype_views_sources(tables: &mut [SavedTable]) {
 
 /// A bare name is in `public`, and a bare new one stays in the table's schema.
 fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -> Result<Vec<SavedTable>> {
-    let Some((name, new_name)) = &selection.table else { return Ok(manifest.tables) };
-    let schema = name.schema.as_deref().unwrap_or(PUBLIC);
-    let found = manifest.position(name);
-    let found = found.ok_or_else(|| Code::UndefinedTable.error(format!("it has no table \"{name}\"")))?;
-    let mut saved = manifest.tables.remove(found);
-    saved.definition.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
-    check_sources(&saved.definition, &manifest, present)?;
-    Ok(vec![saved])
-}
-
-/// A plain view reads by position, so that it follows renames. One that is restored by itself may find another table under
-/// its source's name, so that must have the same columns in the same places. Its id proves nothing: a cluster that was put
-/// back hands it out again.
-fn check_sources(view: &Table, manifest: &Manifest, present: &Snapshot) -> Result<()> {
-    let sources = view.plain_view.iter().flat_map(|view| &view.sources);
-    for source in sources.filter(|source| source.binding.key != view.name) {
-        let key = &source.binding.key;
-        let then = manifest.tables.iter().map(|saved| &saved.definition).find(|table| table.name == *key);
-        let Some(now) = present.tables.get(key).map(|state| &state.table) else {
-            return source.check(&view.name, None);
-        };
-        let Some(then) = then else { continue };
-        for seen in source.columns.iter().filter(|seen| seen.may_be_read(then)) {
-            let [then, now] = [then, now]
-                .map(|it| it.columns.get(seen.position).map(|it| (&it.name, it.kind, &it.textual)));
-            if let Some((column, ..)) = then.filter(|_| then != now) {
-                return Err(Code::DependentObjects.error(format!(
-                    "view \"{}\" depends on column \"{column}\" of \"{key}\", which now has another column in its place: \
-                     create the view again",
-                    view.name
-                )));
+    let mut then = std::mem::take(&mut manifest.sources);
+    then.extend(manifest.tables.iter().map(|saved| saved.definition.clone()));
+    if let Some((name, new_name)) = &selection.table {
+        let schema = name.schema.as_deref().unwrap_or(PUBLIC);
+        let found = manifest.position(name);
+        let found = found.ok_or_else(|| Code::UndefinedTable.error(format!("it has no table \"{name}\"")))?;
+        let mut saved = manifest.tables.remove(found);
+        saved.definition.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
+        manifest.tables = vec![saved];
+    }
+    let then = BTreeMap::from_iter(then.iter().map(|table| (&table.name, table)));
+    let restored =
+        BTreeMap::from_iter(manifest.tables.iter().map(|it| (&it.definition.name, &it.definition)));
+    for SavedTable { definition: table, acl, .. } in &manifest.tables {
+        let of_view = table.plain_view.iter().map(|view| (format!("view \"{}\"", table.name), &view.sources));
+        let conditions = acl.row_security.iter().flat_map(|security| security.conditions());
+        let of_policies = conditions
+            .map(|(name, it)| (format!("policy \"{name}\" of table \"{}\"", table.name), &it.sources));
+        for (reader, sources) in of_view.chain(of_policies) {
+            for source in sources {
+                let (key, then) = (&source.binding.key, then.get(&source.binding.key).copied());
+                match (restored.get(key), present.tables.get(key)) {
+                    (Some(now), _) => check_source(&reader, source, then, now, &Snapshot::default())?,
+                    (None, Some(now)) => check_source(&reader, source, then, &now.table, present)?,
+                    // A policy may wait for its table.
+                    (None, None) if table.plain_view.is_none() => {}
+                    (None, None) => source.check(&table.name, None)?,
+                }
             }
         }
     }
+    Ok(manifest.tables)
+}
+
+/// Views and policies read by position, and may find another table under their source's name. So that must have the same
+/// columns in the same places. Partial backups of earlier builds do not say what the table was `then`.
+fn check_source(
+    reader: &str,
+    source: &PlainSource,
+    then: Option<&Table>,
+    now: &Table,
+    renames: &Snapshot,
+) -> Result<()> {
+    for seen in source.columns.iter().filter(|seen| seen.may_be_read(then.unwrap_or(now))) {
+        let [old, new] = [then, Some(now)].map(|table| table?.columns.get(seen.position));
+        let name = old.map_or(&seen.name, |column| &column.name);
+        let has_type =
+            |new: &Column| old.is_none_or(|old| (old.kind, old.textual) == (new.kind, new.textual));
+        if !(new.is_some_and(has_type) && renames.is_or_was_called(now, seen.position, name)) {
+            return Err(Code::DependentObjects.error(format!(
+                "{reader} depends on column \"{name}\" of \"{}\", which now has another column in its place",
+                now.name
+            )));
+        }
+    }
     Ok(())
+}
+
+/// Makes each restrictive policy bind at least those whom it bound among the roles of the backup, which are `then`'s.
+fn keep_restrictions(saved: &mut SavedTable, then: &Access, now: &Access, notices: &mut Vec<String>) {
+    let Some(security) = &mut saved.acl.row_security else { return };
+    for (name, policy) in Arc::make_mut(security).policies.iter_mut().filter(|(_, it)| !it.is_permissive) {
+        let subject = format!("restrictive policy \"{name}\" of table \"{}\"", saved.definition.name);
+        if let Some(role) =
+            policy.roles.iter().find(|role| *role != EVERYONE && !now.roles.contains_key(*role))
+        {
+            notices.push(format!(
+                "{subject} binds every role, since \"{role}\" does not exist: ALTER POLICY ... TO narrows it again"
+            ));
+            policy.roles = [EVERYONE.to_owned()].into();
+        }
+        let binds =
+            |access: &Access, role| policy.roles.iter().any(|group| access.rights_of(role).is_in(group));
+        let freed = now.roles.keys().filter(|role| binds(then, role) && !binds(now, role));
+        for role in Vec::from_iter(freed) {
+            notices.push(format!(
+                "{subject} binds \"{role}\" by name, since that role is not in its groups here"
+            ));
+            policy.roles.insert(role.clone());
+        }
+    }
 }

@@ -99,7 +99,7 @@ async fn copy(
     }
 
     let manifest = manifest(snapshot, tables);
-    let manifest = json(&if scope.tables.is_empty() { manifest } else { partial(manifest) });
+    let manifest = json(&if scope.tables.is_empty() { manifest } else { partial(manifest, snapshot) });
     let hash = hash_of(&manifest);
     repository.put(&format!("backups/{name}/manifest.json"), manifest).await?;
     under_way::finish(repository, &name, hash).await?;
@@ -124,6 +124,7 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         cluster: snapshot.cluster.to_string(),
         version: snapshot.version,
         is_partial: false,
+        sources: Vec::new(),
         tables,
         schemas: schemas.map(saved).collect(),
         roles: snapshot.access.roles.clone(),
@@ -135,11 +136,21 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
 }
 
 /// An earlier build must refuse it, or that would take it for a backup of everything.
-fn partial(Manifest { cluster, version, tables, mut schemas, .. }: Manifest) -> Manifest {
+fn partial(
+    Manifest { cluster, version, tables, mut schemas, .. }: Manifest,
+    snapshot: &Snapshot,
+) -> Manifest {
+    let of_policies = tables.iter().flat_map(|saved| &saved.acl.row_security).flat_map(|it| it.sources());
+    let keys = std::collections::BTreeSet::from_iter(
+        tables.iter().flat_map(|it| it.definition.sources()).chain(of_policies),
+    );
+    let sources =
+        keys.into_iter().filter_map(|key| Some((*snapshot.tables.get(key)?.table).clone())).collect();
     schemas.retain(|schema| tables.iter().any(|table| table.definition.schema_name() == schema.name));
     Manifest {
         format: FORMAT_MAX,
         is_partial: true,
+        sources,
         cluster,
         version,
         tables,

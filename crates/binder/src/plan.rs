@@ -44,6 +44,8 @@ pub struct Reads {
     pub columns: Vec<ColumnsRead>,
     /// See [`Uses::reads_actor`](bind::Uses::reads_actor).
     pub has_actor: bool,
+    /// See [`Uses::opaque_join`](bind::Uses::opaque_join).
+    pub opaque_join: Option<String>,
 }
 
 /// What a statement takes and gives.
@@ -108,7 +110,7 @@ pub fn plan_bound(
         Reader::Client => change.as_ref().map_or(0, |change| change.first_returned()),
         Reader::Plan => usize::MAX,
     };
-    let optimiser = Optimiser::new(&environment.zone, environment.times);
+    let optimiser = Optimiser::new(&environment.zone, environment.times).with_rules(environment.rule_set);
     let lowered = lower(&query, parameters, first_shown, &optimiser).map_err(planning_error)?;
     let period = optimiser.period_of(&lowered.plan).map_err(planning_error)?;
     let optimised = match environment.shapes {
@@ -127,7 +129,11 @@ pub fn plan_bound(
         change,
         bindings: uses.bindings,
         passed_over: uses.passed_over,
-        reads: Reads { columns: uses.columns.into_iter().collect(), has_actor: uses.reads_actor },
+        reads: Reads {
+            columns: uses.columns.into_iter().collect(),
+            has_actor: uses.reads_actor,
+            opaque_join: uses.opaque_join,
+        },
     })
 }
 

@@ -40,7 +40,11 @@ impl Batch {
     pub fn add(&mut self, change: Change) -> Result<()> {
         self.so_far.check_features(&change)?;
         self.so_far.check_room(&change)?;
-        self.so_far = Arc::new(Snapshot::clone(&self.so_far).into_next_of_batch(&change)?);
+        let next = Snapshot::clone(&self.so_far).into_next_of_batch(&change)?;
+        if let Change::Commit(commit) = &change {
+            self.so_far.check_transition(&commit.edits, &next)?;
+        }
+        self.so_far = Arc::new(next);
         self.bytes_left = self.bytes_left.saturating_sub(encoded_bytes(&change));
         self.changes.push(change);
         Ok(())

@@ -310,6 +310,7 @@ impl Snapshot {
         altered.table = after.clone();
         self.tables.insert(after.name.clone(), state);
         self.note_definition(after);
+        self.note_names(after.id, before.visible_columns().map(|(at, column)| (at, &*column.name)));
         if after.name != before.name {
             self.follow_rename(&before.name, after);
         }
@@ -342,6 +343,7 @@ impl Snapshot {
             since: self.version,
             written_at: self.version,
             replaces: Vec::new(),
+            former_names: Vec::new(),
             deleted_since_s: None,
             purges: 0,
             purging_since_s: None,

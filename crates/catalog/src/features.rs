@@ -2,7 +2,7 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Result, StoredSql, Textual};
+use berth_types::{Code, Column, Modifier, Result, StoredSql, Table, Textual};
 
 use crate::{AccessEdit, Change, Edit, Member, MemberState, Role, Snapshot};
 
@@ -21,6 +21,9 @@ impl Snapshot {
     pub(crate) fn check_features(&self, change: &Change) -> Result<()> {
         match change {
             Change::Commit(commit) => self.check_features_of(&commit.edits),
+            Change::Draft { table, .. } | Change::CreateTable { table, .. } => {
+                self.check_feature_version(needed_by_table(table))
+            }
             Change::Adopt { .. } | Change::EnterFound { .. } | Change::Settle(_) => {
                 self.check_feature_version(crate::survivors::SINCE_FEATURE_VERSION)
             }
@@ -73,7 +76,12 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
         Edit::Rewind { .. } => crate::Label::REWINDS_SINCE_FEATURE_VERSION,
         Edit::Save { .. } => crate::SNAPSHOTS_SINCE_FEATURE_VERSION,
-        Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
+        Edit::Undrop(table) | Edit::Alter { after: table, .. } => needed_by_table(table),
+        Edit::Access(AccessEdit::Restore { acl, .. })
+            if acl.row_security.is_some() || !acl.columns.is_empty() =>
+        {
+            FINE_RIGHTS_SINCE_FEATURE_VERSION
+        }
         Edit::Labels(labels) if labels.iter().any(|label| label.3.is_some()) => {
             crate::labelled::TABLES_SINCE_FEATURE_VERSION
         }
@@ -96,6 +104,32 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         ) => FINE_RIGHTS_SINCE_FEATURE_VERSION,
         Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
+}
+
+/// Wherever its definition comes from: a backup may be of a later cluster.
+fn needed_by_table(table: &Table) -> u32 {
+    use Textual::*;
+    let of_type = |column: &Column| match column.textual {
+        Some(ScaledNumeric | ScaledNumericArray) => Textual::SCALES_SINCE_FEATURE_VERSION,
+        None | Some(Time | Interval | Bytea | Uuid | Json | Jsonb | Array(_) | Numeric | NumericArray) => {
+            FEATURE_VERSION_MIN
+        }
+    };
+    let of_modifier = |column: &Column| match column.modifier {
+        Some(Modifier::Digits { .. }) => Textual::SCALES_SINCE_FEATURE_VERSION,
+        Some(Modifier::Bpchar) => Modifier::BPCHAR_SINCE_FEATURE_VERSION,
+        None
+        | Some(Modifier::Varchar(_) | Modifier::Char(_) | Modifier::Places(_) | Modifier::Unrounded(_)) => {
+            FEATURE_VERSION_MIN
+        }
+    };
+    let of_sql = |sql| match StoredSql::of(sql).0 {
+        StoredSql::Resolved | StoredSql::Converted => StoredSql::SINCE_FEATURE_VERSION,
+        StoredSql::Written => FEATURE_VERSION_MIN,
+    };
+    let texts = table.columns.iter().filter_map(|column| column.default.as_deref()).chain(table.view_sql());
+    let of_columns = table.columns.iter().flat_map(|column| [of_type(column), of_modifier(column)]);
+    of_columns.chain(texts.map(of_sql)).fold(FEATURE_VERSION_MIN, u32::max)
 }
 
 #[cfg(test)]

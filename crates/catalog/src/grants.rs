@@ -102,8 +102,9 @@ impl Snapshot {
         Ok(())
     }
 
-    /// What TRUNCATE puts in a table's place has the same owner and grants.
+    /// What TRUNCATE puts in a table's place has the same owner and grants, and its columns the same past.
     pub(crate) fn copy_acl(&mut self, old: TableId, new: TableId) {
+        self.copy_former_names(old, new);
         if let Some(acl) = self.access.tables.get(&old).cloned() {
             self.access_mut().tables.insert(new, acl);
         }

@@ -99,6 +99,26 @@ impl Rights<'_> {
             && !self.access.roles.get(self.roles[0]).is_some_and(|role| role.bypasses_policies)
     }
 
+    /// Whether it could itself read all that `view` reads. So it could of a table, which reads nothing.
+    pub(crate) fn sees_through(&self, view: &Table, now: &Snapshot) -> bool {
+        let is_open = |key: &str| now.tables.get(key).is_some_and(|source| self.reads_all_of(&source.table));
+        view.sources().next().is_none()
+            || self.may_act_as_owner(view)
+            // The keys in an earlier definition may be those of other tables by now.
+            || now.has_unchanged(view) && view.sources().all(is_open)
+    }
+
+    pub fn reads_all_of(&self, table: &Table) -> bool {
+        self.check_table(table, Privileges::SELECT).is_ok() && !self.is_restricted(table.id)
+    }
+
+    /// A member of an admin owns that admin's views, but has not the rights with which they read.
+    fn may_act_as_owner(&self, view: &Table) -> bool {
+        let owner = self.access.table(view.id).owner.as_deref();
+        self.is_admin
+            || owner.is_some_and(|owner| self.is_in(owner) && !self.access.rights_of(owner).is_admin)
+    }
+
     /// For `what` cannot follow policies.
     pub fn check_unrestricted(&self, table: &Table, what: &str) -> Result<()> {
         match self.is_restricted(table.id) {
@@ -279,6 +299,12 @@ impl Rights<'_> {
                 check_move(old, after)?;
                 // A view that is replaced needs what a new one does.
                 let replacing = after.plain_view.as_ref().filter(|_| after.plain_view != old.plain_view);
+                if replacing.is_some() && !self.may_act_as_owner(old) {
+                    return Err(Code::Forbidden.error(format!(
+                        "permission denied: only an admin may replace view {}, which an admin owns",
+                        old.name
+                    )));
+                }
                 replacing.map_or(Ok(()), |view| self.check_plain_sources(&view.sources, before))
             }
             Edit::Undrop(new) => {

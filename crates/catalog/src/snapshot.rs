@@ -140,6 +140,9 @@ pub(crate) struct Retained {
     /// The last few ids that it had before a TRUNCATE, the newest first.
     #[serde(default)]
     pub replaces: Vec<TableId>,
+    /// What its columns [have been called](Snapshot::is_or_was_called), by position. Oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_names: Vec<(usize, String)>,
     /// See [`Snapshot::deleted_since_s`] and [`Snapshot::purges`].
     #[serde(default)]
     pub deleted_since_s: Option<u64>,

@@ -27,6 +27,8 @@ struct Seen {
     dashboard: Dashboard,
     sample_cpu_us: u64,
     last_at: Instant,
+    /// From its own user, since what it costs would tell of hidden rows.
+    is_concealed: bool,
 }
 
 impl Dashboards {
@@ -56,6 +58,7 @@ impl Dashboards {
             },
             sample_cpu_us: 0,
             last_at: now,
+            is_concealed: false,
         });
         // Users whose ids collide must not see each other's text.
         if (&seen.dashboard.user, seen.dashboard.role) != (&request.user, request.role()) {
@@ -75,12 +78,13 @@ impl Dashboards {
         seen.dashboard.cpu_us += cpu_us;
         seen.dashboard.saved_us += saved_us;
         seen.last_at = now;
+        seen.is_concealed |= planned.rules.hides_rows();
     }
 
     pub fn list(&self, ListDashboards { user }: &ListDashboards) -> Vec<Dashboard> {
         let all = self.0.lock();
-        let recent =
-            all.values().filter(|seen| seen.last_at.elapsed() < FORGOTTEN_AFTER).map(|seen| &seen.dashboard);
+        let open = all.values().filter(|seen| user.is_none() || !seen.is_concealed);
+        let recent = open.filter(|seen| seen.last_at.elapsed() < FORGOTTEN_AFTER).map(|seen| &seen.dashboard);
         costliest(
             recent.filter(|each| user.as_ref().is_none_or(|user| *user == each.user)).collect(),
             |each| each.cpu_us,

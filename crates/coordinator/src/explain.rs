@@ -25,6 +25,9 @@ const MERGED: &str = "1 instance, on the coordinator: it only merges, and its in
 
 pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>) -> Vec<String> {
     let snapshot = workers.snapshot.clone();
+    if let Some(lines) = without_counts(planned, &snapshot, caller) {
+        return lines;
+    }
     let mut sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
     for (id, fingerprint) in (0..).map(FragmentId).zip(&planned.fingerprints) {
         sizes.affinities.extend(fingerprint.map(|it| (id, it.first_affinity(sizes.ns_per_row[id.index()]))));
@@ -53,6 +56,22 @@ pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>
     lines
 }
 
+/// The operators alone, if a view hides rows from `caller`.
+fn without_counts(planned: &Planned, snapshot: &Snapshot, caller: Option<&Caller>) -> Option<Vec<String>> {
+    caller.filter(|caller| !caller.is_admins_session && planned.rules.hides_rows())?;
+    let mut lines = Vec::new();
+    for fragment in &planned.graph.fragments {
+        lines.push(heading(fragment));
+        lines.extend(
+            operators(fragment)
+                .map(|line| line.rsplit_once("  (~").map_or(&*line, |(start, _)| start).to_owned()),
+        );
+    }
+    lines.extend(notes(planned, snapshot, caller));
+    lines.push("Estimates and counts are left out, since they include the rows that a view hides".into());
+    Some(lines)
+}
+
 /// Without those on unused views that `caller` has no privilege on.
 fn notes(planned: &Planned, snapshot: &Snapshot, caller: Option<&Caller>) -> Vec<String> {
     let rights = caller.map(|caller| snapshot.access.rights(&caller.principal));
@@ -72,6 +91,9 @@ pub fn analysis(
     snapshot: &Snapshot,
     caller: Option<&Caller>,
 ) -> Vec<String> {
+    if let Some(lines) = without_counts(planned, snapshot, caller) {
+        return lines;
+    }
     let record = live.record();
     let mut lines = Vec::new();
     for (index, (fragment, noted)) in graph.fragments.iter().zip(&record.fragments).enumerate() {

@@ -124,7 +124,7 @@ pub fn rows(ended: &[QueryRecord]) -> RecordBatch {
         ("elapsed_ms", milliseconds(ended, |query| Some(query.elapsed_us))),
         ("planning_ms", milliseconds(ended, |query| Some(query.planned_us))),
         ("queued_ms", milliseconds(ended, |query| Some(query.queued_us))),
-        ("cpu_ms", milliseconds(ended, |query| Some(query.totals.cpu_us))),
+        ("cpu_ms", milliseconds(ended, |query| Some(unconcealed(query)?.cpu_us))),
         ("rows", counts(ended, |query| Some(query.totals.rows))),
         ("rows_read", counts(ended, |query| Some(unconcealed(query)?.scanned_rows))),
         ("bytes_read", counts(ended, |query| Some(unconcealed(query)?.scanned_bytes))),

@@ -163,7 +163,7 @@ impl Plans {
     ) -> Result<Arc<Planned>> {
         options.search_path.check_temporary(|schema| snapshot.has_schema(schema))?;
         let mut key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
-        // Most plans serve everybody. Only one that has policies, or asks for the user, is kept under its actor.
+        // Most plans serve everybody. Only one that has rules, or asks for the user, is kept under its actor.
         if let Some(planned) = [Default::default(), options.actor.clone()].into_iter().find_map(|actor| {
             key.options.actor = actor;
             self.cache.get(&key).filter(|it| it.is_valid(&snapshot) && it.obeys(reader, &granting))
@@ -186,7 +186,7 @@ impl Plans {
         });
         let planned = AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??;
         let planned = Arc::new(Planned { rules: granting.row_rules(reader, planned.tables()), ..planned });
-        if planned.rules.is_empty() && !planned.reads.has_actor {
+        if !planned.rules.hides_rows() && !planned.reads.has_actor {
             key.options.actor = Default::default();
         }
         if planned.is_reusable && planned.change.is_none() {

@@ -100,6 +100,13 @@ impl Coordinator {
             return Ok(false);
         }
         request.caller.iter().try_for_each(|caller| caller.check(planned, read, &newest))?;
+        // One of its tables may say who sees which rows of another, and its old rows would give that right back.
+        if let Some(view) = planned.reads.opaque_join.as_ref().filter(|_| request.settings.as_of.is_some()) {
+            return Err(Code::Forbidden.error(format!(
+                "permission denied to read view \"{view}\" in a snapshot: it has a join or a subquery, so this takes the \
+                 right to read all of its tables"
+            )));
+        }
         if !planned.rules.is_empty() {
             check_under_policies(request, planned, read, &newest)?;
         }

@@ -410,7 +410,7 @@ impl Coordinator {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
             planned = self.authorised(request, planned, &snapshot).await?;
-            if !planned.rules.is_empty() {
+            if planned.rules.hides_rows() {
                 live.conceal_plan();
             }
             let committed = base.snapshot().clone();

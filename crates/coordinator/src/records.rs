@@ -172,20 +172,14 @@ impl Records {
             Detail::Latest => RECENT_IN_DETAIL,
             Detail::None | Detail::Of(_) => usize::MAX,
         };
-        let shown = |entry: &Arc<Entry>| match entry.show(*detail)? {
-            record if user.is_some() && record.totals.is_concealed => {
-                Some(QueryRecord { fragments: Vec::new(), attempts: Vec::new(), ..record })
-            }
-            record => Some(record),
-        };
-        self.entries(user, ended_max).iter().filter_map(shown).collect()
+        self.entries(user, ended_max).iter().filter_map(|entry| entry.show(*detail, user)).collect()
     }
 
     pub fn find(&self, find: &FindQueries) -> Vec<QueryRecord> {
         let mut entries = self.entries(&find.user, usize::MAX);
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.began));
         let found = entries.iter().filter(|entry| entry.matches(find));
-        found.take(find.most).filter_map(|entry| entry.show(Detail::None)).collect()
+        found.take(find.most).filter_map(|entry| entry.show(Detail::None, &find.user)).collect()
     }
 
     /// The queries that have ended since the last call.
@@ -228,9 +222,21 @@ impl Entry {
         record
     }
 
-    fn show(&self, detail: Detail) -> Option<QueryRecord> {
+    /// Without a `user`, it is for an admin.
+    fn show(&self, detail: Detail, user: &Option<String>) -> Option<QueryRecord> {
+        let mut shown = self.in_detail(detail)?;
+        let Totals { rows, retries, is_concealed, .. } = shown.totals;
+        if is_concealed && user.is_some() {
+            shown.totals = Totals { rows, retries, is_concealed, ..Totals::default() };
+            (shown.fragments, shown.attempts) = Default::default();
+        } else {
+            shown.totals.is_concealed = false;
+        }
+        Some(shown)
+    }
+
+    fn in_detail(&self, detail: Detail) -> Option<QueryRecord> {
         let mut record = self.up_to_date();
-        record.totals = record.totals.shown();
         match detail {
             Detail::Of(id) if id != record.id => None,
             Detail::Of(_) | Detail::Latest => Some(record.clone()),

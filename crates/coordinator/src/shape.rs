@@ -20,8 +20,9 @@ pub fn shape(sql: &str) -> u64 {
 /// A statement with a `?` for each constant or list of them, and no comments.
 pub fn without_constants(sql: &str) -> String {
     // Its SQL is in JSON's strings, which would pass for names.
-    if sql.trim_start().starts_with(['{', '[']) {
-        return "SUBMIT ?".to_owned();
+    let source = sql.strip_prefix("EXPLAIN ").unwrap_or(sql);
+    if source.trim_start().starts_with(['{', '[', '"']) {
+        return format!("{}SUBMIT ?", &sql[..sql.len() - source.len()]);
     }
     let (mut text, mut end) = (String::new(), 0);
     for (lexeme, place) in skim::lexemes(sql) {

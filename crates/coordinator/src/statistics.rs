@@ -30,8 +30,11 @@ pub struct Statistics {
 struct Spans {
     began: Instant,
     /// The present one first. By a digest of the user, the application and the shape.
-    counts: [FxHashMap<u64, (StatementCounts, Tally)>; 2],
+    counts: [FxHashMap<u64, Counted>; 2],
 }
+
+/// With the part of its CPU time that only admins may know of, since it would tell of hidden rows.
+type Counted = (StatementCounts, Tally, u64);
 
 /// Statements of all coordinators that have something in common.
 #[derive(Serialize)]
@@ -68,11 +71,12 @@ impl Statistics {
         else {
             return;
         };
-        let (counts, tally) = present.entry(key).or_insert_with(|| {
+        let (counts, tally, concealed_us) = present.entry(key).or_insert_with(|| {
             let (user, application) = (user.clone(), application.clone());
             (
                 StatementCounts { user, role: *role, application, shape, ..StatementCounts::default() },
                 Tally::default(),
+                0,
             )
         });
         let has_failed = matches!(query.state, QueryState::Failed(_));
@@ -80,6 +84,7 @@ impl Statistics {
         counts.failed += u32::from(has_failed);
         counts.total_us += elapsed_us;
         counts.cpu_us += query.totals.cpu_us;
+        *concealed_us += if query.totals.is_concealed { query.totals.cpu_us } else { 0 };
         if *elapsed_us >= counts.slowest_us {
             (counts.slowest_us, counts.slowest_id) = (*elapsed_us, query.id.to_string());
             counts.slowest_text = query.text[..query.text.floor_char_boundary(TEXT_BYTES_MAX)].into();
@@ -89,14 +94,18 @@ impl Statistics {
     pub fn list(&self, ListStatements { user }: &ListStatements) -> Vec<StatementCounts> {
         let mut spans = self.spans.lock();
         let all = spans.current().iter().flat_map(FxHashMap::values);
-        let seen = all.filter(|(counts, _)| user.as_ref().is_none_or(|user| *user == counts.user));
-        seen.map(|(counts, tally)| StatementCounts { times: tally.bins().collect(), ..counts.clone() })
-            .collect()
+        let seen = all.filter(|(counts, ..)| user.as_ref().is_none_or(|user| *user == counts.user));
+        seen.map(|(counts, tally, concealed_us)| StatementCounts {
+            cpu_us: counts.cpu_us - user.as_ref().map_or(0, |_| *concealed_us),
+            times: tally.bins().collect(),
+            ..counts.clone()
+        })
+        .collect()
     }
 }
 
 impl Spans {
-    fn current(&mut self) -> &mut [FxHashMap<u64, (StatementCounts, Tally)>; 2] {
+    fn current(&mut self) -> &mut [FxHashMap<u64, Counted>; 2] {
         let age = self.began.elapsed();
         if age >= SPAN {
             let last = std::mem::take(&mut self.counts[0]);

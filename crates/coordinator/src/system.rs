@@ -121,6 +121,7 @@ fn queries(rows: &[QueryRecord]) -> RecordBatch {
         QueryState::Failed(error) => Some(error.clone()),
         _ => None,
     };
+    let costs = |query: &QueryRecord| Some(query.totals).filter(|totals| !totals.is_concealed);
     let started = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|query| query.started_unix_us));
     table([
         ("id", texts(rows, |query| Some(query.id.to_string()))),
@@ -132,12 +133,12 @@ fn queries(rows: &[QueryRecord]) -> RecordBatch {
         ("elapsed_ms", milliseconds(rows, |query| Some(query.elapsed_us))),
         ("planning_ms", milliseconds(rows, |query| Some(query.planned_us))),
         ("queued_ms", milliseconds(rows, |query| Some(query.queued_us))),
-        ("cpu_ms", milliseconds(rows, |query| Some(query.totals.cpu_us))),
+        ("cpu_ms", milliseconds(rows, |query| Some(costs(query)?.cpu_us))),
         ("version", counts(rows, |query| query.version.map(|version| version.0))),
         ("rows", counts(rows, |query| Some(query.totals.rows))),
-        ("instances", counts(rows, |query| Some(query.totals.instances.into()))),
+        ("instances", counts(rows, |query| Some(costs(query)?.instances.into()))),
         ("retries", counts(rows, |query| Some(query.totals.retries.into()))),
-        ("hedges", counts(rows, |query| Some(query.totals.hedges.into()))),
+        ("hedges", counts(rows, |query| Some(costs(query)?.hedges.into()))),
         ("sqlstate", texts(rows, |query| error(query).map(|error| error.code.sqlstate()))),
         ("error", texts(rows, |query| error(query).map(|error| error.message))),
         ("sql", texts(rows, |query| Some(&query.text))),

@@ -28,6 +28,11 @@ pub fn unchecked_login(user: &str, client: IpAddr) {
     tracing::warn!(target: TARGET, event = "unchecked login", user, %client);
 }
 
+/// One whose password was right.
+pub fn refused_login(user: &str, client: IpAddr, error: &Error) {
+    tracing::warn!(target: TARGET, event = "refusal", user, %client, %error);
+}
+
 /// Passes over any other error.
 pub fn refusal(user: &str, error: &Error) {
     if error.code == Code::Forbidden {

@@ -22,6 +22,15 @@ pub struct Verifier {
 impl Verifier {
     /// As in PostgreSQL, a text that has the form of a verifier is one. Any other is a password.
     pub fn of(text: &str) -> Result<Verifier> {
+        // Whoever had read the dump that it came from could log in with it.
+        if text
+            .strip_prefix("md5")
+            .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+        {
+            return Err(Code::Unsupported.error(
+                "an MD5 hash of a password is not supported: give the password, or a SCRAM-SHA-256 verifier",
+            ));
+        }
         Verifier::salted(text, rand::random::<[u8; 16]>().to_vec())
     }
 

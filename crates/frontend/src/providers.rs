@@ -48,6 +48,30 @@ pub fn is_provided(role: &Role) -> bool {
     role.member_of.contains(LDAP) || role.member_of.contains(OIDC)
 }
 
+/// To follow `edits`. A role that leaves its provider loses its password, which it may have given itself.
+pub fn passwords_to_clear(edits: &[AccessEdit], access: &Access) -> Vec<AccessEdit> {
+    let leaves = |name: &str, provider: &str| {
+        edits.iter().any(|edit| match edit {
+            AccessEdit::Membership { group, member, is_granted: false } => {
+                group == provider && member == name
+            }
+            AccessEdit::DropRole(group) => group == provider,
+            _ => false,
+        })
+    };
+    let leavers = access.roles.iter().filter(|(name, role)| {
+        [LDAP, OIDC].into_iter().any(|provider| role.member_of.contains(provider) && leaves(name, provider))
+            && !edits.contains(&AccessEdit::DropRole((*name).clone()))
+    });
+    let cleared = RoleChange { verifier: Some(String::new()), ..RoleChange::default() };
+    leavers.map(|(name, _)| AccessEdit::AlterRole(name.clone(), cleared.clone())).collect()
+}
+
+/// In SQL, as it must be to be locked out.
+fn can_be_named(role: &str) -> bool {
+    !role.is_empty() && !role.contains('\0') && berth_catalog::check_name_size(role).is_ok()
+}
+
 impl Providers {
     pub fn new(
         config: ProvidersConfig,
@@ -140,7 +164,7 @@ impl Providers {
         match role {
             _ if mapped.contains(name.as_str()) || self.reserved.contains(name) => return None,
             Some(role) if role.member_of.contains(provider) => {}
-            None if !wanted.is_empty() => {
+            None if !wanted.is_empty() && can_be_named(name) => {
                 edits.extend(
                     (!access.roles.contains_key(provider)).then(|| AccessEdit::CreateRole(provider.into())),
                 );

@@ -36,6 +36,11 @@ pub async fn check_cluster(role: &Principal, coordinator: &Coordinator) -> Resul
     check_room(role, open.len(), limit)
 }
 
+/// A limit of 0 also closes what takes no seat, such as the console's pages, which send several requests at once.
+pub fn check_any(role: &Principal, coordinator: &Coordinator) -> Result<()> {
+    check_room(role, 0, limit(role, coordinator))
+}
+
 fn limit(role: &Principal, coordinator: &Coordinator) -> Option<u32> {
     coordinator.catalog().cached().access.roles.get(&*role.name).filter(|it| !it.is_admin)?.connection_limit
 }

@@ -296,19 +296,9 @@ pub struct Totals {
     /// The part of `cpu_us` that is of attempts that are running, or were stopped or lost.
     #[serde(default)]
     pub unfinished_us: u64,
-    /// Policies bind it, and what its scans gave and what it held would tell of hidden rows.
+    /// Policies or views hide rows from its user, and what it read, held and cost would tell of them.
     #[serde(default)]
     pub is_concealed: bool,
-}
-
-impl Totals {
-    /// As the query's own user may see them.
-    pub fn shown(self) -> Totals {
-        match self.is_concealed {
-            true => Totals { scanned_rows: 0, scanned_bytes: 0, memory_bytes: 0, ..self },
-            false => self,
-        }
-    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -53,6 +53,8 @@ pub struct RowRules {
     pub tables: BTreeMap<TableId, Arc<RowSecurity>>,
     /// The statement's role, and by a view's id that view's owner.
     pub readers: BTreeMap<Option<TableId>, RestrictedReader>,
+    /// The views, of either kind, that read rows or columns which the statement's role may not.
+    pub opaque_views: BTreeSet<TableId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -124,6 +126,11 @@ impl PolicyCondition {
 impl RowRules {
     pub fn is_empty(&self) -> bool {
         self.tables.is_empty()
+    }
+
+    /// By a policy, or by a view.
+    pub fn hides_rows(&self) -> bool {
+        !self.is_empty() || !self.opaque_views.is_empty()
     }
 
     /// Those that bind whoever reads `table` through that view, by name. `None` if all of its rows are open.

@@ -64,6 +64,7 @@ pub struct Environment<'a> {
     pub has_stored_text: bool,
     /// Only for a whole query on tables. They change no meaning.
     pub shapes: Option<&'a Shapes>,
+    pub rule_set: berth_sql::rules::optimiser::RuleSet,
 }
 
 pub type FindGiven<'a> = &'a dyn Fn(&Name) -> Result<Option<Given>>;
@@ -101,6 +102,8 @@ pub struct Uses {
     pub columns: BTreeSet<ColumnsRead>,
     /// Whether a view, a default or a policy has asked who the user is.
     pub reads_actor: bool,
+    /// The name of an [opaque view](RowRules::opaque_views) in which a join or a subquery chooses rows or values.
+    pub opaque_join: Option<String>,
     /// In a new view or default, the quoted constants that were read as instants, by where each begins.
     pub instants: BTreeMap<Location, ScalarValue>,
 }
@@ -123,6 +126,7 @@ impl<'a> Environment<'a> {
             is_batch: false,
             has_stored_text: false,
             shapes: None,
+            rule_set: Default::default(),
         }
     }
 }

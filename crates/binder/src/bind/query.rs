@@ -255,6 +255,7 @@ impl Binder<'_> {
             alias: "subquery".to_owned(),
             columns: inputs,
             is_lateral: false,
+            is_opaque: false,
             sample: None,
         };
         Query::of(Body::Select(Box::new(Select::of(values, Some(FromItem::of(relation))))), outputs)

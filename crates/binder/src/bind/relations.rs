@@ -8,9 +8,10 @@ use berth_types::{Binding, Code, Command, Error, Name, RelationKind, Result, Tab
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast;
 
+use super::definitions::{as_created, materialized_view};
 use super::{Binder, Origin, Place, Scope, rename, unsupported, words};
 use crate::functions::Lowering;
-use crate::tree::{Column, Expr, Kind, Relation, Same, Source};
+use crate::tree::{Body, Column, Expr, FromItem, Kind, Query, Relation, Same, SetOperator, Source};
 use crate::types::Type;
 
 const FUNCTIONS: Place = Place { has_sets: true, ..Place::plain("functions in FROM") };
@@ -163,7 +164,25 @@ impl Binder<'_> {
         };
         scope.relations[0].fields = fields.map(|fields| fields.into_iter().map(as_listed).collect());
         scope.relations[0].never_null = never_null;
-        Ok((Relation { source, alias, columns, is_lateral: false, sample: None }, scope))
+        let is_opaque = self.environment.rules.opaque_views.contains(&table.id);
+        if is_opaque && self.is_view_with_join(&source)? {
+            self.uses.opaque_join = Some(table.name.clone());
+        }
+        Ok((Relation { source, alias, columns, is_lateral: false, is_opaque, sample: None }, scope))
+    }
+
+    fn is_view_with_join(&self, source: &Source) -> Result<bool> {
+        match source {
+            Source::View(_, query) => Ok(has_join(query)),
+            Source::Table(state) if let Some(view) = &state.0.table.view => {
+                as_created(view, self.environment.tables, |statement, environment| {
+                    Ok(has_join(
+                        &materialized_view(&statement, view, &state.0.table.columns, environment)?.query,
+                    ))
+                })
+            }
+            _ => Ok(false),
+        }
     }
 
     /// One whose columns are all in sight.
@@ -177,7 +196,7 @@ impl Binder<'_> {
         let (alias, scope) =
             aliased(name, columns.iter().map(|it| (it.name.clone(), it.value())).collect(), alias)?;
         columns.iter_mut().zip(&scope.columns).for_each(|(column, (name, _))| column.name.clone_from(name));
-        Ok((Relation { source, alias, columns, is_lateral: false, sample: None }, scope))
+        Ok((Relation { source, alias, columns, is_lateral: false, is_opaque: false, sample: None }, scope))
     }
 
     /// Its arguments see what stands to its left, with or without LATERAL.
@@ -231,6 +250,14 @@ impl Binder<'_> {
         scope.relations[0].is_scalar = is_scalar;
         Ok((relation, scope))
     }
+}
+
+/// Subqueries, INTERSECT and EXCEPT count as joins.
+fn has_join(query: &Query) -> bool {
+    matches!(&query.body, Body::Select(select) if matches!(select.from, Some(FromItem::Join(_))))
+        || matches!(&query.body, Body::SetOperation { operator, .. } if *operator != SetOperator::Union)
+        || query.expressions().iter().any(|value| value.any(&|part| part.subquery().is_some()))
+        || query.queries().into_iter().any(has_join)
 }
 
 fn is_set_call(expr: &Expr) -> bool {

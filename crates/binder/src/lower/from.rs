@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use berth_sql::fence::{barrier, is_barrier};
 use berth_sql::rewrite::has_call;
 use berth_sql::search::outer_columns;
 use berth_sql::suffix::Named;
 use berth_types::TableState;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{
     JoinConstraint, JoinType, NullEquality, Result, TableReference, internal_datafusion_err, not_impl_err,
 };
@@ -84,6 +86,7 @@ impl<'a> Lowerer<'a> {
         let mut rows = match &relation.source {
             Source::Table(state) => {
                 let rows = self.table(&state.0, &[&relation.columns])?;
+                let rows = if relation.is_opaque { barrier(rows) } else { rows };
                 return self.sampled(rows, relation.sample.as_deref());
             }
             Source::Restricted(state, by) => {
@@ -91,7 +94,7 @@ impl<'a> Lowerer<'a> {
                 self.open.push(Open { input: rows.schema().clone(), ..Open::new(self.level) });
                 let condition = self.condition(&by.condition)?;
                 self.open.pop();
-                let rows = berth_sql::fence::barrier(filtered(rows, Some(condition))?);
+                let rows = barrier(filtered(rows, Some(condition))?);
                 return self.sampled(rows, relation.sample.as_deref());
             }
             Source::Given(source) => {
@@ -108,10 +111,11 @@ impl<'a> Lowerer<'a> {
                 return Ok(plan);
             }
             // All its uses have the same names, so that one can stand for another.
-            Source::View(state, query) => with_alias(
-                self.apart(0, |this| this.query(query))?,
-                Named::View.alias(&state.0.table.name, 0),
-            )?,
+            Source::View(state, query) => {
+                let rows = self.apart(0, |this| this.query(query))?;
+                let rows = if relation.is_opaque && leaves_rows_out(&rows)? { barrier(rows) } else { rows };
+                with_alias(rows, Named::View.alias(&state.0.table.name, 0))?
+            }
             Source::With(id) => self
                 .with_queries
                 .get(id)
@@ -164,4 +168,19 @@ impl<'a> Lowerer<'a> {
         self.hold(columns, &plan);
         Ok(plan)
     }
+}
+
+/// Whether a condition on its result could be moved to rows that have no part in that.
+fn leaves_rows_out(view: &LogicalPlan) -> Result<bool> {
+    use LogicalPlan::*;
+    let outcome = view.apply_with_subqueries(|operator| {
+        Ok(match operator {
+            _ if is_barrier(operator) => TreeNodeRecursion::Jump,
+            _ if operator.expressions().iter().any(has_call) => TreeNodeRecursion::Stop,
+            Projection(_) | SubqueryAlias(_) | TableScan(_) | Union(_) | Sort(_) | Aggregate(_)
+            | Window(_) => TreeNodeRecursion::Continue,
+            _ => TreeNodeRecursion::Stop,
+        })
+    });
+    Ok(outcome? == TreeNodeRecursion::Stop)
 }

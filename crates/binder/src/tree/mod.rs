@@ -275,6 +275,8 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// Whether it reads columns of the items before it.
     pub is_lateral: bool,
+    /// Whether it is an [opaque view](berth_types::RowRules::opaque_views).
+    pub is_opaque: bool,
     /// Only a table has one.
     pub sample: Option<Box<Sample>>,
 }

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::Frontend;
 use crate::http::Failure;
+use crate::introspection::sized_tables;
 use crate::users::{Login, Role};
 
 const QUERIES_LISTED: usize = 100;
@@ -48,7 +49,12 @@ pub async fn overview(
 }
 
 pub async fn advice(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
-    let Advice { dashboards, proposals, summaries } = frontend.coordinator.advice(login.viewer()).await?;
+    let Advice { dashboards, mut proposals, mut summaries } =
+        frontend.coordinator.advice(login.viewer()).await?;
+    let snapshot = frontend.coordinator.catalog().cached();
+    let is_seen = sized_tables(&login, &snapshot)?;
+    proposals.retain(|each| is_seen(&each.table));
+    summaries.retain(|each| is_seen(&each.table));
     let cpu_us: u64 = dashboards.iter().map(|each| each.cpu_us).sum();
     let listed = dashboards.iter().take(QUERIES_LISTED);
     let listed = listed.map(|each| {

@@ -68,9 +68,18 @@ impl Client {
 
     /// From its first login on, a connection counts against `connections_max`, and is not evicted.
     pub fn logged_in(&self, frontend: &Frontend, login: &Login) -> Result<()> {
+        let is_open =
+            login.principal.iter().try_for_each(|role| crate::seats::check_any(role, &frontend.coordinator));
+        is_open
+            .and_then(|()| self.register(frontend))
+            .inspect_err(|error| audit::refused_login(&login.name, self.address, error))?;
         if self.user.lock().replace(login.name.clone()).as_ref() != Some(&login.name) {
             audit::login(&login.name, self.address, "http");
         }
+        Ok(())
+    }
+
+    fn register(&self, frontend: &Frontend) -> Result<()> {
         let mut registration = self.registration.lock();
         if registration.is_none() {
             *registration = Some(frontend.coordinator.sessions().register(frontend.connections_max)?);

@@ -2,11 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::compute::{filter_record_batch, nullif};
-use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
 use berth_catalog::{Access, EVERYONE, Object, Privileges, READ_ALL_DATA, Snapshot};
-use berth_types::{Error, Name, Result, Table, TableId};
+use berth_types::{Name, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::users::{Login, Role};
@@ -116,57 +113,4 @@ impl Held {
             _ => Privileges::SELECT | Privileges::USAGE,
         }
     }
-}
-
-/// Leaves out a system table's rows about the tables that `login` has no privilege on. All but `system.grants` count
-/// rows, and so leave out those whose policies bind it too.
-pub fn without_hidden_tables(rows: RecordBatch, login: &Login, snapshot: &Snapshot) -> Result<RecordBatch> {
-    let (Some(principal), Some(names)) = (&login.principal, rows.column_by_name("table_name")) else {
-        return Ok(rows);
-    };
-    let (rights, recycled) = (snapshot.access.rights(principal)?, snapshot.recycled_tables());
-    let of_dropped =
-        rows.column_by_name("dropped_at").map(|at| at.as_primitive::<TimestampMicrosecondType>());
-    let size = |column: &str, row: usize| rows[column].as_primitive::<Int64Type>().value(row) as u64;
-    let lists_grants = rows.column_by_name("privilege").is_some();
-    let sees = |table: &Table| rights.sees(table) && (lists_grants || !rights.is_restricted(table.id));
-    let is_seen = |row: usize, name: &str| {
-        if let (Some(state), None) = (snapshot.tables.get(name), of_dropped) {
-            return sees(&state.table);
-        }
-        // Dropped tables share names, so a row must say nothing that one which it sees would not.
-        let said =
-            of_dropped.map(|at| (at.value(row) as u64 / 1_000_000, size("rows", row), size("bytes", row)));
-        recycled.iter().any(|(state, unix_s)| {
-            state.table.name == name
-                && said.is_none_or(|said| said == (*unix_s, state.rows, state.bytes))
-                && sees(&state.table)
-        })
-    };
-    let names = names.as_string::<i32>().iter().enumerate();
-    let seen = BooleanArray::from_iter(names.map(|(row, name)| Some(name.is_none_or(|it| is_seen(row, it)))));
-    filter_record_batch(&rows, &seen).map_err(Error::internal)
-}
-
-/// Leaves out the rows of `system.views` about the views that `login` has no privilege on. An error may quote any value
-/// that its view reads, so it is left only for those who may read all of that.
-pub fn without_hidden_views(rows: RecordBatch, login: &Login, snapshot: &Snapshot) -> Result<RecordBatch> {
-    let Some(principal) = &login.principal else { return Ok(rows) };
-    let (rights, schema) = (snapshot.access.rights(principal)?, rows.schema());
-    let [name, error] = ["name", "error"].map(|column| schema.index_of(column).expect("system.views has it"));
-    let table = |key: &str| snapshot.tables.get(key).map(|state| &*state.table);
-    let views = || rows.column(name).as_string::<i32>().iter().map(|key| key.and_then(table));
-    let may_read = |key: &str| {
-        table(key).is_some_and(|it| {
-            rights.check_table(it, Privileges::SELECT).is_ok() && !rights.is_restricted(it.id)
-        })
-    };
-    let secret =
-        BooleanArray::from_iter(views().map(|view| Some(!view.is_some_and(|it| it.sources().all(may_read)))));
-    let seen = BooleanArray::from_iter(views().map(|view| Some(view.is_some_and(|it| rights.sees(it)))));
-    let mut columns = rows.columns().to_vec();
-    columns[error] = nullif(&columns[error], &secret).map_err(Error::internal)?;
-    RecordBatch::try_new(schema, columns)
-        .and_then(|rows| filter_record_batch(&rows, &seen))
-        .map_err(Error::internal)
 }

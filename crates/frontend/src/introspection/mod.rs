@@ -4,6 +4,7 @@
 
 mod access;
 mod arms;
+mod audience;
 mod facts;
 mod functions;
 mod indexes;
@@ -34,6 +35,7 @@ use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::users::Login;
 
+pub use audience::sized_tables;
 pub use facts::{Effect, Namespace, PUBLIC_COMMENT, Relation, SYSTEM_SCHEMAS, relations, schemas};
 pub use run::INTROSPECTOR;
 
@@ -262,9 +264,7 @@ impl Introspection {
         let gathering = spawn_blocking(move || {
             let _turn = turn;
             let rows = Handle::current().block_on(coordinator.system_table(&name, login.viewer()))?;
-            let hide =
-                if name == "views" { access::without_hidden_views } else { access::without_hidden_tables };
-            run::encode(&hide(rows, &login, &coordinator.catalog().cached())?)
+            run::encode(&audience::as_seen_by(&name, rows, &login, &coordinator.catalog().cached())?)
         });
         gathering.await.map_err(Error::internal)?
     }

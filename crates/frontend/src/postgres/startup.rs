@@ -64,9 +64,15 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
             Ok(_) => return None,
             Err(error) => Err(error),
         };
-        let register = || frontend.coordinator.sessions().register(frontend.connections_max);
-        match admitted.and_then(|session| Ok((session, register()?))) {
+        let register = |session: Session| {
+            let registered = frontend.coordinator.sessions().register(frontend.connections_max);
+            let registration =
+                registered.inspect_err(|error| audit::refused_login(&session.user.name, client, error))?;
+            Ok((session, registration))
+        };
+        match admitted.and_then(register) {
             Ok((mut session, registration)) => {
+                audit::login(&session.user.name, client, "postgres");
                 registration.introduce(&session.user.name, session.user.own().role, client.to_string());
                 session.pid = registration.key.id;
                 wire.charge = Some(session.quota.empty_charge());
@@ -123,8 +129,13 @@ async fn start(
     }
     let user = startup.parameters.get("user").map_or("", String::as_str);
     let login = log_in(frontend, security, wire, user, client).await?;
-    audit::login(user, client, "postgres");
     wire.context.authentication_in_progress = false;
+    open_session(frontend, login, startup)
+        .await
+        .inspect_err(|error| audit::refused_login(user, client, error))
+}
+
+async fn open_session(frontend: &Arc<Frontend>, login: Login, startup: &Startup) -> Result<Session> {
     if let Some(role) = &login.principal {
         crate::seats::check_cluster(role, &frontend.coordinator).await?;
     }

@@ -187,7 +187,9 @@ impl Session {
 
     pub(super) async fn access_statement(&mut self, statement: &AccessStatement) -> Result<Outcome> {
         let snapshot = self.newest().await?;
-        for edit in self.access_edits(statement, &snapshot).await? {
+        let edits = self.access_edits(statement, &snapshot).await?;
+        let cleared = crate::providers::passwords_to_clear(&edits, &snapshot.access);
+        for edit in edits.into_iter().chain(cleared) {
             self.edit_access(edit);
         }
         // So that it is this statement that fails, if a role is missing or still owns something.

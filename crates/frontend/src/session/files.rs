@@ -21,11 +21,12 @@ const SINCE_FEATURE_VERSION: u32 = 6;
 const CALLS_MAX: usize = 1000;
 
 impl Session {
-    /// None if `sql` names none.
+    /// None if `sql` names none, and has no secret.
     pub(super) async fn files_of(&self, sql: &str) -> Result<Option<StatementFiles>> {
         let calls = Vec::from_iter(calls_in(sql).take(CALLS_MAX + 1));
         match calls.len() {
-            0 => return Ok(None),
+            // A misspelt call has a key too, which must not be shown.
+            0 => return Ok(has_secret(sql).then(|| self.no_files(as_shown(sql).to_owned()))),
             // The parser's own error might quote the key.
             _ if calls.contains(&None) && has_secret(sql) => return Err(improper_call()),
             1..=CALLS_MAX => {}
@@ -102,7 +103,7 @@ impl Session {
         };
         let receipts = receipts.await;
         let outcome = export.finish(receipts).await;
-        audit::changes(&self.login.name, &[format!("export to {}", to.place)], &outcome);
+        audit::changes(&self.user.name, &[format!("export to {}", to.place)], &outcome);
         outcome.map(|rows| Outcome::Done { tag: "COPY", rows: Some(rows) })
     }
 }

@@ -119,6 +119,10 @@ fn options(reader: &mut Reader) -> Result<Options> {
         if name.starts_with("force_") {
             return Err(unsupported(format!("the COPY option {}", name.to_uppercase())));
         }
+        if matches!((&*name, reader.peek()), ("rejects" | "resume", Token::Word(_))) {
+            let quoted = |part: String| format!("\"{}\"", part.replace('"', "\"\""));
+            return Ok((name, Vec::from_iter(reader.dotted_name()?.into_iter().map(quoted)).join(".")));
+        }
         Ok((name, reader.option_value()?))
     })?;
     while !reader.at_end() {

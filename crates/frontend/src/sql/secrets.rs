@@ -25,6 +25,19 @@ pub fn without_keys(error: Error, sql: &str) -> Error {
     Error { message: strings.fold(error.message, |message, text| message.replace(text, "a string")), ..error }
 }
 
+/// Without `aws_` it could be a column, so it must be followed by a value.
+fn names_key(lexeme: Lexeme, next: Option<Lexeme>) -> bool {
+    const KEYS: [&str; 4] =
+        ["access_key_id", "secret_access_key", "session_token", "sse_customer_key_base64"];
+    let (Lexeme::Word(word) | Lexeme::Quoted(word)) = lexeme else { return false };
+    let before = |key: &str| {
+        let (start, end) = word.split_at_checked(word.len().checked_sub(key.len())?)?;
+        end.eq_ignore_ascii_case(key).then_some(start)
+    };
+    let has_value = matches!(next, Some(Lexeme::Literal | Lexeme::Symbol(b'=' | b':')));
+    KEYS.into_iter().filter_map(before).any(|start| has_value || start.eq_ignore_ascii_case("aws_"))
+}
+
 fn before_secret(sql: &str) -> &str {
     let is_among = |lexeme: Lexeme, words: &[&str]| match lexeme {
         Lexeme::Word(own) | Lexeme::Quoted(own) => words.iter().any(|word| own.eq_ignore_ascii_case(word)),
@@ -37,15 +50,7 @@ fn before_secret(sql: &str) -> &str {
         let precedes_literal = matches!(lexemes.peek(), Some((_, (Lexeme::Literal, _))));
         if has_location && (lexeme.is_word("with") || lexeme == Lexeme::Symbol(b'('))
             || is_among(lexeme, &["password"]) && (has_role || precedes_literal)
-            || is_among(
-                lexeme,
-                &[
-                    "aws_access_key_id",
-                    "aws_secret_access_key",
-                    "aws_session_token",
-                    "aws_sse_customer_key_base64",
-                ],
-            )
+            || names_key(lexeme, lexemes.peek().map(|(_, (next, _))| *next))
         {
             return &sql[..place.end];
         }

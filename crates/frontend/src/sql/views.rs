@@ -1,6 +1,7 @@
 //! CREATE [MATERIALIZED] VIEW and REFRESH MATERIALIZED VIEW, from after those words.
 
 use berth_types::{Code, Result};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::create::new_name;
 use super::query::{query, split_data_clause};
@@ -14,7 +15,8 @@ pub fn create(reader: &mut Reader) -> Result<Statement> {
         return Err(unsupported("a materialized view with options"));
     }
     reader.expect("as")?;
-    let (sql, true) = split_data_clause(reader.rest()?) else { return Err(never_empty()) };
+    // pg_dump writes WITH NO DATA, and a REFRESH later. The view is up to date from the start.
+    let (sql, _) = split_data_clause(reader.rest()?);
     let query = query(sql)?;
     if query.reads == Reads::SystemTables {
         return Err(unsupported("a materialized view of system tables"));
@@ -25,8 +27,8 @@ pub fn create(reader: &mut Reader) -> Result<Statement> {
 /// From after `CREATE [OR REPLACE] [TEMPORARY] VIEW`.
 pub fn create_plain(reader: &mut Reader, or_replace: bool, is_temporary: bool) -> Result<Statement> {
     let (name, columns) = (new_name(reader, is_temporary)?, reader.optional_list(Reader::name)?);
-    if reader.sees("with") {
-        return Err(unsupported("a view with options"));
+    if reader.eat("with") {
+        reader.optional_list(security_barrier)?;
     }
     reader.expect("as")?;
     let query = query(reader.rest()?)?;
@@ -34,6 +36,17 @@ pub fn create_plain(reader: &mut Reader, or_replace: bool, is_temporary: bool) -
         return Err(unsupported("a view of system tables or of functions of the session"));
     }
     Ok(Statement::View(ViewStatement::CreatePlain { name, columns, or_replace, sql: query.text }))
+}
+
+/// Every view is one, for the readers from whom it hides something.
+fn security_barrier(reader: &mut Reader) -> Result<()> {
+    if !reader.eat("security_barrier") {
+        return Err(unsupported("a view with options other than security_barrier"));
+    }
+    if reader.eat_token(Token::Eq) {
+        reader.value()?;
+    }
+    Ok(())
 }
 
 pub fn refresh(reader: &mut Reader) -> Result<Statement> {

@@ -10,7 +10,7 @@ use super::{Rewriter, computed, time, written_out};
 use crate::prune;
 use crate::rollups::hazards::{may_fail, may_overflow};
 use crate::tree::barrier::is_leakproof;
-use crate::tree::{Col, Join, Node, Op, Side, Tree};
+use crate::tree::{Col, ColSet, Join, Node, Op, Side, Tree};
 
 impl Rewriter<'_> {
     /// `None` if it is best as it is.
@@ -79,7 +79,7 @@ impl Rewriter<'_> {
                     conditions = std::mem::take(ranges);
                 }
                 let early = conditions.extract_if(.., |it| is_leakproof(it, self.columns)).collect();
-                Node::new(Op::Barrier, vec![self.filtered(&input.inputs[0], early)])
+                Node::new(Op::Barrier, vec![self.sunk(&input.inputs[0], early)])
             }
             Op::Join(join) if input.op.is_repeatable(self.columns) => {
                 self.through_join(join, input, &mut conditions)
@@ -88,6 +88,48 @@ impl Rewriter<'_> {
         };
         let below = below.keep(&output);
         if conditions.is_empty() { below } else { Node::new(Op::Filter(conditions), vec![below]) }
+    }
+
+    /// The same for leakproof conditions below a barrier, where DataFusion has not moved them at all.
+    fn sunk(&mut self, input: &Tree, mut conditions: Vec<Expr>) -> Tree {
+        let passed: ColSet = match &input.op {
+            _ if conditions.is_empty() || !input.op.is_repeatable(self.columns) => ColSet::new(),
+            Op::Aggregate(aggregate) if aggregate.sets.is_none() => {
+                aggregate.groups.iter().copied().collect()
+            }
+            Op::Window(window) => window.partition.iter().copied().collect(),
+            Op::Filter(_) if matches!(input.inputs[0].op, Op::Scan(_)) => ColSet::new(),
+            Op::Filter(_) | Op::Compute(_) | Op::Union | Op::Join(_) | Op::Sort { fetch: None, .. } => {
+                input.output.iter().copied().collect()
+            }
+            _ => ColSet::new(),
+        };
+        let mut early = vec![Vec::new(); input.inputs.len()];
+        conditions.retain(|condition| {
+            let (used, moved) = (Col::used_by([condition]), written_out(condition, computed(input).0));
+            let takes = |at: &usize| match &input.op {
+                Op::Join(join) if !join.gives_side(*at) || Side::of(join.kind)[*at].null_extended => false,
+                _ => input.inputs[*at].has(&Col::used_by([&moved])),
+            };
+            // A long one could double with each step.
+            let may_go = !used.is_empty()
+                && used.is_subset(&passed)
+                && (moved == *condition || is_simple(&moved) && is_leakproof(&moved, self.columns));
+            let takers = Vec::from_iter((0..early.len()).filter(|at| may_go && takes(at)));
+            takers.iter().for_each(|at| early[*at].push(moved.clone()));
+            takers.is_empty()
+        });
+        if early.iter().all(Vec::is_empty) {
+            return self.filtered(input, conditions);
+        }
+        let inputs = Vec::from_iter(input.inputs.iter().zip(early).map(|(below, own)| self.sunk(below, own)));
+        let rebuilt = match (&input.op, &inputs[..]) {
+            (Op::Join(join), [left, right]) => {
+                prune::join(join.clone(), [left.clone(), right.clone()], self.columns)
+            }
+            _ => Node::new(input.op.clone(), inputs),
+        };
+        self.filtered(&rebuilt.keep(&input.output.iter().copied().collect()), conditions)
     }
 
     fn filtered_scan(&mut self, scan: &Tree, conditions: Vec<Expr>) -> Tree {

@@ -133,6 +133,16 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
             Code::Unsupported.error("a body is a query, and cannot be an INSERT, UPDATE, DELETE or MERGE")
         );
     }
+    // Each instance would compute it from the rows that the client has chosen, and so give others than it does.
+    if let Some(view) =
+        bound.tables.iter().find(|table| context.options.rules.opaque_views.contains(&table.id))
+    {
+        let name = bound.bindings.iter().any(|it| it.key == view.name).then_some(&view.name);
+        return Err(Code::Forbidden.error(format!(
+            "permission denied for {}: a plan needs the right to read all rows of the tables under its views",
+            name.map_or("a view".to_owned(), |name| format!("view {name}"))
+        )));
+    }
     if !bound.shared.is_empty() {
         let message =
             "a WITH query or a view that is read twice could differ between the two: make it a fragment";

@@ -42,7 +42,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
         named: tables.iter().map(|table| table.name.clone()).collect(),
         passed_over: Vec::new(),
         // A split may read columns that no body does, so a plan takes its tables whole.
-        reads: Reads { columns: Vec::new(), has_actor: built.iter().any(|built| built.reads_actor) },
+        reads: Reads { has_actor: built.iter().any(|built| built.reads_actor), ..Reads::default() },
         outputs: Vec::new(),
         graph: without_unread(Graph {
             fragments,

@@ -1,4 +1,4 @@
-//! Keeps a user's expressions from the rows that policies hide, where an error could quote a value or betray one.
+//! Keeps a user's expressions from the rows that policies and views hide, where an error could quote a value or betray one.
 //!
 //! Most policies are a filter right on a scan. That stays an ordinary filter, which prunes, matches views and has summaries
 //! like any other, and the scan notes its conditions as its *guard*. Any other policy gets an [`Op::Barrier`] above it,
@@ -6,17 +6,24 @@
 //!
 //! Invariant: only a condition that is [leakproof](is_leakproof) comes beside a guard, or below a barrier.
 
+use std::rc::Rc;
+
 use berth_sql::failure::Failure;
 use datafusion::logical_expr::Expr;
 
 use super::{Columns, Node, Op, Scan, Tree};
 
-/// `rows` are those that a table's policies show.
+/// `rows` are those that a table's policies, or an opaque view, show.
 pub fn behind_barrier(rows: Tree) -> Tree {
     match &rows.op {
-        Op::Scan(_) => rows,
+        Op::Scan(_) | Op::Limit { .. } | Op::Sort { fetch: Some(_), .. } => rows,
+        // It leaves no row out.
+        Op::Compute(_) => {
+            Rc::new(Node { inputs: vec![behind_barrier(rows.inputs[0].clone())], ..Node::clone(&rows) })
+        }
         Op::Filter(conditions)
             if let Op::Scan(scan) = &rows.inputs[0].op
+                && scan.guard.is_empty()
                 && !conditions.iter().any(Expr::is_volatile) =>
         {
             let guarded = Node::new(Op::Scan(Scan { guard: conditions.clone(), ..scan.clone() }), vec![]);

@@ -24,6 +24,7 @@ fn without_unseen(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<Logica
         | LogicalPlan::Filter(_)
         | LogicalPlan::SubqueryAlias(_)
         | LogicalPlan::Unnest(_) => is_seen,
+        _ if crate::fence::is_barrier(&plan) => is_seen,
         LogicalPlan::Limit(_) => true,
         LogicalPlan::Window(window) => window.window_expr.iter().any(takes_rows_in_order),
         LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.iter().any(takes_rows_in_order),

@@ -36,6 +36,7 @@ impl Rewriter<'_, '_> {
             alias: "runs".into(),
             columns: columns.clone(),
             is_lateral: false,
+            is_opaque: false,
             sample: None,
         };
         let mut rows = Rows::new(Some(FromItem::of(relation)), Scope::default());

@@ -141,6 +141,7 @@ pub(super) fn derived(query: Query, alias: &str, columns: Vec<Column>, is_latera
         alias: alias.to_owned(),
         columns,
         is_lateral,
+        is_opaque: false,
         sample: None,
     })
 }

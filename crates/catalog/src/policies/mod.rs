@@ -4,6 +4,9 @@
 //! take from a policy what it reads. But a table may come back, from the recycle bin or a backup, with a policy that lacks
 //! something. Statements that need such a policy fail.
 
+mod column_names;
+mod transitions;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -30,10 +33,13 @@ impl Snapshot {
         tables: impl Iterator<Item = &'a Arc<Table>>,
     ) -> RowRules {
         let (mut secured, mut owners, mut rules) = (Vec::new(), Vec::new(), RowRules::default());
-        let mut own_rows = None;
+        let (mut own_rows, reader) = (None, principal.map(|it| self.access.rights_of(&it.name)));
         for table in tables {
+            if reader.as_ref().is_some_and(|reader| !reader.sees_through(table, self)) {
+                rules.opaque_views.insert(table.id);
+            }
             if table.is_system() {
-                let is_admin = principal.is_some_and(|it| self.access.rights_of(&it.name).is_admin);
+                let is_admin = reader.as_ref().is_some_and(|it| it.is_admin);
                 own_rows = sender.filter(|_| !is_admin).map(|sender| (table.id, only_rows_of(sender, table)));
                 continue;
             }
@@ -128,11 +134,17 @@ impl Snapshot {
 
     /// After a statement, so that it is the one to fail. The commit checks again.
     pub fn check_policies_after(self: &Arc<Self>, edits: &[Edit]) -> Result<()> {
-        let makes_one = |edit: &Edit| matches!(edit, Edit::Access(AccessEdit::Policy { .. }));
+        let makes_one = |edit: &Edit| {
+            matches!(
+                edit,
+                Edit::Undrop(_) | Edit::Access(AccessEdit::Policy { .. } | AccessEdit::Restore { .. })
+            )
+        };
         match self.policy_conditions().next().is_some() || edits.iter().any(makes_one) {
-            true => {
-                self.as_edited(edits).map_or(Ok(()), |it| self.check_policies(edits, &BTreeSet::new(), &it))
-            }
+            true => self.as_edited(edits).map_or(Ok(()), |after| {
+                self.check_policies(edits, &BTreeSet::new(), &after)?;
+                self.check_transition(edits, &after)
+            }),
             false => Ok(()),
         }
     }

@@ -1,0 +1,120 @@
+"""Policies and views that come back, by a restore or UNDROP, read the columns and bind the roles that they did."""
+
+import subprocess
+
+import pytest
+
+from cluster import ask
+from doors import log_in
+
+IN_ORDER = "analyst TEXT, manager TEXT, region TEXT"
+SWAPPED, OTHER = "manager TEXT, analyst TEXT, region TEXT", "boss TEXT, manager TEXT, region TEXT"
+NORTH = [("north",)]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def roles(cluster):
+    cluster.sql("CREATE USER ann PASSWORD 'p'")
+
+
+def territories(columns, name="territories"):
+    return f"""CREATE TABLE {name} ({columns}); GRANT SELECT ON {name} TO ann;
+               INSERT INTO {name} VALUES ('ann', 'bob', 'north'), ('bob', 'ann', 'south')"""
+
+
+@pytest.fixture
+def ann(cluster, db):
+    db.execute(
+        f"""{territories(IN_ORDER)}; CREATE TABLE orders AS SELECT unnest(ARRAY['north', 'south']) AS region;
+            GRANT SELECT ON orders TO PUBLIC; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY own ON orders USING (region IN (SELECT region FROM territories WHERE analyst = current_user))"""
+    )
+    with log_in(cluster, "ann") as ann:
+        yield ann
+    db.execute("DROP TABLE IF EXISTS orders, territories CASCADE PURGE")
+
+
+@pytest.fixture(params=["UNDROP", "BACKUP", "BACKUP TABLE orders"])
+def drop_orders(db, tmp_path, request):
+    """Gives the statement that brings it back."""
+
+    def drop():
+        if request.param != "UNDROP":
+            db.execute(f"{request.param} TO '{tmp_path}'")
+        db.execute("DROP TABLE orders")
+        return "UNDROP TABLE orders" if request.param == "UNDROP" else f"RESTORE TABLE orders FROM '{tmp_path}'"
+
+    return drop
+
+
+@pytest.mark.parametrize("columns", [SWAPPED, OTHER])
+def test_a_policy_that_comes_back_reads_no_other_column(db, ann, drop_orders, columns):
+    db.execute(territories(columns, "successor"))
+    bring_back = drop_orders()
+    db.execute("DROP TABLE territories; ALTER TABLE successor RENAME TO territories")
+    assert ask(db, bring_back) == "2BP01"
+    db.execute("DROP TABLE territories")
+    assert ask(db, f"{bring_back}; {territories(columns)}") == "2BP01"
+    db.execute(bring_back)
+    assert ask(db, territories(columns)) == ask(ann, "TABLE orders") == "2BP01"
+    db.execute(territories(IN_ORDER))
+    assert ask(ann, "TABLE orders") == NORTH
+
+
+def test_it_finds_a_column_that_was_renamed_before_or_after(db, ann, drop_orders):
+    db.execute("ALTER TABLE territories RENAME analyst TO who")
+    bring_back = drop_orders()
+    db.execute("ALTER TABLE territories RENAME who TO person")
+    db.execute("TRUNCATE territories; INSERT INTO territories VALUES ('ann', 'bob', 'north')")
+    db.execute(bring_back)
+    assert ask(ann, "TABLE orders") == NORTH
+
+
+def test_both_tables_come_back_together_after_a_rename(start_cluster, db, ann, tmp_path):
+    db.execute("ALTER TABLE territories RENAME analyst TO who")
+    db.execute(f"BACKUP TO '{tmp_path}/backup'")
+    other = start_cluster(workers=1)
+    other.sql(f"RESTORE FROM '{tmp_path}/backup'")
+    other.sql("TRUNCATE territories; INSERT INTO territories VALUES ('ann', 'bob', 'north')")
+    with log_in(other, "ann") as there:
+        assert ask(there, "TABLE orders") == NORTH
+
+
+@pytest.mark.parametrize("restore", ["RESTORE", "RESTORE TABLE analysts"])
+def test_a_view_from_a_partial_backup_reads_no_other_column(db, ann, tmp_path, restore):
+    db.execute("CREATE VIEW analysts AS SELECT analyst FROM territories WHERE region = 'north'")
+    db.execute(f"BACKUP TABLE analysts TO '{tmp_path}'")
+    db.execute(f"DROP TABLE orders, territories CASCADE; {territories(SWAPPED)}")
+    assert ask(db, f"{restore} FROM '{tmp_path}'") == "2BP01"
+    db.execute(f"DROP TABLE territories; {territories(IN_ORDER)}")
+    db.execute(f"{restore} FROM '{tmp_path}'")
+    assert ask(db, "TABLE analysts") == [("ann",)]
+
+
+@pytest.mark.parametrize("made_again", ["", "CREATE ROLE contractors"])
+def test_a_restrictive_policy_outlives_its_group(db, ann, tmp_path, made_again):
+    db.execute(
+        """CREATE ROLE contractors; GRANT contractors TO ann; CREATE POLICY all_rows ON orders USING (true);
+           CREATE POLICY no_south ON orders AS RESTRICTIVE TO contractors USING (region <> 'south')"""
+    )
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    db.execute("DROP TABLE orders")
+    assert ask(db, "DROP ROLE contractors") == "2BP01"
+    db.execute("UNDROP TABLE orders")
+    db.execute(f"DROP TABLE orders PURGE; DROP ROLE contractors; {made_again}")
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute(f"RESTORE TABLE orders FROM '{tmp_path}'")
+    seen = ask(ann, "TABLE orders")
+    db.execute("DROP POLICY no_south ON orders; DROP ROLE IF EXISTS contractors")
+    assert seen == NORTH and "no_south" in str(notices)
+
+
+def test_pg_restore_makes_a_materialized_view_again(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT g % 2 AS k, g AS v FROM generate_series(1, 10) g")
+    cluster.sql("CREATE MATERIALIZED VIEW sums AS SELECT k, sum(v) AS total FROM t GROUP BY 1")
+    cluster.sql("CREATE VIEW odd AS SELECT total FROM sums WHERE k = 1")
+    subprocess.run(["pg_dump", "--format=custom", "--file", tmp_path / "dump", cluster.url], check=True)
+    subprocess.run(["pg_restore", "--clean", "--dbname", cluster.url, tmp_path / "dump"], check=True)
+    assert cluster.sql("TABLE odd") == [(25,)]
