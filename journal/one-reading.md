@@ -24,7 +24,7 @@ A column is then in one of three states.
 Refusing all files that differ would have been simpler, but a German and an American file with only `2,5` and `2.5` leave no doubt, and loaded before.
 Sorted dates begin with twelve days that show no order, so the search goes on past the starts while a value is in doubt. A lone file of CSV still searches itself.
 
-What is settled follows the rest of a scan's orders. Nodes of 0.2.0 pass over it, and read as they did.
+What is settled is a part of a scan's orders. It was first sent after them, where 0.2.0 would pass over it. That was needless: a query keeps to workers of one build.
 
 ## Names
 

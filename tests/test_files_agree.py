@@ -88,7 +88,7 @@ def cut_at_random(draw):
     return rows, files, doubts, "none" in headers and mark == ","
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 149, 206])
 def test_rows_that_are_cut_at_random(read, seed):
     rows, files, doubts, may_have_two_delimiters = cut_at_random(random.Random(seed))
     for way in WAYS:
@@ -150,8 +150,8 @@ AGREED = {
     "keys in two cases": ("INT", {"1.json": lines({"n": 1, "x": 1}, {"N": 2, "X": 2})}, [1, 2]),
     "an hour after a dash": (
         "TIMESTAMP",
-        {"1.csv": "n,x\n1,2024-04-03 - 10 PM\n2,2024-04-03 - 2200\n3,2024-04-03- 22:00\n"},
-        [datetime.datetime(2024, 4, 3, 22)] * 3,
+        {"1.csv": "n,x\n1,2024-04-03 - 10 PM\n2,2024-04-03 - 2200\n3,2024-04-03- 22:00\n4,2024-04-03 -10 PM\n"},
+        [datetime.datetime(2024, 4, 3, 22)] * 4,
     ),
     "a header in the file that sorts last": ("TEXT", {"a-2.csv": "1,2\n", "a.csv": "x,n\n3,4\n"}, "each file a header"),
     "a header after others": (
@@ -159,6 +159,7 @@ AGREED = {
         {"0.csv": "", "1.csv": "n,x\n1,2\n", "2.csv": "x,n\n3,4\n", "3.csv": "5,6\n"},
         "each file a header",
     ),
+    "a total above a note": ("INT", {"1.csv": "n,x\n1,2\nTotal,2\nSource: the port,\n"}, "line 3 looks like the sum"),
     "codes in an unnamed field": ("INT", {"1.csv": ",n,x\n0150,1,2\n"}, "has no name"),
     "folders and files that were set aside": (
         "INT",
@@ -222,6 +223,11 @@ def test_a_folders_date_is_read_as_a_files_is(read, way, name, content):
     files = {f"day=03-04-2024/{name}": content}
     assert read(way, "n INT, day DATE", files, dates="dmy") == [(1, APRIL_3)]
     assert "may be 2024-04-03 or 2024-03-04" in read(way, "n INT, day DATE", files)
+
+
+@pytest.mark.parametrize("way", ["COPY", "query"])
+def test_a_folder_without_a_value_is_null_for_json_too(read, way):
+    assert read(way, "n INT, x INT", {"x=/a.json": '{"n": 1}'}) == [(1, None)]
 
 
 def test_folders_are_skipped_by_the_dates_that_they_give(db, tmp_path):

@@ -1,4 +1,4 @@
-"""Nodes of 0.2.0 know nothing of what a statement has settled about its files, and still read them beside this build."""
+"""Files are read and loaded while workers of 0.2.0, whose scans have other orders, run beside those of this build."""
 
 import contextlib
 from unittest import mock
@@ -12,16 +12,17 @@ from cluster import BERTH, Cluster
 from lakes import text
 
 
-@pytest.mark.parametrize("upgraded", ["workers", "coordinators"])
-def test_files_are_read_while_only_one_role_is_upgraded(tmp_path, upgraded):
-    for name in "ab":
-        text(tmp_path / f"files/{name}.csv", "price;day\n2,5;25/04/2024\n")
+@pytest.mark.parametrize("coordinator", ["old", "new"])
+def test_files_are_read_while_workers_are_of_two_builds(tmp_path, coordinator):
+    for number in range(200):
+        text(tmp_path / f"files/{number}.csv", "price;day\n2,5;25/04/2024\n")
     with contextlib.ExitStack() as stack:
         with mock.patch.object(clusters, "BERTH", releases.V0_2):
-            cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=1))
-        for node in getattr(cluster, upgraded):
+            cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=3))
+        for node in cluster.workers[:1] + (cluster.coordinators if coordinator == "new" else []):
             upgrade.replace(cluster, node, BERTH)
-        cluster.sql("CREATE TABLE t (price FLOAT8, day DATE)")
-        cluster.sql(f"COPY t FROM '{tmp_path}/files' (FORMAT csv, HEADER MATCH)")
+        db = stack.enter_context(cluster.connect())
+        db.execute("SET berth.width = widest; CREATE TABLE t (price FLOAT8, day DATE)")
+        db.execute(f"COPY t FROM '{tmp_path}/files' (FORMAT csv, HEADER MATCH)")
         for source in "t", f"read_csv('{tmp_path}/files')":
-            assert cluster.sql(f"SELECT price, day::text FROM {source}") == [(2.5, "2024-04-25")] * 2
+            assert db.execute(f"SELECT price, day::text FROM {source}").fetchall() == [(2.5, "2024-04-25")] * 200

@@ -64,7 +64,7 @@ pub fn deal(reading: &Reading, files: &[(Piece, u64)], ranges: &[Vec<ColumnRange
         ))
     };
     Ok(DealtFiles {
-        reading: reading.to_bytes()?.into(),
+        reading: postcard::to_stdvec(reading).map_err(Error::internal)?.into(),
         files: files.len() as u64,
         partitions: partitions.into_iter().map(encoded).collect::<Result<_>>()?,
     })

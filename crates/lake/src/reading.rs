@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, StringViewArray};
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
 use berth_sql::values::pg_type;
-use berth_types::{Column, ColumnRange, ColumnType, Constant, Error, FileFormat, Result, Value};
+use berth_types::{Column, ColumnRange, ColumnType, Constant, FileFormat, Result, Value};
 use postgres_types::Type;
 use serde::{Deserialize, Serialize};
 
@@ -42,8 +42,6 @@ pub struct Reading {
     pub zone: Zone,
     pub purpose: Purpose,
     pub bad_rows: BadRows,
-    /// It is [sent](Reading::to_bytes) after the rest.
-    #[serde(skip)]
     pub settled: Settled,
 }
 
@@ -127,20 +125,6 @@ impl Purpose {
 pub type FolderValue = Result<Option<String>, Doubt>;
 
 impl Reading {
-    /// What is settled comes last, where nodes of feature version 6 neither send nor expect anything.
-    pub fn to_bytes(&self) -> Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.settled)).map_err(Error::internal)
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Reading> {
-        match postcard::take_from_bytes(bytes).map_err(Error::internal)? {
-            (reading, []) => Ok(reading),
-            (reading, rest) => {
-                Ok(Reading { settled: postcard::from_bytes(rest).map_err(Error::internal)?, ..reading })
-            }
-        }
-    }
-
     pub fn parsed_options(&self) -> Result<Options> {
         let mut options = Options::of_sql(&self.options)?;
         options.settled = self.settled.clone();
@@ -192,14 +176,15 @@ impl Reading {
                 _ => text,
             })
         };
-        let values = folders::by_column(values, names, options).into_iter();
+        let values = folders::by_column(values, names, options).into_iter().map(|(at, text)| {
+            (at, text.filter(|text| !text.is_empty() || self.columns[at].kind == ColumnType::Text))
+        });
         values.map(|(at, text)| (at, text.map(|text| respelt(&self.columns[at], text)).transpose())).collect()
     }
 
     /// One of those, as a row of its column.
     pub fn folder_value(&self, column: usize, text: Option<&str>) -> Result<ArrayRef> {
         let column = Column { nullable: true, ..self.columns[column].clone() };
-        let text = text.filter(|text| !text.is_empty() || column.kind == ColumnType::Text);
         convert(&(Arc::new(StringViewArray::from(vec![text])) as _), &column, &self.zone)
             .map_err(|misfit| misfit.error)
     }

@@ -50,6 +50,15 @@ pub fn of_csv(
         bytes_left = bytes_left.saturating_sub(text.len() + 1);
         Ok(bytes_left > 0)
     })?;
+    let is_value = |(name, guess): &&(String, Option<Kind>)| {
+        guess.zip(guesser.kind(name)).is_some_and(|(kind, own)| kind.with(own) != Kind::Text)
+    };
+    if let (None, Some((name, _))) = (options.header, guesses.iter().find(is_value)) {
+        let line = layout.header.map_or(1, |header| header.line);
+        bail!(
+            "{name} in line {line} looks like a value, and only a header can name the columns: if it is one, give --header"
+        );
+    }
     for ((name, guess), pair) in guesses.iter().zip(pairs) {
         if let (Some(Kind::Double), Some((line, text))) = (guess, pair)
             && declared.closest(name).is_none()
@@ -60,15 +69,6 @@ pub fn of_csv(
                 excerpt(&text)
             );
         }
-    }
-    let is_value = |(name, guess): &&(String, Option<Kind>)| {
-        guess.zip(guesser.kind(name)).is_some_and(|(kind, own)| kind.with(own) != Kind::Text)
-    };
-    if let (None, Some((name, _))) = (options.header, guesses.iter().find(is_value)) {
-        let line = layout.header.map_or(1, |header| header.line);
-        bail!(
-            "{name} in line {line} looks like a value, and only a header can name the columns: if it is one, give --header"
-        );
     }
     Ok(guesses)
 }

@@ -275,7 +275,10 @@ pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
         let parts = parts.filter(|it| it.starts_with(char::is_numeric) || month_named(it).is_some());
         !day.contains(':') && matches!(Vec::from_iter(parts.map(str::len))[..], [6 | 8] | [_, _, _])
     };
-    match text.match_indices("- ").find(|(at, _)| is_day(&text[..*at])) {
+    // A date may have an offset, but none has a space after its sign, or a half of the day.
+    let is_time =
+        |rest: &str| rest.starts_with(' ') || ["AM", "PM", "am", "pm"].iter().any(|it| rest.ends_with(it));
+    match text.match_indices('-').take(3).find(|(at, _)| is_time(&text[at + 1..]) && is_day(&text[..*at])) {
         Some((at, _)) => {
             let (day, time) = (text[..at].trim_end(), text[at + 1..].trim_start());
             let (hour, rest) = time.split_at(time.bytes().take_while(u8::is_ascii_digit).count());

@@ -29,7 +29,7 @@ pub trait Consumer {
 
 /// Reads all of `files`, in their order.
 pub fn scan(io: &Io, scan: &FileScan, files: &DealtFiles, consumer: &mut dyn Consumer) -> Result<()> {
-    let reading = Reading::from_bytes(&files.reading)?;
+    let reading: Reading = postcard::from_bytes(&files.reading).map_err(Error::internal)?;
     let (reach, options, names) = (io.reach(&reading.place), reading.parsed_options()?, reading.names());
     let mut pieces = Vec::new();
     for share in files.partitions.values() {

@@ -267,7 +267,8 @@ impl Rows<'_> {
     fn is_last_total(&mut self) -> Result<bool> {
         let Some(word) = total_word(&self.record) else { return Ok(false) };
         let is_row = |next: &Record| {
-            !next.is_empty() && next.width() > 1 && total_word(next).is_none_or(|other| other == word)
+            next.texts().skip(1).any(|text| !text.trim().is_empty())
+                && total_word(next).is_none_or(|other| other == word)
         };
         while !self.ahead.back().is_some_and(is_row) {
             let mut next = Record::default();
