@@ -84,7 +84,11 @@ pub(crate) async fn passes_probe(
     worker: WorkerId,
     timeout: Duration,
 ) -> bool {
-    let nothing = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
+    let nothing = CatchUp {
+        to: Addressee { cluster: snapshot.cluster, worker },
+        heads: Vec::new(),
+        saved_until: Default::default(),
+    };
     let reply = network.peer(snapshot.workers[worker.index()].address).call(&nothing, timeout);
     matches!(time::timeout(timeout, reply).await, Ok(Ok(Ok(_))))
 }

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
-use berth_protocol::data::{Addressee, CatchUp};
 use berth_types::{Bucket, GroupId, ReplicaKey, Version, WorkerId};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::Controller;
+use crate::promotion::catch_up;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For a successor that stays away, on top of the time until it is replaced.
@@ -54,7 +54,7 @@ impl Controller {
             }
         }
         let calls = wanted.into_iter().map(|(worker, heads)| {
-            let call = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads };
+            let call = catch_up(snapshot, worker, heads);
             let peer = self.network.peer(snapshot.workers[worker.index()].address);
             timeout(2 * TIMEOUT, peer.call(&call, TIMEOUT))
         });

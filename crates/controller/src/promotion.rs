@@ -80,6 +80,14 @@ impl Held {
     }
 }
 
+/// Asks for these heads, and for all that snapshots have of their buckets.
+pub(crate) fn catch_up(snapshot: &Snapshot, worker: WorkerId, heads: Vec<(ReplicaKey, Head)>) -> CatchUp {
+    let saved_until = heads.iter().filter_map(|(key, _)| {
+        Some((key.table, snapshot.images_of(key.table).iter().rfind(|it| it.has_rows())?.numbers.end))
+    });
+    CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, saved_until: saved_until.collect(), heads }
+}
+
 /// If the move takes a replica to a zone that has one already: the voters that stay in other zones. A commit that they
 /// all missed would be left in one zone.
 pub(crate) fn other_zones(snapshot: &Snapshot, group: GroupId, incoming: &PendingMove) -> Vec<WorkerId> {
@@ -197,7 +205,7 @@ impl Promotion<'_> {
             }
         }
         let calls = wanted.into_iter().filter(|(_, heads)| !heads.is_empty()).map(|(worker, heads)| {
-            let call = CatchUp { to: Addressee { cluster: self.snapshot.cluster, worker }, heads };
+            let call = catch_up(&self.snapshot, worker, heads);
             let peer = self.controller.network.peer(self.snapshot.workers[worker.index()].address);
             let reply = async move {
                 let lacking = FxHashSet::from_iter(peer.call(&call, TIMEOUT).await.ok()?.ok()?);

@@ -147,7 +147,11 @@ impl Coordinator {
     /// For workers of another build, which all count as down for placement.
     async fn answering(&self, snapshot: &Snapshot, workers: HashSet<WorkerId>) -> HashSet<WorkerId> {
         let probes = workers.into_iter().map(|worker| {
-            let probe = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
+            let probe = CatchUp {
+                to: Addressee { cluster: snapshot.cluster, worker },
+                heads: Vec::new(),
+                saved_until: Default::default(),
+            };
             let reply =
                 self.network.peer(snapshot.workers[worker.index()].address).call(&probe, PROBE_TIMEOUT);
             async move { matches!(timeout(2 * PROBE_TIMEOUT, reply).await, Ok(Ok(Ok(_)))).then_some(worker) }

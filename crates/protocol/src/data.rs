@@ -114,6 +114,9 @@ pub struct Linked {
 pub struct CatchUp {
     pub to: Addressee,
     pub heads: Vec<(ReplicaKey, Head)>,
+    /// By table, where the numbers of its images end. It must hold those heads too. Earlier builds pass this over.
+    #[serde(default)]
+    pub saved_until: std::collections::BTreeMap<berth_types::TableId, u64>,
 }
 call!(22, Bulk, CatchUp => Result<Vec<ReplicaKey>>);
 

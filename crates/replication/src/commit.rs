@@ -194,7 +194,10 @@ impl Replicas {
         Ok(Linked { is_progressing, is_full, ..self.link_checked(check, &links, refused).await? })
     }
 
-    async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
+    async fn catch_up(
+        self: Arc<Self>,
+        CatchUp { to, heads, saved_until }: CatchUp,
+    ) -> Result<Vec<ReplicaKey>> {
         self.check_addressee(to)?;
         self.check_heartbeats()?;
         if heads.is_empty() {
@@ -206,8 +209,9 @@ impl Replicas {
         self.on_disk(move |_| sweeper.lock().caught_up_at = Some(Instant::now())).await?;
         let _ = tokio::time::timeout(CATCH_UP_WAIT, self.learn(&heads)).await;
         // Before the sync, which then covers all that was found.
-        let (mut lacking, heads): (Vec<_>, Vec<_>) =
-            heads.into_iter().partition(|it| self.awaits_snapshots(it.0));
+        let (mut lacking, heads): (Vec<_>, Vec<_>) = heads
+            .into_iter()
+            .partition(|it| self.awaits_snapshots(it.0, saved_until.get(&it.0.table).map_or(0, |it| *it)));
         lacking.extend(self.store.unlearned(heads));
         self.sync().await?;
         Ok(lacking.into_iter().map(|(key, _)| key).collect())

@@ -134,7 +134,7 @@ impl Replicas {
             applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
             definitions: held.as_ref().and_then(|held| held.desired_state.definitions),
             rest: None,
-            lagging: self.lagging.lock().iter().copied().collect(),
+            lagging: self.incomplete().into_iter().collect(),
             has_failed_disk: self.check_disk().is_err(),
             build: self.network.build().to_owned(),
             feature_version: FEATURE_VERSION,

@@ -13,7 +13,7 @@
 //! | `transfer`, `manifests`, `peers` | moves links, segments and files between workers, through a coordinator if need be |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
 //! | `keeping`, `kept_log` | keeps the catalog's log for the coordinators |
-//! | `snapshots` | fetches and measures the old heads that snapshots have |
+//! | `snapshots`, `held_repair` | holds, fetches, mends and measures the old heads that snapshots have |
 //! | `views` | which rows it keeps materialized views' rollups of |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
@@ -28,6 +28,7 @@ mod folder;
 mod footprint;
 mod gaps;
 mod heartbeat;
+mod held_repair;
 mod identity;
 mod keeping;
 mod kept_log;
@@ -116,6 +117,7 @@ pub struct Replicas {
     sweeper: Arc<Mutex<Sweeper>>,
     sealer: Sealer,
     snapshots: snapshots::Snapshots,
+    held_repair: held_repair::HeldRepair,
     /// Pages and ranges that are being read for peers.
     serving: Semaphore,
     download_writes: Semaphore,
@@ -156,6 +158,7 @@ impl Replicas {
             log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
             snapshots: Default::default(),
+            held_repair: Default::default(),
             detours: Detours::default(),
             stalls: Mutex::default(),
             mend_rests: Mutex::default(),

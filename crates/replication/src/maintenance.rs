@@ -83,7 +83,7 @@ impl Replicas {
                 return Ok(true);
             }
             let is_thinning = store.collect(&current, current.confirmed_at);
-            store.release_set_aside(current.votes(), current.confirmed_at);
+            store.release_set_aside(current.votes(), current.saved_heads(), current.confirmed_at);
             let is_sweeping = sweeper.lock().sweep(store, &current);
             store.reclaim().map(|is_waiting| is_waiting || is_sweeping || is_thinning)
         });

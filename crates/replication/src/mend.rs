@@ -87,12 +87,28 @@ impl Replicas {
         heads: Vec<(ReplicaKey, Head)>,
         mut offers: Offers,
     ) -> Result<Vec<(ReplicaKey, Head)>> {
-        let (mut links, mut missing, mut files) = (Vec::new(), Vec::new(), Vec::new());
-        for &(key, head) in &heads {
-            let shortfall = self.store.shortfall_toward(key, head, offers.remove(&key).unwrap_or_default());
-            links.push((key, shortfall.links));
-            files.extend(shortfall.files.into_iter().map(|(commit, file)| (key, commit, file)));
-            missing.extend(shortfall.segments.into_iter().map(|(commit, id)| (key, commit, id)));
+        let shortfalls = Vec::from_iter(heads.iter().map(|&(key, head)| {
+            (key, self.store.shortfall_toward(key, head, offers.remove(&key).unwrap_or_default()))
+        }));
+        self.fetch_pieces(sources, peers, &shortfalls).await?;
+        for (key, Shortfall { links, .. }) in shortfalls.into_iter().filter(|(_, it)| !it.links.is_empty()) {
+            self.write(0, move |store| store.adopt_whole(key, links)).await?;
+        }
+        self.derive(heads.iter().map(|(key, _)| *key)).await?;
+        Ok(self.store.lacking(heads))
+    }
+
+    /// As many of their segments and files as can be had, and none of their links.
+    pub(crate) async fn fetch_pieces(
+        self: &Arc<Self>,
+        sources: &Sources,
+        peers: &Peers,
+        shortfalls: &[(ReplicaKey, Shortfall)],
+    ) -> Result<()> {
+        let (mut missing, mut files) = (Vec::new(), Vec::new());
+        for (key, shortfall) in shortfalls {
+            files.extend(shortfall.files.iter().map(|(commit, file)| (*key, *commit, file.clone())));
+            missing.extend(shortfall.segments.iter().map(|&(commit, id)| (*key, commit, id)));
         }
         self.download(sources, files, Purpose::Growth).await?;
         for (&peer, keys) in peers {
@@ -112,11 +128,7 @@ impl Replicas {
         for (key, commit, id) in missing {
             self.mend_segment(sources, &mut silent, key, commit, id).await?;
         }
-        for (key, links) in links.into_iter().filter(|(_, links)| !links.is_empty()) {
-            self.write(0, move |store| store.adopt_whole(key, links)).await?;
-        }
-        self.derive(heads.iter().map(|(key, _)| *key)).await?;
-        Ok(self.store.lacking(heads))
+        Ok(())
     }
 
     /// `silent` are the peers that have failed to answer, and are not asked again.

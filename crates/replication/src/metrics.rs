@@ -21,7 +21,6 @@ pub(crate) struct Counters {
     pub pulled_links: AtomicU64,
     pub pulled_bytes: AtomicU64,
     pub refused_reads: AtomicU64,
-    pub snapshot_heads_lacking: AtomicU64,
     pub bytes_beside_store: AtomicU64,
     pub indexing: Mutex<IndexProgress>,
 }
@@ -55,8 +54,8 @@ impl Collector for Metrics {
             ("berth_replicas", "Replicas of users' tables held, read replicas too", usage.replicas),
             (
                 "berth_replicas_lagging",
-                "Assigned replicas that cannot be served yet",
-                replicas.lagging.lock().len() as u64,
+                "Assigned replicas that lack their newest rows, or some that a snapshot has",
+                replicas.incomplete().len() as u64,
             ),
             (
                 "berth_replicas_sealing",
@@ -66,7 +65,7 @@ impl Collector for Metrics {
             (
                 "berth_snapshot_buckets_lacking",
                 "Old versions of its buckets that snapshots have, and that it has yet to fetch",
-                counters.snapshot_heads_lacking.load(Relaxed),
+                replicas.held_repair.lacking().len() as u64,
             ),
             ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
             ("berth_segments", "Segments held, staged ones too", usage.segments),

@@ -87,6 +87,7 @@ impl Replicas {
             let Describe { cluster, heads, depth, even_unproved, with_records, may_abridge, as_held } =
                 describe;
             let chain = |&(key, head)| match even_unproved {
+                true if as_held => this.store.held_remains(key, head),
                 true => this.store.links(key),
                 false if as_held => this.store.held_link(key, head).map(|link| vec![link]),
                 false => this.store.chain(key, head, depth).map(|mut links| {
@@ -108,7 +109,7 @@ impl Replicas {
         let locate = Locate { keys };
         let mut peers = Peers::new();
         let located = self.call_within(coordinator, &locate, TIMEOUT, CALL_DEADLINE).await?;
-        for (&key, voters) in locate.keys.iter().zip(located) {
+        for (&key, voters) in locate.keys.iter().zip(located.into_iter().map(FxHashSet::from_iter)) {
             for voter in voters.into_iter().filter(|voter| *voter != self.config.address) {
                 peers.entry(voter).or_default().push(key);
             }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use berth_storage::Store;
+use berth_storage::{Intent, Store};
 use berth_types::{Head, ReplicaKey, Result};
 
 use crate::Replicas;
@@ -27,7 +27,7 @@ const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
 /// After this it starts over from the newest desired state, whose heads the peers are sure to have.
 const PASS_MAX: Duration = Duration::from_secs(5);
 /// What no peer gives may be lost for good, and must not keep the worker from being ready for ever.
-const FRUITLESS_PASSES_MAX: u64 = 2;
+pub(crate) const FRUITLESS_PASSES_MAX: u64 = 2;
 /// Gives the peers another try first.
 const SALVAGE_DELAY: Duration = Duration::from_secs(2);
 /// Salvage rests this many times as long as it has worked, since what it looks for may be lost for good.
@@ -37,7 +37,15 @@ impl Replicas {
     /// Whether, since it started, it has fetched all that it lacked, or all of that which its peers give.
     /// Until then another worker's disk may hold the only copy.
     pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up.load(Relaxed) && self.has_restaged.load(Relaxed)
+        self.has_caught_up.load(Relaxed)
+            && self.has_restaged.load(Relaxed)
+            && self.held_repair.has_caught_up.load(Relaxed)
+    }
+
+    /// The replicas that lack their newest rows, or some that a snapshot has.
+    pub(crate) fn incomplete(&self) -> FxHashSet<ReplicaKey> {
+        let saved = self.held_repair.lacking().into_iter().map(|saved| saved.key);
+        self.lagging.lock().iter().copied().chain(saved).collect()
     }
 
     pub(crate) async fn keep_repairing(self: &Arc<Self>) {
@@ -85,8 +93,9 @@ impl Replicas {
         {
             tracing::debug!(%error, "cannot ask the peers what is garbage");
         }
-        // First, since a peer's links may take the place of those that prove them.
+        // First, since a peer's links may take the place of those that prove them. If it fails, those stay.
         _ = self.hold_snapshots(&current).await;
+        _ = self.reinstate(lacking.iter().map(|(key, _)| *key).collect()).await;
         let before = lacking.len();
         let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
         let was_cut_short =
@@ -104,6 +113,13 @@ impl Replicas {
             self.sync().await?;
         }
         Ok(lacking.is_empty())
+    }
+
+    /// See [`Store::reinstate`].
+    pub(crate) async fn reinstate(&self, keys: Vec<ReplicaKey>) -> Result<()> {
+        let Some(current) = self.current.borrow().clone() else { return Ok(()) };
+        let mut votes = keys.into_iter().filter_map(move |key| Some((key, current.vote(key)?)));
+        self.on_disk(move |store| votes.try_for_each(|(key, vote)| store.reinstate(key, vote))).await?
     }
 
     /// Looks on its own disk again for what no peer gives: the damage there may have been undone.
@@ -124,11 +140,14 @@ impl Replicas {
         self.check_disk()?;
         let mut lacking = self.on_disk(move |store| store.lacking(current.heads())).await?;
         lacking.retain(|(key, _)| self.lagging.lock().contains(key));
-        if lacking.is_empty() {
+        let saved = self.store.unheld(self.held_repair.stuck());
+        let before = lacking.len() + saved.len();
+        if before == 0 {
             return Ok(());
         }
-        let before = lacking.len();
-        let salvage = move |store: &Store| store.salvage(&lacking).map(|()| store.lacking(lacking).len());
+        let salvage = move |store: &Store| {
+            store.salvage(&lacking, &saved).map(|()| store.lacking(lacking).len() + store.unheld(saved).len())
+        };
         let salvaged = before - self.on_disk(salvage).await??;
         if salvaged > 0 {
             tracing::info!(salvaged, "found replicas readable again on this disk");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use berth_protocol::survivors::{ListRemains, Orphan, Stock, TakeStock};
 use berth_rpc::Router;
-use berth_types::{Code, Result};
+use berth_types::{Code, ReplicaKey, Result};
 
 use crate::Replicas;
 
@@ -43,6 +43,8 @@ impl Replicas {
             let this = this.clone();
             async move {
                 this.check_addressee(to)?;
+                let keys = heads.iter().map(|&(bucket, _)| ReplicaKey { table: table.id, bucket });
+                this.reinstate(keys.collect()).await?;
                 let remains = this.on_disk(move |store| {
                     let of = |(bucket, head)| store.remains(&table, bucket, head, is_binding);
                     heads.into_iter().map(of).collect::<Result<Vec<_>>>()

@@ -149,7 +149,7 @@ impl Store {
         let is_done = |entry: &Entry| head != vote.head && entry.link.compacted;
         let (contents, floor) = self.contents_if(key, head, |replica, entry| {
             entry.filter(|entry| entry.proof == Proof::Current && !is_done(entry))?;
-            Some(replica.tail(head, &vote.seals).0)
+            replica.held.owed.is_empty().then(|| replica.tail(head, &vote.seals).0)
         })?;
         let on_floor = self.contents(key, floor)?;
         let replicas = self.replicas.read();

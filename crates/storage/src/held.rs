@@ -36,6 +36,8 @@ pub(crate) struct Held {
     /// By height.
     pub heads: Vec<HeldHead>,
     listed: FxHashSet<SegmentId>,
+    /// Heads whose links could not be written. Until they are, the replica gives up none of its chain.
+    pub owed: FxHashSet<Head>,
 }
 
 /// No other link is its own parent.
@@ -72,6 +74,7 @@ impl Held {
 
     pub fn insert(&mut self, held: HeldHead) {
         self.retain(|other| other.link.head != held.link.head);
+        self.owed.remove(&held.link.head);
         self.listed.extend(&held.link.segments);
         self.heads.insert(self.heads.partition_point(|it| it.link.height < held.link.height), held);
     }

@@ -53,7 +53,9 @@ impl Store {
         };
         let links = Vec::from_iter(unheld.into_iter().filter_map(link));
         drop(replicas);
-        self.append(&mut tail, Purpose::Growth, Vec::new(), links.clone())?;
+        self.append(&mut tail, Purpose::Growth, Vec::new(), links.clone()).inspect_err(|_| {
+            self.change(links.clone(), |replica, link| _ = replica.held.owed.insert(link.head))
+        })?;
         drop(tail);
         for (key, link) in links {
             if let Err(error) = self.merge_held(key, link) {
@@ -91,7 +93,7 @@ impl Store {
 
     /// They are derived for each read, so that a snapshot which nobody reads has no delete bitmaps in memory.
     pub(crate) fn held_contents(&self, key: ReplicaKey, head: Head) -> Option<Contents> {
-        let link = self.replicas.read().get(&key)?.held.get(head)?.clone();
+        let link = self.own_held(key, head)?;
         let warn = |error: &Error| tracing::warn!(%error, "cannot work out what a snapshot has of {key}");
         let [_, contents] =
             self.derive_held(&link, &self.held_segments(key, &link)?).inspect_err(warn).ok()?;

@@ -27,6 +27,7 @@ mod forms;
 mod gate;
 mod gather;
 mod held;
+mod held_pieces;
 mod holding;
 mod index;
 mod joining;

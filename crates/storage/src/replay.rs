@@ -91,7 +91,10 @@ impl Store {
             self.check_rival(replica, &link);
             replica.add_link(link, pack);
         }
-        replicas.values_mut().for_each(Replica::drop_superseded);
+        for replica in replicas.values_mut() {
+            replica.drop_superseded();
+            replica.replayed_up_to = replica.segments.values().map(|segment| segment.serial).max();
+        }
         drop(replicas);
         self.derive_at_start();
         foreign

@@ -35,6 +35,8 @@ pub(crate) struct Replica {
     pub pace: Pace,
     pub written: Written,
     pub held: Held,
+    /// The highest serial number of the segments that were on the disk at the start.
+    pub replayed_up_to: Option<u64>,
     /// The last intent whose head it held: its version, and that head's height.
     pub last_voted: Option<(Version, u64)>,
     /// Of the highest head that it has [dropped as unread](crate::thin).
@@ -274,7 +276,7 @@ impl Replica {
         let Link { height, commit, .. } = self.entries[position].link;
         // One that is lower is still the later one, if the catalog has lost the commits up to this height.
         let is_later = |link: &Link| link.height >= height || link.commit.writer.era() > commit.writer.era();
-        if self.entries[0].link.height == height {
+        if self.entries[0].link.height == height || !self.held.owed.is_empty() {
             return;
         }
         let mut needed = FxHashSet::from_iter(self.gone_back_to);

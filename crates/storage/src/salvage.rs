@@ -3,8 +3,8 @@
 //! A pack with bytes that could not be read at start-up is *set aside*. It stays where it is, under its name.
 //! Nobody knows what those bytes held, since a torn write and damage to the last confirmed commit look alike. So
 //! the pack is *released*, for [`Store::reclaim`] to treat like any other, only when the store holds every head
-//! that it votes on. Until then the store can *salvage*: take a second look at its own directory, and copy
-//! from that as from a peer.
+//! that it votes on or that a snapshot has. Until then the store can *salvage*: take a second look at its own
+//! directory, and copy from that as from a peer.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -32,22 +32,27 @@ impl Store {
         }
     }
 
-    /// `votes` are all that the worker has, and were known to be current at `now`.
-    pub fn release_set_aside(&self, votes: impl Iterator<Item = (ReplicaKey, Vote)>, now: Instant) {
+    /// `votes` and `saved` are all that the worker should have, and were known to be current at `now`.
+    pub fn release_set_aside(
+        &self,
+        votes: impl Iterator<Item = (ReplicaKey, Vote)>,
+        saved: impl IntoIterator<Item = SavedHead>,
+        now: Instant,
+    ) {
         if self.set_aside_bytes() == 0 || now < *self.set_aside_at.lock() + RELEASE_AFTER {
             return;
         }
         let owed = votes.flat_map(|(key, vote)| [(key, vote.head), (key, vote.watermark)]);
-        if self.lacking(owed).is_empty() {
+        if self.lacking(owed).is_empty() && self.unheld(saved).is_empty() {
             tracing::info!("every replica here is complete: releasing the packs that were set aside");
             self.log.packs().iter().for_each(|pack| pack.set_aside.store(false, SeqCst));
             self.remnants.lock().clear();
         }
     }
 
-    /// Gets those of `heads` that the disk can prove now, though it could not before. They are not yet synced.
+    /// Gets those of `heads` and `saved` that the disk can prove now, though it could not before. They are not yet synced.
     /// It reads every listing, so it costs nearly as much as a start.
-    pub fn salvage(&self, heads: &[(ReplicaKey, Head)]) -> Result<()> {
+    pub fn salvage(&self, heads: &[(ReplicaKey, Head)], saved: &[SavedHead]) -> Result<()> {
         let damaged = self.packs_with_damage();
         for pack in self.log.packs() {
             // Not a tainted one, whose pages may be the only copy.
@@ -55,25 +60,44 @@ impl Store {
                 pack.drop_cached_pages().map_err(disk_error)?;
             }
         }
-        let keys: FxHashSet<ReplicaKey> = heads.iter().map(|(key, _)| *key).collect();
+        let keys: FxHashSet<ReplicaKey> =
+            heads.iter().map(|(key, _)| *key).chain(saved.iter().map(|it| it.key)).collect();
         let disk = Store::over(Log::view(&self.log.directory).map_err(disk_error)?, 0);
         disk.replay(|key| keys.contains(key));
-        heads.iter().try_for_each(|&(key, head)| self.copy_from(&disk, key, head))
+        for &(key, head) in heads {
+            self.copy_from(&disk, key, head)?;
+            self.copy_pieces(&disk, key, self.shortfall_toward(key, head, Vec::new()))?;
+            self.derive([key]);
+        }
+        for &saved in saved {
+            let offered = disk.held_remains(saved.key, saved.head).unwrap_or_default();
+            let links = self.copy_pieces(&disk, saved.key, self.shortfall_toward_held(saved, offered)?)?;
+            self.adopt_whole_held(saved, links)?;
+        }
+        Ok(())
     }
 
-    fn copy_from(&self, disk: &Store, key: ReplicaKey, head: Head) -> Result<()> {
-        let Some(chain) = disk.chain(key, head, Depth::Watermark) else { return Ok(()) };
-        let Shortfall { links, segments, files, .. } = self.shortfall(key, chain, Depth::Watermark);
+    /// Returns the shortfall's links.
+    fn copy_pieces(&self, disk: &Store, key: ReplicaKey, shortfall: Shortfall) -> Result<Vec<Link>> {
+        let Shortfall { links, segments, files, .. } = shortfall;
         for (commit, file) in files {
-            self.recover_file(key, commit, &file);
+            if !self.recover_file(key, commit, &file) {
+                self.log.files.report((key, file.id));
+            }
         }
         for (commit, id) in segments {
-            let segment = disk.replicas.read()[&key].segments.get(&id).cloned();
+            let segment = disk.replicas.read().get(&key).and_then(|it| it.segments.get(&id).cloned());
             // A link that lists a segment which is still damaged proves nothing, and the others may be enough.
             if let Some(bytes) = segment.and_then(|segment| segment.checked_bytes().ok()) {
                 self.adopt(vec![Arrival { key, id, commit, bytes }], Vec::new())?;
             }
         }
+        Ok(links)
+    }
+
+    fn copy_from(&self, disk: &Store, key: ReplicaKey, head: Head) -> Result<()> {
+        let Some(chain) = disk.chain(key, head, Depth::Watermark) else { return Ok(()) };
+        let links = self.copy_pieces(disk, key, self.shortfall(key, chain, Depth::Watermark))?;
         let replicas = self.replicas.read();
         let is_here = |id| replicas.get(&key).is_some_and(|replica| replica.segment(id).is_some());
         let is_known = |link: &_| {
@@ -83,6 +107,6 @@ impl Store {
             links.into_iter().filter(|link| !is_known(link) && link.segments.iter().copied().all(is_here));
         let links = links.map(|link| (key, link)).collect();
         drop(replicas);
-        self.adopt(Vec::new(), links).inspect(|()| self.derive([key]))
+        self.adopt(Vec::new(), links)
     }
 }

@@ -525,7 +525,8 @@ impl Store {
             replicas.get_mut(&segment.label.key).map(Replica::prove);
             drop(replicas);
             self.damaged_segments.fetch_add(1, Relaxed);
-            tracing::warn!(%cause, "refusing to read a segment until it is repaired");
+            let file = self.log.path_of(&segment.place.lock());
+            tracing::warn!(%cause, file = %file.display(), "refusing to read a segment until it is repaired");
         }
     }
 

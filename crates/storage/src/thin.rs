@@ -51,7 +51,7 @@ impl Replica {
         follows: &Follows,
         now: Instant,
     ) -> bool {
-        let Some(versions) = intent.versions() else { return false };
+        let Some(versions) = intent.versions().filter(|_| self.held.owed.is_empty()) else { return false };
         self.note_reigns(vote.head, versions.newest, follows, now);
         let is_unpinned =
             |from, before| versions.unpinned.iter().any(|it| it.start <= from && before <= it.end);

@@ -1,6 +1,7 @@
 //! A store keeps what it cannot read, and refuses a format that it does not know.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ struct Disk {
     directory: TempDir,
     store: Arc<Store>,
     head: Head,
+    /// With those that have been deleted since.
+    packs: RefCell<BTreeSet<PathBuf>>,
 }
 
 fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
@@ -72,11 +75,16 @@ impl Disk {
         }
         store.stage(vec![arrival(GARBAGE, CommitId { writer: WriterId(2), sequence: 0 }, 50_000)]).unwrap();
         store.sync().unwrap();
-        Disk { directory, store, head }
+        let disk = Disk { directory, store, head, packs: RefCell::default() };
+        assert!(disk.pack(0).exists());
+        disk
     }
 
+    /// They count from zero, in the order of their making.
     fn pack(&self, number: u64) -> PathBuf {
-        self.directory.path().join(format!("{number:010}.v2.pack"))
+        let mut packs = self.packs.borrow_mut();
+        packs.extend(self.files().into_keys());
+        packs.iter().nth(number as usize).unwrap().clone()
     }
 
     fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -100,12 +108,12 @@ impl Disk {
     fn tidy(&self, seconds_later: u64) {
         let (intent, now) = (Decided(self.head), Instant::now() + Duration::from_secs(seconds_later));
         self.store.collect(&intent, now);
-        self.store.release_set_aside([(KEY, intent.vote(KEY).unwrap())].into_iter(), now);
+        self.store.release_set_aside([(KEY, intent.vote(KEY).unwrap())].into_iter(), [], now);
         self.store.reclaim().unwrap();
     }
 
     fn salvage(&self) {
-        self.store.salvage(&[(KEY, self.head)]).unwrap();
+        self.store.salvage(&[(KEY, self.head)], &[]).unwrap();
     }
 
     fn is_whole(&self) -> bool {

@@ -154,8 +154,11 @@ async fn a_learner_keeps_its_copy_under_desired_states_from_before_the_move() {
     let mut cluster = Cluster::start().await;
     cluster.commit(VOTERS, 10).await;
     let head = cluster.catalog.lock().head;
-    let catch_up =
-        |head| CatchUp { to: addressee(READ_REPLICA), heads: keys().map(|key| (key, head)).collect() };
+    let catch_up = |head| CatchUp {
+        to: addressee(READ_REPLICA),
+        heads: keys().map(|key| (key, head)).collect(),
+        saved_until: Default::default(),
+    };
     assert_eq!(cluster.call(READ_REPLICA, &catch_up(Head(5))).await.unwrap().len(), 3);
     assert_eq!(cluster.call(READ_REPLICA, &catch_up(head)).await.unwrap(), []);
     cluster.change(|_| ());

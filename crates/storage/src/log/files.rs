@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use berth_types::{Link, ReplicaKey, Result, SealedFile, SegmentId, TableId};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::fstatvfs;
 
 use super::disk_error;
@@ -36,6 +36,7 @@ pub(crate) type FileName = (ReplicaKey, SegmentId);
 pub(crate) struct Files {
     directory: PathBuf,
     known: Mutex<FxHashMap<FileName, Known>>,
+    reported: Mutex<FxHashSet<FileName>>,
     next_temporary: AtomicU64,
 }
 
@@ -87,13 +88,15 @@ impl Files {
         for entry in fs::read_dir(directory)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(parse_name) {
-                known.insert(
-                    name,
-                    Known { file: Arc::new(OwnFile::at(entry.path())), length: 0, is_doomed: false },
-                );
+                known.insert(name, Known::at(entry.path()));
             }
         }
-        Ok(Files { directory: directory.into(), known: Mutex::new(known), next_temporary: AtomicU64::new(0) })
+        Ok(Files {
+            directory: directory.into(),
+            known: Mutex::new(known),
+            reported: Mutex::default(),
+            next_temporary: AtomicU64::new(0),
+        })
     }
 
     /// Those of an earlier run.
@@ -116,14 +119,9 @@ impl Files {
     /// Gives a file its name, durably. One that had the name is replaced: it is the same, or damaged.
     pub fn keep(&self, name: FileName, length: u32, temporary: &Temporary) -> io::Result<Arc<OwnFile>> {
         temporary.file.sync_all()?;
-        let (ReplicaKey { table, bucket }, id) = name;
-        let path = self.directory.join(format!("{}-{bucket}-{:032x}.parquet", table.0, id.0));
+        let path = self.path(name);
         // Claimed first, so that it is not deleted as its namesake.
-        let file = {
-            let mut known = self.known.lock();
-            let new = || Known { file: Arc::new(OwnFile::at(path.clone())), length, is_doomed: false };
-            known.entry(name).or_insert_with(new).claim(length)
-        };
+        let file = self.known.lock().entry(name).or_insert_with(|| Known::at(path.clone())).claim(length);
         fs::rename(&temporary.path, path)?;
         file.close();
         File::open(&self.directory)?.sync_all()?;
@@ -132,7 +130,29 @@ impl Files {
 
     /// It stays on disk while the result lives.
     pub fn claim(&self, name: FileName, length: u32) -> Option<Arc<OwnFile>> {
+        // An operator may have put it back since the start.
+        let is_known = self.known.lock().contains_key(&name);
+        if !is_known && self.path(name).exists() {
+            self.known.lock().entry(name).or_insert_with(|| Known::at(self.path(name)));
+        }
         Some(self.known.lock().get_mut(&name)?.claim(length))
+    }
+
+    /// Whether any manifest has listed it since the start.
+    pub fn was_listed(&self, name: FileName) -> bool {
+        self.known.lock().get(&name).is_some_and(|known| known.length > 0)
+    }
+
+    /// Tells the operator, once, which file to put back.
+    pub fn report(&self, name: FileName) {
+        if self.reported.lock().insert(name) {
+            let file = self.path(name);
+            tracing::warn!(file = %file.display(), "a file is missing or damaged, and no peer has given it");
+        }
+    }
+
+    fn path(&self, (ReplicaKey { table, bucket }, id): FileName) -> PathBuf {
+        self.directory.join(format!("{}-{bucket}-{:032x}.parquet", table.0, id.0))
     }
 
     /// How many there are, and their size.
@@ -172,6 +192,10 @@ impl Files {
 }
 
 impl Known {
+    fn at(path: PathBuf) -> Known {
+        Known { file: Arc::new(OwnFile::at(path)), length: 0, is_doomed: false }
+    }
+
     fn claim(&mut self, length: u32) -> Arc<OwnFile> {
         (self.length, self.is_doomed) = (length, false);
         self.file.clone()

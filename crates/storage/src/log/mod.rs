@@ -14,6 +14,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use berth_types::{Code, Error, TableId};
 use bytes::Bytes;
@@ -381,8 +382,8 @@ impl Log {
 
     fn create(&self, tail: &mut Tail) -> io::Result<Arc<Pack>> {
         self.check_directory()?;
-        let number = tail.next_number;
-        tail.next_number += 1;
+        let number = unused_number(tail.next_number);
+        tail.next_number = number + 1;
         let file = File::options()
             .read(true)
             .write(true)
@@ -440,6 +441,21 @@ impl Log {
     pub fn path(&self, pack: &Pack) -> PathBuf {
         self.directory.join(name(pack.number, pack.version))
     }
+
+    pub fn path_of(&self, place: &Place) -> PathBuf {
+        match place {
+            Place::Pack { pack, .. } => self.path(pack),
+            Place::File(own) => own.path.to_path_buf(),
+            Place::Memory(_) => PathBuf::new(),
+        }
+    }
+}
+
+/// A pack that is missing may be put back, and only under its own number. So numbers come from the clock, and leave gaps
+/// even if that has gone back.
+fn unused_number(least: u64) -> u64 {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    (now.as_micros() as u64).max(least + u64::from(now.subsec_micros()))
 }
 
 /// Only packs of format 1 are named `NUMBER.pack`, because the earliest builds delete such a file if they cannot read it.

@@ -51,7 +51,7 @@ impl OwnFile {
     }
 
     /// After another file has got its name.
-    pub(super) fn close(&self) {
+    pub fn close(&self) {
         *self.kept.lock() = None;
     }
 }

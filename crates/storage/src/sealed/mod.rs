@@ -152,6 +152,8 @@ impl Store {
 
     pub(crate) fn recover_file(&self, key: ReplicaKey, commit: CommitId, file: &SealedFile) -> bool {
         let own = self.log.files.claim((key, file.id), file.length).filter(|own| own.hashes_to(file.id));
+        // The damaged one may still be open, under another name.
+        own.iter().for_each(|own| own.close());
         let segment = own.and_then(|own| self.listed_segment(key, commit, file, &Place::File(own)).ok());
         segment.map(|segment| self.adopt_file(segment)).is_some()
     }

@@ -364,7 +364,7 @@ impl World {
         store.install_seals(&votes).unwrap();
         store.compact(&votes).unwrap();
         store.collect(heard, Instant::now() + Duration::from_secs(4 * self.next_sequence));
-        store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
+        store.release_set_aside(votes.into_iter(), [], Instant::now() + Duration::from_secs(3600));
         store.reclaim().unwrap();
         // It fails if it meets damage.
         _ = store.update_indexes(&[]);

@@ -217,7 +217,7 @@ impl World {
         store.install_seals(&votes).unwrap();
         store.compact(&votes).unwrap();
         store.collect(catalog, Instant::now());
-        store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
+        store.release_set_aside(votes.into_iter(), [], Instant::now() + Duration::from_secs(3600));
         store.reclaim().unwrap();
     }
 
