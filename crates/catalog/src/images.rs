@@ -2,12 +2,13 @@
 //!
 //! Invariant: a dropped table stays, and is repaired and moved, for as long as an image has its rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_types::{Code, RelationKind, Result, TableId, TableState};
 
 use crate::room::encoded_bytes;
-use crate::saved::{Cause, Image, Past, SavedChange, SavedVersion};
+use crate::saved::{Cause, Image, Past, SPARING_SINCE_FEATURE_VERSION, SavedChange, SavedVersion};
 use crate::{Change, Edit, Snapshot};
 
 /// Of each cause. A further named one is refused, and any other takes the place of the oldest.
@@ -27,6 +28,56 @@ impl Snapshot {
         self.saved.among(&image.numbers)
     }
 
+    /// Whether a named snapshot has it. Only a purge of the whole table then erases it.
+    pub fn is_named(&self, image: &Image) -> bool {
+        self.saved_with(image).iter().any(|saved| saved.cause == Cause::Named)
+    }
+
+    /// Of the named snapshots that have any of these.
+    pub fn names_with<'a>(&'a self, images: impl Iterator<Item = &'a Image>) -> BTreeSet<&'a str> {
+        let saved = images.flat_map(|image| self.saved_with(image));
+        saved.filter(|it| it.cause == Cause::Named).map(|it| it.name.as_str()).collect()
+    }
+
+    /// Those with rows, under this id or an earlier one.
+    pub fn all_images_of(&self, table: TableId) -> impl Iterator<Item = &Image> {
+        self.ids_of(table).into_iter().flat_map(|id| self.images_of(id)).filter(|image| image.has_rows())
+    }
+
+    /// Those of them that may have a row which the table has lost.
+    pub fn images_with_lost_rows(&self, table: TableId) -> impl Iterator<Item = &Image> {
+        let was_emptied = move |id| id != table && !self.saved.pasts[&id].is_only_relaid;
+        self.all_images_of(table)
+            .filter(move |it| it.deleted_since_s.is_some() || was_emptied(it.state.table.id))
+    }
+
+    /// Of the named snapshots that have the table, as it is or as it was.
+    pub fn names_with_table(&self, table: TableId) -> BTreeSet<&str> {
+        let as_it_is = self.saved.among(&(self.unchanged_from(table)..u64::MAX)).iter();
+        let as_it_is = as_it_is.filter(|it| it.cause == Cause::Named && self.visible_table(table).is_some());
+        as_it_is.map(|it| it.name.as_str()).chain(self.names_with(self.all_images_of(table))).collect()
+    }
+
+    /// The change that VACUUM makes.
+    pub fn vacuum(&self, table: TableId) -> Change {
+        if self.feature_version < crate::SNAPSHOTS_SINCE_FEATURE_VERSION {
+            return Change::BeginPurge(table);
+        }
+        if self.spares_images() || self.names_with_table(table).is_empty() {
+            return Change::Saved(SavedChange::Vacuum(table));
+        }
+        Change::Batch(vec![Change::Saved(self.erasure_by_vacuum(table)), Change::BeginPurge(table)])
+    }
+
+    fn erasure_by_vacuum(&self, table: TableId) -> SavedChange {
+        let automatic = self.images_with_lost_rows(table).filter(|image| !self.is_named(image));
+        SavedChange::Erase(automatic.map(Image::name).collect())
+    }
+
+    pub(crate) fn spares_images(&self) -> bool {
+        self.feature_version >= SPARING_SINCE_FEATURE_VERSION
+    }
+
     /// By table, and then oldest first.
     pub fn images(&self) -> impl Iterator<Item = &Image> {
         self.saved.pasts.values().flat_map(|past| &past.images)
@@ -42,7 +93,7 @@ impl Snapshot {
         self.has_saved_rows(table) && self.is_discarded(table)
     }
 
-    /// How many times the last of the images has gone that outlasted a purge. Workers then sweep again.
+    /// How many times images have gone that outlasted a purge. Workers then sweep again.
     pub fn late_purges(&self, table: TableId) -> u32 {
         self.retained.get(&table).map_or(0, |retained| retained.late_purges)
     }
@@ -64,8 +115,12 @@ impl Snapshot {
                 images.iter().for_each(|&(id, start)| self.erase(id, |image| image.numbers.start == start))
             }
             &SavedChange::Vacuum(table) => {
-                for id in self.ids_of(table) {
-                    self.erase(id, |image| id != table || image.deleted_since_s.is_some());
+                if self.spares_images() {
+                    self.change_saved(&self.erasure_by_vacuum(table))?;
+                } else {
+                    for id in self.ids_of(table) {
+                        self.erase(id, |image| id != table || image.deleted_since_s.is_some());
+                    }
                 }
                 self.begin_purge(table)?;
                 self.pass_purge_to_drafts(table);
@@ -131,18 +186,22 @@ impl Snapshot {
     }
 
     fn change_images(&mut self, id: TableId, change: impl FnOnce(&mut Vec<Image>)) {
-        let outlasted_a_purge = self.outlasts_a_purge(id);
+        let before = self.outlasting_a_purge(id);
         change(&mut self.past_mut(id).images);
         let Some(group) = self.retained_table(id).map(|state| state.table.group) else { return };
-        let is_purged = outlasted_a_purge && !self.outlasts_a_purge(id);
+        let after = self.outlasting_a_purge(id);
+        let is_purged = after < before && (after == 0 || self.spares_images());
         Arc::make_mut(&mut self.retained[&id]).late_purges += u32::from(is_purged);
         self.release_group(group);
     }
 
-    fn outlasts_a_purge(&self, id: TableId) -> bool {
-        let Some(table) = self.retained.get(&id) else { return false };
-        let unpurged = [None, table.purging_since_s, table.deleted_since_s];
-        self.images_of(id).iter().any(|image| image.has_rows() && !unpurged.contains(&image.deleted_since_s))
+    /// How many of its images do. A table that was truncated has no purges of its own, so then all count.
+    fn outlasting_a_purge(&self, id: TableId) -> usize {
+        let Some(table) = self.retained.get(&id) else { return 0 };
+        let all_count = self.spares_images() && self.is_discarded(id);
+        let unpurged = [None, self.purging_since_s(id), table.deleted_since_s];
+        let images = self.images_of(id).iter().filter(|image| image.has_rows());
+        images.filter(|image| all_count || !unpurged.contains(&image.deleted_since_s)).count()
     }
 
     /// Before a change is applied. Returns this version, if [`Snapshot::make_images`] will need it.
@@ -188,9 +247,15 @@ impl Snapshot {
                 self.inherit_images(id);
             }
         }
+        // Later drops of the same commit may have pushed them out of the recycle bin already.
+        let recycled = BTreeSet::from_iter(edits.iter().filter_map(|edit| match *edit {
+            Edit::Recycle { table, .. } if self.spares_images() => Some(table),
+            _ => None,
+        }));
         for &id in &changed {
             let is_table = self.retained_table(id).is_some_and(|it| it.table.kind() == RelationKind::Table);
-            let was_purged = before.table(id).is_some() || edits.contains(&Edit::Purge(id));
+            let was_purged =
+                before.table(id).is_some() && !recycled.contains(&id) || edits.contains(&Edit::Purge(id));
             if is_table && self.is_discarded(id) && was_purged {
                 self.ids_of(id).into_iter().for_each(|id| self.erase(id, |_| true));
             } else if let Some(since_s) = self.unpurged_since_s(id) {
@@ -214,7 +279,8 @@ impl Snapshot {
                 generations: Arc::new(generations),
                 deleted_since_s: before.unpurged_since_s(id),
             };
-            if image.deleted_since_s == AT_ONCE || state.table.is_temporary() {
+            let is_spared = self.spares_images() && self.is_named(&image);
+            if image.deleted_since_s == AT_ONCE && !is_spared || state.table.is_temporary() {
                 erase(&mut image);
             }
             self.past_mut(id).images.push(image);
@@ -260,7 +326,7 @@ impl Snapshot {
     }
 
     fn unpurged_since_s(&self, id: TableId) -> Option<u64> {
-        self.retained.get(&id).and_then(|table| table.purging_since_s.or(table.deleted_since_s))
+        self.purging_since_s(id).or(self.deleted_since_s(id))
     }
 
     fn is_discarded(&self, id: TableId) -> bool {

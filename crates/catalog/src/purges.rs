@@ -23,6 +23,12 @@ impl Snapshot {
         self.retained.get(&table)?.deleted_since_s
     }
 
+    /// The same for the rows that the purge under way takes. One that had no bucket to seal leaves its time behind.
+    pub(crate) fn purging_since_s(&self, table: TableId) -> Option<u64> {
+        let since_s = self.retained.get(&table)?.purging_since_s;
+        since_s.filter(|_| !self.spares_images() || self.buckets_to_purge(table) > 0)
+    }
+
     /// How many have ended.
     pub fn purges(&self, table: TableId) -> u32 {
         self.retained.get(&table).map_or(0, |retained| retained.purges)
@@ -46,10 +52,11 @@ impl Snapshot {
             return Ok(());
         }
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
+        let under_way = self.purging_since_s(table);
         let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
         let since_s = retained.deleted_since_s.take();
         if self.feature_version >= crate::SNAPSHOTS_SINCE_FEATURE_VERSION {
-            retained.purging_since_s = retained.purging_since_s.or(since_s);
+            retained.purging_since_s = under_way.or(since_s);
         }
         let seals = Arc::make_mut(&mut retained.seals);
         seals.resize(state.buckets.len(), SealState::default());

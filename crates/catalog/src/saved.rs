@@ -20,6 +20,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub const SNAPSHOTS_SINCE_FEATURE_VERSION: u32 = 6;
+/// Before it, applying a purge or a drop erased more images than it had to, those of named snapshots too.
+pub(crate) const SPARING_SINCE_FEATURE_VERSION: u32 = 7;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedVersion {
@@ -49,7 +51,7 @@ pub enum SavedChange {
     Drop(Vec<u64>),
     /// Each image is named by the start of its numbers.
     Erase(Vec<(TableId, u64)>),
-    /// Begins a purge, and erases every image that may have a row which the table has lost.
+    /// Begins a purge, and erases the automatic snapshots' images that may have a row which the table has lost.
     Vacuum(TableId),
 }
 
@@ -68,6 +70,9 @@ pub(crate) struct Past {
     pub unchanged_from: u64,
     /// Its newest id, after TRUNCATE or a change of layout.
     pub successor: Option<TableId>,
+    /// Only changes of layout lead to that, and they have lost no row.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_only_relaid: bool,
     /// Oldest first.
     pub images: Vec<Image>,
 }
@@ -102,6 +107,11 @@ impl Saved {
 }
 
 impl Image {
+    /// For [`SavedChange::Erase`].
+    pub fn name(&self) -> (TableId, u64) {
+        (self.state.table.id, self.numbers.start)
+    }
+
     pub fn is_erased(&self) -> bool {
         self.state.buckets.is_empty()
     }

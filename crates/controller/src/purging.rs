@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use berth_catalog::{Change, SNAPSHOTS_SINCE_FEATURE_VERSION, SavedChange, Snapshot};
+use berth_catalog::{Change, Snapshot};
 use berth_types::{Code, Result, TableId};
 use tokio::time::sleep;
 
@@ -47,12 +47,8 @@ impl Controller {
             snapshot.visible_table(id).map(|_| id).or_else(|| Some(snapshot.successor_of(id)?.id))
         };
         for &table in tables {
-            let beginning = |snapshot: &Snapshot| {
-                Ok(present(snapshot, table).map(|table| match snapshot.feature_version {
-                    SNAPSHOTS_SINCE_FEATURE_VERSION.. => Change::Saved(SavedChange::Vacuum(table)),
-                    _ => Change::BeginPurge(table),
-                }))
-            };
+            let beginning =
+                |snapshot: &Snapshot| Ok(present(snapshot, table).map(|table| snapshot.vacuum(table)));
             self.catalog.change(beginning).await?;
         }
         let (mut least, mut progressed_at) = (usize::MAX, Instant::now());

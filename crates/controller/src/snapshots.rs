@@ -1,6 +1,8 @@
 //! Takes the periodic snapshots, drops the old ones, and erases the images that must go: for a purge, or for room.
 //!
 //! Room is made table by table, so that one large change leaves the other tables their way back.
+//!
+//! Invariant: nothing here takes anything from a named snapshot. What those keep counts as the tables' own rows do.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,8 +26,19 @@ const TRIFLE_DIVISOR: u64 = 16;
 
 impl Controller {
     pub async fn create_snapshot(&self, name: &str) -> Result<()> {
-        self.catalog.latest().await?;
-        let save = || SavedChange::Save { name: Some(name.to_owned()), unix_us: self.clock.earliest_us() };
+        let snapshot = self.catalog.latest().await?;
+        if snapshot.images().any(|image| snapshot.is_named(image)) {
+            let memories = self.measure_snapshots(true).await.into_iter().map(|room| room.memory);
+            for mut room in memories.chain([room_in_catalog(&snapshot)]) {
+                room.taken.retain(|taken| is_named(&snapshot, taken));
+                if room.is_exceeded() {
+                    return Err(Code::TooComplex
+                        .error("named snapshots take all the memory that they may: drop some"));
+                }
+            }
+        }
+        let unix_us = self.clock.latest_us().await;
+        let save = || SavedChange::Save { name: Some(name.to_owned()), unix_us };
         self.catalog.change(|_| Ok(Some(Change::Saved(save())))).await.map(drop)
     }
 
@@ -71,7 +84,7 @@ impl Controller {
 
     async fn follow_the_clock(&self, started: Instant) -> Result<()> {
         let Some(now) = self.clock.earliest() else { return Ok(()) };
-        let (unix_us, every) = (self.clock.earliest_us(), self.config.snapshot_every);
+        let (unix_us, every) = (self.clock.latest_us().await, self.config.snapshot_every);
         // One that a wrong clock has dated ahead must not hold up the next.
         let age = |then_us: i64| Duration::from_micros(unix_us.abs_diff(then_us));
         self.change_if_due(|snapshot| {
@@ -83,15 +96,20 @@ impl Controller {
         .await?;
         self.change_if_due(|snapshot| {
             let automatic = snapshot.saved_versions().iter().filter(|saved| saved.cause != Cause::Named);
-            let old = automatic
-                .filter(|saved| saved.unix_us < unix_us && age(saved.unix_us) >= self.config.keep_snapshots);
+            let least_age = |then_us: i64| {
+                Duration::from_micros((self.clock.earliest_us() - then_us).try_into().unwrap_or(0))
+            };
+            let old = automatic.filter(|saved| least_age(saved.unix_us) > self.config.keep_snapshots);
             unless_empty(old.map(|saved| saved.number).collect(), SavedChange::Drop)
         })
         .await?;
         self.change_if_due(|snapshot| {
             let is_due = |since_s| crate::purging::has_passed(self.config.purge_after, since_s, now);
             let due = snapshot.images().filter(|it| it.has_rows() && it.deleted_since_s.is_some_and(is_due));
-            unless_empty(due.map(name_of).collect(), SavedChange::Erase)
+            unless_empty(
+                due.filter(|it| !snapshot.is_named(it)).map(Image::name).collect(),
+                SavedChange::Erase,
+            )
         })
         .await
     }
@@ -102,7 +120,7 @@ impl Controller {
             let snapshot = self.catalog.cached();
             let images = giving_way(&snapshot, &room);
             let Some(change) =
-                unless_empty(images.iter().copied().map(name_of).collect(), SavedChange::Erase)
+                unless_empty(images.iter().copied().map(Image::name).collect(), SavedChange::Erase)
             else {
                 continue;
             };
@@ -114,7 +132,7 @@ impl Controller {
         // Even an erased image has its definition.
         self.change_if_due(|snapshot| {
             let erased_bytes: u64 = snapshot.images().filter(|it| it.is_erased()).map(|it| it.bytes).sum();
-            let oldest = snapshot.saved_versions().iter().min_by_key(|saved| saved.cause == Cause::Named)?;
+            let oldest = snapshot.saved_versions().iter().find(|saved| saved.cause != Cause::Named)?;
             (erased_bytes > CATALOG_BYTES_MAX).then(|| Change::Saved(SavedChange::Drop(vec![oldest.number])))
         })
         .await
@@ -125,8 +143,12 @@ fn unless_empty<T>(items: Vec<T>, change: fn(Vec<T>) -> SavedChange) -> Option<C
     (!items.is_empty()).then(|| Change::Saved(change(items)))
 }
 
-fn name_of(image: &Image) -> (TableId, u64) {
-    (image.state.table.id, image.numbers.start)
+fn keeps(image: &Image, taken: &Taken) -> bool {
+    !image.is_erased() && image.numbers.start < taken.numbers.end && taken.numbers.start < image.numbers.end
+}
+
+fn is_named(snapshot: &Snapshot, taken: &Taken) -> bool {
+    snapshot.images_of(taken.table).iter().any(|image| keeps(image, taken) && snapshot.is_named(image))
 }
 
 fn room_in_catalog(snapshot: &Snapshot) -> Room {
@@ -135,29 +157,30 @@ fn room_in_catalog(snapshot: &Snapshot) -> Room {
     Room { taken: whole.map(taken).collect(), allowed_bytes: CATALOG_BYTES_MAX }
 }
 
-/// The images to erase: those of automatic snapshots before named ones', of the table that takes most, and the oldest first.
+/// The images to erase: those of the table that takes most, and the oldest first.
 /// A worker may still count what has just been erased.
 fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room) -> Vec<&'a Image> {
-    let keeps = |image: &Image, taken: &Taken| {
-        image.numbers.start < taken.numbers.end && taken.numbers.start < image.numbers.end
-    };
     let bytes = |(taken, images): &(Vec<&Taken>, Vec<&Image>)| -> u64 {
         taken.iter().filter(|it| images.iter().any(|image| keeps(image, it))).map(|it| it.bytes).sum()
     };
     let mut tables = BTreeMap::<TableId, (Vec<&Taken>, Vec<&Image>)>::new();
-    room.taken.iter().for_each(|taken| tables.entry(taken.table).or_default().0.push(taken));
+    for taken in room.taken.iter().filter(|taken| !is_named(snapshot, taken)) {
+        tables.entry(taken.table).or_default().0.push(taken);
+    }
     let mut candidates = Vec::new();
     for (&id, own) in &mut tables {
-        let whole = snapshot.images_of(id).iter().filter(|image| !image.is_erased());
-        own.1 = whole.filter(|image| own.0.iter().any(|taken| keeps(image, taken))).collect();
+        own.1 = snapshot
+            .images_of(id)
+            .iter()
+            .filter(|image| own.0.iter().any(|taken| keeps(image, taken)))
+            .collect();
         let own_bytes = bytes(own);
         candidates.extend(own.1.iter().map(|&image| (own_bytes, image)));
     }
-    let is_named = |image| snapshot.saved_with(image).iter().any(|saved| saved.cause == Cause::Named);
     let mut total_bytes: u64 = tables.values().map(bytes).sum();
-    // What would hardly help goes last, whoever asked for it.
+    // What would hardly help goes last.
     let trifle_bytes = total_bytes.saturating_sub(room.allowed_bytes) / TRIFLE_DIVISOR;
-    candidates.sort_by_key(|&(bytes, image)| (bytes < trifle_bytes, is_named(image), Reverse(bytes)));
+    candidates.sort_by_key(|&(bytes, image)| (bytes < trifle_bytes, Reverse(bytes)));
     let mut chosen = Vec::new();
     for (_, image) in candidates {
         if total_bytes <= room.allowed_bytes {

@@ -67,7 +67,7 @@ impl Replicas {
         router.on(move |link: Link| {
             let (lists_staged, Link { stage, links, follows }) = (link.lists_staged(), link);
             let (cluster, commit, to_make) = (stage.to.cluster, stage.commit, appended(&links));
-            let checked = this.check_addressee(stage.to);
+            let (checked, began) = (this.check_addressee(stage.to), Instant::now());
             let written = checked.map(|()| {
                 this.store.note_commit(commit, follows);
                 this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
@@ -81,6 +81,7 @@ impl Replicas {
                 let linked = this.link_checked(&check, &links, refused).await?;
                 let linked = this.link_again(cluster, &check, links, linked).await?;
                 this.sync().await?;
+                this.store.check_no_write_lost_since(began)?;
                 Ok(linked)
             }
         });

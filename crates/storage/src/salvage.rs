@@ -9,11 +9,11 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use berth_types::{Depth, Head, ReplicaKey, Result};
+use berth_types::{Code, Depth, Head, Link, ReplicaKey, Result};
 use rustc_hash::FxHashSet;
 
 use crate::log::{Log, Pack, disk_error};
-use crate::{Arrival, Shortfall, Store, Vote};
+use crate::{Arrival, SavedHead, Shortfall, Store, Vote};
 
 /// A commit that was acknowledged before a pack was set aside may win after. Votes from this much later tell of it.
 const RELEASE_AFTER: Duration = Duration::from_secs(20);
@@ -30,6 +30,16 @@ impl Store {
         for pack in self.log.packs().iter().filter(|pack| pack.number <= last.number) {
             pack.set_aside.store(true, SeqCst);
         }
+    }
+
+    /// Later syncs succeed once a failed pack is drained, though what was written to it is gone.
+    pub fn check_no_write_lost_since(&self, began: Instant) -> Result<()> {
+        if *self.set_aside_at.lock() > began {
+            return Err(
+                Code::Unavailable.error("a worker's disk failed a sync, and has lost some of its bytes")
+            );
+        }
+        Ok(())
     }
 
     /// `votes` and `saved` are all that the worker should have, and were known to be current at `now`.

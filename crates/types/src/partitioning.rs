@@ -67,6 +67,29 @@ impl TimePartitions {
         };
         (i64::from(oldest.to_epoch_days()) - i64::from(into_partition)).checked_mul(per_day(kind))
     }
+
+    /// With as much of `earlier`'s retention and interval as it takes to keep, at `now`, all that either of them would.
+    pub fn keeping_all_of(mut self, earlier: Option<TimePartitions>, now: DateTime<Utc>) -> TimePartitions {
+        let earlier = earlier.unwrap_or(TimePartitions { retention: None, ..self });
+        let kept_from = |partitions: TimePartitions| partitions.kept_from(ColumnType::Date, now);
+        let by_day =
+            |partitions| kept_from(TimePartitions { interval: PartitionInterval::Day, ..partitions });
+        if by_day(earlier) < by_day(self) {
+            self.retention = earlier.retention;
+        }
+        if kept_from(earlier) < kept_from(self) {
+            self.interval = earlier.interval;
+        }
+        self
+    }
+}
+
+impl PartitionInterval {
+    /// Whether each of `other`'s partitions lies within one of its own.
+    pub fn covers(self, other: PartitionInterval) -> bool {
+        use PartitionInterval::*;
+        self == other || matches!((self, other), (_, Day) | (Year, Month))
+    }
 }
 
 impl Retention {
@@ -140,6 +163,25 @@ impl fmt::Display for Retention {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_change_expires_rows_unforeseen_and_no_restore_expires_any() {
+        let all = ["day", "week", "month", "year"].into_iter().flat_map(|interval| {
+            ["", "1 day", "30 days", "1 month", "365 days", "13 months"].map(|it| TimePartitions {
+                column: 0,
+                interval: interval.parse().unwrap(),
+                retention: it.parse().ok(),
+            })
+        });
+        let table = |partitions| crate::Table { partitioning: Some(partitions), ..Default::default() };
+        for now in (0..366).map(|day| DateTime::UNIX_EPOCH + TimeDelta::days(20_000 + day)) {
+            let kept_from = |partitions: TimePartitions| partitions.kept_from(ColumnType::Date, now);
+            for (old, new) in all.clone().flat_map(|old| all.clone().map(move |new| (old, new))) {
+                assert!(kept_from(new) <= kept_from(old) || table(new).expires_sooner_than(&table(old)));
+                assert!(kept_from(new.keeping_all_of(Some(old), now)) <= kept_from(old).min(kept_from(new)));
+            }
+        }
+    }
 
     #[test]
     fn only_partitions_that_lie_wholly_beyond_the_retention_expire() {

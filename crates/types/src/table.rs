@@ -159,10 +159,13 @@ impl Table {
         RecordBatch::try_new(self.schema(), values.collect::<Result<_>>()?).map_err(Error::internal)
     }
 
-    /// Whether its retention may be shorter than that of `earlier`, another definition of the same table.
+    /// Whether its rows may expire sooner than under `earlier`, another definition of the same table.
     pub fn expires_sooner_than(&self, earlier: &Table) -> bool {
-        let [own, earlier] = [self, earlier].map(|table| table.partitioning?.retention);
-        own.is_some_and(|own| earlier.is_none_or(|earlier| !own.covers(earlier)))
+        let [own, earlier] =
+            [self, earlier].map(|table| table.partitioning.and_then(|it| Some((it.retention?, it.interval))));
+        own.is_some_and(|own| {
+            earlier.is_none_or(|earlier| !(own.0.covers(earlier.0) && own.1.covers(earlier.1)))
+        })
     }
 
     pub fn is_laid_out_as(&self, other: &Table) -> bool {

@@ -54,21 +54,20 @@ impl Clock {
 
     /// In microseconds since 1970, and until then by this machine's clock.
     pub fn earliest_us(&self) -> i64 {
-        chrono::DateTime::<chrono::Utc>::from(self.earliest().unwrap_or_else(SystemTime::now))
-            .timestamp_micros()
+        unix_us(self.earliest())
     }
 
     /// In seconds since 1970, and until then by this machine's clock.
     pub(crate) fn earliest_s(&self) -> u64 {
-        unix_s(self.earliest())
+        self.earliest_us() as u64 / 1_000_000
     }
 
-    /// Likewise, a time that has surely not passed, for dating what must be kept for a while.
-    pub(crate) async fn latest_s(&self) -> u64 {
+    /// As [`Clock::earliest_us`], a time that has surely not passed, for dating what must be kept for a while.
+    pub async fn latest_us(&self) -> i64 {
         if self.now().is_none() {
             self.set().await;
         }
-        unix_s(self.now().map(|now| now.latest))
+        unix_us(self.now().map(|now| now.latest))
     }
 
     fn now(&self) -> Option<AgreedTime> {
@@ -101,8 +100,8 @@ impl AgreedTime {
     }
 }
 
-fn unix_s(time: Option<SystemTime>) -> u64 {
-    time.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+fn unix_us(time: Option<SystemTime>) -> i64 {
+    time.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
 
 #[cfg(test)]

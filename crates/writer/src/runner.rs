@@ -71,8 +71,8 @@ pub(crate) async fn commit(
         let Terms { mut edits, label, conditions } = terms;
         for edit in &mut edits {
             match edit {
-                Edit::Recycle { unix_s, .. } => *unix_s = context.clock.latest_s().await,
-                Edit::Save { unix_us, .. } => *unix_us = context.clock.earliest_us(),
+                Edit::Recycle { unix_s, .. } => *unix_s = context.clock.latest_us().await as u64 / 1_000_000,
+                Edit::Save { unix_us, .. } => *unix_us = context.clock.latest_us().await,
                 _ => {}
             }
         }

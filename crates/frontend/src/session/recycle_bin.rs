@@ -31,9 +31,24 @@ impl Session {
     pub(super) async fn purge(&mut self, name: &Name) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
         for table in self.recycled(&snapshot, name)? {
+            self.check_purge(table)?;
             self.writes().edit(Edit::Purge(table.id));
         }
         Ok(done("PURGE TABLE"))
+    }
+
+    /// Only an admin takes a table out of a named snapshot, and is told so.
+    pub(super) fn check_purge(&mut self, table: &Table) -> Result<()> {
+        let committed = self.frontend.coordinator.catalog().cached();
+        // This transaction may have truncated it.
+        let is_draft = committed.drafts().any(|draft| draft.table.id == table.id);
+        let id = committed.tables.get(&table.name).filter(|_| is_draft).map_or(table.id, |it| it.table.id);
+        let names = committed.names_with_table(id);
+        if !names.is_empty() {
+            self.check_admin(&format!("purging \"{}\", which a named snapshot has,", table.name))?;
+        }
+        self.notices.extend(names.iter().map(|name| format!("snapshot \"{name}\" loses \"{}\"", table.name)));
+        Ok(())
     }
 
     /// Those of the first schema on the search path that has any, and the newest first.

@@ -154,7 +154,14 @@ impl Session {
             tables.extend(written.map(|state| state.table.id));
         }
         drop(snapshot);
-        self.frontend.coordinator.controller().vacuum(&tables).await.map(|()| done("VACUUM"))
+        self.frontend.coordinator.controller().vacuum(&tables).await?;
+        let snapshot = self.frontend.coordinator.catalog().cached();
+        let present = tables.iter().filter_map(|table| snapshot.present_of(*table));
+        for name in snapshot.names_with(present.flat_map(|table| snapshot.images_with_lost_rows(table.id))) {
+            self.notices
+                .push(format!("snapshot \"{name}\" keeps deleted rows on the disks, until it is dropped"));
+        }
+        Ok(done("VACUUM"))
     }
 
     /// CREATE TABLE with a list of columns.
@@ -379,8 +386,15 @@ impl Session {
                 self.notices.push(format!("drop cascades to {dependent}"));
                 tables.push(view.clone());
             }
-            if !purge && table.kind() == RelationKind::Table && !table.is_temporary() {
-                self.writes().recycle(table.id);
+            if table.kind() == RelationKind::Table && !table.is_temporary() {
+                match purge.then(|| self.check_purge(&table)) {
+                    Some(Ok(())) => {}
+                    Some(Err(refusal)) => {
+                        self.notices.push(format!("{refusal}: it goes to the recycle bin"));
+                        self.writes().recycle(table.id)
+                    }
+                    None => self.writes().recycle(table.id),
+                }
             }
             self.writes().drop_table(table.id);
         }
