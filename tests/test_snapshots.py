@@ -31,6 +31,14 @@ def as_of(db, snapshot, sql):
         db.execute("RESET berth.as_of")
 
 
+def take_automatic(db):
+    """Returns the snapshot's name."""
+    db.execute("CREATE TABLE brief (day DATE) WITH (buckets = 1, partition_by = 'day')")
+    db.execute("ALTER TABLE brief SET (retention = '1 day')")
+    db.execute("DROP TABLE brief")
+    return ask(db, "SELECT name FROM system.snapshots ORDER BY version DESC")[0][0]
+
+
 def make(db, name="t", options="buckets = 4"):
     db.execute(f"CREATE TABLE {name} (id BIGINT PRIMARY KEY, n BIGINT) WITH ({options})")
     db.execute(f"INSERT INTO {name} SELECT id, 1 FROM generate_series(1, 1000) AS s(id)")
@@ -271,16 +279,17 @@ def test_vacuum_leaves_the_snapshots_of_a_table_that_has_lost_no_row(db):
         (["DELETE FROM t", "TRUNCATE t"], "20s"),
     ],
 )
-def test_deleted_rows_leave_the_disks_though_a_snapshot_has_them(start_cluster, steps, purge_after):
+def test_deleted_rows_leave_the_disks_though_an_automatic_snapshot_has_them(start_cluster, steps, purge_after):
     cluster = start_cluster(workers=3, flags=settings(coordinator=f"purge-after={purge_after}"))
     cluster.sql("CREATE TABLE other WITH (buckets = 4) AS SELECT n, md5(n::text) FROM generate_series(1, 20000) s(n)")
     keep_secret(cluster)
     with cluster.connect() as db:
-        for statement in ["CREATE SNAPSHOT s", *steps]:
+        name = take_automatic(db)
+        for statement in steps:
             db.execute(statement)
-        wait_until(lambda: as_of(db, "s", "TABLE t") == "72000", "the snapshot to let go", 90)
+        wait_until(lambda: as_of(db, name, "TABLE t") == "72000", "the snapshot to let go", 90)
         wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
-        assert as_of(db, "s", "SELECT count(*) FROM other") == [(20000,)]
+        assert as_of(db, name, "SELECT count(*) FROM other") == [(20000,)]
 
 
 def test_periodic_snapshots_come_and_go_and_named_ones_stay(start_cluster):

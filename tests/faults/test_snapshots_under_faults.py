@@ -9,7 +9,7 @@ import pytest
 
 from cluster import ask, settings, wait_until
 from test_room_on_disks import load, on_small_disks
-from test_snapshots import as_of
+from test_snapshots import as_of, take_automatic
 
 LAYOUTS = {"keyed": "buckets = 6", "copied": "replicated = true", "emptied": "buckets = 3"}
 DIGEST = " UNION ALL ".join(
@@ -155,17 +155,18 @@ def test_snapshots_are_exact_while_commits_go_on_and_nodes_fail(start_cluster, t
 
 @pytest.mark.root
 @pytest.mark.parametrize("mistake", ["TRUNCATE large", "DELETE FROM large"])
-def test_snapshots_give_way_before_a_disk_fills(tmp_path, mistake):
+def test_automatic_snapshots_give_way_before_a_disk_fills(tmp_path, mistake):
     dice, flags = random.Random(1), settings(coordinator="seal-after=1s")
     with on_small_disks(tmp_path / "cluster", "96m", 1, workers=1, flags=flags) as cluster, cluster.connect() as db:
         db.execute("CREATE TABLE large (id int, body text) WITH (buckets = 8); CREATE TABLE small AS SELECT 0 AS n")
+        names = []
         # Twice the disk in all.
-        for round in range(24):
+        for _ in range(24):
             load(db, "large", 16_000, dice)
-            db.execute(f"CREATE SNAPSHOT s{round}")
+            names.append(take_automatic(db))
             db.execute(f"{mistake}; UPDATE small SET n = n + 1")
-            kept = f"SELECT bytes > 4e6 OR erased_tables > 0 FROM system.snapshots WHERE name = 's{round}'"
+            kept = f"SELECT bytes > 4e6 OR erased_tables > 0 FROM system.snapshots WHERE name = '{names[-1]}'"
             wait_until(lambda kept=kept: ask(db, kept) == [(True,)], "only the snapshot to have the rows")
-        assert as_of(db, "s0", "SELECT count(*) FROM large") == "72000"
-        assert as_of(db, "s0", "TABLE small") == [(0,)]
-        assert as_of(db, "s23", "SELECT count(*) FROM large") == [(16_000,)]
+        assert as_of(db, names[0], "SELECT count(*) FROM large") == "72000"
+        assert as_of(db, names[0], "TABLE small") == [(0,)]
+        assert as_of(db, names[23], "SELECT count(*) FROM large") == [(16_000,)]

@@ -58,20 +58,18 @@ impl Snapshot {
         as_it_is.map(|it| it.name.as_str()).chain(self.names_with(self.all_images_of(table))).collect()
     }
 
-    /// The change that VACUUM makes.
+    /// The change that VACUUM makes. A plain purge leaves [`Snapshot::erasure_by_vacuum`] to its caller.
     pub fn vacuum(&self, table: TableId) -> Change {
-        if self.feature_version < crate::SNAPSHOTS_SINCE_FEATURE_VERSION {
-            return Change::BeginPurge(table);
+        let has_snapshots = self.feature_version >= crate::SNAPSHOTS_SINCE_FEATURE_VERSION;
+        match self.spares_images() || has_snapshots && self.names_with_table(table).is_empty() {
+            true => Change::Saved(SavedChange::Vacuum(table)),
+            false => Change::BeginPurge(table),
         }
-        if self.spares_images() || self.names_with_table(table).is_empty() {
-            return Change::Saved(SavedChange::Vacuum(table));
-        }
-        Change::Batch(vec![Change::Saved(self.erasure_by_vacuum(table)), Change::BeginPurge(table)])
     }
 
-    fn erasure_by_vacuum(&self, table: TableId) -> SavedChange {
+    pub fn erasure_by_vacuum(&self, table: TableId) -> Vec<(TableId, u64)> {
         let automatic = self.images_with_lost_rows(table).filter(|image| !self.is_named(image));
-        SavedChange::Erase(automatic.map(Image::name).collect())
+        automatic.map(Image::name).collect()
     }
 
     pub(crate) fn spares_images(&self) -> bool {
@@ -116,7 +114,7 @@ impl Snapshot {
             }
             &SavedChange::Vacuum(table) => {
                 if self.spares_images() {
-                    self.change_saved(&self.erasure_by_vacuum(table))?;
+                    self.change_saved(&SavedChange::Erase(self.erasure_by_vacuum(table)))?;
                 } else {
                     for id in self.ids_of(table) {
                         self.erase(id, |image| id != table || image.deleted_since_s.is_some());
@@ -244,7 +242,7 @@ impl Snapshot {
         }
         for &id in &changed {
             if before.drafts.contains_key(&id) && !self.drafts.contains_key(&id) {
-                self.inherit_images(id);
+                self.inherit_images(id, edits);
             }
         }
         // Later drops of the same commit may have pushed them out of the recycle bin already.
@@ -291,15 +289,21 @@ impl Snapshot {
         self.forget_needless_past(id);
     }
 
-    fn inherit_images(&mut self, successor: TableId) {
+    fn inherit_images(&mut self, successor: TableId, edits: &[Edit]) {
         let replaced = self.retained[&successor].replaces.clone();
         if replaced.is_empty() {
             return;
         }
+        // The switch of a change of layout that went on beside writers. Its commit has no other statement.
+        let is_switch = edits.windows(2).any(|pair| {
+            matches!(pair, [Edit::Unchanged { table, .. }, Edit::Replace { new, .. }] if [*table, *new] == [successor; 2])
+        });
         let pasts =
             self.saved.pasts.iter().filter(|(id, it)| replaced.contains(&it.successor.unwrap_or(**id)));
         for id in Vec::from_iter(pasts.map(|(id, _)| *id)) {
-            self.past_mut(id).successor = Some(successor);
+            let past = self.past_mut(id);
+            past.is_only_relaid = is_switch && (past.is_only_relaid || past.successor.is_none());
+            past.successor = Some(successor);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use berth_catalog::{Change, Snapshot};
+use berth_catalog::{Change, SavedChange, Snapshot};
 use berth_types::{Code, Result, TableId};
 use tokio::time::sleep;
 
@@ -50,6 +50,11 @@ impl Controller {
             let beginning =
                 |snapshot: &Snapshot| Ok(present(snapshot, table).map(|table| snapshot.vacuum(table)));
             self.catalog.change(beginning).await?;
+            self.change_if_due(|snapshot| {
+                let images = snapshot.erasure_by_vacuum(present(snapshot, table)?);
+                (!images.is_empty()).then_some(Change::Saved(SavedChange::Erase(images)))
+            })
+            .await?;
         }
         let (mut least, mut progressed_at) = (usize::MAX, Instant::now());
         loop {

@@ -1,0 +1,112 @@
+"""Only an admin who asks for it takes anything from a named snapshot, and no snapshot loses a table without need."""
+
+import pytest
+
+from cluster import ask, settings, wait_until
+from test_keys import SECRET, files_with, keep_secret
+from test_snapshots import as_of, db, log_in, make, take_automatic
+
+__all__ = ["db"]
+TOTAL, RIGHT = "SELECT count(*), sum(n) FROM t", [(1000, 1000)]
+
+
+def notices_of(db, sql):
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute(sql)
+    return list(notices)
+
+
+@pytest.mark.parametrize("change", ["DELETE FROM t", "TRUNCATE t"])
+def test_vacuum_names_the_snapshot_whose_rows_go_only_with_it(start_cluster, change):
+    cluster = start_cluster(workers=3)
+    keep_secret(cluster)
+    with cluster.connect() as db:
+        db.execute("CREATE SNAPSHOT year_end")
+        db.execute(change)
+        notices = notices_of(db, "VACUUM")
+        assert as_of(db, "year_end", "TABLE t") == [(1, SECRET)]
+        assert notices == ['snapshot "year_end" keeps deleted rows on the disks, until it is dropped']
+        db.execute("DROP SNAPSHOT year_end")
+        wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+
+
+def test_purge_after_spares_a_named_snapshot_and_no_later_row(start_cluster):
+    cluster = start_cluster(workers=3, flags=settings(coordinator="purge-after=20s"))
+    keep_secret(cluster)
+    later = SECRET[::-1]
+    with cluster.connect() as db:
+        db.execute("CREATE SNAPSHOT year_end")
+        db.execute(f"UPDATE t SET secret = '{later}'")
+        automatic = take_automatic(db)
+        db.execute("DELETE FROM t")
+        wait_until(lambda: as_of(db, automatic, "TABLE t") == "72000", "the automatic snapshot to let go", 90)
+        wait_until(lambda: not files_with(cluster, later), "the later row to be gone")
+        assert as_of(db, "year_end", "TABLE t") == [(1, SECRET)]
+
+
+def test_only_an_admin_purges_a_table_from_a_named_snapshot_and_is_told(cluster, db):
+    with log_in(cluster, db, "owner") as owner:
+        make(owner)
+        db.execute("CREATE SNAPSHOT s")
+        make(owner, "later")
+        assert notices_of(owner, "DROP TABLE later PURGE") == []
+        assert "recycle bin" in "".join(notices_of(owner, "TRUNCATE t; DROP TABLE t PURGE"))
+        assert ask(owner, "PURGE TABLE t") == "42501"
+    assert as_of(db, "s", TOTAL) == RIGHT
+    assert notices_of(db, "PURGE TABLE t") == [f'snapshot "s" loses "{db.schema}.t"']
+    assert as_of(db, "s", TOTAL) == "72000"
+
+
+def test_a_table_that_its_own_commit_pushes_out_of_the_bin_stays_in_snapshots(start_cluster):
+    with start_cluster(workers=1).connect() as db:
+        db.execute("CREATE SCHEMA many")
+        for number in range(1002):
+            db.execute(f"CREATE TABLE many.t{number} (n INT) WITH (buckets = 1)")
+        db.execute("CREATE SNAPSHOT s")
+        db.execute("DROP SCHEMA many CASCADE")
+        assert ask(db, "SELECT erased_tables FROM system.snapshots") == [(0,)]
+
+
+def test_a_purge_of_an_empty_table_takes_it_from_no_later_snapshot(cluster, db):
+    make(db)
+    with db.transaction():
+        db.execute("TRUNCATE t")
+        cluster.sql(f"VACUUM {db.schema}.t")
+    db.execute("VACUUM t")
+    db.execute("INSERT INTO t VALUES (1, 1)")
+    name = take_automatic(db)
+    db.execute("DELETE FROM t")
+    assert as_of(db, name, "TABLE t") == [(1, 1)]
+
+
+@pytest.mark.parametrize("first, left", [("SELECT 1", RIGHT), ("TRUNCATE t", "72000"), ("DELETE FROM t", "72000")])
+def test_a_change_of_layout_alone_loses_no_row_for_vacuum_to_erase(db, first, left):
+    make(db)
+    name = take_automatic(db)
+    for statement in first, "ALTER TABLE t SET (buckets = 8)", "ALTER TABLE t SET (buckets = 2)", "VACUUM t":
+        db.execute(statement)
+    assert as_of(db, name, TOTAL) == left
+
+
+def options_of(db):
+    return set(ask(db, "SELECT reloptions FROM pg_class WHERE oid = 't'::regclass")[0][0])
+
+
+def test_finer_partitions_can_be_undone_as_a_shorter_retention_can(db):
+    db.execute(
+        "CREATE TABLE t (day DATE) WITH (partition_by = 'day', partition_interval = 'year', retention = '1 day')"
+    )
+    db.execute("INSERT INTO t VALUES (current_date)")
+    db.execute("ALTER TABLE t SET (partition_interval = 'day')")
+    [(name,)] = ask(db, "SELECT name FROM system.snapshots WHERE kind = 'retention'")
+    db.execute(f"RESTORE TABLE t FROM SNAPSHOT {name}")
+    assert "partition_interval=year" in options_of(db) and ask(db, "SELECT count(*) FROM t") == [(1,)]
+
+
+def test_a_restore_shortens_no_retention(db):
+    db.execute("CREATE TABLE t (day DATE) WITH (partition_by = 'day', retention = '365 days')")
+    db.execute("CREATE SNAPSHOT s")
+    db.execute("ALTER TABLE t SET (retention = '13 months')")
+    db.execute("RESTORE TABLE t FROM SNAPSHOT s")
+    assert "retention=1 year 1 month" in options_of(db)
