@@ -89,6 +89,19 @@ def test_a_change_of_layout_alone_loses_no_row_for_vacuum_to_erase(db, first, le
     assert as_of(db, name, TOTAL) == left
 
 
+def test_a_table_that_has_left_the_bin_comes_back_with_its_last_owner_and_row_security(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(coordinator="keep-dropped=1s"))
+    with cluster.connect() as db:
+        make(db)
+        db.execute("CREATE SNAPSHOT s")
+        db.execute("ALTER TABLE t SET (buckets = 8)")
+        db.execute("CREATE ROLE etl; ALTER TABLE t OWNER TO etl; ALTER TABLE t ENABLE ROW LEVEL SECURITY")
+        db.execute("DROP TABLE t")
+        wait_until(lambda: cluster.workers[0].metric("berth_replicas") == 4, "only the snapshot to have the table")
+        db.execute("RESTORE TABLE t FROM SNAPSHOT s")
+        assert ask(db, "SELECT tableowner, rowsecurity FROM pg_tables WHERE tablename = 't'") == [("etl", True)]
+
+
 def options_of(db):
     return set(ask(db, "SELECT reloptions FROM pg_class WHERE oid = 't'::regclass")[0][0])
 

@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 
-from cluster import ask, comes_true, settings, wait_until
+from cluster import comes_true, settings, wait_until
 from keepers import accept_loss, first_rows, start, way_on
 from test_files_put_back import READ, RIGHT, flip, with_one_file
 from test_room_on_disks import load, on_small_disks

@@ -112,7 +112,8 @@ impl Snapshot {
     }
 
     fn present_acl(&self, then: &Table) -> Acl {
-        let acl = self.access.table(self.newest_id(then.id));
+        let newest = Some(self.newest_id(then.id)).filter(|id| self.retained.contains_key(id));
+        let acl = self.access.table(newest.unwrap_or(then.id));
         if self.is_granted_alike(then) {
             acl.clone()
         } else {
@@ -120,7 +121,7 @@ impl Snapshot {
         }
     }
 
-    fn set_acl(&mut self, id: TableId, acl: Acl) {
+    pub(crate) fn set_acl(&mut self, id: TableId, acl: Acl) {
         if *self.access.table(id) != acl {
             Arc::make_mut(&mut self.access).tables.insert(id, acl);
         }

@@ -245,6 +245,15 @@ impl Snapshot {
                 self.inherit_images(id, edits);
             }
         }
+        // A dropped table's rights are forgotten with its last id, which may have no image to keep it.
+        let was_dropped = |id: &&TableId| {
+            self.spares_images() && before.table(**id).is_some() && self.table(**id).is_none()
+        };
+        for &id in Vec::from_iter(changed.iter().filter(was_dropped)) {
+            for earlier in self.ids_of(id) {
+                self.set_acl(earlier, self.access.table(id).clone());
+            }
+        }
         // Later drops of the same commit may have pushed them out of the recycle bin already.
         let recycled = BTreeSet::from_iter(edits.iter().filter_map(|edit| match *edit {
             Edit::Recycle { table, .. } if self.spares_images() => Some(table),

@@ -21,8 +21,6 @@ const EVERY: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// Of all images together. They are in every checkpoint.
 const CATALOG_BYTES_MAX: u64 = 64 << 20;
-/// A table that takes less than this fraction of the excess is a trifle.
-const TRIFLE_DIVISOR: u64 = 16;
 
 impl Controller {
     pub async fn create_snapshot(&self, name: &str) -> Result<()> {
@@ -178,9 +176,7 @@ fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room) -> Vec<&'a Image> {
         candidates.extend(own.1.iter().map(|&image| (own_bytes, image)));
     }
     let mut total_bytes: u64 = tables.values().map(bytes).sum();
-    // What would hardly help goes last.
-    let trifle_bytes = total_bytes.saturating_sub(room.allowed_bytes) / TRIFLE_DIVISOR;
-    candidates.sort_by_key(|&(bytes, image)| (bytes < trifle_bytes, Reverse(bytes)));
+    candidates.sort_by_key(|&(bytes, _)| Reverse(bytes));
     let mut chosen = Vec::new();
     for (_, image) in candidates {
         if total_bytes <= room.allowed_bytes {

@@ -95,13 +95,6 @@ impl Current {
         })
     }
 
-    /// Those that it must hold apart, since they are not the newest. Each comes once, and the latest first.
-    pub fn saved_heads_of(&self, key: ReplicaKey) -> impl Iterator<Item = SavedHead> {
-        let mut later = self.vote(key).map(|vote| vote.head);
-        let all = self.images_of(key).rev().map(|(_, saved)| saved);
-        all.filter(move |saved| later.replace(saved.head) != Some(saved.head))
-    }
-
     /// The same, of all the buckets that it votes on.
     pub fn saved_heads(&self) -> impl Iterator<Item = SavedHead> {
         let tables = self.desired_state.tables.iter().filter(|desired| !desired.images.is_empty());
@@ -176,6 +169,13 @@ impl Intent for Current {
 
     fn is_saved(&self, key: ReplicaKey, head: Head) -> bool {
         self.images_of(key).any(|(_, saved)| saved.head == head)
+    }
+
+    /// Those that it must hold apart, since they are not the newest. Each comes once, and the latest first.
+    fn saved_heads_of(&self, key: ReplicaKey) -> impl Iterator<Item = SavedHead> {
+        let mut later = self.vote(key).map(|vote| vote.head);
+        let all = self.images_of(key).rev().map(|(_, saved)| saved);
+        all.filter(move |saved| later.replace(saved.head) != Some(saved.head))
     }
 
     fn versions(&self) -> Option<Versions<'_>> {

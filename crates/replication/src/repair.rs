@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use berth_storage::{Intent, Store};
 use berth_types::{Head, ReplicaKey, Result};
+use rustc_hash::FxHashSet;
 
 use crate::Replicas;
 use crate::desired_state::Current;

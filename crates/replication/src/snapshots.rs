@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use berth_protocol::snapshots::{MeasureSnapshots, Room, SnapshotRoom, Taken};
 use berth_rpc::Router;
-use berth_storage::{SavedHead, Store};
+use berth_storage::{Intent, SavedHead, Store};
 use berth_types::{Head, ReplicaKey, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use berth_types::{CommitId, Head, Link, ReplicaKey, Seals, TableId, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Store;
-use crate::log::frame::Label;
 use crate::replica::Replica;
 use crate::store::CHANGES_PER_LOCK;
+use crate::stored::Segment;
+use crate::{SavedHead, Store};
 
 /// How long fetched segments wait for their link.
 const PULL_GRACE: Duration = Duration::from_secs(600);
@@ -40,6 +40,10 @@ pub trait Intent {
     /// Whether a snapshot has the head.
     fn is_saved(&self, _: ReplicaKey, _: Head) -> bool {
         false
+    }
+    /// Those of them that a voter must hold apart.
+    fn saved_heads_of(&self, _: ReplicaKey) -> impl Iterator<Item = SavedHead> {
+        std::iter::empty()
     }
     /// Without them, every head from the watermark on is kept.
     fn versions(&self) -> Option<Versions<'_>> {
@@ -81,6 +85,7 @@ impl Store {
     /// The part of that which visits only these.
     pub fn collect_replicas(&self, keys: &[ReplicaKey], intent: &impl Intent, now: Instant) -> bool {
         let (mut is_thinning, follows) = (false, self.take_follows(intent));
+        let keeps_unknown = self.keeps_unknown();
         for keys in keys.chunks(CHANGES_PER_LOCK) {
             let _tail = self.log.tail();
             let mut replicas = self.replicas.write();
@@ -90,7 +95,7 @@ impl Store {
                     is_thinning |= replica.thin(&vote, intent, &follows, now);
                 }
                 replica.evict_over(&self.derived);
-                if !replica.collect(*key, intent, now) {
+                if !replica.collect(*key, intent, keeps_unknown, now) {
                     replicas.remove(key);
                 }
             }
@@ -135,8 +140,7 @@ impl Store {
         replica.written.retain(|_| false);
         replica.prove();
         replica.drop_lost_candidates(&vote.seals);
-        replica
-            .drop_unlisted(|segment| offered.contains(&segment.id) || intent.may_still_win(segment.commit));
+        replica.drop_unlisted(|it| offered.contains(&it.label.id) || intent.may_still_win(it.label.commit));
         drop(replicas);
         let unclaimed = self.log.files.unclaimed().into_iter();
         self.log
@@ -148,19 +152,36 @@ impl Store {
     fn doom_files(&self, intent: &impl Intent) {
         let is_all_read = self.set_aside_bytes() == 0;
         let is_whole = |key| intent.vote(key).is_none_or(|vote| self.lacking([(key, vote.head)]).is_empty());
+        let may_be_saved = |(key, id)| {
+            !self.log.files.was_listed((key, id))
+                && !self.unheld(intent.saved_heads_of(key)).is_empty()
+                && self.keeps_unknown()
+        };
         let mut unclaimed = self.log.files.unclaimed();
-        unclaimed.retain(|&(key, _)| intent.is_dropped(key.table) || is_all_read && is_whole(key));
+        unclaimed.retain(|&(key, id)| {
+            intent.is_dropped(key.table) || is_all_read && is_whole(key) && !may_be_saved((key, id))
+        });
         self.log.files.doom(unclaimed.into_iter());
+    }
+
+    /// Whether a replica that lacks a snapshot's head keeps all that it had at the start. The link that lists it may be
+    /// unreadable, or in a pack that is missing. With no sign of that, a full disk needs the room to fetch the head.
+    fn keeps_unknown(&self) -> bool {
+        self.set_aside_bytes() > 0 || !self.is_nearly_full()
     }
 }
 
 impl Replica {
     /// Says whether anything is left.
-    fn collect(&mut self, key: ReplicaKey, intent: &impl Intent, now: Instant) -> bool {
+    fn collect(&mut self, key: ReplicaKey, intent: &impl Intent, keeps_unknown: bool, now: Instant) -> bool {
         if intent.is_dropped(key.table) {
             return false;
         }
-        self.held.retain(|held| now <= held.since || intent.is_saved(key, held.link.head));
+        // After a loss, the catalog may have gone back to a head that is only held.
+        let lacked = intent.vote(key).map(|vote| vote.head).filter(|head| !self.holds(*head));
+        let is_wanted = |head| intent.is_saved(key, head) || lacked == Some(head);
+        self.held.retain(|held| now <= held.since || is_wanted(held.link.head));
+        self.held.owed.retain(|head| is_wanted(*head));
         // It takes no commits, and this replica may have more of it than has been found so far.
         if intent.was_lost(key.table) && self.links().next().is_some() {
             return true;
@@ -200,7 +221,7 @@ impl Replica {
                 self.written.retain(|record| intent.may_still_win(record.commit));
             }
         }
-        self.drop_loose_segments(intent);
+        self.drop_loose_segments(key, intent, keeps_unknown);
         self.links().next().is_some() || !self.segments.is_empty() || !self.held.heads.is_empty()
     }
 
@@ -253,7 +274,7 @@ impl Replica {
         }
     }
 
-    fn drop_loose_segments(&mut self, intent: &impl Intent) {
+    fn drop_loose_segments(&mut self, key: ReplicaKey, intent: &impl Intent, keeps_unknown: bool) {
         // As it is nearly always: one chain, which lists each segment once.
         let is_one_chain = self.entries.windows(2).all(|pair| pair[1].link.parent == pair[0].link.head);
         if is_one_chain
@@ -263,13 +284,14 @@ impl Replica {
         {
             return;
         }
-        self.drop_unlisted(|segment| intent.may_still_win(segment.commit));
+        let lacks_a_link = || intent.saved_heads_of(key).any(|saved| self.held.get(saved.head).is_none());
+        let kept_up_to = self.replayed_up_to.filter(|_| keeps_unknown && lacks_a_link());
+        self.drop_unlisted(|it| intent.may_still_win(it.label.commit) || Some(it.serial) <= kept_up_to);
     }
 
-    fn drop_unlisted(&mut self, must_stay: impl Fn(&Label) -> bool) {
+    fn drop_unlisted(&mut self, must_stay: impl Fn(&Segment) -> bool) {
         let listed: FxHashSet<_> = self.listed_segments().copied().collect();
-        self.segments
-            .retain(|id, segment| listed.contains(id) || self.held.lists(id) || must_stay(&segment.label));
+        self.segments.retain(|id, segment| listed.contains(id) || self.held.lists(id) || must_stay(segment));
     }
 
     /// Those that a transaction has read its own changes from. No catalog names one.

@@ -59,13 +59,14 @@ impl Session {
             )));
         }
         self.save_before_commit(Cause::Restore);
-        if now.expires_sooner_than(then) {
-            let mut after = Table::clone(&now);
-            after
-                .partitioning
-                .iter_mut()
-                .for_each(|it| it.retention = then.partitioning.and_then(|it| it.retention));
-            self.notices.push(format!("table \"{}\" gets back the retention that it had", now.name));
+        let partitioning =
+            now.partitioning.map(|it| it.keeping_all_of(then.partitioning, chrono::Utc::now()));
+        if partitioning != now.partitioning {
+            let after = Table { partitioning, ..Table::clone(&now) };
+            self.notices.push(format!(
+                "table \"{}\" gets back the longer retention or partitions that it had",
+                now.name
+            ));
             let before = std::mem::replace(&mut now, Arc::new(after));
             self.writes().alter_table(before, now.clone());
         }

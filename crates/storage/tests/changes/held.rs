@@ -89,7 +89,11 @@ fn a_snapshot_comes_back_with_the_packs_that_were_unreadable_or_missing() {
         assert_eq!(store.unheld([saved]), [saved]);
 
         packs.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-        if restarts { world.restart(SOUND) } else { store.salvage(&[], &[saved]).unwrap() }
+        if restarts {
+            world.restart(SOUND)
+        } else {
+            store.salvage(&[], &[saved]).unwrap()
+        }
         world.tidy_beside(saved);
         assert!(world.rows(SOUND, saved.head, 0..30_000) == Some(rows), "missing: {is_missing}");
         assert_eq!(world.nodes[SOUND].store.set_aside_bytes(), 0);

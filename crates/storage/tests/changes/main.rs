@@ -5,6 +5,7 @@ mod afresh;
 mod cases;
 mod catalog;
 mod digests;
+mod held;
 mod indexed;
 
 use std::collections::{BTreeMap, BTreeSet};
