@@ -11,7 +11,8 @@ READ, RIGHT = "SELECT count(*), max(note) FROM t", [(100_000, "fffffe98d0963d270
 def with_one_file(start_cluster, workers):
     """Also returns the file of `t` on each worker. The cache is so small that every query reads it."""
     cluster = start_cluster(workers=workers, flags=settings("cache=1MiB", "seal-after=1s"))
-    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT n, md5(n::text) note FROM generate_series(1, 100000) n")
+    rows = "SELECT n, md5(n::text) note FROM generate_series(1, 100000) n"
+    cluster.sql(f"CREATE TABLE t WITH (buckets = 1, replicas = {workers}) AS {rows}")
     cluster.vacuum("t")
     files = lambda: [path for worker in cluster.workers for path in worker.data_dir.glob("packs/*.parquet")]
     wait_until(lambda: len(files()) == workers, "earlier files to go")

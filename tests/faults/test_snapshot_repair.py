@@ -51,7 +51,6 @@ def test_a_replica_lags_until_its_snapshots_file_is_put_back(start_cluster, mist
 
 def test_a_drain_waits_for_the_only_worker_that_may_have_a_snapshots_rows(start_cluster):
     cluster, [file] = with_one_file(start_cluster, 1)
-    cluster.sql("ALTER TABLE t SET (replicas = 1)")
     leave_to_a_snapshot(cluster, "DELETE FROM t WHERE n > 1")
     [old], middle = cluster.workers, file.stat().st_size // 2
     # So that the learner gets the newest rows, and not the snapshot's.

@@ -225,9 +225,10 @@ fn another_version_is_refused_even_with_a_single_write() {
 #[test]
 fn a_listing_with_another_field_is_refused_though_its_version_was_not_raised() {
     let mut disk = Disk::with_commits(0);
+    let number: u128 = disk.pack(0).file_prefix().unwrap().to_str().unwrap().parse().unwrap();
     disk.change(0, |pack| {
         pack[8] += 1;
-        let covered = [&[0; 16], &pack[16..16 + usize::from(pack[8])]].concat();
+        let covered = [&number.to_le_bytes(), &pack[16..16 + usize::from(pack[8])]].concat();
         pack[12..16].copy_from_slice(&crc32fast::hash(&covered).to_le_bytes());
     });
     assert!(disk.restart().unwrap_err().message.contains("an unknown format"));
