@@ -12,10 +12,15 @@
 
 use std::sync::Arc;
 
-use berth_types::{Head, Result, TableId};
+use berth_types::{ColumnType, Head, Result, TableId};
 
 use crate::change::conflict;
+use crate::sample::blurred;
 use crate::{SealState, Snapshot};
+
+/// Before it, a column's range kept the very values of rows that were purged.
+const BLURRING_SINCE_FEATURE_VERSION: u32 = 7;
+const DAY_US: f64 = 86_400e6;
 
 impl Snapshot {
     /// When the first commit was made that may have deleted rows since the last purge began, in seconds since 1970.
@@ -63,6 +68,28 @@ impl Snapshot {
         for (seal, bucket) in seals.iter_mut().zip(&state.buckets) {
             seal.owes_purge = bucket.head != Head::EMPTY;
         }
+        let may_have_lost_rows = since_s.is_some() || self.purges(table) > 0;
+        if may_have_lost_rows && self.feature_version >= BLURRING_SINCE_FEATURE_VERSION {
+            self.blur_ranges(table);
+        }
         Ok(())
+    }
+
+    fn blur_ranges(&mut self, table: TableId) {
+        let retained = Arc::make_mut(&mut self.retained[&table]);
+        let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("a purged table is visible"));
+        let columns = Arc::make_mut(&mut retained.columns);
+        for (at, summary) in columns.iter_mut().enumerate() {
+            // Expiry goes by the partitions of its ends, so those must stay.
+            match state.table.partitioning.filter(|it| it.column == at).map(|_| state.table.columns[at].kind)
+            {
+                None => summary.blur(blurred),
+                Some(ColumnType::Date) => {}
+                Some(_) => summary.blur(|(low, high)| {
+                    ((low / DAY_US).floor() * DAY_US, ((high / DAY_US).floor() + 1.0) * DAY_US - 1.0)
+                }),
+            }
+        }
+        state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
     }
 }

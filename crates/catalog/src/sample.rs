@@ -52,6 +52,14 @@ impl Bins {
     }
 }
 
+/// The range of the bins that cover this one. They are also too wide to tell a lone value by more than five digits.
+pub fn blurred((low, high): (f64, f64)) -> (f64, f64) {
+    let [least, greatest] = [low, high].map(|end| if end.is_finite() { end } else { 0.0 });
+    let narrowest = (0.0, least.abs().max(greatest.abs()) / 64.0);
+    let width = Bins::of(Some((least, greatest))).width.max(Bins::of(Some(narrowest)).width);
+    (((low / width).floor() * width).min(low), ((high / width).ceil() * width).max(high))
+}
+
 impl Sample {
     /// `rank` is even between 0 and 1.
     pub fn add(&mut self, rank: f32, hash: u64, number: Option<f64>, range: Range) {

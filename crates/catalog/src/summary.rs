@@ -64,6 +64,11 @@ impl ColumnSummary {
         }
     }
 
+    /// Widens its range a little, since the ends may be the values of rows that are being erased.
+    pub(crate) fn blur(&mut self, widen: impl FnOnce((f64, f64)) -> (f64, f64)) {
+        self.merge(&ColumnSummary { range: self.range.map(widen), ..ColumnSummary::default() })
+    }
+
     /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that
     /// `known` becomes, gives the same as before, and zeros compress to next to nothing.
     pub fn omit_known(&mut self, known: &ColumnSummary) {

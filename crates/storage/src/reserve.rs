@@ -26,4 +26,6 @@ pub(crate) struct SealRoom {
     pub written_bytes: AtomicU64,
     /// Of the disk, at that time.
     pub free_bytes: AtomicU64,
+    /// How much larger the tails would be if nothing in them compressed.
+    pub swelling_bytes: AtomicU64,
 }

@@ -1,15 +1,18 @@
 //! Measures the [reserve](crate::reserve), and refuses the writes that would take too much of it.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use berth_types::{ReplicaKey, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::files::Temporary;
 use crate::log::{Place, disk_error};
+use crate::replica::Replica;
 use crate::reserve::{Purpose, SealRoom};
+use crate::stored::Segment;
 
 /// These three are fractions of a full pack.
 const LINKS_DIVISOR: u64 = 8;
@@ -96,10 +99,13 @@ impl Store {
 
     fn tombstone_bytes(&self) -> u64 {
         let replicas = self.replicas.read();
-        let segments = replicas.values().flat_map(|replica| replica.segments.values());
-        let tombstones = segments.filter(|segment| !segment.adds_rows());
         // Those that a seal has kept free nothing more.
-        tombstones.filter(|it| matches!(*it.place.lock(), Place::Pack { .. })).map(|it| it.length()).sum()
+        replicas.values().flat_map(Replica::unsealed).filter(|it| !it.adds_rows()).map(|it| it.length()).sum()
+    }
+
+    /// Whether seals may make files so much larger than what they replace. The reserve counts on none being so.
+    pub(crate) fn has_room_to_swell(&self, bytes: u64) -> bool {
+        self.seal_room.swelling_bytes.load(Relaxed) + bytes <= self.spare_bytes()
     }
 
     /// Enough to rewrite any pack, after a frame of that size.
@@ -113,7 +119,10 @@ impl Store {
         let written_bytes = self.log.written_bytes.load(Relaxed);
         // Of each replica, what is in packs, what it has in all, and that without the files of older seals.
         let mut sizes = FxHashMap::<ReplicaKey, [u64; 3]>::default();
+        let mut swelling_bytes = 0;
         for (key, replica) in self.replicas.read().iter() {
+            swelling_bytes +=
+                replica.unsealed().map(|it| it.arrow_bytes.saturating_sub(it.length())).sum::<u64>();
             let [packed, all, current] = sizes.entry(*key).or_default();
             for segment in replica.segments.values().filter(|segment| segment.adds_rows()) {
                 let is_packed = matches!(*segment.place.lock(), Place::Pack { .. });
@@ -125,6 +134,7 @@ impl Store {
             let files = segments.filter(|it| matches!(*it.place.lock(), Place::File(_)));
             *current = *packed + files.map(|it| it.length()).sum::<u64>();
         }
+        self.seal_room.swelling_bytes.store(swelling_bytes, Relaxed);
         let free_bytes = self.log.free_bytes();
         self.seal_room.free_bytes.store(free_bytes.min(i64::MAX as u64), Relaxed);
         let disk_bytes = free_bytes.saturating_add(self.log.bytes() + self.log.files.usage().1);
@@ -139,6 +149,17 @@ impl Store {
             sizes.entry(*key).or_default().iter_mut().for_each(|size| *size += bytes);
         }
         room(&sizes)
+    }
+}
+
+impl Replica {
+    /// Its segments in packs that no seal lists.
+    fn unsealed(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        let seals = self.links().filter(|link| link.manifest.is_some());
+        let sealed = FxHashSet::from_iter(seals.flat_map(|link| &link.segments));
+        self.segments.values().filter(move |it| {
+            matches!(*it.place.lock(), Place::Pack { .. }) && !sealed.contains(&it.label.id)
+        })
     }
 }
 

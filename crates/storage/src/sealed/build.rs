@@ -6,6 +6,9 @@
 //! A row that is longer than a row group is not read at all: its pages become a file of their own. Nor is a segment
 //! that can be [adopted](super::adopt). A long tail is divided among the threads of a [crew](super::crew).
 //!
+//! Rows that came together may compress far worse among others. So a disk that could not bear that keeps large segments
+//! and files apart.
+//!
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +45,8 @@ use crate::{Arrival, Contents, Part, Purpose, Store};
 const PURGE_ONE_DELETED_IN: u64 = 5;
 /// A voter copies two seals for each that it builds, and has yet to free the tails of those before.
 const FREE_BYTES_PER_CANDIDATE_BYTE: u64 = 4;
+/// As Arrow. Smaller segments are always sorted together.
+const APART_BYTES_MIN: u64 = 256 << 10;
 
 /// A seal that is not recorded yet.
 pub struct Built {
@@ -310,11 +315,19 @@ impl<'a> Builder<'a> {
 
     fn add_tail(&self, parts: &[&Part]) -> Result<()> {
         let bytes = |part: &&Part| part.segment.arrow_bytes;
-        self.crew.share(parts.to_vec(), bytes, self.limits.chunk_bytes, |parts| self.add_parts(&parts))
+        let is_tight = !self.store.has_room_to_swell(parts.iter().map(bytes).sum());
+        let (apart, together): (Vec<_>, _) =
+            parts.iter().partition(|it| is_tight && bytes(it) >= APART_BYTES_MIN);
+        apart.into_iter().try_for_each(|part| self.add_parts(&[part], true))?;
+        self.crew.share(together, bytes, self.limits.chunk_bytes, |parts| self.add_parts(&parts, false))
     }
 
-    fn add_parts(&self, parts: &[&Part]) -> Result<()> {
+    fn add_parts(&self, parts: &[&Part], is_apart: bool) -> Result<()> {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
+        let add = |chunk: Vec<_>| match is_apart && !chunk.is_empty() {
+            true => self.deal(chunk),
+            false => self.add_chunk(chunk),
+        };
         for part in parts {
             let rest = self.copy_overlong_rows(part)?;
             for batch in self.read(rest, GROUP_BYTES_MAX) {
@@ -322,12 +335,12 @@ impl<'a> Builder<'a> {
                 bytes += batch.columns().iter().map(arrow_bytes).sum::<u64>();
                 chunk.push(batch);
                 if bytes >= self.limits.chunk_bytes {
-                    self.add_chunk(std::mem::take(&mut chunk))?;
+                    add(std::mem::take(&mut chunk))?;
                     bytes = 0;
                 }
             }
         }
-        self.add_chunk(chunk)
+        add(chunk)
     }
 
     fn add_chunk(&self, mut chunk: Vec<RecordBatch>) -> Result<()> {
@@ -389,6 +402,13 @@ impl<'a> Builder<'a> {
         loop {
             let is_barred = |at: usize| files[at].longest_row_bytes.is_some_and(|it| it > bytes_max);
             let merged = self.limits.merged(&spans, new, is_barred);
+            if merged.is_empty()
+                || !self
+                    .store
+                    .has_room_to_swell(new.bytes + merged.iter().map(|at| spans[*at].bytes).sum::<u64>())
+            {
+                return Ok(Vec::new());
+            }
             let Some(&at) = merged.iter().find(|at| files[**at].longest_row_bytes.is_none()) else {
                 return Ok(take(&mut files, merged));
             };

@@ -1,0 +1,15 @@
+# An accepted loss can keep part of a transaction (open)
+
+**How it showed.** The manual admits it. A table in `tables_with_later_rows` may have part of a lost transaction, and a repeated load may double rows.
+
+**Cause.** Workers have merged the lost commits with earlier rows. Only the lost log said which commits won, which buckets each wrote, and under which
+label.
+
+**What else was weighed.** Going back is impossible: a merged segment does not say which commit a row came with, and deleted rows are gone. Going
+forward is a guess: a bucket's top link looks the same whether its commit won or not, and a merged link elsewhere names only its last commit. Refusing
+the table would lose the earlier rows too. Workers would have to store every commit's name and label, which is one more copy of the log whose every
+copy was lost.
+
+**Fix.** Only where a snapshot has the kept rows: [those now come back](o12_accepted_loss_erases_an_earlier_snapshot.md).
+
+**Test.** `tests/test_repeats_after_a_loss.py` is expected to fail.
