@@ -11,7 +11,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use berth_types::{Head, Link, SegmentId};
+use berth_types::{Head, Link, ReplicaKey, SegmentId};
 use rustc_hash::FxHashSet;
 
 use crate::log::frame::record_bytes;
@@ -19,6 +19,21 @@ use crate::written::RECORD;
 
 /// It stands between a held link's sealed segments and its others. Nobody fetches it.
 pub(crate) const DIVIDER: SegmentId = RECORD;
+
+/// A head that a snapshot has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SavedHead {
+    pub key: ReplicaKey,
+    pub head: Head,
+    /// It must stand on this seal or a later one.
+    pub generation: u32,
+}
+
+impl SavedHead {
+    pub fn is_held_by(&self, link: &Link) -> bool {
+        is_held(link) && link.head == self.head && link.generation() >= self.generation
+    }
+}
 
 pub(crate) struct HeldHead {
     pub link: Link,

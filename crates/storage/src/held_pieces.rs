@@ -4,15 +4,9 @@
 
 use berth_types::{Head, Link, ReplicaKey, Result};
 
-use crate::held::{halves, is_held};
+use crate::held::halves;
 use crate::replica::Replica;
 use crate::{Purpose, SavedHead, Shortfall, Store, Vote};
-
-impl SavedHead {
-    pub fn is_held_by(&self, link: &Link) -> bool {
-        is_held(link) && link.head == self.head && link.generation() >= self.generation
-    }
-}
 
 impl Store {
     /// Its link, whole or not, or else no link if a pack that is set aside may have one. Never waits for the disk.

@@ -8,7 +8,7 @@ use berth_types::{Error, Head, Link, Manifest, ReplicaKey, Result, SealedFile, S
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changes::MergedTail;
-use crate::held::{DIVIDER, halves};
+use crate::held::{DIVIDER, SavedHead, halves};
 use crate::replica::Replica;
 use crate::stored::Segment;
 use crate::{Arrival, Contents, Purpose, Shortfall, Store};
@@ -21,15 +21,6 @@ const SMALL_BYTES_MAX: u64 = 256 << 10;
 const SEGMENT_BYTES: u64 = 1024;
 /// Held heads may take as much memory as one part in so many of the cache.
 const CACHE_SHARE: u64 = 4;
-
-/// A head that a snapshot has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct SavedHead {
-    pub key: ReplicaKey,
-    pub head: Head,
-    /// It must stand on this seal or a later one.
-    pub generation: u32,
-}
 
 /// What a replica would free if it held none of the heads from `oldest` to `newest`.
 pub struct HeldRoom {
