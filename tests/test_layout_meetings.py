@@ -7,7 +7,7 @@ import pytest
 from cluster import ask, comes_true, wait_until
 from test_ddl_layout import connect, db, numbers  # noqa: F401
 from test_layout_online import held_up
-from test_snapshots import as_of
+from test_snapshots import as_of, take_automatic
 
 # ruff: noqa: F811
 
@@ -19,25 +19,25 @@ def test_a_vacuum_during_the_copy_spares_the_snapshots_that_come_after_it(db, co
     numbers(db)
     with held_up(connect, CHANGE):
         db.execute("VACUUM t")
-        db.execute("CREATE SNAPSHOT later")
+        later = take_automatic(db)
     db.execute("DELETE FROM t")
-    assert not comes_true(lambda: as_of(db, "later", SUM) != [(5050,)], 4)
+    assert not comes_true(lambda: as_of(db, later, SUM) != [(5050,)], 4)
     db.execute("VACUUM t")
-    assert as_of(db, "later", SUM) == "72000"
+    assert as_of(db, later, SUM) == "72000"
 
 
 def test_a_vacuum_follows_a_table_that_switches_before_its_turn(db, connect):
     for table in "t", "u":
         numbers(db, table)
-    db.execute("CREATE SNAPSHOT earlier")
+    earlier = take_automatic(db)
     db.execute("DELETE FROM t WHERE id = 1; DELETE FROM u WHERE id = 1")
     changer = connect()
     changer.execute(f"BEGIN; {CHANGE}")
     with ThreadPoolExecutor() as pool:
         vacuum = pool.submit(ask, connect(), f"VACUUM {'u, ' * 300}t")
-        wait_until(lambda: as_of(db, "earlier", "TABLE u") == "72000", "the VACUUM to begin")
+        wait_until(lambda: as_of(db, earlier, "TABLE u") == "72000", "the VACUUM to begin")
         changer.execute("COMMIT")
-    assert vacuum.result() is None and as_of(db, "earlier", SUM) == "72000"
+    assert vacuum.result() is None and as_of(db, earlier, SUM) == "72000"
 
 
 @pytest.mark.parametrize("rival", [CHANGE, "TRUNCATE t"])
