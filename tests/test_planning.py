@@ -191,17 +191,20 @@ def test_a_filter_is_not_written_out_through_a_chain_of_queries(db):
     assert db.execute(f"SELECT k FROM ({chain}) t WHERE k > 51").fetchall() == [(52,)]
 
 
-@pytest.mark.parametrize("way", ["cancel", "timeout", "disconnect", "disconnect_in_describe"])
+@pytest.mark.parametrize("way", ["cancel", "timeout", "disconnect", "disconnect_in_describe", "disconnect_in_parse"])
 def test_planning_stops_with_its_statement(cluster, way):
     node = cluster.coordinators[0]
     before = cpu_s(node)
     with contextlib.closing(cluster.connect()) as db:
         if way == "timeout":
             db.execute("SET statement_timeout = '2s'")
+        # Only for a numeric must a description go further than the types.
+        numeric = ENDLESS.replace(" FROM", "::numeric FROM").encode()
         if way == "disconnect_in_describe":
-            # Only for a numeric must Describe go further than the types.
-            db.pgconn.prepare(b"s", ENDLESS.replace(" FROM", "::numeric FROM").encode())
-            db.pgconn.send_describe_prepared(b"s")
+            db.pgconn.prepare(b"", numeric)
+            db.pgconn.send_describe_prepared(b"")
+        elif way == "disconnect_in_parse":
+            db.pgconn.send_prepare(b"s", numeric)
         else:
             db.pgconn.send_query(ENDLESS.encode())
         if way != "timeout":

@@ -1,6 +1,7 @@
 """A session goes by the newest catalog, and changes nothing in it that its ROLLBACK would not undo."""
 
 import pytest
+from psycopg import errors
 
 from cluster import ask
 
@@ -47,3 +48,13 @@ def test_an_index_has_its_columns_in_pg_attribute(db):
     assert ask(db, columns.format("o_pkey")) == [(1, "n", "bigint"), (2, "k", "integer")]
     assert ask(db, columns.format("by_v")) == [(1, "v", "text")]
     assert ask(db, "SELECT count(*) FROM information_schema.key_column_usage WHERE table_name = 'o'") == [(2,)]
+
+
+@pytest.mark.parametrize("columns", ["id INT, CONSTRAINT pk PRIMARY KEY (id)", "id INT CONSTRAINT pk PRIMARY KEY"])
+def test_a_primary_key_keeps_its_name(db, columns):
+    db.execute(f"DROP TABLE IF EXISTS renamed; CREATE TABLE named ({columns})")
+    db.execute("ALTER TABLE named RENAME TO renamed; ALTER TABLE renamed SET (buckets = 3)")
+    assert ask(db, "INSERT INTO renamed VALUES (1), (1) ON CONFLICT ON CONSTRAINT pk DO NOTHING RETURNING id") == [(1,)]
+    assert ask(db, "SELECT conname FROM pg_constraint WHERE conrelid = 'renamed'::regclass") == [("pk",)]
+    with pytest.raises(errors.UniqueViolation, match='constraint "pk"'):
+        db.execute("INSERT INTO renamed VALUES (1)")

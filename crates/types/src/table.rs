@@ -50,6 +50,9 @@ pub struct Table {
     /// By position.
     #[serde(default)]
     pub column_comments: BTreeMap<usize, String>,
+    /// That of its primary key's constraint, unless it is the default one, which follows the table's.
+    #[serde(default)]
+    pub key_name: Option<String>,
 }
 
 /// Workers keep track of where each value of its first column is. No answer depends on it.

@@ -21,6 +21,7 @@ pub struct TableSpec {
     pub schema: Option<String>,
     pub columns: Vec<Column>,
     pub primary_key: Vec<String>,
+    pub key_name: Option<String>,
     pub version_by: Option<String>,
     /// If none is named, the primary key or else the first column.
     pub bucket_by: Vec<String>,
@@ -75,7 +76,7 @@ impl TableSpec {
         let mut columns = self.columns.clone();
         primary_key.iter().chain(&version_by).for_each(|&column| columns[column].nullable = false);
         let Placement { group, new_group, buckets, notices } = self.place(snapshot, &key)?;
-        let table = Table {
+        let mut table = Table {
             id: snapshot.next_table,
             name,
             schema: self.schema.clone().filter(|schema| schema != PUBLIC),
@@ -91,6 +92,10 @@ impl TableSpec {
             version_by,
             ..Table::default()
         };
+        self.key_name.iter().try_for_each(|name| check_name_size(name))?;
+        if snapshot.check_feature_version(Table::KEY_NAMES_SINCE_FEATURE_VERSION).is_ok() {
+            table.key_name = self.key_name.clone().filter(|name| *name != table.default_key_name());
+        }
         check_definition_size(&table)?;
         new_group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name_size(name))?;
         Ok(Definition { table, group: new_group, creator: self.owner.clone(), notices })

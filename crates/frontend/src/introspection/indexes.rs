@@ -24,7 +24,7 @@ pub struct Index {
 
 impl Index {
     pub fn all_of(table: &Table) -> Vec<Index> {
-        let key_name = format!("{}_pkey", table.local_name());
+        let key_name = table.key_name();
         let others = table.indexes.iter().map(|index| (&index.name, &index.columns));
         let all = [(&key_name, &table.primary_key)].into_iter().chain(others).zip(0..);
         let column = |&position: &usize| {

@@ -61,7 +61,8 @@ pub fn new_name(reader: &mut Reader, is_temporary: bool) -> Result<Name> {
 
 /// A column, or the primary key. Gives the column if it is UNIQUE.
 fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<Option<Column>> {
-    if eat_primary_key(reader)? {
+    if let Some(Key::Primary(name)) = primary_key(reader)? {
+        spec.key_name = name;
         let names = reader.optional_list(Reader::name)?;
         return if names.is_empty() {
             Err(reader.expected("column names"))
@@ -70,16 +71,18 @@ fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<Option<Column>> 
         };
     }
     let (column, key) = column(reader)?;
-    if key == Some(Key::Primary) {
+    if let Some(Key::Primary(name)) = &key {
+        spec.key_name.clone_from(name);
         set_primary_key(spec, vec![column.name.clone()])?;
     }
     spec.columns.push(column.clone());
     Ok((key == Some(Key::Unique)).then_some(column))
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub enum Key {
-    Primary,
+    /// With its constraint's name.
+    Primary(Option<String>),
     Unique,
 }
 
@@ -91,8 +94,8 @@ pub fn column(reader: &mut Reader) -> Result<(Column, Option<Key>)> {
             column.nullable = false;
         } else if column.default.is_none() && reader.eat("default") {
             column.default = Some(default(reader)?);
-        } else if eat_primary_key(reader)? {
-            key = Some(Key::Primary);
+        } else if let primary @ Some(_) = primary_key(reader)? {
+            key = primary;
         } else if reader.eat("unique") {
             key = key.or(Some(Key::Unique));
         } else if !reader.eat("null") {
@@ -101,12 +104,10 @@ pub fn column(reader: &mut Reader) -> Result<(Column, Option<Key>)> {
     }
 }
 
-/// A constraint's name is not kept.
-fn eat_primary_key(reader: &mut Reader) -> Result<bool> {
-    if reader.eat("constraint") {
-        reader.name()?;
-    }
-    Ok(reader.eat("primary key"))
+/// It skips the name of any other constraint.
+fn primary_key(reader: &mut Reader) -> Result<Option<Key>> {
+    let name = reader.eat("constraint").then(|| reader.name()).transpose()?;
+    Ok(reader.eat("primary key").then_some(Key::Primary(name)))
 }
 
 fn set_primary_key(spec: &mut TableSpec, names: Vec<String>) -> Result<()> {

@@ -125,6 +125,16 @@ impl Table {
         Name { schema: Some(self.schema_name().to_owned()), table: self.local_name().to_owned() }
     }
 
+    pub const KEY_NAMES_SINCE_FEATURE_VERSION: u32 = 7;
+
+    pub fn key_name(&self) -> String {
+        self.key_name.clone().unwrap_or_else(|| self.default_key_name())
+    }
+
+    pub fn default_key_name(&self) -> String {
+        format!("{}_pkey", self.local_name())
+    }
+
     pub fn set_name(&mut self, schema: &str, local_name: &str) {
         (self.name, self.schema) =
             (Name::key(schema, local_name), (schema != PUBLIC).then(|| schema.to_owned()));

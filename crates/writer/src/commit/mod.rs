@@ -337,8 +337,8 @@ fn violated(snapshot: &Snapshot, table: TableId, violation: Violation) -> Error 
         Violation::Duplicate(values) => {
             let names = Vec::from_iter(table.primary_key.iter().map(|&at| table.columns[at].name.as_str()));
             Code::UniqueViolation.error(format!(
-                "duplicate key value violates unique constraint \"{}_pkey\": key ({})=({values}) already exists",
-                table.name,
+                "duplicate key value violates unique constraint \"{}\": key ({})=({values}) already exists",
+                table.key_name(),
                 names.join(", ")
             ))
         }

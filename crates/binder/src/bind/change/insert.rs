@@ -99,7 +99,7 @@ impl Rewriter<'_, '_> {
             None => {}
             Some(ConflictTarget::OnConstraint(name)) => {
                 let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
-                if key.is_empty() || name != format!("{table}_pkey") {
+                if key.is_empty() || ![self.table.key_name(), self.table.default_key_name()].contains(&name) {
                     let message = format!("constraint \"{name}\" for table \"{table}\" does not exist");
                     return Err(Code::UndefinedObject.error(message));
                 }
