@@ -17,6 +17,7 @@ import run
 import upgrade
 from cluster import BERTH, ask, build_of, fill, total, wait_until
 from keepers import keepers_of
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -269,6 +270,14 @@ def test_a_numeric_that_the_release_before_cannot_read_is_stored_only_once_the_u
     assert ask(old, "SELECT x::text, y::text FROM rates WHERE x = 2.5 AND y = 1.1") == [("2.5", "1.1")]
 
 
+def test_no_view_is_stored_that_the_release_before_would_misread(half_upgraded):
+    _, old, new = half_upgraded
+    new.execute("CREATE TABLE rates AS SELECT 1 AS k, generate_series(0, 1) AS since")
+    nearest = "SELECT since FROM t ASOF JOIN rates ON v = rates.k AND v >= since"
+    assert (ask(new, nearest), len(ask(old, nearest))) == ([(1,)], 2)
+    assert ask(new, f"CREATE VIEW nearest AS SELECT * FROM ({nearest}) q") == "0A000"
+
+
 def test_resource_groups_wait_for_the_upgrade_and_queries_go_on_meanwhile(half_upgraded):
     _, old, new = half_upgraded
     assert ask(new, "CREATE RESOURCE GROUP batch") == ask(new, "ALTER ROLE reader SET timezone = 'UTC'") == "0A000"
@@ -394,3 +403,12 @@ def test_earlier_views_with_sql_that_postgresql_refuses(earlier):
     with cluster.connect(1) as new:
         got = [ask(new, f"TABLE {view}") for view in ("lowest", "wrapped")]
     assert got == [[(b"1",)], [(["1"],)]]
+
+
+@known_bug("a view of 0.1.0 with the alias asof before JOIN becomes an ASOF JOIN")
+def test_an_earlier_view_keeps_its_alias_asof(half_upgraded):
+    _, old, new = half_upgraded
+    old.execute("CREATE TABLE rates (id INT, since INT); INSERT INTO rates VALUES (1, 0), (1, 1)")
+    old.execute("CREATE VIEW both_rates AS SELECT since FROM t asof JOIN rates ON k = id AND v >= since")
+    assert len(ask(old, "TABLE both_rates")) == 2
+    expect(ask(new, "SELECT count(*) FROM both_rates") == [(2,)])

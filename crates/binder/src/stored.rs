@@ -15,7 +15,7 @@ use berth_types::{
 use crate::bind::{Environment, Uses, definitions, policies};
 use crate::lower::lower;
 use crate::parse::{for_script, with_statement, with_tokens_replaced};
-use crate::tree::{Query, Relation, Source};
+use crate::tree::{Body, FromItem, JoinKind, Query, Relation, Source};
 use crate::{plan, print};
 
 /// The query of a new view of either kind, with its sources. `replaced` is the view whose place it takes.
@@ -32,6 +32,7 @@ pub fn new_view(
         let bound = definitions::new_view(&statement, replaced, environment)?;
         check_runs(&bound.query, environment)?;
         if !is_upgraded {
+            check_no_as_of_join(&bound.query)?;
             let sql = as_written(sql, &bound.uses)?;
             return Ok(PlainView {
                 sql,
@@ -82,11 +83,33 @@ fn check_runs(query: &Query, environment: &Environment) -> Result<()> {
     lower(query, &[], usize::MAX, &optimiser).map(drop).map_err(berth_sql::planning_error)
 }
 
+/// 0.1.0 would take `ASOF` for an alias, and give the rows of a plain join.
+fn check_no_as_of_join(query: &Query) -> Result<()> {
+    let mut items = Vec::new();
+    query.each_query(&mut |query| {
+        if let Body::Select(select) = &query.body {
+            items.extend(&select.from);
+        }
+    });
+    while let Some(item) = items.pop() {
+        let FromItem::Join(join) = item else { continue };
+        if matches!(join.kind, JoinKind::AsOf | JoinKind::LeftAsOf) {
+            return Err(not_until_upgraded("ASOF JOIN"));
+        }
+        items.extend([&join.left, &join.right]);
+    }
+    Ok(())
+}
+
+fn not_until_upgraded(what: &str) -> berth_types::Error {
+    Code::Unsupported
+        .error(format!("{what} cannot be stored until the cluster's upgrade is over: run FINISH UPGRADE"))
+}
+
 /// While an earlier build may have to read it. Its instants get offsets, or each reader would take them in its own zone.
 fn as_written(sql: &str, uses: &Uses) -> Result<String> {
     if uses.reads_actor {
-        return Err(Code::Unsupported
-            .error("current_user cannot be stored until the cluster's upgrade is over: run FINISH UPGRADE"));
+        return Err(not_until_upgraded("current_user"));
     }
     with_tokens_replaced(sql, |start| uses.instants.get(&start).map(print::quoted))
 }

@@ -21,7 +21,10 @@ function build(namespace, selector, rest) {
 }
 
 export function fill(element, ...children) {
+  const focused = element.contains(document.activeElement) && document.activeElement.id;
   element.replaceChildren(...children.flat(Infinity).filter((child) => child !== false && child != null));
+  // Or each refresh would take the keyboard's place away.
+  if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
   return element;
 }
 

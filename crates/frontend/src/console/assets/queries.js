@@ -44,7 +44,7 @@ export function cancelButton(query) {
     const outcome = cancel(query.id).then((wasRunning) => (wasRunning ? "Cancelled" : "Had ended"));
     fill(target, await outcome.catch(() => "No answer"));
   };
-  return isLive(query) && html("button.danger", { onclick }, "Cancel");
+  return isLive(query) && html("button.danger", { id: `cancel-${query.id}`, onclick }, "Cancel");
 }
 
 export function queriesPage(main, signal) {

@@ -33,11 +33,12 @@ function makeDesk() {
 
   async function run() {
     const sql = box.value.slice(box.selectionStart, box.selectionEnd).trim() || box.value;
-    const began = performance.now();
     running = new AbortController();
     [start.disabled, stop.hidden] = [true, false];
     fill(status, "Running…");
     fill(results);
+    const earlier = await ownQueries();
+    const began = performance.now();
     try {
       const body = { sql, limit: ROWS_MAX };
       const reply = await request("/v1/sql", {
@@ -61,7 +62,7 @@ function makeDesk() {
     const took = fill(html("span"), time((performance.now() - began) * 1000));
     [start.disabled, stop.hidden] = [false, true];
     fill(status, took);
-    const query = await findRecord(sql);
+    const query = await findRecord(sql, earlier);
     if (query) took.append(" · ", html("a", { href: `#/queries/${query.id}` }, "See how it ran"));
   }
   return [html("section.card.flush.editor", box, html("div.actions", start, stop, status)), results];
@@ -71,9 +72,12 @@ function makeDesk() {
 const exact = (_, value, context) => (typeof value === "number" ? (context?.source ?? String(value)) : value);
 
 /** The user's last query, if it is one of these statements: those that read only the catalog leave no record. */
-async function findRecord(sql) {
-  const queries = await request("/console/api/queries?mine=true", {}).catch(() => []);
-  return queries.find((query) => sql.includes(query.text.trim()));
+const ownQueries = () => request("/console/api/queries?mine=true", {}).catch(() => []);
+
+/** An `earlier` query's text may be a part of `sql` too, as that of a view's query is. */
+async function findRecord(sql, earlier) {
+  const isNew = (query) => earlier.every(({ id }) => id !== query.id);
+  return (await ownQueries()).find((query) => isNew(query) && sql.includes(query.text.trim()));
 }
 
 function result({ command, count, columns, rows, truncated }) {

@@ -1,0 +1,14 @@
+# A view with `ASOF JOIN` gave other rows on 0.1.0
+
+**How it showed.** Made on an upgraded coordinator, it gave a sum of 600 there and 1,100 on the other.
+An outside test of upgrades found it at c10d57bf.
+
+**Cause.** Until `FINISH UPGRADE` a view is stored as written, and 0.1.0 takes `ASOF` for an alias.
+
+**Fix.** Such a view gets `0A000` until then, as other new features do.
+
+**What is left.** Other new SQL is still stored, and gets an error on 0.1.0. A view of 0.1.0 with the alias `asof` just before `JOIN` is now read as such a join.
+
+**Test.** `test_no_view_is_stored_that_the_release_before_would_misread` in `tests/faults/test_upgrade.py`.
+
+**Cost.** None after the upgrade.

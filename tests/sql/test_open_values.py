@@ -1,0 +1,39 @@
+"""Values that are not PostgreSQL's yet."""
+
+from decimal import Decimal
+
+import pyarrow as pa
+
+from cluster import ask
+from known_bugs import expect, known_bug
+
+TINY = Decimal("0.00000000000000014285714285714286")
+
+
+@known_bug("a decimal that was altered to a plain NUMERIC rounds computed values to 18 places")
+def test_a_column_that_was_altered_to_numeric_keeps_all_places(db):
+    db.execute("CREATE TEMP TABLE shares (k INT, part NUMERIC(19, 18)); ALTER TABLE shares ALTER part TYPE NUMERIC")
+    db.execute("CREATE TEMP TABLE tiny AS SELECT 1 / 7e15 AS part; INSERT INTO shares (part) TABLE tiny")
+    assert ask(db, "TABLE tiny") == [(TINY,)]
+    expect(ask(db, "SELECT part FROM shares") == [(TINY,)])
+
+
+@known_bug("over Arrow and in exports, a quotient is rounded to 16 places")
+def test_a_quotient_keeps_its_digits_over_arrow(db):
+    with db.cursor().copy("COPY (SELECT 1 / 7e15 AS part) TO STDOUT (FORMAT arrow)") as copy:
+        sent = pa.ipc.open_stream(b"".join(map(bytes, copy))).read_all()
+    expect(Decimal(sent["part"][0].as_py()) == TINY)
+
+
+@known_bug("a plain NUMERIC in a key drops the zeros at its end")
+def test_a_numeric_key_keeps_its_scale(db):
+    db.execute("CREATE TEMP TABLE fees (fee NUMERIC PRIMARY KEY); INSERT INTO fees VALUES (7.10)")
+    expect(ask(db, "SELECT fee::text FROM fees") == [("7.10",)])
+
+
+@known_bug("an unnest beside a table does not keep the order of its items")
+def test_items_that_are_gathered_again_keep_their_order(db):
+    db.execute("CREATE TEMP TABLE trips AS SELECT n, ARRAY[n % 7, 8, n % 4] AS calls FROM generate_series(1, 100000) n")
+    gathered = "SELECT calls, array_agg(c) AS again FROM trips, unnest(calls) c GROUP BY n, calls"
+    db.execute("SET berth.always_split = on; SET berth.join = shuffle")
+    expect(db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again").fetchone() == (0,))
