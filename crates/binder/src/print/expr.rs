@@ -41,6 +41,19 @@ impl Printer {
         Ok(if hold < least { format!("({text})") } else { text })
     }
 
+    /// The first of `arguments`, in SQL that keeps the others. A field of a row would drop sets, and an array holds no row.
+    fn despite(&mut self, arguments: &[Expr]) -> Result<String> {
+        let texts = arguments.iter().map(|part| self.expr(part)).collect::<Result<Vec<_>>>()?;
+        Ok(match arguments[1..].iter().all(|part| matches!(part.kind, Kind::Aggregate(_))) {
+            true => format!("(ROW({})).f1", texts.join(", ")),
+            false => format!(
+                "(ARRAY[{}])[1 + 0 * ({} IS NULL)::integer]",
+                texts[0],
+                texts[1..].join(" IS NULL OR ")
+            ),
+        })
+    }
+
     fn form(&mut self, expr: &Expr) -> Result<(String, Hold)> {
         let atom = |text: String| (text, Hold::Atom);
         Ok(match &expr.kind {
@@ -66,10 +79,7 @@ impl Printer {
                 atom(function.name.to_owned())
             }
             Kind::Call(function, arguments) if **function == DRAWN_ONCE => return self.form(&arguments[0]),
-            Kind::Call(function, arguments) if **function == DESPITE => {
-                let fields = arguments.iter().map(|field| self.expr(field)).collect::<Result<Vec<_>>>()?;
-                atom(format!("(ROW({})).f1", fields.join(", ")))
-            }
+            Kind::Call(function, arguments) if **function == DESPITE => atom(self.despite(arguments)?),
             Kind::Call(function, arguments) if is_operator(function.name) => {
                 self.operator(function.name, arguments)?
             }

@@ -4,7 +4,7 @@ use berth_types::{Code, Result};
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::dropped::despite;
+use super::dropped::despite_fields;
 use super::{Bound, Measured, all, any, bare, boolean};
 use crate::bind::{Binder, unsupported, words};
 use crate::functions::Lowering;
@@ -98,7 +98,7 @@ impl Binder<'_> {
                             .error(format!("could not identify column \"{name}\" in record data type"))
                     },
                 )?;
-                Ok(despite(fields.remove(at).1, fields.iter().map(|(_, other)| other)))
+                Ok(despite_fields(fields.remove(at).1, fields.iter().map(|(_, other)| other)))
             }
             _ if row.of == Type::RECORD => Err(unsupported("a field of a row that is not written out")),
             _ => Err(Code::WrongObjectType.error(format!(
