@@ -175,11 +175,16 @@ fn literal(value: &ScalarValue) -> Result<String> {
     if let Some(numeric) = berth_sql::numeric::Numeric::of(value).filter(|_| kind == berth_types::NUMERIC) {
         return Ok(format!("NUMERIC '{}'", numeric.number()));
     }
+    if let ScalarValue::Binary(Some(bytes)) = value {
+        let digits = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+        return cast_sql(&format!("'\\x{digits}'"), &kind);
+    }
     let text = value.cast_to(&DataType::Utf8).map_err(error)?.to_string();
     let string = format!("'{}'", text.replace('\'', "''"));
     match kind {
         DataType::Boolean => Ok(text),
-        DataType::Int32 | DataType::Int64 => {
+        // Bare digits are an `integer` if they fit one.
+        DataType::Int32 | DataType::Int64 if text.parse::<i32>().is_ok() == (kind == DataType::Int32) => {
             Ok(if text.starts_with('-') { format!("({text})") } else { text })
         }
         DataType::Utf8 | DataType::Utf8View => Ok(string),

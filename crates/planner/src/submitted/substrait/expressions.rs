@@ -1,6 +1,6 @@
 //! What an expression says, beyond what DataFusion reads of it.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use berth_sql::session::SESSION;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
@@ -18,7 +18,7 @@ use datafusion_substrait::substrait::proto::expression::{Cast, Literal, ScalarFu
 use datafusion_substrait::substrait::proto::r#type::Kind;
 use datafusion_substrait::substrait::proto::{AggregateFunction, AggregationPhase, FunctionOption, Type};
 
-use super::Consumer;
+use super::{Consumer, widening};
 
 /// Each option, a value of it that is honoured, and for which functions. None is all.
 const OPTIONS: [(&str, &str, &[&str]); 13] = [
@@ -81,8 +81,9 @@ impl<'a> Call<'a> {
         let kind = kind.filter(|kind| match kind {
             // Other results are exact, whatever their scale.
             DataType::Decimal128(precision, scale) => {
-                matches!(name, "divide" | "avg") && !consumer.is_from_datafusion && *scale as u8 <= *precision
+                matches!(name, "divide" | "avg" | "power") && !consumer.is_from_datafusion && *scale as u8 <= *precision
             }
+            DataType::Timestamp(_, None) => matches!(name, "add" | "subtract"),
             _ => kind.is_integer() || kind.is_floating() || *kind == DataType::Date32,
         });
         Ok(Call { name, chosen: options.iter().map(choose).collect::<Result<_>>()?, kind })
@@ -97,17 +98,33 @@ impl<'a> Call<'a> {
         Call::new(consumer, call.function_reference, &call.options, &call.output_type, is_old)
     }
 
-    /// A quotient or an average that is to be an integer is truncated.
+    /// Checks the arguments of an aggregate or a window function, and [widens](widening) them.
+    pub fn widen_over_rows(&self, arguments: &mut [Expr], input: &DFSchema) -> Result<()> {
+        match (self.name, arguments, &self.kind) {
+            ("row_number" | "rank" | "dense_rank" | "percent_rank" | "cume_dist", ..) => {}
+            (name, [], _) => return plan_err!("{name} needs an argument"),
+            ("sum" | "avg", [value], Some(kind)) => widening::added_up(value, self.name == "avg", kind, input),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A quotient, an average or a part of a time that is to be an integer is truncated.
     pub fn in_its_type(&self, value: Expr, input: &DFSchema) -> Result<Expr> {
         let Some(kind) = &self.kind else { return Ok(value) };
         let has_fraction = || value.get_type(input).is_ok_and(|own| !own.is_integer());
         let value = match self.name {
-            "divide" | "avg" if kind.is_integer() && has_fraction() => {
+            "divide" | "avg" | "date_part" | "datepart" if kind.is_integer() && has_fraction() => {
                 SESSION.udf("trunc")?.call(vec![value])
             }
             _ => value,
         };
-        Ok(cast(value, kind.clone()))
+        Ok(match kind {
+            // Its arguments have made it one, to the microsecond.
+            DataType::Timestamp(..) if value.get_type(input).is_ok_and(|own| own != DataType::Date32) => value,
+            DataType::Timestamp(..) => cast(value, DataType::Timestamp(TimeUnit::Microsecond, None)),
+            _ => cast(value, kind.clone()),
+        })
     }
 }
 
@@ -136,6 +153,10 @@ pub async fn scalar(consumer: &Consumer, function: &ScalarFunction, input: &DFSc
         }
         _ => {}
     }
+    // DataFusion itself drops the hours that it adds to a date.
+    if let Some(kind) = call.kind.as_ref().filter(|kind| !consumer.is_from_datafusion || **kind != DataType::Date32) {
+        value = widening::scalar(value, kind, input)?;
+    }
     call.in_its_type(value, input)
 }
 
@@ -152,18 +173,24 @@ pub async fn window(consumer: &Consumer, function: &WindowFunction, input: &DFSc
     if !matches!(phase, Ok(AggregationPhase::Unspecified | AggregationPhase::InitialToResult)) {
         return not_impl_err!("a phase of a window function");
     }
-    call.in_its_type(from_window_function(consumer, function, input).await?, input)
+    let mut value = from_window_function(consumer, function, input).await?;
+    if let Expr::WindowFunction(function) = &mut value {
+        call.widen_over_rows(&mut function.params.args, input)?;
+    }
+    call.in_its_type(value, input)
 }
 
-/// A cast to text of a given length cuts it there.
+/// A cast to text of a given length cuts it there. A `fixedchar` is held as a `CHAR` is, without its last spaces.
 pub async fn converted(consumer: &Consumer, cast: &Cast, input: &DFSchema) -> Result<Expr> {
     let value = from_cast(consumer, cast, input).await?;
-    let length = match cast.r#type.as_ref().and_then(|to| to.kind.as_ref()) {
-        Some(Kind::Varchar(text)) => text.length,
-        Some(Kind::FixedChar(text)) => text.length,
-        _ => 0,
+    let cut = |value, length: i32| -> Result<Expr> {
+        Ok(if length > 0 { SESSION.udf("left")?.call(vec![value, lit(i64::from(length))]) } else { value })
     };
-    Ok(if length > 0 { SESSION.udf("left")?.call(vec![value, lit(i64::from(length))]) } else { value })
+    match cast.r#type.as_ref().and_then(|to| to.kind.as_ref()) {
+        Some(Kind::Varchar(text)) => cut(value, text.length),
+        Some(Kind::FixedChar(text)) => Ok(SESSION.udf("rtrim")?.call(vec![cut(value, text.length)?])),
+        _ => Ok(value),
+    }
 }
 
 pub async fn literal(consumer: &Consumer, literal: &Literal) -> Result<Expr> {
@@ -171,6 +198,7 @@ pub async fn literal(consumer: &Consumer, literal: &Literal) -> Result<Expr> {
         Some(LiteralType::IntervalDayToSecond(interval)) => {
             Ok(lit(ScalarValue::new_interval_mdn(0, interval.days, nanoseconds(interval)?)))
         }
+        Some(LiteralType::FixedChar(text)) => Ok(lit(text.trim_end_matches(' '))),
         _ => {
             check_literal(literal)?;
             from_literal(consumer, literal).await

@@ -3,8 +3,10 @@
 //! DataFusion's consumer passes over the fields that it does not know. [`relations`] and [`expressions`] stand
 //! around it, to honour or refuse each of those that says which rows are meant. Hints say nothing of that.
 
+mod aggregates;
 mod expressions;
 mod relations;
+mod widening;
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,19 +16,21 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use berth_binder::bind::Environment;
+use berth_binder::bind::{Environment, Given};
 use berth_binder::plan::Bound;
+use berth_binder::types::Type;
 use berth_sql::error::{error, wrap};
 use berth_sql::optimise::{Optimised, Optimiser};
 use berth_sql::reference::missing_table;
 use berth_sql::session::SESSION;
 use berth_sql::source::Source;
+use berth_sql::suffix::{NAME_SUFFIX, column_name};
 use berth_types::{Code, Name, Result, Table};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{DFSchema, TableReference, internal_err, not_impl_err, plan_err};
 use datafusion::error::Result as Consumed;
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion_substrait::extensions::Extensions;
 use datafusion_substrait::logical_plan::consumer::{
     SubstraitConsumer, from_field_reference, from_substrait_plan_with_consumer, from_substrait_rel,
@@ -35,14 +39,14 @@ use datafusion_substrait::substrait::proto::expression::field_reference::{Refere
 use datafusion_substrait::substrait::proto::expression::{
     Cast, FieldReference, Literal, ScalarFunction, WindowFunction, reference_segment,
 };
-use datafusion_substrait::substrait::proto::{AggregateRel, JoinRel, Plan, ReadRel, Rel};
+use datafusion_substrait::substrait::proto::{AggregateRel, JoinRel, Plan, ProjectRel, ReadRel, Rel};
 use prost::Message;
 
 /// Protobuf nests at most 100 deep, but a long list, of a union's arms say, can become as deep a tree.
 const BYTES_MAX: usize = 256 << 10;
 const STACK_BYTES: usize = 256 << 20;
 
-type Sources = HashMap<TableReference, Arc<dyn TableSource>>;
+type Sources = HashMap<TableReference, Given>;
 
 /// Binds a plan, given in base64, and calls `work` with it.
 pub fn with_plan<T>(
@@ -103,17 +107,17 @@ fn consume(plan: &Plan, environment: &Environment, tables: &mut Vec<Arc<Table>>)
         let Some(name) = consumer.lacking.get_mut().expect("no thread shares it").take() else {
             return consumed;
         };
-        let source = find(&name, environment).map_err(wrap)?;
-        tables.extend(source.downcast_ref().map(|Source { state, .. }| state.table.clone()));
-        consumer.sources.insert(name, source);
+        let given = find(&name, environment).map_err(wrap)?;
+        tables.extend(given.source.downcast_ref().map(|Source { state, .. }| state.table.clone()));
+        consumer.sources.insert(name, given);
         consumer.outer = Mutex::default();
     }
 }
 
-fn find(name: &TableReference, environment: &Environment) -> Result<Arc<dyn TableSource>> {
+fn find(name: &TableReference, environment: &Environment) -> Result<Given> {
     let written = Name { schema: name.schema().map(str::to_owned), table: name.table().to_owned() };
     if let Some(given) = environment.given.map(|find| find(&written)).transpose()?.flatten() {
-        return Ok(given.source);
+        return Ok(given);
     }
     let state =
         environment.search_path.find(&written, environment.tables).ok_or_else(|| missing_table(name))?;
@@ -122,7 +126,8 @@ fn find(name: &TableReference, environment: &Environment) -> Result<Arc<dyn Tabl
             "Substrait is not supported with row-level security: read \"{name}\" in a body of SQL"
         )));
     }
-    Ok(Arc::new(Source::whole(state.clone())))
+    let columns = state.table.columns.iter().map(|column| (column.name.clone(), Type::of_column(column)));
+    Ok(Given { source: Arc::new(Source::whole(state.clone())), columns: columns.collect() })
 }
 
 struct Consumer {
@@ -131,7 +136,7 @@ struct Consumer {
     is_from_datafusion: bool,
     sources: Sources,
     lacking: Mutex<Option<TableReference>>,
-    /// How many reads and measures have been given a name.
+    /// How many reads and columns have been given a name.
     named: AtomicUsize,
     /// The scopes around the subquery that is being read, innermost last.
     outer: Mutex<Vec<Arc<DFSchema>>>,
@@ -143,7 +148,19 @@ impl Consumer {
         self.named.fetch_add(1, Relaxed)
     }
 
-    fn source(&self, name: &TableReference) -> Consumed<&Arc<dyn TableSource>> {
+    /// For a column that is computed.
+    fn new_name(&self, kind: &str) -> String {
+        let number = self.number();
+        format!("{kind}{number}{NAME_SUFFIX}{number}")
+    }
+
+    /// A client is shown the name that it had.
+    fn renamed(&self, value: Expr) -> Expr {
+        let name = format!("{}{NAME_SUFFIX}{}", column_name(&value.qualified_name().1), self.number());
+        value.unalias().alias(name)
+    }
+
+    fn source(&self, name: &TableReference) -> Consumed<&Given> {
         let Some(source) = self.sources.get(name) else {
             *self.lacking.lock().expect("no thread shares it") = Some(name.clone());
             return plan_err!("{name} is not looked up yet");
@@ -160,7 +177,7 @@ impl SubstraitConsumer for Consumer {
 
     async fn consume_rel(&self, relation: &Rel) -> Consumed<LogicalPlan> {
         relations::check(relation)?;
-        from_substrait_rel(self, relation).await
+        relations::with_new_names(self, from_substrait_rel(self, relation).await?)
     }
 
     async fn consume_read(&self, read: &ReadRel) -> Consumed<LogicalPlan> {
@@ -172,7 +189,11 @@ impl SubstraitConsumer for Consumer {
     }
 
     async fn consume_aggregate(&self, aggregate: &AggregateRel) -> Consumed<LogicalPlan> {
-        relations::aggregate(self, aggregate).await
+        aggregates::aggregate(self, aggregate).await
+    }
+
+    async fn consume_project(&self, project: &ProjectRel) -> Consumed<LogicalPlan> {
+        relations::project(self, project).await
     }
 
     async fn consume_scalar_function(&self, call: &ScalarFunction, input: &DFSchema) -> Consumed<Expr> {

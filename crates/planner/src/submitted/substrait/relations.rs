@@ -3,29 +3,32 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
+use berth_binder::bind::Given;
+use berth_binder::functions::{self, Value};
 use berth_sql::session::SESSION;
 use berth_sql::source::Source;
 use berth_types::Textual;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
     Column, DFSchema, JoinType, NullEquality, Result, ScalarValue, TableReference, not_impl_err, plan_err,
 };
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, Operator, TableSource,
-    binary_expr, cast, ident, lit, when,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+    binary_expr, cast, ident, lit,
 };
 use datafusion_substrait::logical_plan::consumer::{
-    SubstraitConsumer, from_aggregate_rel, from_join_rel, from_read_rel, from_substrait_named_struct,
+    SubstraitConsumer, from_join_rel, from_read_rel, from_substrait_named_struct,
 };
 use datafusion_substrait::substrait::proto::expression::RexType;
 use datafusion_substrait::substrait::proto::extensions::AdvancedExtension;
 use datafusion_substrait::substrait::proto::read_rel::{NamedTable, ReadType, VirtualTable};
 use datafusion_substrait::substrait::proto::rel::RelType;
-use datafusion_substrait::substrait::proto::{AggregateRel, AggregationPhase, JoinRel, ReadRel, Rel};
+use datafusion_substrait::substrait::proto::{JoinRel, ProjectRel, ReadRel, Rel};
 
 use super::Consumer;
-use super::expressions::{Call, check_literal};
+use super::expressions::check_literal;
 
 /// An extension's optimisations may be ignored, but not its enhancement.
 pub fn check_extension(extension: &Option<AdvancedExtension>) -> Result<()> {
@@ -103,19 +106,19 @@ fn named(consumer: &Consumer, table: &NamedTable, declared: &DFSchema) -> Result
         [catalog, schema, table] => TableReference::full(&**catalog, &**schema, &**table),
         names => return not_impl_err!("a table's name in {} parts", names.len()),
     };
-    let source = consumer.source(&name)?;
+    let given @ Given { source, .. } = consumer.source(&name)?;
     if let Some(Source { state, .. }) = source.downcast_ref()
         && (state.table.view.is_some() || state.table.plain_view.is_some())
     {
         return not_impl_err!("the view {name} in Substrait; read it in a fragment whose body is SQL");
     }
-    let columns = declared.fields().iter().map(|field| column(source, &name, field));
+    let columns = declared.fields().iter().map(|field| column(given, &name, field));
     let columns = columns.collect::<Result<Vec<_>>>()?;
     LogicalPlanBuilder::scan(name, source.clone(), None)?.project(columns)
 }
 
 /// The column that a read has `declared`, if it is of that type.
-fn column(source: &Arc<dyn TableSource>, table: &TableReference, declared: &Field) -> Result<Expr> {
+fn column(Given { source, columns }: &Given, table: &TableReference, declared: &Field) -> Result<Expr> {
     let (name, schema) = (declared.name(), source.schema());
     let found = match source.downcast_ref() {
         Some(Source { state, .. }) => {
@@ -144,8 +147,12 @@ fn column(source: &Arc<dyn TableSource>, table: &TableReference, declared: &Fiel
         return not_impl_err!("a read of column \"{name}\" of {table} as {wanted}, when it is {kind}");
     }
     let value = Expr::Column(Column::new(Some(table.clone()), name));
-    let Some(kind) = typed else { return Ok(value) };
-    Ok(SESSION.udf("stored_as")?.call(vec![value, cast(lit(ScalarValue::Null), kind)]).alias(name))
+    let expr = match typed {
+        Some(_) => SESSION.udf("stored_as")?.call(vec![value, cast(lit(ScalarValue::Null), kind.clone())]),
+        None => value,
+    };
+    // A `bpchar` loses its last spaces, as a `CHAR(n)` has, since from here on it is compared as text.
+    Ok(functions::key(Value { expr, of: columns[position].1, form: kind.clone() })?.expr.alias(name))
 }
 
 /// Its keys become conditions again, as in SQL. A join whose keys let NULLs match would pass for a set operation.
@@ -168,105 +175,37 @@ pub async fn join(consumer: &Consumer, join: &JoinRel) -> Result<LogicalPlan> {
     Ok(plan)
 }
 
-pub async fn aggregate(consumer: &Consumer, relation: &AggregateRel) -> Result<LogicalPlan> {
-    let plan = from_aggregate_rel(consumer, relation).await?;
-    let LogicalPlan::Aggregate(Aggregate { input, group_expr, mut aggr_expr, .. }) = plan else {
-        return not_impl_err!("this aggregate");
+/// Its input's columns, and then its expressions.
+pub async fn project(consumer: &Consumer, relation: &ProjectRel) -> Result<LogicalPlan> {
+    let Some(input) = &relation.input else { return plan_err!("a project has no input") };
+    let input = consumer.consume_rel(input).await?;
+    let mut values = Vec::from_iter(input.schema().columns().into_iter().map(Expr::Column));
+    let mut windows = Vec::new();
+    for expression in &relation.expressions {
+        let value = consumer.consume_expression(expression, input.schema()).await?.transform_down(|part| {
+            if !matches!(part, Expr::WindowFunction(_)) {
+                return Ok(Transformed::no(part));
+            }
+            let name = consumer.new_name("window");
+            windows.push(part.alias(&name));
+            Ok(Transformed::yes(ident(name)))
+        })?;
+        values.push(match value.data {
+            Expr::Column(column) => consumer.renamed(column.into()),
+            computed => computed.alias(consumer.new_name("value")),
+        });
+    }
+    let input = if windows.is_empty() { input } else { LogicalPlanBuilder::window_plan(input, windows)? };
+    Projection::try_new(values, Arc::new(input)).map(LogicalPlan::Projection)
+}
+
+/// DataFusion pairs the columns of joins and set operations by name, so each relation gives its own new ones.
+pub fn with_new_names(consumer: &Consumer, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (values, input) = match plan {
+        LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => return Ok(plan),
+        LogicalPlan::Projection(list) => (list.expr, list.input),
+        other => (other.schema().columns().into_iter().map(Expr::Column).collect(), Arc::new(other)),
     };
-    let measures = Vec::from_iter(relation.measures.iter().filter_map(|measure| measure.measure.as_ref()));
-    if measures.len() != aggr_expr.len() {
-        return not_impl_err!("these measures");
-    }
-    let mut calls = Vec::new();
-    for (measure, value) in measures.into_iter().zip(&mut aggr_expr) {
-        let call = Call::of_measure(consumer, measure)?;
-        let Expr::AggregateFunction(mut function) = std::mem::take(value).unalias() else {
-            return not_impl_err!("this measure");
-        };
-        let (gives_part, takes_parts) = match AggregationPhase::try_from(measure.phase) {
-            Ok(AggregationPhase::Unspecified | AggregationPhase::InitialToResult) => (false, false),
-            Ok(AggregationPhase::InitialToIntermediate) => (true, false),
-            Ok(AggregationPhase::IntermediateToIntermediate) => (true, true),
-            Ok(AggregationPhase::IntermediateToResult) => (false, true),
-            Err(_) => return not_impl_err!("phase {} of an aggregate", measure.phase),
-        };
-        // The state of each of these is its value.
-        let has_phases = ["count", "sum", "min", "max", "bool_and", "bool_or"].contains(&call.name)
-            && !function.params.distinct
-            && (!takes_parts || measure.arguments.len() == 1);
-        if (gives_part || takes_parts) && !has_phases {
-            return not_impl_err!(
-                "a phase of this {}; only a plain count, sum, min or max has them",
-                call.name
-            );
-        }
-        let adds_counts = takes_parts && call.name == "count";
-        if adds_counts {
-            function.func = SESSION.udaf("sum")?;
-        }
-        let is_whole = |value: &Expr| value.get_type(input.schema()).is_ok_and(|it| it.is_signed_integer());
-        let adds_integers = function.func.name() == "sum" && function.params.args.iter().all(is_whole);
-        let name = format!("{}{}", call.name, consumer.number());
-        *value = Expr::AggregateFunction(function).alias(&name);
-        calls.push((call, name, adds_counts, adds_integers));
-    }
-    let aggregate = Aggregate::try_new(input, group_expr, aggr_expr)?;
-    // Once DataFusion has resolved `grouping`, the id of the set is gone, and cannot be passed on.
-    if consumer.is_from_datafusion && calls.iter().any(|(call, ..)| call.name == "grouping") {
-        return Ok(LogicalPlan::Aggregate(aggregate));
-    }
-    let mut values = Vec::new();
-    for (call, name, adds_counts, adds_integers) in calls {
-        // SQL's sum of bigints is a numeric.
-        let mut value = if adds_integers { cast(ident(&name), DataType::Int64) } else { ident(&name) };
-        if adds_counts {
-            value = SESSION.udf("coalesce")?.call(vec![value, lit(0i64)]);
-        }
-        values.push(call.in_its_type(value, &aggregate.schema)?.alias(name));
-    }
-    let mut keys = Vec::from_iter(aggregate.schema.columns().into_iter().map(Expr::Column));
-    keys.truncate(keys.len() - values.len());
-    if !consumer.is_from_datafusion {
-        if let [Expr::GroupingSet(sets)] = &aggregate.group_expr[..] {
-            let id = keys.pop().expect("grouping sets have an id");
-            values.push(set_number(sets, id)?.alias(format!("set{}", consumer.number())));
-        }
-        keys = as_declared(keys, relation)?;
-    }
-    LogicalPlanBuilder::from(LogicalPlan::Aggregate(aggregate)).project([keys, values].concat())?.build()
-}
-
-/// DataFusion has the `keys` in the order in which the groupings first refer to them.
-fn as_declared(keys: Vec<Expr>, relation: &AggregateRel) -> Result<Vec<Expr>> {
-    let mut referred = Vec::new();
-    for reference in relation.groupings.iter().flat_map(|grouping| &grouping.expression_references) {
-        if !referred.contains(reference) {
-            referred.push(*reference);
-        }
-    }
-    if referred.is_empty() {
-        return Ok(keys);
-    }
-    if referred.len() != keys.len() || keys.len() != relation.grouping_expressions.len() {
-        return not_impl_err!("a grouping expression that is repeated, or that no grouping has");
-    }
-    let mut keys = Vec::from_iter(referred.into_iter().zip(keys));
-    keys.sort_by_key(|(reference, _)| *reference);
-    Ok(keys.into_iter().map(|(_, key)| key).collect())
-}
-
-/// Substrait numbers the sets, where DataFusion's `id` has a bit for each key that is left NULL.
-fn set_number(sets: &GroupingSet, id: Expr) -> Result<Expr> {
-    let bits = |nulled: &Vec<bool>| nulled.iter().fold(0u64, |bits, is_null| bits << 1 | u64::from(*is_null));
-    let ids =
-        Vec::from_iter(berth_sql::search::nulled_in_each_set(sets, &sets.distinct_expr()).iter().map(bits));
-    if ids.iter().collect::<std::collections::HashSet<_>>().len() < ids.len() {
-        return not_impl_err!("a grouping that is repeated");
-    }
-    let is = |bits: &u64| cast(id.clone(), DataType::UInt64).eq(lit(*bits));
-    let mut number = when(is(&ids[0]), lit(0i32));
-    for (position, bits) in (0i32..).zip(&ids).skip(1) {
-        number = number.when(is(bits), lit(position));
-    }
-    number.end()
+    let values = values.into_iter().map(|value| consumer.renamed(value));
+    Projection::try_new(values.collect(), input).map(LogicalPlan::Projection)
 }
