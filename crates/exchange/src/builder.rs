@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_columns::simd;
-use berth_types::{Partition, Result, batch_bytes};
+use berth_types::{Compaction, Partition, Result, batch_bytes};
 
 use crate::buffer::{Block, Location};
 use crate::spill::{SpillDisk, SpillFile};
@@ -102,7 +102,7 @@ impl Builder {
             // A run that ends is copied anyway.
             let must_copy =
                 self.run_keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX && self.run_bytes < RUN_BYTES;
-            self.run.push(if must_copy { rows::compact(&batch)? } else { batch });
+            self.run.push(if must_copy { Compaction::ToSend.batch(&batch) } else { batch });
         }
         if self.run_bytes >= RUN_BYTES { self.end_run() } else { Ok(()) }
     }
@@ -133,7 +133,7 @@ impl Builder {
         if self.is_routed {
             self.note_heavy(rows::partitions(run));
         }
-        let run = rows::compact(run)?;
+        let run = Compaction::ToSend.batch(run);
         let bytes = batch_bytes(&run);
         self.buffer.rows += run.num_rows() as u64;
         self.buffer.bytes += bytes as u64;

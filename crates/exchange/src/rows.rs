@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array,
+    Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array,
 };
-use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, UInt32Type};
-use berth_types::{Error, Partition, Result, hash};
+use arrow::datatypes::{Decimal128Type, Field, Int64Type, Schema, UInt32Type};
+use berth_types::{Error, Partition, Result, each_text_buffer, hash};
 
 pub(crate) fn nameless(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let fields: Vec<Field> =
@@ -51,38 +50,11 @@ pub(crate) fn take(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     assemble(batch.schema(), columns.map_err(Error::internal)?, count)
 }
 
-/// A view keeps alive, and would send, every string of the batches that it was taken from.
-pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
-    assemble(batch.schema(), batch.columns().iter().map(compact_column).collect(), batch.num_rows())
-}
-
-fn compact_column(column: &ArrayRef) -> ArrayRef {
-    match column.data_type() {
-        DataType::Utf8View if !is_dense(column.as_string_view()) => Arc::new(column.as_string_view().gc()),
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        // Such as the values that a `count(DISTINCT ...)` has seen.
-        DataType::List(item) => {
-            let lists = column.as_list::<i32>();
-            let (first, last) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
-            let values = compact_column(&lists.values().slice(first, last - first));
-            let offsets = OffsetBuffer::from_lengths(lists.offsets().lengths());
-            Arc::new(ListArray::new(item.clone(), offsets, values, lists.nulls().cloned()))
-        }
-        _ => column.clone(),
-    }
-}
-
-/// Whether it keeps alive no more than a copy would take, as when it has just come from another node.
-fn is_dense(strings: &StringViewArray) -> bool {
-    let alive_bytes: usize = strings.data_buffers().iter().map(|it| it.capacity().max(it.len())).sum();
-    alive_bytes <= strings.total_buffer_bytes_used()
-        && strings.views().inner().capacity() <= size_of_val(&strings.views()[..]).next_multiple_of(64)
-}
-
-/// What [`compact`] would let go of, if nothing else refers to it.
+/// What compacting it would let go of, if nothing else refers to that.
 pub(crate) fn text_kept_alive_bytes(batch: &RecordBatch) -> usize {
-    let views = batch.columns().iter().filter_map(|column| column.as_string_view_opt());
-    views.flat_map(|strings| strings.data_buffers().iter()).map(|buffer| buffer.len()).sum()
+    let mut bytes = 0;
+    batch.columns().iter().for_each(|column| each_text_buffer(column, &mut |text| bytes += text.len()));
+    bytes
 }
 
 pub(crate) fn assemble(schema: Arc<Schema>, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {

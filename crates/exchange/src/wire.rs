@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use berth_types::{ColumnType, Error, Result, batch_bytes};
+use berth_types::{ColumnType, Compaction, Error, Result, batch_bytes};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +73,7 @@ impl Kind {
 }
 
 fn encode_ipc(batch: &RecordBatch) -> Result<Bytes> {
-    let batch = rows::compact(batch)?;
+    let batch = Compaction::ToSend.batch(batch);
     let write = || {
         // The default pads every buffer to 64 bytes, which doubles a typical partial aggregate.
         let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;

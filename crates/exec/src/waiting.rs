@@ -7,10 +7,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::buffer::Buffer;
 use berth_columns::{Chunk, Column};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
-use berth_types::column_bytes;
+use berth_types::{column_bytes, each_text_buffer};
 use datafusion::error::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -79,12 +80,14 @@ pub(crate) fn computed_bytes<'a>(
     columns: impl Iterator<Item = &'a ArrayRef> + Clone,
     input: impl Iterator<Item = &'a ArrayRef>,
 ) -> usize {
-    let texts = |column: &'a ArrayRef| column.as_string_view_opt().map_or(&[][..], |it| it.data_buffers());
-    let own = || columns.clone().flat_map(texts);
-    let mut text_bytes: usize = own().map(|text| text.len()).sum();
+    let mut text_bytes = 0;
+    columns.clone().for_each(|column| each_text_buffer(column, &mut |text| text_bytes += text.len()));
     if text_bytes > LITTLE_TEXT_BYTES {
-        let mut seen: HashSet<_> = input.flat_map(texts).map(|it| it.data_ptr()).collect();
-        text_bytes = own().filter(|text| seen.insert(text.data_ptr())).map(|text| text.len()).sum();
+        let mut seen = HashSet::new();
+        input.for_each(|column| each_text_buffer(column, &mut |text| _ = seen.insert(text.data_ptr())));
+        text_bytes = 0;
+        let mut count = |text: &Buffer| text_bytes += text.len() * usize::from(seen.insert(text.data_ptr()));
+        columns.clone().for_each(|column| each_text_buffer(column, &mut count));
     }
     text_bytes + columns.map(bytes_beside_text).sum::<usize>()
 }

@@ -1,7 +1,9 @@
 //! The size of a batch of rows, as memory limits count it.
 
-use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch};
+use arrow::datatypes::{ByteViewType, DataType};
+
+use crate::shared_text::{own_items, parts};
 
 /// The bytes of these rows alone, not of the allocations that they share with others.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
@@ -10,20 +12,12 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
 
 pub fn column_bytes(column: &ArrayRef) -> usize {
     match column.data_type() {
-        DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
-        DataType::Utf8View => {
-            // Without a branch, which a mix of short and long strings would make the processor mispredict.
-            let beside = |length: u32| length as usize * usize::from(length > MAX_INLINE_VIEW_LEN);
-            let lengths = column.as_string_view().lengths();
-            lengths.map(beside).fold(16 * column.len(), usize::wrapping_add)
-        }
+        DataType::Utf8View => views_bytes(column.as_string_view()),
+        DataType::BinaryView => views_bytes(column.as_binary_view()),
         // Arrow's own count has the items of the rows that a slice left out.
-        DataType::List(_) => {
-            let lists = column.as_list::<i32>();
-            let (first, last) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
-            size_of::<i32>() * lists.len() + column_bytes(&lists.values().slice(first, last - first))
-        }
-        DataType::Struct(_) => column.as_struct().columns().iter().map(column_bytes).sum(),
+        DataType::List(_) => size_of::<i32>() * column.len() + column_bytes(&own_items(column.as_list::<i32>())),
+        DataType::LargeList(_) => size_of::<i64>() * column.len() + column_bytes(&own_items(column.as_list::<i64>())),
+        other if other.is_nested() => parts(column).iter().map(column_bytes).sum(),
         other => match other.primitive_width() {
             Some(width) => width * column.len(),
             None => {
@@ -31,6 +25,15 @@ pub fn column_bytes(column: &ArrayRef) -> usize {
             }
         },
     }
+}
+
+fn views_bytes<T: ByteViewType>(views: &GenericByteViewArray<T>) -> usize {
+    if views.data_buffers().is_empty() {
+        return 16 * views.len();
+    }
+    // Without a branch, which a mix of short and long strings would make the processor mispredict.
+    let beside = |length: u32| length as usize * usize::from(length > MAX_INLINE_VIEW_LEN);
+    views.lengths().map(beside).fold(16 * views.len(), usize::wrapping_add)
 }
 
 #[cfg(test)]

@@ -26,12 +26,14 @@ mod recipe;
 mod runtime_filter;
 mod segment_id;
 mod share;
+mod shared_text;
 mod survivor;
 mod table;
 mod text;
 
 pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::{batch_bytes, column_bytes};
+pub use shared_text::{Compaction, each_text_buffer};
 pub use bucket_map::{BucketMap, is_quorum};
 pub use changes::{ChangeKind, Changes};
 pub use column::modifier::Modifier;

@@ -28,11 +28,12 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
 use berth_protocol::query::{Run, Urgency};
 use berth_scheduler::tuning::FOREGROUND_US_FOR_EACH_THREAD;
+use berth_sql::bounds::meter::charging;
 use berth_telemetry::thread_cpu_time;
 use berth_types::{Error, Result, Share};
 use futures::FutureExt;
@@ -198,20 +199,32 @@ impl Cpu {
     async fn metered<F: Future>(self: Arc<Self>, account: Arc<CpuAccount>, work: F) -> Result<F::Output> {
         let mut begun = None;
         let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
+        // The thread's CPU time up to which the present poll has been charged.
+        let charged = Arc::new(Mutex::new(Duration::ZERO));
+        let (cpu, own, since) = (self.clone(), account.clone(), charged.clone());
+        let charge = Arc::new(move || {
+            let now = thread_cpu_time();
+            cpu.charge(&own, now - std::mem::replace(&mut *since.lock(), now))
+        });
         std::future::poll_fn(|context| {
-            let before = thread_cpu_time();
-            let poll = work.as_mut().poll(context);
-            let used = thread_cpu_time() - before;
-            account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
-            account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
-            self.meter.lock().got(used);
+            *charged.lock() = thread_cpu_time();
+            let poll = charging(charge.clone(), || work.as_mut().poll(context));
+            let allowed = charge();
             begun.replace(self.begun[self.tier(&account) as usize].clone());
-            let price = if account.is_long_work_at(self.used_us(&account)) { LONG_WORK_PRICE } else { 1 };
-            run_queue::charge_at(price, used.as_micros() as u64);
-            account.share.limits.check_cpu_time(account.query_us.load(Relaxed))?;
+            allowed?;
             poll.map_err(Error::from_panic)
         })
         .await
+    }
+
+    /// An error if the query has now used more than its group allows.
+    fn charge(&self, account: &CpuAccount, used: Duration) -> Result<()> {
+        account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
+        account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
+        self.meter.lock().got(used);
+        let price = if account.is_long_work_at(self.used_us(account)) { LONG_WORK_PRICE } else { 1 };
+        run_queue::charge_at(price, used.as_micros() as u64);
+        account.share.limits.check_cpu_time(account.query_us.load(Relaxed))
     }
 
     /// A stopped job is freed in its next quantum, which must not wait behind work that goes on.

@@ -16,6 +16,7 @@ use std::collections::hash_map::Entry;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::row::{RowConverter, SortField};
+use berth_sql::bounds::sizes;
 use berth_types::{Error, Result};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -24,6 +25,8 @@ use crate::Charge;
 
 /// 128 MiB of digests.
 const ROWS_MAX: usize = 8 << 20;
+/// For the rows that are in Arrow's row format at once. There a boolean of an array takes ten bytes, and in a page a bit.
+const ENCODED_BYTES_MAX: usize = 8 << 20;
 
 pub type Digest = u128;
 
@@ -125,6 +128,11 @@ pub fn digests(rows: &RecordBatch, inexact: &[usize]) -> Result<Vec<Digest>> {
     let columns: Vec<_> = exact.map(|column| rows.column(column).clone()).collect();
     if columns.is_empty() {
         return Ok(vec![0; rows.num_rows()]);
+    }
+    let count = rows.num_rows();
+    if count > 1 && columns.iter().map(|column| sizes::all_bytes(column)).sum::<usize>() > ENCODED_BYTES_MAX {
+        let [first, rest] = [rows.slice(0, count / 2), rows.slice(count / 2, count - count / 2)];
+        return Ok([digests(&first, inexact)?, digests(&rest, inexact)?].concat());
     }
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
     let encoded =

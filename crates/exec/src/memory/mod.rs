@@ -175,6 +175,11 @@ impl Memory {
 }
 
 impl QueryMemory {
+    /// Whether none of its operators holds anything to speak of, as in a plain sum.
+    pub fn holds_little(&self) -> bool {
+        self.used_bytes() < SHARE_BYTES_MIN
+    }
+
     pub fn reserve(&self) -> Reservation {
         Reservation { pool: self.pool.clone(), bytes: 0 }
     }

@@ -44,10 +44,10 @@ mod window;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_columns::{Chunk, Grain};
-use berth_types::{RuntimeFilter, batch_bytes};
+use berth_types::{Compaction, RuntimeFilter, batch_bytes};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
@@ -204,22 +204,11 @@ fn renamed(schema: &SchemaRef, rows: RecordBatch) -> Result<RecordBatch> {
 
 /// For rows that are to be buffered.
 fn compacted(rows: &RecordBatch) -> Result<RecordBatch> {
-    batch(rows.schema_ref(), rows.columns().iter().map(compact_views).collect(), rows.num_rows())
+    let columns = rows.columns().iter().map(|column| Compaction::ToKeep.column(column));
+    batch(rows.schema_ref(), columns.collect(), rows.num_rows())
 }
 
 /// What [`compacted`] rows take. Those without a column still cost their operator something.
 fn buffered_bytes(rows: &RecordBatch) -> usize {
     batch_bytes(rows).max(rows.num_rows())
-}
-
-/// For a column that is to be buffered: a few views would keep alive all the text that they were picked from.
-fn compact_views(column: &ArrayRef) -> ArrayRef {
-    let is_sparse = |strings: &&arrow::array::StringViewArray| {
-        let capacity: usize = strings.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
-        capacity > 0 && capacity > 2 * strings.total_buffer_bytes_used()
-    };
-    column
-        .as_string_view_opt()
-        .filter(is_sparse)
-        .map_or_else(|| column.clone(), |strings| Arc::new(strings.gc()))
 }

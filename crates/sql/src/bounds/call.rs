@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, FieldRef};
-use berth_types::Code;
+use berth_types::{Code, Compaction};
 use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::config::ConfigOptions;
@@ -85,7 +85,7 @@ impl Bounded {
         Ok(Some(cost))
     }
 
-    fn invoke(&self, call: ScalarFunctionArgs, cost: Cost) -> Result<ColumnarValue> {
+    fn invoke(&self, mut call: ScalarFunctionArgs, cost: Cost) -> Result<ColumnarValue> {
         if cost.bytes > 2.0 * RESULT_BYTES_MAX as f64 {
             return Err(self.too_large());
         }
@@ -95,7 +95,9 @@ impl Bounded {
             return Err(wrap(Code::TooComplex.error(message)));
         }
         meter::admit(cost.bytes as usize, cost.steps)?;
+        call.args.iter_mut().for_each(compact);
         let mut result = self.function.invoke_with_args(call)?;
+        compact(&mut result);
         // A builder may have reserved many times what it used.
         if let ColumnarValue::Array(values) = &mut result
             && cost.bytes > PART_BYTES_MAX / 8.0
@@ -133,16 +135,8 @@ impl Bounded {
             };
             part.shrink_to_fit();
             // A few short views would keep each part's own copy of a constant alive.
-            if let Some(texts) = part.as_string_view_opt() {
-                part = Arc::new(texts.gc());
-            }
-            let part_bytes = match part.data_type().is_nested() {
-                // So may views inside an array, which are left as they are.
-                true => {
-                    sizes::all_bytes(&part).max(Arguments { values: &call.args, rows: 1 }.constant_bytes())
-                }
-                false => sizes::all_bytes(&part),
-            };
+            let part = Compaction::ToSend.column(&part);
+            let part_bytes = sizes::all_bytes(&part);
             bytes += part_bytes;
             if bytes > RESULT_BYTES_MAX {
                 return Err(self.too_large());
@@ -169,6 +163,12 @@ impl Bounded {
 
     fn too_large(&self) -> DataFusionError {
         wrap(Code::OutOfMemory.error(format!("the result of {} is too large to hold in memory", self.name())))
+    }
+}
+
+fn compact(value: &mut ColumnarValue) {
+    if let ColumnarValue::Array(values) = value {
+        *values = Compaction::ToCompute.column(values);
     }
 }
 

@@ -35,6 +35,7 @@ const TRIVIAL_STEPS: f64 = 1e4;
 
 thread_local! {
     static METER: RefCell<Option<Meter>> = const { RefCell::new(None) };
+    static CHARGE_CPU: RefCell<Option<Arc<dyn ChargeCpu>>> = const { RefCell::new(None) };
     static ON_LONG_POLL: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
 }
 
@@ -44,6 +45,11 @@ pub trait Reservation: Send + 'static {
     fn try_grow(&mut self, bytes: usize) -> Result<(), Error>;
     fn shrink(&mut self, bytes: usize);
 }
+
+/// Charges a query for the CPU time that its poll has used so far. An error if it may use no more.
+pub trait ChargeCpu: Fn() -> Result<(), Error> + Send + Sync {}
+
+impl<F: Fn() -> Result<(), Error> + Send + Sync> ChargeCpu for F {}
 
 pub enum Meter {
     Running(Running),
@@ -68,13 +74,22 @@ enum Length {
     Unknown,
     Since(Instant),
     CpuSince(Duration),
-    Long,
+    /// With when it was last charged.
+    Long(Instant),
 }
 
 /// Has `give_way` called on this thread whenever one poll of a fragment goes on for long. If it cannot, the query
 /// fails as busy.
 pub fn on_long_poll(give_way: fn() -> bool) {
     ON_LONG_POLL.set(Some(give_way));
+}
+
+/// Has `charge` called every so often while `poll` goes on. That must not panic.
+pub fn charging<T>(charge: Arc<dyn ChargeCpu>, poll: impl FnOnce() -> T) -> T {
+    let outer = CHARGE_CPU.replace(Some(charge));
+    let polled = poll();
+    CHARGE_CPU.set(outer);
+    polled
 }
 
 /// Runs the planning of one statement, all of whose constants are folded from one budget.
@@ -213,12 +228,16 @@ impl Running {
             Length::Unknown => self.length = Length::Since(Instant::now()),
             Length::Since(start) if start.elapsed() > LONG_POLL => self.length = Length::CpuSince(cpu_time()),
             Length::CpuSince(start) if cpu_time() - start > LONG_POLL => {
-                self.length = Length::Long;
+                self.length = Length::Long(Instant::now());
                 if ON_LONG_POLL.get().is_some_and(|give_way| !give_way()) {
                     return Err(wrap(
                         Code::Busy.error("too many slow expressions are being computed: try again later"),
                     ));
                 }
+            }
+            Length::Long(charged) if charged.elapsed() > LONG_POLL => {
+                self.length = Length::Long(Instant::now());
+                CHARGE_CPU.with_borrow(|charge| charge.as_ref().map_or(Ok(()), |charge| charge())).map_err(wrap)?;
             }
             _ => {}
         }
@@ -257,7 +276,7 @@ impl Running {
         let held_bytes = (self.loose_bytes + self.results_bytes).saturating_add(more_bytes);
         // The allowance is for each of a worker's few threads. Long polls run on further ones, of which there are many.
         match self.length {
-            Length::Long => held_bytes,
+            Length::Long(_) => held_bytes,
             _ => held_bytes.saturating_sub(UNRESERVED_BYTES),
         }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use berth_types::Compaction;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::window_state::WindowAggState;
@@ -191,6 +192,8 @@ impl PartitionEvaluator for ChargedEvaluator {
     }
 
     fn memoize(&mut self, state: &mut WindowAggState) -> Result<()> {
+        // It takes one of these as the value of all later rows.
+        state.out_col = Compaction::ToCompute.column(&state.out_col);
         self.0.memoize(state)
     }
 

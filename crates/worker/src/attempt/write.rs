@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringViewArray};
+use arrow::array::RecordBatch;
 use berth_exec::Reservation;
 use berth_protocol::data::Stage;
 use berth_protocol::query::Failure;
 use berth_protocol::writes::{Recipient, StagingOrders, WriteOrders, WriteStep};
 use berth_sql::storing::Target;
-use berth_types::{Assignment, Changes, Error, Result, WorkerId};
+use berth_types::{Assignment, Changes, Compaction, Error, Result, WorkerId};
 use berth_writer::{Effects, Peers, Receipt, Relayed, Staging, own_buckets};
 use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
@@ -160,8 +160,8 @@ impl Sink {
                 }
             }
         }
-        let [old_keys, new_rows] = [changes.old_keys, changes.new_rows].map(|it| it.map(trimmed).transpose());
-        buffer.changes.push(Changes::new(old_keys?, new_rows?));
+        let [old_keys, new_rows] = [changes.old_keys, changes.new_rows].map(|it| it.map(|rows| Compaction::ToKeep.batch(&rows)));
+        buffer.changes.push(Changes::new(old_keys, new_rows));
         Ok(())
     }
 
@@ -215,20 +215,6 @@ async fn await_flushes(flushes: &mut JoinSet<Result<()>>, left: usize) -> Result
     Ok(())
 }
 
-/// The few rows that a filter leaves would keep whole pages of text alive.
-fn trimmed(rows: RecordBatch) -> Result<RecordBatch> {
-    let trimmed = |column: &ArrayRef| {
-        let is_sparse = |texts: &&StringViewArray| {
-            let held: usize = texts.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
-            held > 0 && held > 2 * texts.total_buffer_bytes_used()
-        };
-        column
-            .as_string_view_opt()
-            .filter(is_sparse)
-            .map_or_else(|| column.clone(), |texts| Arc::new(texts.gc()))
-    };
-    RecordBatch::try_new(rows.schema(), rows.columns().iter().map(trimmed).collect()).map_err(Error::internal)
-}
 
 impl Peers for Resources {
     fn stage(&self, to: &Recipient, stage: &Stage) -> impl Future<Output = Result<()>> + Send {

@@ -8,7 +8,9 @@
 
 use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::filter;
+use arrow::datatypes::FieldRef;
 use berth_columns::{Chunk, Column, bits};
+use berth_types::Compaction;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
@@ -58,6 +60,12 @@ impl<'a> Accumulation<'a> {
             States::Distinct(states) => states.size(),
         };
         before + self.seen.as_deref().map_or(0, SeenValues::bytes) + states
+    }
+
+    /// DataFusion's accumulators keep arrays and rows, and the items of their results, with all the text that they share.
+    pub fn keeps_nested(&self) -> bool {
+        let is_nested = |states: Vec<FieldRef>| states.iter().any(|state| state.data_type().is_nested());
+        self.call.limits.is_some() && self.call.function.state_fields().is_ok_and(is_nested)
     }
 
     pub fn add_batch(&mut self, rows: (&RecordBatch, Form), grouping: &Grouping) -> Result<()> {
@@ -129,7 +137,7 @@ impl<'a> Accumulation<'a> {
                 values.into_iter().map(|value| value.to_array()).collect()
             }
         };
-        Ok(columns?.into_iter().map(Column::Plain).collect())
+        Ok(columns?.iter().map(|column| Column::Plain(Compaction::ToCompute.column(column))).collect())
     }
 
     /// It always gives a filter. Until they have seen one, DataFusion's accumulators take every group to have a value.
@@ -142,6 +150,9 @@ impl<'a> Accumulation<'a> {
         self.has_rows |= grouping.rows > 0;
         let mut values = Vec::from_iter(values.iter().map(|values| self.call.for_accumulator(values)));
         self.call.limits.map_or(Ok(()), |limits| limits.admit_arguments(&values))?;
+        if self.keeps_nested() {
+            values.iter_mut().for_each(|values| *values = Compaction::ToKeep.column(values));
+        }
         match &mut self.states {
             States::Grouped(states) => {
                 states.update_batch(&values, grouping.wide(), wanted.as_ref(), grouping.count)

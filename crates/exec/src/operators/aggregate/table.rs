@@ -2,6 +2,7 @@
 
 use arrow::datatypes::{FieldRef, SchemaRef};
 use berth_columns::{Chunk, Column, bits};
+use berth_types::Compaction;
 use datafusion::error::Result;
 
 use super::accumulation::{Accumulation, States};
@@ -65,7 +66,10 @@ impl<'a> Table<'a> {
         }
         self.rows_read += chunk.rows;
         if form == Form::States || chunk.rows < ROWS_MIN && grouping.count < MANY_GROUPS {
-            let rows = chunk.to_batch(schema)?;
+            let mut rows = chunk.to_batch(schema)?;
+            if self.calls.iter().any(Accumulation::keeps_nested) {
+                rows = Compaction::ToKeep.batch(&rows);
+            }
             self.calls.iter_mut().try_for_each(|call| call.add_batch((&rows, form), &grouping))?;
         } else {
             let mut last_filter = None;

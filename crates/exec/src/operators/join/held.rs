@@ -8,12 +8,11 @@ use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema};
 use berth_columns::{Chunk, Coded, Column, Numbers, Offsets, Width, bits, each_width};
 use berth_sql::bounds::sizes::SLOT_BYTES;
-use berth_types::{KeySet, column_bytes, text_hashes};
+use berth_types::{Compaction, KeySet, column_bytes, text_hashes};
 use datafusion::error::Result;
 
 use super::keys::is_whole;
 use super::packing::whole;
-use crate::operators::compact_views;
 use crate::operators::dictionary::few_texts;
 use crate::quantum::pause;
 
@@ -43,7 +42,7 @@ pub(super) fn compacted(rows: &Chunk) -> (Chunk, usize) {
                 (column.clone(), slots_bytes + column_bytes(entries))
             }
             other => {
-                let values = compact_views(&other.to_arrow());
+                let values = Compaction::ToKeep.column(&other.to_arrow());
                 (Column::Plain(values.clone()), column_bytes(&values))
             }
         };

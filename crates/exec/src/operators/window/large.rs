@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array, new_null_array};
 use arrow::compute::{concat, concat_batches};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
+use berth_types::Compaction;
 use datafusion::error::Result;
 use datafusion::logical_expr::Accumulator;
 use datafusion::logical_expr::window_state::PartitionBatchState;
@@ -21,7 +22,7 @@ use super::call::{Call, Method};
 use super::positions::Positions;
 use super::running::Totals;
 use crate::bounds::repetition::take;
-use crate::operators::{buffered_bytes, compact_views, compacted, evaluate, evaluate_all};
+use crate::operators::{buffered_bytes, compacted, evaluate, evaluate_all};
 
 pub(super) struct Evaluator<'a> {
     call: &'a Call,
@@ -80,7 +81,7 @@ impl<'a> Evaluator<'a> {
     pub fn preview(&mut self, rows: &RecordBatch) -> Result<()> {
         match &mut self.state {
             State::Total(total, _) => {
-                total.update_batch(&evaluate_all(&self.call.function.expressions(), rows)?)
+                total.update_batch(&evaluate_all(&self.call.function.expressions(), &compacted(rows)?)?)
             }
             _ => Ok(()),
         }
@@ -89,7 +90,7 @@ impl<'a> Evaluator<'a> {
     pub fn end_preview(&mut self, rows: usize) -> Result<()> {
         match &mut self.state {
             State::Position(positions) => positions.start_partition(rows),
-            State::Total(total, value) => *value = Some(total.evaluate()?.to_array()?),
+            State::Total(total, value) => *value = Some(Compaction::ToKeep.column(&total.evaluate()?.to_array()?)),
             _ => {}
         }
         Ok(())
@@ -180,7 +181,7 @@ impl<'a> Evaluator<'a> {
         if !values.is_empty() {
             (self.ready_rows, self.ready_bytes) =
                 (self.ready_rows + values.len(), self.ready_bytes + bytes(&values));
-            self.values.push_back(compact_views(&values));
+            self.values.push_back(Compaction::ToKeep.column(&values));
         }
     }
 }
@@ -214,7 +215,7 @@ impl Frames {
 
     fn evaluate(&mut self, call: &Call, is_end: bool) -> Result<ArrayRef> {
         let batches: Vec<_> = self.kept.take().into_iter().chain(self.added.drain(..)).collect();
-        let rows = concat_batches(batches[0].schema_ref(), &batches)?;
+        let rows = Compaction::ToCompute.batch(&concat_batches(batches[0].schema_ref(), &batches)?);
         (self.added_rows, self.bytes) = (0, 0);
         drop(batches);
         if !call.function.uses_bounded_memory() {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take};
 use berth_sql::bounds::sizes;
+use berth_types::Compaction;
 use datafusion::error::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
@@ -92,8 +93,10 @@ impl Partitions<'_> {
 
     async fn each_partition(&mut self, call: &Call, share: &mut Share) -> Result<ArrayRef> {
         let mut results = Vec::with_capacity(self.ranges.len());
+        let rows = Compaction::ToCompute.batch(self.rows);
         for partition in self.ranges {
-            let values = call.function.evaluate(&self.rows.slice(partition.start, partition.len()))?;
+            let values = call.function.evaluate(&rows.slice(partition.start, partition.len()))?;
+            let values = Compaction::ToKeep.column(&values);
             // A running list or text can be far larger than its rows, and is copied once more below.
             if !sizes::is_fixed(&call.kind) {
                 self.bytes += 2 * values.get_buffer_memory_size();

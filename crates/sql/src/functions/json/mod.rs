@@ -18,6 +18,7 @@ use berth_types::{Code, JSON, JSONB, Result};
 
 use super::items::lists;
 use super::scalar::{Scalar, is_untyped};
+use crate::bounds::meter;
 use crate::error::wrap;
 use crate::literals::json::{self, Parts, Sought, joined, kind_of, member, parts, unquoted};
 pub use from_sql::{AS_JSON, AS_KEY};
@@ -294,6 +295,8 @@ fn found(
         let mut value = documents.value(row);
         for at in paths.map_or(row..row + 1, |it| it.offsets()[row] as usize..it.offsets()[row + 1] as usize)
         {
+            // Each step reads the rest of the document.
+            meter::admit(0, value.len() as f64).map_err(crate::error)?;
             let step = steps.value(at);
             let nth = |items: &[_]| {
                 let position: isize = step.trim_start().parse().ok()?;
