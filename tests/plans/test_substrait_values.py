@@ -49,6 +49,11 @@ def test_set_operations_pair_columns_by_position(answer):
     assert answer(nested, 1) == {(1,): 2, (3,): 1}
 
 
+def test_a_join_may_compare_two_columns_of_one_side(answer):
+    on = call("equal", None, column(0), column(1))
+    assert answer(relation("join", left=AB, right=BA, expression=on, type="JOIN_TYPE_LEFT"), 4) == {(1, 2, None, None): 1}
+
+
 def test_a_subquery_reads_the_scope_that_it_names(answer):
     def greatest(rows, value):
         rows = relation("project", [2], input=rows, expressions=[value])

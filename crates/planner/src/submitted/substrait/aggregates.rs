@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use berth_sql::search::nulled_in_each_set;
 use berth_sql::session::SESSION;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{
@@ -32,7 +33,7 @@ pub async fn aggregate(consumer: &Consumer, relation: &AggregateRel) -> Result<L
     let (mut keys, mut outputs) = (Vec::new(), Vec::new());
     for key in written {
         let key = match consumer.consume_expression(key, input.schema()).await? {
-            Expr::Column(column) => consumer.renamed(column.into()),
+            Expr::Column(column) => consumer.renamed(column),
             computed => computed.alias(consumer.new_name("key")),
         };
         outputs.push(ident(key.qualified_name().1));
@@ -48,8 +49,16 @@ pub async fn aggregate(consumer: &Consumer, relation: &AggregateRel) -> Result<L
         measures.push(measure(consumer, written, input.schema(), sets.as_ref(), &mut calls).await?);
     }
     let key_count = keys.len();
-    let groups = sets.clone().map_or(keys, |sets| vec![Expr::GroupingSet(sets)]);
-    let aggregate = Aggregate::try_new(input, groups, calls)?;
+    let aggregate = match sets.clone() {
+        None => Aggregate::try_new(input, keys, calls)?,
+        // Each key is computed once, however many sets have it.
+        Some(sets) => {
+            let values = input.schema().columns().into_iter().map(Expr::Column).chain(keys);
+            let input = LogicalPlan::Projection(Projection::try_new(values.collect(), input)?);
+            let by_name = |key: Expr| Ok(Transformed::yes(ident(key.qualified_name().1)));
+            Aggregate::try_new(input.into(), vec![Expr::GroupingSet(sets).map_children(by_name)?.data], calls)?
+        }
+    };
     for (call, value) in measures {
         outputs.push(call.in_its_type(value, &aggregate.schema)?.alias(consumer.new_name(call.name)));
     }

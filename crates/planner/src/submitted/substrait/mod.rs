@@ -27,13 +27,13 @@ use berth_sql::source::Source;
 use berth_sql::suffix::{NAME_SUFFIX, column_name};
 use berth_types::{Code, Name, Result, Table};
 use datafusion::catalog::TableProvider;
-use datafusion::common::{DFSchema, TableReference, internal_err, not_impl_err, plan_err};
+use datafusion::common::{Column, DFSchema, TableReference, internal_err, not_impl_err, plan_err};
 use datafusion::error::Result as Consumed;
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion_substrait::extensions::Extensions;
 use datafusion_substrait::logical_plan::consumer::{
-    SubstraitConsumer, from_field_reference, from_substrait_plan_with_consumer, from_substrait_rel,
+    SubstraitConsumer, from_field_reference, from_substrait_plan_with_consumer,
 };
 use datafusion_substrait::substrait::proto::expression::field_reference::{ReferenceType, RootType};
 use datafusion_substrait::substrait::proto::expression::{
@@ -155,9 +155,9 @@ impl Consumer {
     }
 
     /// A client is shown the name that it had.
-    fn renamed(&self, value: Expr) -> Expr {
-        let name = format!("{}{NAME_SUFFIX}{}", column_name(&value.qualified_name().1), self.number());
-        value.unalias().alias(name)
+    fn renamed(&self, column: Column) -> Expr {
+        let name = format!("{}{NAME_SUFFIX}{}", column_name(&column.name), self.number());
+        Expr::Column(column).alias(name)
     }
 
     fn source(&self, name: &TableReference) -> Consumed<&Given> {
@@ -176,8 +176,7 @@ impl SubstraitConsumer for Consumer {
     }
 
     async fn consume_rel(&self, relation: &Rel) -> Consumed<LogicalPlan> {
-        relations::check(relation)?;
-        relations::with_new_names(self, from_substrait_rel(self, relation).await?)
+        relations::relation(self, relation).await
     }
 
     async fn consume_read(&self, read: &ReadRel) -> Consumed<LogicalPlan> {

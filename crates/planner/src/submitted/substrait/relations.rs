@@ -15,17 +15,18 @@ use datafusion::common::{
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Window,
     binary_expr, cast, ident, lit,
 };
 use datafusion_substrait::logical_plan::consumer::{
-    SubstraitConsumer, from_join_rel, from_read_rel, from_substrait_named_struct,
+    SubstraitConsumer, from_read_rel, from_substrait_named_struct,
 };
 use datafusion_substrait::substrait::proto::expression::RexType;
 use datafusion_substrait::substrait::proto::extensions::AdvancedExtension;
 use datafusion_substrait::substrait::proto::read_rel::{NamedTable, ReadType, VirtualTable};
 use datafusion_substrait::substrait::proto::rel::RelType;
-use datafusion_substrait::substrait::proto::{JoinRel, ProjectRel, ReadRel, Rel};
+use datafusion_substrait::substrait::proto::rel_common::EmitKind;
+use datafusion_substrait::substrait::proto::{JoinRel, ProjectRel, ReadRel, Rel, join_rel};
 
 use super::Consumer;
 use super::expressions::check_literal;
@@ -38,22 +39,39 @@ pub fn check_extension(extension: &Option<AdvancedExtension>) -> Result<()> {
     }
 }
 
-pub fn check(relation: &Rel) -> Result<()> {
-    let (common, extension) = match &relation.rel_type {
-        Some(RelType::Read(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Filter(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Fetch(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Aggregate(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Sort(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Join(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Project(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Set(it)) => (&it.common, &it.advanced_extension),
-        Some(RelType::Cross(it)) => (&it.common, &it.advanced_extension),
+/// DataFusion pairs the columns of joins and set operations by name, so each relation gives its own new ones.
+pub async fn relation(consumer: &Consumer, relation: &Rel) -> Result<LogicalPlan> {
+    let (common, extension, plan) = match &relation.rel_type {
+        Some(RelType::Read(it)) => (&it.common, &it.advanced_extension, consumer.consume_read(it)),
+        Some(RelType::Filter(it)) => (&it.common, &it.advanced_extension, consumer.consume_filter(it)),
+        Some(RelType::Fetch(it)) => (&it.common, &it.advanced_extension, consumer.consume_fetch(it)),
+        Some(RelType::Aggregate(it)) => (&it.common, &it.advanced_extension, consumer.consume_aggregate(it)),
+        Some(RelType::Sort(it)) => (&it.common, &it.advanced_extension, consumer.consume_sort(it)),
+        Some(RelType::Join(it)) => (&it.common, &it.advanced_extension, consumer.consume_join(it)),
+        Some(RelType::Project(it)) => (&it.common, &it.advanced_extension, consumer.consume_project(it)),
+        Some(RelType::Set(it)) => (&it.common, &it.advanced_extension, consumer.consume_set(it)),
+        Some(RelType::Cross(it)) => (&it.common, &it.advanced_extension, consumer.consume_cross(it)),
         Some(RelType::Exchange(_)) => return not_impl_err!("an exchange in a body; end the fragment there"),
         _ => return not_impl_err!("this kind of relation"),
     };
     check_extension(extension)?;
-    common.iter().try_for_each(|common| check_extension(&common.advanced_extension))
+    common.iter().try_for_each(|common| check_extension(&common.advanced_extension))?;
+    let plan = plan.await?;
+    match common.as_ref().and_then(|common| common.emit_kind.as_ref()) {
+        Some(EmitKind::Emit(emit)) => select(consumer, plan, emit.output_mapping.iter().copied()),
+        _ if matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Limit(_)) => Ok(plan),
+        _ => select(consumer, plan.clone(), 0..plan.schema().fields().len() as i32),
+    }
+}
+
+/// The columns at these positions, under new names.
+fn select(consumer: &Consumer, plan: LogicalPlan, positions: impl Iterator<Item = i32>) -> Result<LogicalPlan> {
+    let columns = plan.schema().columns();
+    let kept = positions.map(|position| match columns.get(position as usize) {
+        Some(column) => Ok(consumer.renamed(column.clone())),
+        None => plan_err!("its Substrait reads field {position} of {}", columns.len()),
+    });
+    Projection::try_new(kept.collect::<Result<_>>()?, Arc::new(plan)).map(LogicalPlan::Projection)
 }
 
 /// Its `best_effort_filter` may be ignored.
@@ -77,13 +95,10 @@ pub async fn read(consumer: &Consumer, read: &ReadRel) -> Result<LogicalPlan> {
     let Some(mask) = read.projection.as_ref().and_then(|mask| mask.select.as_ref()) else {
         return rows.build();
     };
-    let columns = rows.schema().columns();
-    let kept = mask.struct_items.iter().map(|item| match columns.get(item.field as usize) {
-        _ if item.child.is_some() => not_impl_err!("a read of a part of a column"),
-        Some(column) => Ok(Expr::Column(column.clone())),
-        None => plan_err!("its Substrait reads field {} of {}", item.field, columns.len()),
-    });
-    rows.project(kept.collect::<Result<Vec<_>>>()?)?.build()
+    if mask.struct_items.iter().any(|item| item.child.is_some()) {
+        return not_impl_err!("a read of a part of a column");
+    }
+    select(consumer, rows.build()?, mask.struct_items.iter().map(|item| item.field))
 }
 
 #[expect(deprecated)]
@@ -155,57 +170,63 @@ fn column(Given { source, columns }: &Given, table: &TableReference, declared: &
     Ok(functions::key(Value { expr, of: columns[position].1, form: kind.clone() })?.expr.alias(name))
 }
 
-/// Its keys become conditions again, as in SQL. A join whose keys let NULLs match would pass for a set operation.
+/// It has only a condition, as in SQL. A join whose keys let NULLs match would pass for a set operation.
 pub async fn join(consumer: &Consumer, join: &JoinRel) -> Result<LogicalPlan> {
-    let mut plan = from_join_rel(consumer, join).await?;
-    let LogicalPlan::Join(join) = &mut plan else { return Ok(plan) };
-    let equal = match std::mem::replace(&mut join.null_equality, NullEquality::NullEqualsNothing) {
-        NullEquality::NullEqualsNothing => Operator::Eq,
-        NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+    use join_rel::JoinType as Written;
+    let kind = match join.r#type() {
+        Written::Inner => JoinType::Inner,
+        Written::Outer => JoinType::Full,
+        Written::Left => JoinType::Left,
+        Written::Right => JoinType::Right,
+        Written::LeftSemi => JoinType::LeftSemi,
+        Written::RightSemi => JoinType::RightSemi,
+        Written::LeftAnti => JoinType::LeftAnti,
+        Written::RightAnti => JoinType::RightAnti,
+        Written::LeftMark => JoinType::LeftMark,
+        Written::RightMark => JoinType::RightMark,
+        other => return not_impl_err!("a join of {}", other.as_str_name()),
     };
-    let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, equal, right));
-    join.filter = conjunction(keys.chain(join.filter.take()));
-    if matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
-        && !consumer.is_from_datafusion
-        && let Some(condition) = &join.filter
-        && condition.nullable(&join.left.schema().join(join.right.schema())?)?
-    {
+    if join.post_join_filter.is_some() {
+        return not_impl_err!("a post_join_filter; use a filter");
+    }
+    let (Some(left), Some(right)) = (&join.left, &join.right) else { return plan_err!("a join lacks a side") };
+    let (left, right) = (consumer.consume_rel(left).await?, consumer.consume_rel(right).await?);
+    let both = left.schema().join(right.schema())?;
+    let condition = match &join.expression {
+        Some(condition) => consumer.consume_expression(condition, &both).await?,
+        None => lit(true),
+    };
+    if matches!(kind, JoinType::LeftMark | JoinType::RightMark) && !consumer.is_from_datafusion && condition.nullable(&both)? {
         return not_impl_err!("a mark join whose condition may be NULL; use a subquery");
     }
-    Ok(plan)
+    LogicalPlanBuilder::from(left).join_on(right, kind, [condition])?.build()
 }
 
 /// Its input's columns, and then its expressions.
 pub async fn project(consumer: &Consumer, relation: &ProjectRel) -> Result<LogicalPlan> {
     let Some(input) = &relation.input else { return plan_err!("a project has no input") };
-    let input = consumer.consume_rel(input).await?;
+    let mut input = consumer.consume_rel(input).await?;
     let mut values = Vec::from_iter(input.schema().columns().into_iter().map(Expr::Column));
-    let mut windows = Vec::new();
+    // The calls, by their windows' keys.
+    let mut windows: Vec<(_, Vec<Expr>)> = Vec::new();
     for expression in &relation.expressions {
         let value = consumer.consume_expression(expression, input.schema()).await?.transform_down(|part| {
-            if !matches!(part, Expr::WindowFunction(_)) {
-                return Ok(Transformed::no(part));
-            }
+            let Expr::WindowFunction(call) = &part else { return Ok(Transformed::no(part)) };
+            let keys = (call.params.partition_by.clone(), call.params.order_by.clone());
             let name = consumer.new_name("window");
-            windows.push(part.alias(&name));
+            match windows.iter_mut().find(|(known, _)| *known == keys) {
+                Some((_, calls)) => calls.push(part.alias(&name)),
+                None => windows.push((keys, vec![part.alias(&name)])),
+            }
             Ok(Transformed::yes(ident(name)))
         })?;
         values.push(match value.data {
-            Expr::Column(column) => consumer.renamed(column.into()),
+            Expr::Column(column) => consumer.renamed(column),
             computed => computed.alias(consumer.new_name("value")),
         });
     }
-    let input = if windows.is_empty() { input } else { LogicalPlanBuilder::window_plan(input, windows)? };
+    for (_, calls) in windows {
+        input = LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?);
+    }
     Projection::try_new(values, Arc::new(input)).map(LogicalPlan::Projection)
-}
-
-/// DataFusion pairs the columns of joins and set operations by name, so each relation gives its own new ones.
-pub fn with_new_names(consumer: &Consumer, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let (values, input) = match plan {
-        LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => return Ok(plan),
-        LogicalPlan::Projection(list) => (list.expr, list.input),
-        other => (other.schema().columns().into_iter().map(Expr::Column).collect(), Arc::new(other)),
-    };
-    let values = values.into_iter().map(|value| consumer.renamed(value));
-    Projection::try_new(values.collect(), input).map(LogicalPlan::Projection)
 }

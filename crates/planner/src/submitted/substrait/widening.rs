@@ -13,12 +13,17 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 
 /// With so many digits beyond its scale, a quotient of decimals is rounded as the true one would be.
 const GUARD_DIGITS: i32 = 40;
+const ANY_INTEGER: DataType = DataType::Decimal128(20, 0);
 
 /// `call`, so that a cast to `kind` gives the value that it has in that type.
 pub fn scalar(mut call: Expr, kind: &DataType, input: &DFSchema) -> Result<Expr> {
     use Operator::*;
     let form = |value: &Expr| value.get_type(input).unwrap_or(DataType::Null);
     let is_exact = |value: &Expr| form(value).is_integer() || form(value).is_decimal();
+    let numeric = |value: &Expr| -> Result<Value> {
+        let decimal = if form(value).is_integer() { cast(value.clone(), ANY_INTEGER) } else { value.clone() };
+        Ok(Value::new(SESSION.udf("to_numeric")?.call(vec![decimal]), Type::NUMERIC))
+    };
     match &mut call {
         Expr::BinaryExpr(BinaryExpr { left, op: Divide, right })
             if is_exact(left)
@@ -73,7 +78,9 @@ pub fn scalar(mut call: Expr, kind: &DataType, input: &DFSchema) -> Result<Expr>
 pub fn added_up(value: &mut Expr, is_average: bool, kind: &DataType, input: &DFSchema) {
     let Ok(own) = value.get_type(input) else { return };
     let is_exact = own.is_integer() || own.is_decimal();
-    if kind.is_floating() && is_exact && (own.is_decimal() == is_average) {
+    // A sum of integers may overflow, and an average of decimals has few digits.
+    let falls_short_of_a_float = if is_average { own.is_decimal() } else { own.is_integer() };
+    if kind.is_floating() && falls_short_of_a_float {
         convert(value, DataType::Float64);
     } else if is_average && !kind.is_floating() && is_exact && (own.is_integer() || scale(&own) < scale(kind)) {
         convert(value, DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale(kind)));
@@ -86,10 +93,6 @@ fn scale(kind: &DataType) -> i8 {
 
 fn convert(value: &mut Expr, kind: DataType) {
     *value = cast(std::mem::take(value), kind);
-}
-
-fn numeric(value: &Expr) -> Result<Value> {
-    Ok(Value::new(SESSION.udf("to_numeric")?.call(vec![value.clone()]), Type::NUMERIC))
 }
 
 /// An integer is truncated, and a decimal rounded.
