@@ -36,24 +36,21 @@ OPERATORS = {
 }
 
 
-def small_cluster(start_cluster):
-    return start_cluster(workers=2, flags=settings(worker="memory=256MiB cache=64MiB", coordinator="memory=256MiB"))
-
-
 @pytest.mark.parametrize("value", VALUES)
 def test_every_operator_answers_within_the_limits(start_cluster, value):
-    cluster = small_cluster(start_cluster)
+    cluster = start_cluster(workers=2, flags=settings(worker="memory=256MiB cache=64MiB", coordinator="memory=256MiB"))
     cluster.sql(f"""
         CREATE TABLE t WITH (buckets = 4) AS
         SELECT i AS id, md5(i::text) AS name, ARRAY[md5(i::text), md5((-i)::text)] AS tags,
             to_jsonb(md5(i::text)) AS extra, i * 1e40 / 7 AS price
         FROM generate_series(1, {ROWS}) i""")
-    with cluster.connect() as db, memory_limit(cluster.workers + cluster.coordinators, MOST_MIB):
+    with cluster.connect() as db, memory_limit(cluster.workers + cluster.coordinators, MOST_MIB) as killed:
         source = f"WITH s AS NOT MATERIALIZED (SELECT id, {value} AS v FROM t)"
         wrong = {
             name: got
             for name, (sql, count) in OPERATORS.items()
             if (got := ask(db, f"{source} SELECT count(x::text) FROM ({sql}) q")) != [(count,)]
         }
-        assert not wrong
+        assert (wrong, killed) == ({}, {})
         assert db.execute(f"{source} SELECT v FROM s ORDER BY md5(id::text)").rowcount == ROWS
+    assert not killed

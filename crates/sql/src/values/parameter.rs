@@ -59,12 +59,43 @@ pub fn reading_bytes(pg: &Type, bytes: &[u8], form: Form) -> usize {
                 }
             };
             let texts = if *item == Type::JSONB { jsonb(true) } else { COPIES * bytes.len() };
-            texts + ITEM_BYTES * items.min(ITEMS_MAX).min(bytes.len())
+            let digits = if *item == Type::NUMERIC { implied_digits_of_items(bytes, form) } else { 0 };
+            texts + COPIES * digits + ITEM_BYTES * items.min(ITEMS_MAX).min(bytes.len())
         }
         _ if *pg == Type::JSONB => jsonb(false),
         _ if *pg == Type::BYTEA || *pg == Type::JSON => COPIES * bytes.len(),
+        _ if *pg == Type::NUMERIC => bytes.len() + COPIES * implied_digits(bytes, form),
         _ => bytes.len(),
     }
+}
+
+/// At most how many digits a numeric has beyond those that are sent: `1e100000` is written out in full.
+fn implied_digits(bytes: &[u8], form: Form) -> usize {
+    /// A numeric with more is refused before it is made.
+    const DIGITS_MAX: usize = 1 << 17;
+    match (form, bytes) {
+        (Form::Binary, [_, _, w1, w2, _, _, s1, s2, ..]) => {
+            4 * i16::from_be_bytes([*w1, *w2]).max(0) as usize + usize::from(u16::from_be_bytes([*s1, *s2]))
+        }
+        (Form::Binary, _) => 0,
+        (Form::Text, _) => {
+            let exponent = |rest: &[u8]| {
+                let digits = rest.iter().skip_while(|byte| b"+-".contains(byte)).take_while(|byte| byte.is_ascii_digit());
+                digits.fold(0, |number, digit| DIGITS_MAX.min(10 * number + usize::from(digit - b'0')))
+            };
+            bytes.split(|byte| matches!(byte, b'e' | b'E')).skip(1).map(exponent).sum()
+        }
+    }
+}
+
+fn implied_digits_of_items(bytes: &[u8], form: Form) -> usize {
+    const HEADER_BYTES: usize = 20;
+    if form == Form::Text {
+        return implied_digits(&Vec::from_iter(bytes.iter().copied().filter(|byte| *byte != b'\\')), form);
+    }
+    let mut rest = bytes.get(HEADER_BYTES..).unwrap_or_default();
+    let next = || rest.try_get_i32().ok().and_then(|length| rest.split_off(..length.max(0) as usize));
+    std::iter::from_fn(next).map(|item| implied_digits(item, form)).sum()
 }
 
 /// A column of values in binary form. Numerics come as text, since each has its own scale. An error has its row.

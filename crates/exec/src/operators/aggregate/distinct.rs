@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, FieldRef};
 use berth_columns::{Column, Numbers, Width, bits, each_width};
 use berth_sql::bounds::meter;
 use berth_sql::functions::aggregate::sets::Sets;
+use berth_sql::functions::keys::has_parts;
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -40,12 +41,13 @@ pub(super) struct DistinctCounts {
     groups: usize,
 }
 
-/// What to call in place of the function of `call`, if that counts distinct values of a plain type.
+/// What to call in place of the function of `call`, if that counts distinct values of a plain type, arrays or rows.
+/// DataFusion's would count a whole batch for each array or row that it keeps.
 pub(super) fn in_place_of(call: &AggregateFunctionExpr) -> Option<Arc<AggregateUDF>> {
     let states = call.state_fields().ok()?;
     let ("count", [state]) = (call.fun().name(), &states[..]) else { return None };
     let DataType::List(item) = state.data_type() else { return None };
-    (item.data_type().is_primitive() || item.data_type().is_string())
+    (item.data_type().is_primitive() || item.data_type().is_string() || has_parts(item.data_type()))
         .then(|| Arc::new(CountDistinct { count: Arc::new(call.fun().clone()), item: item.clone() }.into()))
 }
 
