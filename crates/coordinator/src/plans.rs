@@ -31,6 +31,8 @@ use crate::writing::WritePlan;
 
 /// A decoded plan is about this many times the size of its encoding.
 const DECODED_OVER_ENCODED: u64 = 8;
+/// What a column takes in a schema, with its name and its SQL type.
+const COLUMN_BYTES: usize = 512;
 
 /// A query's graph, with all that can be prepared once for its many runs.
 pub struct Planned {
@@ -67,6 +69,8 @@ pub struct Planned {
     pub shape: u64,
     /// For EXPLAIN.
     pub notes: Vec<Note>,
+    /// See [`Plan::may_run_long`].
+    pub may_run_long: bool,
     is_reusable: bool,
     /// The only one in which it is, if it has read the clock's day or hour.
     pub period: Option<i64>,
@@ -103,7 +107,7 @@ impl Key {
     }
 
     pub fn bytes(&self) -> usize {
-        match &self.source {
+        encoded_bytes(&self.options) + match &self.source {
             Source::Sql { text, parameters } => {
                 text.len() + parameters.iter().map(|it| it.size()).sum::<usize>()
             }
@@ -215,6 +219,7 @@ impl Plans {
             reusable: false,
             period: None,
             is_from_shape: false,
+            may_run_long: false,
             notes,
         };
         Planned::new(plan, text, snapshot, &self.shapes)
@@ -273,6 +278,10 @@ impl Planned {
         let encode =
             |fragment: &berth_types::Fragment| postcard::to_stdvec(&fragment.program).map(Bytes::from);
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
+        // The planner's process has sent a copy of each definition, which may have megabytes.
+        let shared = |copy: &Arc<Table>| {
+            snapshot.table(copy.id).map(|state| &state.table).filter(|own| *own == copy).unwrap_or(copy).clone()
+        };
         let fingerprints = Vec::from_iter(graph.fragments.iter().map(Fingerprint::of));
         let result = graph.result();
         let shown = &result.schema.fields()[..result.schema.fields().len() - graph.hidden];
@@ -291,10 +300,11 @@ impl Planned {
             merge: (result.merges_only && result.partitioning == Partitioning::Single)
                 .then(|| FragmentPlan::decode(&result.program.plan).map(Arc::new))
                 .transpose()?,
-            tables: plan.tables.iter().map(|table| (table.clone(), rows(table))).collect(),
+            tables: plan.tables.iter().map(|table| (shared(table), rows(table))).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             awaited: Vec::new(),
             notes: plan.notes,
+            may_run_long: plan.may_run_long,
             named: plan.named,
             reads: plan.reads,
             rules: RowRules::default(),
@@ -407,9 +417,17 @@ impl Planned {
     }
 }
 
+fn encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::experimental::serialized_size(value).unwrap_or(0)
+}
+
 impl Weighter<Key, Arc<Planned>> for ByBytes {
     fn weight(&self, key: &Key, planned: &Arc<Planned>) -> u64 {
         let encoded: usize = planned.programs.iter().map(Bytes::len).sum();
-        key.bytes() as u64 + encoded as u64 * DECODED_OVER_ENCODED
+        let fragments = planned.graph.fragments.iter();
+        let fragments = fragments.flat_map(|it| it.variants.iter().map(|variant| &variant.fragment).chain([it]));
+        let fields = fragments.map(|fragment| fragment.schema.fields().len()).sum::<usize>() + planned.schema.fields().len();
+        let outlines: usize = planned.graph.fragments.iter().map(|fragment| encoded_bytes(&fragment.outline)).sum();
+        (key.bytes() + fields * COLUMN_BYTES + outlines) as u64 + encoded as u64 * DECODED_OVER_ENCODED
     }
 }

@@ -7,6 +7,7 @@ mod import;
 pub mod local;
 mod options;
 mod prune;
+mod reruns;
 mod rewrite;
 mod rollups;
 mod split;
@@ -27,6 +28,7 @@ pub use berth_binder::types::Type;
 use berth_sql::planning_error;
 use berth_types::{Assembly, Column, Graph, PlainView, PolicyCondition, Result, Table};
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::Statement;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,7 @@ pub use berth_sql::Tables;
 pub use berth_sql::change::Change;
 pub use berth_sql::shapes::Shapes;
 use import::{Relation, import};
+use reruns::Reruns;
 use tree::{Col, Columns};
 use views::{Candidate, Note};
 
@@ -62,6 +65,8 @@ pub struct Plan {
     pub period: Option<i64>,
     /// See [`Bound::is_from_shape`].
     pub is_from_shape: bool,
+    /// It has a recursion or makes very many rows, and so is admitted as a scan is, even if it reads no table.
+    pub may_run_long: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
     pub notes: Vec<Note>,
 }
@@ -88,18 +93,10 @@ pub fn plan_with_views(
             assembly,
             result,
             hidden,
-            inexact,
-            tied_by,
-            sorted_by,
+            reruns,
             notes,
         } = distributed(statement, parameters, (tables, views), shapes, options)?;
-        let graph = Graph {
-            hidden,
-            inexact,
-            tied_by,
-            sorted_by,
-            ..fragment::graph(&root, assembly, &result, &columns, options)?
-        };
+        let graph = reruns.noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, reads, change, reusable, period, is_from_shape, .. } = bound;
         Ok(Plan {
@@ -113,6 +110,7 @@ pub fn plan_with_views(
             reusable,
             period,
             is_from_shape,
+            may_run_long: may_run_long(&root.tree),
             notes,
         })
     })
@@ -158,6 +156,13 @@ pub fn default(column: &Column, options: &Options, is_upgraded: bool) -> Result<
     stored::new_default(column, &options.environment(&Tables::new()), is_upgraded)
 }
 
+fn may_run_long(tree: &tree::Node) -> bool {
+    const FEW_ROWS_MAX: f64 = 1e6;
+    tree.nodes().iter().any(|node| {
+        node.rows() > FEW_ROWS_MAX || matches!(node.op, tree::Op::Opaque { plan: LogicalPlan::RecursiveQuery(_), .. })
+    })
+}
+
 /// A statement with its exchanges, before it is cut at them.
 struct Distributed {
     bound: Bound,
@@ -168,9 +173,7 @@ struct Distributed {
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
     hidden: usize,
-    inexact: Vec<usize>,
-    tied_by: Vec<usize>,
-    sorted_by: Vec<berth_types::SortColumn>,
+    reruns: Reruns,
     notes: Vec<Note>,
 }
 
@@ -202,11 +205,7 @@ fn distributed(
         tree = with_id;
         result.push(id);
     }
-    let inexact = tree.inexact_columns(&result, &columns);
-    let (tied_by, mut sorted_by) = tree.varying_order(&result, &columns);
-    if !sorted_by.iter().all(|key| distribute::has_ranges(columns.kind(result[key.column]))) {
-        sorted_by.clear();
-    }
+    let reruns = Reruns::of(&tree, &result, &columns);
     let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
     let names = bound
         .plan
@@ -222,9 +221,7 @@ fn distributed(
         columns,
         root,
         assembly,
-        inexact,
-        tied_by,
-        sorted_by,
+        reruns,
         notes,
     })
 }

@@ -10,16 +10,18 @@ use berth_binder::plan::{Reader, plan_bound};
 use berth_binder::types::Type;
 use berth_sql::error;
 use berth_sql::source::Received;
+use berth_sql::suffix::NAME_SUFFIX;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Fragment, FragmentId, Input, Name, Result, Table};
+use berth_types::{Code, Error, Fragment, FragmentId, Input, Layout, Name, Result, Table};
 use datafusion::logical_expr::TableScan;
 
 use super::document::{Spec, find, refusal};
 use super::layout::{self, Leaf};
-use super::received::exchange;
-use super::{split, substrait};
+use super::received::{exchange, with_stand_ins};
+use super::{keys, split, substrait};
 use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
+use crate::reruns::Reruns;
 use crate::tree::{Columns, Node, Op};
 use crate::{Options, Tables, distribute};
 
@@ -43,6 +45,12 @@ pub struct Built {
     pub reads_actor: bool,
     /// Those of its columns.
     pub types: Vec<Type>,
+    /// How many of them a reader sees. The rest are [keys](keys::send_by_keys).
+    pub shown: usize,
+    /// Whether it gives the same rows each time, and so does all that it reads.
+    pub is_repeatable: bool,
+    pub reruns: Reruns,
+    pub may_run_long: bool,
 }
 
 pub enum Stop {
@@ -60,7 +68,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         let spec = input(&name.table, context.specs)?;
         named.borrow_mut().push(spec);
         let from = context.id_of(spec).ok_or_else(|| refusal(format!("{name} is not built yet")))?;
-        let schema = context.fragments[from.index()].schema.clone();
+        let shown = &context.fragments[from.index()].schema.fields()[..context.built[from.index()].shown];
+        let schema = Arc::new(Schema::new(shown));
         let names = schema.fields().iter().map(|field| field.name().clone());
         let columns = names.zip(context.built[from.index()].types.iter().copied()).collect();
         Ok(Some(Given { source: Arc::new(Received { from, schema }), columns }))
@@ -75,16 +84,11 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         ..Environment::new(context.tables)
     };
     let spec = &context.specs[position];
-    let finish = |bound: Bound, types: Vec<Type>| {
-        let (fragment, target) = assemble(spec, &bound, context)?;
-        Ok((
-            fragment,
-            bound.tables.into_iter().chain(target).collect(),
-            bound.reusable,
-            bound.reads.has_actor,
-            types,
-        ))
+    let names = || {
+        let id = |spec: &usize| context.id_of(*spec).map(FragmentId::index).ok_or(Stop::Needs(*spec));
+        named.borrow().iter().map(id).collect::<Result<Vec<_>, _>>()
     };
+    let finish = |bound: Bound, types| assemble(position, bound, types, names().unwrap_or_default(), context);
     let outcome = match (&spec.sql, &spec.substrait) {
         (Some(text), None) => berth_binder::parse::with_statement(text, |statement| {
             let statement = bind::statement(&statement, &environment)?;
@@ -99,16 +103,19 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         }),
         _ => Err(refusal(r#"it needs one body: either "sql" or "substrait""#)),
     };
-    let names = named
-        .into_inner()
-        .into_iter()
-        .map(|spec| context.id_of(spec).map(FragmentId::index).ok_or(Stop::Needs(spec)));
-    let names = names.collect::<Result<_, _>>()?;
-    let (fragment, tables, reusable, reads_actor, types) = outcome.map_err(Stop::Refused)?;
-    Ok((fragment, Built { spec: position, names, tables, reusable, reads_actor, types }))
+    names()?;
+    outcome.map_err(Stop::Refused)
 }
 
 impl Context<'_> {
+    /// The names of those of `tables`, and of the fragments with these `ids`, that are partitioned.
+    fn partitioned(&self, tables: &[Arc<Table>], ids: &[usize]) -> Vec<String> {
+        let tables = tables.iter().filter(|table| table.plain_view.is_none() && table.layout != Layout::Replicated);
+        let senders = ids.iter().map(|id| Leaf::Received(FragmentId(*id as u16), &self.fragments[*id]));
+        let senders = senders.filter(Leaf::is_partitioned).map(|sender| sender.name());
+        tables.map(|table| table.name.clone()).chain(senders).collect()
+    }
+
     fn id_of(&self, spec: usize) -> Option<FragmentId> {
         self.built.iter().position(|built| built.spec == spec).map(|id| FragmentId(id as u16))
     }
@@ -126,8 +133,9 @@ fn input(id: &str, specs: &[Spec]) -> Result<usize> {
     }
 }
 
-/// The fragment, and the table to whose buckets it sends its rows.
-fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, Option<Arc<Table>>)> {
+/// `types` are those of the body's columns, and `names` the fragments that it names.
+fn assemble(position: usize, bound: Bound, mut types: Vec<Type>, names: Vec<usize>, context: &Context) -> Result<(Fragment, Built)> {
+    let spec = &context.specs[position];
     if bound.change.is_some() {
         return Err(
             Code::Unsupported.error("a body is a query, and cannot be an INSERT, UPDATE, DELETE or MERGE")
@@ -150,7 +158,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     }
     let mut columns = Columns::default();
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
-    let Relation { tree, columns: result } = import(bound, &mut columns, &leaf, None).map_err(error)?;
+    let Relation { tree, columns: mut result } = import(&bound, &mut columns, &leaf, None).map_err(error)?;
     // Each instance would see only the part of the policy's other tables that the client has chosen.
     let has_join = |node: &Node| node.nodes().iter().any(|below| matches!(below.op, Op::Join(_)));
     if tree.nodes().into_iter().any(|node| matches!(node.op, Op::Barrier) && has_join(node)) {
@@ -158,32 +166,42 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
             Code::Unsupported.error("a table whose policy has a subquery cannot be read in a submitted plan")
         );
     }
+    let is_repeatable = |from: FragmentId| context.built[from.index()].is_repeatable;
+    let reruns = match spec.is_result() {
+        true => Reruns::of(&with_stand_ins(&tree, &is_repeatable), &result, &columns),
+        false => Reruns::default(),
+    };
     let mut root = distribute::in_place(&tree, &result, &mut columns);
     let zone = &context.options.time_zone;
-    let by_input = spec
-        .split
-        .as_ref()
-        .map(|split| split::apply(split, &mut root, &mut columns, &context.fragments, zone));
-    let by_input = by_input.transpose()?;
+    let sent = |from: FragmentId, column: usize| context.built[from.index()].types[column];
+    let by_input = match &spec.split {
+        Some(split) => {
+            let partitioned = context.partitioned(&bound.tables, &names);
+            split::apply(split, &mut root, &mut columns, (&context.fragments, &sent), &partitioned, zone)?
+        }
+        None => None,
+    };
 
     let leaves = root.leaves().into_iter().map(|node| Leaf::of(node, &context.fragments));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves, zone)?;
-    layout::check_padding(&leaves, |from, column| context.built[from.index()].types[column])?;
+    layout::check_padding(&root, &leaves, &sent)?;
     layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
     let fields =
         fields.map(|field| field.as_ref().clone().with_name(berth_sql::suffix::column_name(field.name())));
     let schema = &Schema::new(fields.collect::<Vec<_>>());
-    let (output, target) = layout::output(&spec.output, schema, context.tables, zone)?;
+    let (mut output, target) = layout::output(&spec.output, schema, context.tables, zone)?;
     let inputs = leaves.iter().map(|leaf| match leaf {
         Leaf::Scan(scan) => fragment::scan_input(scan, &partitioning),
         Leaf::Received(from, sender) => {
             Input::Exchange { from: *from, partitioned: sender.program.output.partitions().is_some() }
         }
     });
-    let named: Vec<_> =
-        result.into_iter().zip(schema.fields().iter().map(|field| field.name().clone())).collect();
+    let shown = result.len();
+    let root = keys::send_by_keys(root.clone(), &mut result, &mut types, &mut output, &mut columns)?;
+    let given = schema.fields().iter().map(|field| field.name().clone());
+    let named = Vec::from_iter(result.into_iter().zip(given.chain((0..).map(|at| format!("key{NAME_SUFFIX}{at}")))));
     let blueprint = Blueprint {
         name: spec.id.clone(),
         root: &root,
@@ -195,5 +213,18 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         is_submitted: true,
         summaries: context.options.summaries(),
     };
-    Ok((blueprint.build(&context.fragments, &columns)?.0, target))
+    let (fragment, _) = blueprint.build(&context.fragments, &columns)?;
+    let built = Built {
+        spec: position,
+        is_repeatable: fragment.is_repeatable && fragment.sources().all(is_repeatable),
+        names,
+        tables: bound.tables.into_iter().chain(target).collect(),
+        reusable: bound.reusable,
+        reads_actor: bound.reads.has_actor,
+        types,
+        shown,
+        may_run_long: crate::may_run_long(&root),
+        reruns,
+    };
+    Ok((fragment, built))
 }

@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
-use berth_binder::types::{Base, Type};
+use berth_binder::types::Type;
 use berth_sql::literals::Zone;
 use berth_types::{
     BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, SplitBy, Table,
 };
 
 use super::document::{OutputSpec, Spec, Whole, find, refusal};
+use super::keys::{differ_in_padding, is_joined_trimmed};
 use super::received::sender;
 use crate::Tables;
-use crate::tree::{Node, Op, Scan, Side, unite};
+use crate::tree::{Node, Op, Route, Scan, Side, unite};
+
+/// The type of a column of a fragment's output.
+pub type SentTypes<'a> = &'a dyn Fn(FragmentId, usize) -> Type;
 
 pub enum Leaf<'a> {
     Scan(&'a Scan),
@@ -24,6 +28,9 @@ impl<'a> Leaf<'a> {
         match (&node.op, sender(node)) {
             (Op::Scan(scan), _) => Ok(Leaf::Scan(scan)),
             (_, Some(from)) => Ok(Leaf::Received(from, &fragments[from.index()])),
+            (Op::Exchange { route: Route::Broadcast | Route::Partitions { .. }, .. }, _) => Err(Code::Unsupported.error(
+                "a correlated subquery reads its outer rows twice, and they could differ between the two: make them a fragment",
+            )),
             _ => Err(Code::Unsupported.error("WITH RECURSIVE is not supported in a fragment's body")),
         }
     }
@@ -71,18 +78,24 @@ impl<'a> Leaf<'a> {
         }
     }
 
-    /// Those of the key by which it is partitioned. `sent` has those of a fragment's output.
-    fn key_types(&self, sent: &impl Fn(FragmentId, usize) -> Type) -> Vec<Type> {
+    /// The positions of the key by which it is partitioned.
+    fn key(&self) -> &[usize] {
         match self {
-            Leaf::Scan(scan) if let Layout::Bucketed { key, buckets: 2.. } = &scan.state.table.layout => {
-                key.iter().map(|column| Type::of_column(&scan.state.table.columns[*column])).collect()
-            }
-            Leaf::Received(from, sender)
+            Leaf::Scan(scan) if let Layout::Bucketed { key, buckets: 2.. } = &scan.state.table.layout => key,
+            Leaf::Received(_, sender)
                 if let Output::Hash { by } | Output::BucketsOf { by, .. } = &sender.program.output =>
             {
-                by.iter().map(|column| sent(*from, *column)).collect()
+                by
             }
-            _ => Vec::new(),
+            _ => &[],
+        }
+    }
+
+    /// Of a column of its table, or of its sender's output.
+    pub fn type_at(&self, position: usize, sent: SentTypes) -> Type {
+        match self {
+            Leaf::Scan(scan) => Type::of_column(&scan.state.table.columns[position]),
+            Leaf::Received(from, _) => sent(*from, position),
         }
     }
 
@@ -130,18 +143,23 @@ pub fn partitioning(leaves: &[Leaf], zone: &Zone) -> Result<Partitioning> {
     Ok(common)
 }
 
-/// A `varchar` is hashed with the spaces at its end, though it equals a `char` without them.
-pub fn check_padding(leaves: &[Leaf], sent: impl Fn(FragmentId, usize) -> Type) -> Result<()> {
-    let keys = Vec::from_iter(leaves.iter().map(|leaf| (leaf, leaf.key_types(&sent))));
-    let differ = |(own, theirs): (&Type, &Type)| (own.base, theirs.base) == (Base::Varchar, Base::Bpchar);
-    for ((one, own), (other, theirs)) in
-        keys.iter().flat_map(|one| keys.iter().map(move |other| (one, other)))
-    {
-        let is_sent = [one, other].iter().any(|leaf| matches!(leaf, Leaf::Received(..)));
-        if is_sent && own.iter().zip(theirs).any(differ) {
+/// Refuses inputs whose keys [differ in their padding](differ_in_padding).
+pub fn check_padding(root: &Node, leaves: &[Leaf], sent: SentTypes) -> Result<()> {
+    for (one, other) in leaves.iter().flat_map(|one| leaves.iter().map(move |other| (one, other))) {
+        // Two tables may be read together for another reason, such as a union.
+        let must_meet = |own: usize| match (one, other) {
+            (Leaf::Scan(scan), Leaf::Scan(_)) => {
+                scan.columns.iter().any(|(column, position)| *position == own && is_joined_trimmed(root, *column))
+            }
+            _ => true,
+        };
+        let differ = |(own, theirs): (&usize, &usize)| {
+            differ_in_padding(one.type_at(*own, sent), other.type_at(*theirs, sent)) && must_meet(*own)
+        };
+        if one.key().iter().zip(other.key()).any(differ) {
             return Err(refusal(format!(
                 "its inputs are partitioned differently: {} by a VARCHAR, which keeps the spaces at its end, but {} \
-                 by a CHAR. Cast the key where it is sent, to CHAR(n) or to TEXT",
+                 by a CHAR. Send one of them by a key that is cast to CHAR(n) or to TEXT",
                 one.name(),
                 other.name()
             )));

@@ -6,6 +6,7 @@
 mod body;
 mod document;
 mod export;
+mod keys;
 mod layout;
 mod received;
 mod split;
@@ -37,6 +38,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     let mut tables: Vec<_> = built.iter().flat_map(|built| built.tables.iter().cloned()).collect();
     tables.sort_by_key(|table| table.id);
     tables.dedup_by_key(|table| table.id);
+    let reruns = built.last().expect("a plan has a result").reruns.clone();
     let reusable = built.iter().all(|built| built.reusable);
     Ok(Plan {
         named: tables.iter().map(|table| table.name.clone()).collect(),
@@ -44,19 +46,20 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
         // A split may read columns that no body does, so a plan takes its tables whole.
         reads: Reads { has_actor: built.iter().any(|built| built.reads_actor), ..Reads::default() },
         outputs: Vec::new(),
-        graph: without_unread(Graph {
+        graph: without_unread(reruns.noted_in(Graph {
             fragments,
             assembly: Default::default(),
             hidden: 0,
             inexact: Vec::new(),
             tied_by: Vec::new(),
             sorted_by: Vec::new(),
-        }),
+        })),
         tables,
         change: None,
         reusable,
         period: None,
         is_from_shape: false,
+        may_run_long: built.iter().any(|built| built.may_run_long),
         notes: Vec::new(),
     })
 }

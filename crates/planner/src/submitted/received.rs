@@ -11,7 +11,9 @@ use crate::tree::{Columns, Distribution, Node, Op, Route, Space, Tree};
 
 /// A leaf for a scan of `fragment.ID`. The scan itself stands for the fragment, under the exchange.
 pub fn exchange(scan: &TableScan, columns: &mut Columns, fragments: &[Fragment]) -> Option<Relation> {
-    let Received { from, schema, .. } = scan.source.downcast_ref()?;
+    let Received { from, .. } = scan.source.downcast_ref()?;
+    // With the keys that it is sent by, which the scan does not see.
+    let schema = &fragments[from.index()].schema;
     let all: Vec<_> =
         schema.fields().iter().map(|field| columns.add(field.name(), field.data_type())).collect();
     let mut sender =
@@ -32,4 +34,17 @@ pub fn sender(exchange: &Node) -> Option<FragmentId> {
         return None;
     };
     scan.source.downcast_ref::<Received>().map(|received| received.from)
+}
+
+/// `tree` with something in place of each input that is repeatable just if the input is. It is not to be run.
+pub fn with_stand_ins(tree: &Tree, is_repeatable: &dyn Fn(FragmentId) -> bool) -> Tree {
+    let Some(from) = sender(tree) else {
+        let below = |input| berth_sql::with_room(|| with_stand_ins(input, is_repeatable));
+        return Rc::new(Node { inputs: tree.inputs.iter().map(below).collect(), ..Node::clone(tree) });
+    };
+    let rows = Node::new(Op::Opaque { plan: LogicalPlan::default(), columns: tree.output.clone() }, vec![]);
+    match is_repeatable(from) {
+        true => rows,
+        false => Node::new(Op::Limit { skip: 0, fetch: Some(1), early: false }, vec![rows]),
+    }
 }

@@ -7,31 +7,40 @@ use berth_sql::literals::Zone;
 use berth_types::{Column, Fragment, Layout, Result, Split, SplitBy};
 
 use super::document::{SplitSpec, refusal};
-use super::layout::{Leaf, hash_alike, positions};
+use super::keys::{differ_in_padding, is_own_key};
+use super::layout::{Leaf, SentTypes, hash_alike, positions};
 use crate::tree::{Columns, Op, Scan, Tree};
 
-/// Also makes each scan read the columns that it is split by.
+/// Also makes each scan read the columns that it is split by. A split only allows a division, so there is none if what
+/// it would divide is gone: `named` are the partitioned inputs that the body had before it was optimised.
 pub fn apply(
     spec: &SplitSpec,
     root: &mut Tree,
     columns: &mut Columns,
-    fragments: &[Fragment],
+    (fragments, sent): (&[Fragment], SentTypes),
+    named: &[String],
     zone: &Zone,
-) -> Result<Split> {
+) -> Result<Option<Split>> {
     let inputs =
         root.leaves().into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
+    let divides = |name: &String| match spec {
+        SplitSpec::By { .. } => true,
+        SplitSpec::RowsOf { rows_of } => name.eq_ignore_ascii_case(rows_of),
+    };
+    if named.iter().any(divides) && !inputs.iter().any(|input| input.is_partitioned() && divides(&input.name())) {
+        return Ok(None);
+    }
     let (wanted, kind): (_, fn(_) -> _) = match spec {
-        SplitSpec::By { by } => (by_columns(by, &inputs, zone)?, SplitBy::By),
+        SplitSpec::By { by } => (hashed_alike(&by_columns(by, &inputs, zone)?, &inputs, sent), SplitBy::By),
         SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, SplitBy::Rows),
     };
+    if wanted.iter().all(Vec::is_empty) {
+        return Ok(None);
+    }
     let mut by_input = Vec::new();
     split_leaves(root, &mut wanted.into_iter(), columns, &mut by_input);
-    Ok(Split {
-        by_input: by_input
-            .into_iter()
-            .map(|by| if by.is_empty() { SplitBy::Repeat } else { kind(by) })
-            .collect(),
-    })
+    let by_input = by_input.into_iter().map(|by| if by.is_empty() { SplitBy::Repeat } else { kind(by) });
+    Ok(Some(Split { by_input: by_input.collect() }))
 }
 
 /// For each input, positions in its table or its sender's output. None to repeat it.
@@ -67,6 +76,24 @@ fn by_columns(names: &[String], inputs: &[Leaf], zone: &Zone) -> Result<Wanted> 
     };
     let wanted = inputs.iter().map(of_input).collect::<Result<Wanted>>()?;
     keys.first().map(|_| wanted).ok_or_else(|| refusal("it has a split, but no partitioned input to divide"))
+}
+
+/// Without the columns whose equal values may hash differently. Rows that agree on all agree on the rest too.
+fn hashed_alike(wanted: &Wanted, inputs: &[Leaf], sent: SentTypes) -> Wanted {
+    let is_alike = |nth: usize| {
+        let keys = inputs.iter().zip(wanted).filter_map(|(input, by)| Some((input, *by.get(nth)?)));
+        keys.clone().all(|(input, position)| {
+            let own = input.type_at(position, sent);
+            let is_key = match input {
+                Leaf::Scan(_) => true,
+                Leaf::Received(_, sender) => is_own_key(own, sender.schema.field(position).data_type()),
+            };
+            is_key && !keys.clone().any(|(other, at)| differ_in_padding(own, other.type_at(at, sent)))
+        })
+    };
+    let width = wanted.iter().map(Vec::len).max().unwrap_or(0);
+    let kept = Vec::from_iter((0..width).filter(|nth| is_alike(*nth)));
+    wanted.iter().map(|by| kept.iter().filter_map(|nth| by.get(*nth).copied()).collect()).collect()
 }
 
 /// A scan hashes what is stored, and `1 day` is not stored as `24:00:00` is.

@@ -10,13 +10,12 @@ use berth_sql::source::Source;
 use berth_types::Textual;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
-    Column, DFSchema, JoinType, NullEquality, Result, ScalarValue, TableReference, not_impl_err, plan_err,
+    Column, DFSchema, JoinType, Result, ScalarValue, TableReference, not_impl_err, plan_err,
 };
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Window,
-    binary_expr, cast, ident, lit,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window,
+    cast, ident, lit,
 };
 use datafusion_substrait::logical_plan::consumer::{
     SubstraitConsumer, from_read_rel, from_substrait_named_struct,
