@@ -15,7 +15,9 @@ def db(cluster):
             for key in ("code", "port"):
                 layout = f"buckets = 16, bucket_by = '{key}', colocate_with = '{key}'"
                 db.execute(f"CREATE TABLE {name}_by_{key} (port INT, code {code}, price NUMERIC) WITH ({layout})")
-                db.execute(f"INSERT INTO {name}_by_{key} SELECT 1, i || ' ', i * {factor} FROM generate_series(1, {ROWS}) i")
+                db.execute(
+                    f"INSERT INTO {name}_by_{key} SELECT 1, i || ' ', i * {factor} FROM generate_series(1, {ROWS}) i"
+                )
         db.execute("SET berth.skew_splitting = always")
         yield db
 
@@ -45,7 +47,9 @@ def test_a_char_meets_a_varchar_or_the_plan_is_refused(db):
     assert submit(db, part(join.format("port"), split={"by": ["code"]})) == [(ROWS,)]
     with pytest.raises(psycopg.Error, match="v_by_code by a VARCHAR"):
         submit(db, part(join.format("code")))
-    union = "SELECT count(*) AS n FROM (SELECT code FROM a_by_code UNION ALL SELECT code FROM v_by_code) u WHERE code = '7'"
+    union = (
+        "SELECT count(*) AS n FROM (SELECT code FROM a_by_code UNION ALL SELECT code FROM v_by_code) u WHERE code = '7'"
+    )
     assert submit(db, part(union)) == [(2,)]
     assert submit(db, part("SELECT count(*) AS n FROM a_by_code a JOIN v_by_code v ON a.code::text = v.code")) == [(0,)]
     ((exported,),) = db.execute("EXPLAIN (FORMAT plan) " + join.format("code"))

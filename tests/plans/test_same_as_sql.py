@@ -9,10 +9,7 @@ import pytest
 from fragments import fragment, result, submit
 
 
-@pytest.mark.parametrize(
-    "value",
-    ["1::bigint << bit", "2000000000::bigint * bit", r"'\x5c5cff00'::bytea"],
-)
+@pytest.mark.parametrize("value", ["1::bigint << bit", "2000000000::bigint * bit", r"'\x5c5cff00'::bytea"])
 def test_an_exported_constant_keeps_its_type_and_value(db, value):
     db.execute("CREATE TABLE IF NOT EXISTS bits AS SELECT generate_series(30, 34) AS bit")
     sql = f"SELECT CASE WHEN bit > 30 THEN {value} END FROM bits ORDER BY bit"
@@ -28,7 +25,9 @@ def test_a_window_may_stand_beside_a_correlated_subquery(db):
 
 def test_a_result_that_is_sorted_again_does_not_mix_two_orders(start_cluster):
     rows, groups, cluster = 600_000, 3, start_cluster(workers=3)
-    cluster.sql(f"CREATE TABLE t AS SELECT i % {groups} AS lot, i, repeat(md5(i::text), 5) AS note FROM generate_series(1, {rows}) i")
+    cluster.sql(
+        f"CREATE TABLE t AS SELECT i % {groups} AS lot, i, repeat(md5(i::text), 5) AS note FROM generate_series(1, {rows}) i"
+    )
     drawn = result("SELECT * FROM fragment.t ORDER BY min(random()) OVER (PARTITION BY lot), i")
     plan = json.dumps({"fragments": [fragment("t", "TABLE t", "gather"), drawn]})
     for _ in range(4):

@@ -8,7 +8,21 @@ import psycopg
 import pytest
 
 from fragments import submit
-from substrait_parts import DATE, FP64, I32, I64, as_result, call, column, constant, grouped, invoked, of_type, relation, table
+from substrait_parts import (
+    DATE,
+    FP64,
+    I32,
+    I64,
+    as_result,
+    call,
+    column,
+    constant,
+    grouped,
+    invoked,
+    of_type,
+    relation,
+    table,
+)
 
 AB, BA = table("ab", a=I32, b=I32), table("ba", b=I32, a=I32)
 TIMESTAMP = of_type("precision_timestamp", precision=6)
@@ -51,7 +65,9 @@ def test_set_operations_pair_columns_by_position(answer):
 
 def test_a_join_may_compare_two_columns_of_one_side(answer):
     on = call("equal", None, column(0), column(1))
-    assert answer(relation("join", left=AB, right=BA, expression=on, type="JOIN_TYPE_LEFT"), 4) == {(1, 2, None, None): 1}
+    assert answer(relation("join", left=AB, right=BA, expression=on, type="JOIN_TYPE_LEFT"), 4) == {
+        (1, 2, None, None): 1
+    }
 
 
 def test_a_subquery_reads_the_scope_that_it_names(answer):
@@ -92,7 +108,12 @@ VALUES = {
     "a rounded integer": (call("round", I64, HUGE, constant(i32=0)), 2**60 + 1),
     "an average": ({"window_function": invoked("avg", I64, HUGE)}, 2**60 + 1),
     "a second": (
-        call("date_part", I32, constant(string="SECOND"), constant(precision_timestamp={"precision": 6, "value": 59_700_000})),
+        call(
+            "date_part",
+            I32,
+            constant(string="SECOND"),
+            constant(precision_timestamp={"precision": 6, "value": 59_700_000}),
+        ),
         59,
     ),
     "a padded constant": (call("equal", None, PADDED, constant(fixed_char="ab   ")), True),

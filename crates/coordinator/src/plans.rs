@@ -107,12 +107,13 @@ impl Key {
     }
 
     pub fn bytes(&self) -> usize {
-        encoded_bytes(&self.options) + match &self.source {
-            Source::Sql { text, parameters } => {
-                text.len() + parameters.iter().map(|it| it.size()).sum::<usize>()
+        encoded_bytes(&self.options)
+            + match &self.source {
+                Source::Sql { text, parameters } => {
+                    text.len() + parameters.iter().map(|it| it.size()).sum::<usize>()
+                }
+                Source::Plan(json) => json.len(),
             }
-            Source::Plan(json) => json.len(),
-        }
     }
 }
 
@@ -280,7 +281,12 @@ impl Planned {
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
         // The planner's process has sent a copy of each definition, which may have megabytes.
         let shared = |copy: &Arc<Table>| {
-            snapshot.table(copy.id).map(|state| &state.table).filter(|own| *own == copy).unwrap_or(copy).clone()
+            snapshot
+                .table(copy.id)
+                .map(|state| &state.table)
+                .filter(|own| *own == copy)
+                .unwrap_or(copy)
+                .clone()
         };
         let fingerprints = Vec::from_iter(graph.fragments.iter().map(Fingerprint::of));
         let result = graph.result();
@@ -425,9 +431,12 @@ impl Weighter<Key, Arc<Planned>> for ByBytes {
     fn weight(&self, key: &Key, planned: &Arc<Planned>) -> u64 {
         let encoded: usize = planned.programs.iter().map(Bytes::len).sum();
         let fragments = planned.graph.fragments.iter();
-        let fragments = fragments.flat_map(|it| it.variants.iter().map(|variant| &variant.fragment).chain([it]));
-        let fields = fragments.map(|fragment| fragment.schema.fields().len()).sum::<usize>() + planned.schema.fields().len();
-        let outlines: usize = planned.graph.fragments.iter().map(|fragment| encoded_bytes(&fragment.outline)).sum();
+        let fragments =
+            fragments.flat_map(|it| it.variants.iter().map(|variant| &variant.fragment).chain([it]));
+        let fields = fragments.map(|fragment| fragment.schema.fields().len()).sum::<usize>()
+            + planned.schema.fields().len();
+        let outlines: usize =
+            planned.graph.fragments.iter().map(|fragment| encoded_bytes(&fragment.outline)).sum();
         (key.bytes() + fields * COLUMN_BYTES + outlines) as u64 + encoded as u64 * DECODED_OVER_ENCODED
     }
 }

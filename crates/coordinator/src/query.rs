@@ -386,7 +386,8 @@ impl Coordinator {
         let estimate = Estimate {
             least_us: estimate_us(planned.costs.least_ns_per_row()),
             likely_us: estimate_us(planned.costs.ns_per_row()),
-            scans: planned.may_run_long || planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
+            scans: planned.may_run_long
+                || planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
             writes: live.is_write,
         };
         let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;

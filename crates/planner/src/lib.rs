@@ -85,18 +85,10 @@ pub fn plan_with_views(
     options: &Options,
 ) -> Result<Plan> {
     berth_binder::parse::with_statement(sql, |statement| {
-        let Distributed {
-            bound,
-            outputs,
-            columns,
-            root,
-            assembly,
-            result,
-            hidden,
-            reruns,
-            notes,
-        } = distributed(statement, parameters, (tables, views), shapes, options)?;
-        let graph = reruns.noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
+        let Distributed { bound, outputs, columns, root, assembly, result, hidden, reruns, notes } =
+            distributed(statement, parameters, (tables, views), shapes, options)?;
+        let graph = reruns
+            .noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, reads, change, reusable, period, is_from_shape, .. } = bound;
         Ok(Plan {
@@ -159,7 +151,8 @@ pub fn default(column: &Column, options: &Options, is_upgraded: bool) -> Result<
 fn may_run_long(tree: &tree::Node) -> bool {
     const FEW_ROWS_MAX: f64 = 1e6;
     tree.nodes().iter().any(|node| {
-        node.rows() > FEW_ROWS_MAX || matches!(node.op, tree::Op::Opaque { plan: LogicalPlan::RecursiveQuery(_), .. })
+        node.rows() > FEW_ROWS_MAX
+            || matches!(node.op, tree::Op::Opaque { plan: LogicalPlan::RecursiveQuery(_), .. })
     })
 }
 

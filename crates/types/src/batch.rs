@@ -15,8 +15,12 @@ pub fn column_bytes(column: &ArrayRef) -> usize {
         DataType::Utf8View => views_bytes(column.as_string_view()),
         DataType::BinaryView => views_bytes(column.as_binary_view()),
         // Arrow's own count has the items of the rows that a slice left out.
-        DataType::List(_) => size_of::<i32>() * column.len() + column_bytes(&own_items(column.as_list::<i32>())),
-        DataType::LargeList(_) => size_of::<i64>() * column.len() + column_bytes(&own_items(column.as_list::<i64>())),
+        DataType::List(_) => {
+            size_of::<i32>() * column.len() + column_bytes(&own_items(column.as_list::<i32>()))
+        }
+        DataType::LargeList(_) => {
+            size_of::<i64>() * column.len() + column_bytes(&own_items(column.as_list::<i64>()))
+        }
         other if other.is_nested() => parts(column).iter().map(column_bytes).sum(),
         other => match other.primitive_width() {
             Some(width) => width * column.len(),

@@ -33,7 +33,6 @@ mod text;
 
 pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::{batch_bytes, column_bytes};
-pub use shared_text::{Compaction, each_text_buffer};
 pub use bucket_map::{BucketMap, is_quorum};
 pub use changes::{ChangeKind, Changes};
 pub use column::modifier::Modifier;
@@ -67,6 +66,7 @@ pub use runtime_filter::{
 };
 pub use segment_id::SegmentId;
 pub use share::{DEFAULT_GROUP, Share, ShareId, ShareLimit, ShareLimits};
+pub use shared_text::{Compaction, each_text_buffer};
 pub use survivor::{Remains, Survivor};
 pub use table::name::{DATABASE, Name, PUBLIC, QUERY_HISTORY, SYSTEM, SearchPath, TEMPORARY, Tables};
 pub use table::plain_view::{Binding, PlainSource, PlainView, RelationKind, SeenColumn};

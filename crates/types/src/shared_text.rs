@@ -28,7 +28,8 @@ pub enum Compaction {
 impl Compaction {
     pub fn batch(self, rows: &RecordBatch) -> RecordBatch {
         let columns = rows.columns().iter().map(|column| self.column(column)).collect();
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows())).with_match_field_names(false);
+        let options =
+            RecordBatchOptions::new().with_row_count(Some(rows.num_rows())).with_match_field_names(false);
         RecordBatch::try_new_with_options(rows.schema(), columns, &options).expect("they are the same values")
     }
 
@@ -47,7 +48,8 @@ impl Compaction {
                 let parts = parts(column);
                 let copies = Vec::from_iter(parts.iter().map(|part| self.copy(part, true)));
                 copies.iter().any(Option::is_some).then(|| {
-                    let parts = copies.into_iter().zip(parts).map(|(copy, part)| copy.unwrap_or(part).to_data());
+                    let parts =
+                        copies.into_iter().zip(parts).map(|(copy, part)| copy.unwrap_or(part).to_data());
                     let whole = column.to_data().into_builder().child_data(parts.collect()).build();
                     make_array(whole.expect("they are the same values"))
                 })
@@ -55,7 +57,11 @@ impl Compaction {
         }
     }
 
-    fn copy_views<T: ByteViewType>(self, views: &GenericByteViewArray<T>, is_nested: bool) -> Option<ArrayRef> {
+    fn copy_views<T: ByteViewType>(
+        self,
+        views: &GenericByteViewArray<T>,
+        is_nested: bool,
+    ) -> Option<ArrayRef> {
         let buffers = views.data_buffers();
         let alive_bytes = || buffers.iter().map(|it| it.capacity().max(it.len())).sum::<usize>();
         let is_sparse = match self {
@@ -81,7 +87,12 @@ impl Compaction {
             copy => copy?,
         };
         let (item, offsets, _, nulls) = lists.clone().into_parts();
-        Some(Arc::new(GenericListArray::<O>::new(item, OffsetBuffer::from_lengths(offsets.lengths()), items, nulls)))
+        Some(Arc::new(GenericListArray::<O>::new(
+            item,
+            OffsetBuffer::from_lengths(offsets.lengths()),
+            items,
+            nulls,
+        )))
     }
 }
 
@@ -118,7 +129,9 @@ fn unsliced(column: &ArrayRef) -> ArrayRef {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{BinaryViewArray, FixedSizeListArray, LargeListArray, ListArray, StringViewArray, StructArray};
+    use arrow::array::{
+        BinaryViewArray, FixedSizeListArray, LargeListArray, ListArray, StringViewArray, StructArray,
+    };
     use arrow::datatypes::Field;
 
     use super::*;
@@ -130,13 +143,25 @@ mod tests {
     /// One text in each row, inside every nesting of up to two levels.
     fn columns() -> Vec<ArrayRef> {
         let texts = || (0..ROWS).map(|row| format!("{row:TEXT_BYTES$}"));
-        let mut all: Vec<ArrayRef> =
-            vec![Arc::new(StringViewArray::from_iter_values(texts())), Arc::new(BinaryViewArray::from_iter_values(texts()))];
+        let mut all: Vec<ArrayRef> = vec![
+            Arc::new(StringViewArray::from_iter_values(texts())),
+            Arc::new(BinaryViewArray::from_iter_values(texts())),
+        ];
         for _ in 0..2 {
             for inner in all.clone() {
                 let field = Arc::new(Field::new("item", inner.data_type().clone(), true));
-                all.push(Arc::new(ListArray::new(field.clone(), OffsetBuffer::from_lengths([1; ROWS]), inner.clone(), None)));
-                all.push(Arc::new(LargeListArray::new(field.clone(), OffsetBuffer::from_lengths([1; ROWS]), inner.clone(), None)));
+                all.push(Arc::new(ListArray::new(
+                    field.clone(),
+                    OffsetBuffer::from_lengths([1; ROWS]),
+                    inner.clone(),
+                    None,
+                )));
+                all.push(Arc::new(LargeListArray::new(
+                    field.clone(),
+                    OffsetBuffer::from_lengths([1; ROWS]),
+                    inner.clone(),
+                    None,
+                )));
                 all.push(Arc::new(FixedSizeListArray::new(field.clone(), 1, inner.clone(), None)));
                 all.push(Arc::new(StructArray::from(vec![(field, inner)])));
             }

@@ -110,7 +110,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
 impl Context<'_> {
     /// The names of those of `tables`, and of the fragments with these `ids`, that are partitioned.
     fn partitioned(&self, tables: &[Arc<Table>], ids: &[usize]) -> Vec<String> {
-        let tables = tables.iter().filter(|table| table.plain_view.is_none() && table.layout != Layout::Replicated);
+        let tables =
+            tables.iter().filter(|table| table.plain_view.is_none() && table.layout != Layout::Replicated);
         let senders = ids.iter().map(|id| Leaf::Received(FragmentId(*id as u16), &self.fragments[*id]));
         let senders = senders.filter(Leaf::is_partitioned).map(|sender| sender.name());
         tables.map(|table| table.name.clone()).chain(senders).collect()
@@ -134,7 +135,13 @@ fn input(id: &str, specs: &[Spec]) -> Result<usize> {
 }
 
 /// `types` are those of the body's columns, and `names` the fragments that it names.
-fn assemble(position: usize, bound: Bound, mut types: Vec<Type>, names: Vec<usize>, context: &Context) -> Result<(Fragment, Built)> {
+fn assemble(
+    position: usize,
+    bound: Bound,
+    mut types: Vec<Type>,
+    names: Vec<usize>,
+    context: &Context,
+) -> Result<(Fragment, Built)> {
     let spec = &context.specs[position];
     if bound.change.is_some() {
         return Err(
@@ -201,7 +208,8 @@ fn assemble(position: usize, bound: Bound, mut types: Vec<Type>, names: Vec<usiz
     let shown = result.len();
     let root = keys::send_by_keys(root.clone(), &mut result, &mut types, &mut output, &mut columns)?;
     let given = schema.fields().iter().map(|field| field.name().clone());
-    let named = Vec::from_iter(result.into_iter().zip(given.chain((0..).map(|at| format!("key{NAME_SUFFIX}{at}")))));
+    let named =
+        Vec::from_iter(result.into_iter().zip(given.chain((0..).map(|at| format!("key{NAME_SUFFIX}{at}")))));
     let blueprint = Blueprint {
         name: spec.id.clone(),
         root: &root,

@@ -34,7 +34,8 @@ pub fn send_by_keys(
         let mut computed = Vec::new();
         for position in by {
             let column = result[*position];
-            let key = columns.holding(key(column.expr(), types[*position], columns.kind(column))?, &mut computed);
+            let key =
+                columns.holding(key(column.expr(), types[*position], columns.kind(column))?, &mut computed);
             if key != column {
                 types.push(types[*position]);
                 *position = result.len();
@@ -57,12 +58,15 @@ pub fn is_joined_trimmed(root: &Node, column: Col) -> bool {
     let reads = |value: &Expr, columns: &ColSet| !Col::used_by([value]).is_disjoint(columns);
     for node in root.operators().into_iter().rev() {
         let trims = |part: &Expr| {
-            let is_trim = matches!(part, Expr::ScalarFunction(call) if ["rtrim", "cut_char"].contains(&call.name()));
+            let is_trim =
+                matches!(part, Expr::ScalarFunction(call) if ["rtrim", "cut_char"].contains(&call.name()));
             Ok(is_trim && reads(part, &derived))
         };
         let is_trimmed = |value: &Expr| reads(value, &trimmed) || value.exists(trims).unwrap_or(true);
         match &node.op {
-            Op::Join(join) if join.keys.iter().flat_map(|(a, b)| [a, b]).chain(&join.conditions).any(is_trimmed) => {
+            Op::Join(join)
+                if join.keys.iter().flat_map(|(a, b)| [a, b]).chain(&join.conditions).any(is_trimmed) =>
+            {
                 return true;
             }
             Op::Compute(values) => {

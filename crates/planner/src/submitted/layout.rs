@@ -148,9 +148,10 @@ pub fn check_padding(root: &Node, leaves: &[Leaf], sent: SentTypes) -> Result<()
     for (one, other) in leaves.iter().flat_map(|one| leaves.iter().map(move |other| (one, other))) {
         // Two tables may be read together for another reason, such as a union.
         let must_meet = |own: usize| match (one, other) {
-            (Leaf::Scan(scan), Leaf::Scan(_)) => {
-                scan.columns.iter().any(|(column, position)| *position == own && is_joined_trimmed(root, *column))
-            }
+            (Leaf::Scan(scan), Leaf::Scan(_)) => scan
+                .columns
+                .iter()
+                .any(|(column, position)| *position == own && is_joined_trimmed(root, *column)),
             _ => true,
         };
         let differ = |(own, theirs): (&usize, &usize)| {

@@ -27,7 +27,9 @@ pub fn apply(
         SplitSpec::By { .. } => true,
         SplitSpec::RowsOf { rows_of } => name.eq_ignore_ascii_case(rows_of),
     };
-    if named.iter().any(divides) && !inputs.iter().any(|input| input.is_partitioned() && divides(&input.name())) {
+    if named.iter().any(divides)
+        && !inputs.iter().any(|input| input.is_partitioned() && divides(&input.name()))
+    {
         return Ok(None);
     }
     let (wanted, kind): (_, fn(_) -> _) = match spec {

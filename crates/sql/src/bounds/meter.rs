@@ -237,7 +237,9 @@ impl Running {
             }
             Length::Long(charged) if charged.elapsed() > LONG_POLL => {
                 self.length = Length::Long(Instant::now());
-                CHARGE_CPU.with_borrow(|charge| charge.as_ref().map_or(Ok(()), |charge| charge())).map_err(wrap)?;
+                CHARGE_CPU
+                    .with_borrow(|charge| charge.as_ref().map_or(Ok(()), |charge| charge()))
+                    .map_err(wrap)?;
             }
             _ => {}
         }

@@ -80,7 +80,10 @@ fn implied_digits(bytes: &[u8], form: Form) -> usize {
         (Form::Binary, _) => 0,
         (Form::Text, _) => {
             let exponent = |rest: &[u8]| {
-                let digits = rest.iter().skip_while(|byte| b"+-".contains(byte)).take_while(|byte| byte.is_ascii_digit());
+                let digits = rest
+                    .iter()
+                    .skip_while(|byte| b"+-".contains(byte))
+                    .take_while(|byte| byte.is_ascii_digit());
                 digits.fold(0, |number, digit| DIGITS_MAX.min(10 * number + usize::from(digit - b'0')))
             };
             bytes.split(|byte| matches!(byte, b'e' | b'E')).skip(1).map(exponent).sum()

@@ -324,7 +324,10 @@ impl Attempt {
     /// Some operators hold far more than they reserve. So when the process itself has grown too large, the
     /// drivers that have read enough to be the cause fail as out of memory, unless their rows only pass through.
     fn outgrown(&self, read_bytes: u64) -> Option<Error> {
-        (read_bytes > self.memory_bytes_max / 2 && !self.memory.holds_little() && (self.worker.is_overgrown)()).then(|| {
+        (read_bytes > self.memory_bytes_max / 2
+            && !self.memory.holds_little()
+            && (self.worker.is_overgrown)())
+        .then(|| {
             let name = &self.worker.name;
             Code::OutOfMemory
                 .error(format!("{name} is out of memory: filter earlier, or select fewer columns"))

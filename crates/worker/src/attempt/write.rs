@@ -160,7 +160,8 @@ impl Sink {
                 }
             }
         }
-        let [old_keys, new_rows] = [changes.old_keys, changes.new_rows].map(|it| it.map(|rows| Compaction::ToKeep.batch(&rows)));
+        let [old_keys, new_rows] =
+            [changes.old_keys, changes.new_rows].map(|it| it.map(|rows| Compaction::ToKeep.batch(&rows)));
         buffer.changes.push(Changes::new(old_keys, new_rows));
         Ok(())
     }
@@ -214,7 +215,6 @@ async fn await_flushes(flushes: &mut JoinSet<Result<()>>, left: usize) -> Result
     }
     Ok(())
 }
-
 
 impl Peers for Resources {
     fn stage(&self, to: &Recipient, stage: &Stage) -> impl Future<Output = Result<()>> + Send {

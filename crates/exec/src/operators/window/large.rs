@@ -90,7 +90,9 @@ impl<'a> Evaluator<'a> {
     pub fn end_preview(&mut self, rows: usize) -> Result<()> {
         match &mut self.state {
             State::Position(positions) => positions.start_partition(rows),
-            State::Total(total, value) => *value = Some(Compaction::ToKeep.column(&total.evaluate()?.to_array()?)),
+            State::Total(total, value) => {
+                *value = Some(Compaction::ToKeep.column(&total.evaluate()?.to_array()?))
+            }
             _ => {}
         }
         Ok(())

@@ -56,7 +56,11 @@ pub async fn aggregate(consumer: &Consumer, relation: &AggregateRel) -> Result<L
             let values = input.schema().columns().into_iter().map(Expr::Column).chain(keys);
             let input = LogicalPlan::Projection(Projection::try_new(values.collect(), input)?);
             let by_name = |key: Expr| Ok(Transformed::yes(ident(key.qualified_name().1)));
-            Aggregate::try_new(input.into(), vec![Expr::GroupingSet(sets).map_children(by_name)?.data], calls)?
+            Aggregate::try_new(
+                input.into(),
+                vec![Expr::GroupingSet(sets).map_children(by_name)?.data],
+                calls,
+            )?
         }
     };
     for (call, value) in measures {
@@ -77,7 +81,10 @@ pub async fn aggregate(consumer: &Consumer, relation: &AggregateRel) -> Result<L
 
 /// The keys, and the positions of each grouping's among them.
 #[expect(deprecated)]
-fn groupings(relation: &AggregateRel, is_from_datafusion: bool) -> Result<(Vec<&Expression>, Vec<Vec<usize>>)> {
+fn groupings(
+    relation: &AggregateRel,
+    is_from_datafusion: bool,
+) -> Result<(Vec<&Expression>, Vec<Vec<usize>>)> {
     let AggregateRel { groupings, grouping_expressions: declared, .. } = relation;
     let has_own_keys = groupings.iter().any(|set| !set.grouping_expressions.is_empty());
     // DataFusion writes both forms, and before version 56 declares a key once for each set that has it.
@@ -94,7 +101,8 @@ fn groupings(relation: &AggregateRel, is_from_datafusion: bool) -> Result<(Vec<&
         }
         return Ok((keys, sets));
     }
-    let sets = groupings.iter().map(|set| Vec::from_iter(set.expression_references.iter().map(|at| *at as usize)));
+    let sets =
+        groupings.iter().map(|set| Vec::from_iter(set.expression_references.iter().map(|at| *at as usize)));
     let sets = Vec::from_iter(sets);
     if sets.iter().flatten().copied().collect::<HashSet<_>>() != (0..declared.len()).collect() {
         return not_impl_err!("a grouping expression that is not declared, or that no grouping has");
@@ -157,7 +165,8 @@ async fn measure<'a>(
 fn grouping(sets: &GroupingSet, arguments: &[Expr]) -> Result<Expr> {
     let keys = sets.distinct_expr();
     let position = |argument: &Expr| keys.iter().position(|key| Expr::clone(key).unalias() == *argument);
-    let Some(positions) = arguments.iter().map(position).collect::<Option<Vec<_>>>().filter(|all| all.len() < 32)
+    let Some(positions) =
+        arguments.iter().map(position).collect::<Option<Vec<_>>>().filter(|all| all.len() < 32)
     else {
         return plan_err!("grouping takes up to 31 of its aggregate's keys");
     };
@@ -177,7 +186,8 @@ fn by_set(sets: &GroupingSet, value: impl Fn(i32, &[bool]) -> i32) -> Result<Exp
     let bits = |nulled: &[bool]| nulled.iter().fold(0u64, |bits, is_null| bits << 1 | u64::from(*is_null));
     let nulled = nulled_in_each_set(sets, &sets.distinct_expr());
     // The id's higher bits tell repeated sets apart.
-    let id = cast(ident(Aggregate::INTERNAL_GROUPING_ID), DataType::UInt64) & lit(bits(&vec![true; nulled[0].len()]));
+    let id = cast(ident(Aggregate::INTERNAL_GROUPING_ID), DataType::UInt64)
+        & lit(bits(&vec![true; nulled[0].len()]));
     let is = |nulled: &[bool]| id.clone().eq(lit(bits(nulled)));
     let mut choice = when(is(&nulled[0]), lit(value(0, &nulled[0])));
     for (number, nulled) in (0..).zip(&nulled).skip(1) {

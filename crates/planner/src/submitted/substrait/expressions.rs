@@ -81,7 +81,9 @@ impl<'a> Call<'a> {
         let kind = kind.filter(|kind| match kind {
             // Other results are exact, whatever their scale.
             DataType::Decimal128(precision, scale) => {
-                matches!(name, "divide" | "avg" | "power") && !consumer.is_from_datafusion && *scale as u8 <= *precision
+                matches!(name, "divide" | "avg" | "power")
+                    && !consumer.is_from_datafusion
+                    && *scale as u8 <= *precision
             }
             DataType::Timestamp(_, None) => matches!(name, "add" | "subtract"),
             _ => kind.is_integer() || kind.is_floating() || *kind == DataType::Date32,
@@ -103,7 +105,9 @@ impl<'a> Call<'a> {
         match (self.name, arguments, &self.kind) {
             ("row_number" | "rank" | "dense_rank" | "percent_rank" | "cume_dist", ..) => {}
             (name, [], _) => return plan_err!("{name} needs an argument"),
-            ("sum" | "avg", [value], Some(kind)) => widening::added_up(value, self.name == "avg", kind, input),
+            ("sum" | "avg", [value], Some(kind)) => {
+                widening::added_up(value, self.name == "avg", kind, input)
+            }
             _ => {}
         }
         Ok(())
@@ -121,7 +125,9 @@ impl<'a> Call<'a> {
         };
         Ok(match kind {
             // Its arguments have made it one, to the microsecond.
-            DataType::Timestamp(..) if value.get_type(input).is_ok_and(|own| own != DataType::Date32) => value,
+            DataType::Timestamp(..) if value.get_type(input).is_ok_and(|own| own != DataType::Date32) => {
+                value
+            }
             DataType::Timestamp(..) => cast(value, DataType::Timestamp(TimeUnit::Microsecond, None)),
             _ => cast(value, kind.clone()),
         })
@@ -154,7 +160,9 @@ pub async fn scalar(consumer: &Consumer, function: &ScalarFunction, input: &DFSc
         _ => {}
     }
     // DataFusion itself drops the hours that it adds to a date.
-    if let Some(kind) = call.kind.as_ref().filter(|kind| !consumer.is_from_datafusion || **kind != DataType::Date32) {
+    if let Some(kind) =
+        call.kind.as_ref().filter(|kind| !consumer.is_from_datafusion || **kind != DataType::Date32)
+    {
         value = widening::scalar(value, kind, input)?;
     }
     call.in_its_type(value, input)

@@ -14,8 +14,7 @@ use datafusion::common::{
 };
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window,
-    cast, ident, lit,
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window, cast, ident, lit,
 };
 use datafusion_substrait::logical_plan::consumer::{
     SubstraitConsumer, from_read_rel, from_substrait_named_struct,
@@ -64,7 +63,11 @@ pub async fn relation(consumer: &Consumer, relation: &Rel) -> Result<LogicalPlan
 }
 
 /// The columns at these positions, under new names.
-fn select(consumer: &Consumer, plan: LogicalPlan, positions: impl Iterator<Item = i32>) -> Result<LogicalPlan> {
+fn select(
+    consumer: &Consumer,
+    plan: LogicalPlan,
+    positions: impl Iterator<Item = i32>,
+) -> Result<LogicalPlan> {
     let columns = plan.schema().columns();
     let kept = positions.map(|position| match columns.get(position as usize) {
         Some(column) => Ok(consumer.renamed(column.clone())),
@@ -188,14 +191,19 @@ pub async fn join(consumer: &Consumer, join: &JoinRel) -> Result<LogicalPlan> {
     if join.post_join_filter.is_some() {
         return not_impl_err!("a post_join_filter; use a filter");
     }
-    let (Some(left), Some(right)) = (&join.left, &join.right) else { return plan_err!("a join lacks a side") };
+    let (Some(left), Some(right)) = (&join.left, &join.right) else {
+        return plan_err!("a join lacks a side");
+    };
     let (left, right) = (consumer.consume_rel(left).await?, consumer.consume_rel(right).await?);
     let both = left.schema().join(right.schema())?;
     let condition = match &join.expression {
         Some(condition) => consumer.consume_expression(condition, &both).await?,
         None => lit(true),
     };
-    if matches!(kind, JoinType::LeftMark | JoinType::RightMark) && !consumer.is_from_datafusion && condition.nullable(&both)? {
+    if matches!(kind, JoinType::LeftMark | JoinType::RightMark)
+        && !consumer.is_from_datafusion
+        && condition.nullable(&both)?
+    {
         return not_impl_err!("a mark join whose condition may be NULL; use a subquery");
     }
     LogicalPlanBuilder::from(left).join_on(right, kind, [condition])?.build()
@@ -209,16 +217,17 @@ pub async fn project(consumer: &Consumer, relation: &ProjectRel) -> Result<Logic
     // The calls, by their windows' keys.
     let mut windows: Vec<(_, Vec<Expr>)> = Vec::new();
     for expression in &relation.expressions {
-        let value = consumer.consume_expression(expression, input.schema()).await?.transform_down(|part| {
-            let Expr::WindowFunction(call) = &part else { return Ok(Transformed::no(part)) };
-            let keys = (call.params.partition_by.clone(), call.params.order_by.clone());
-            let name = consumer.new_name("window");
-            match windows.iter_mut().find(|(known, _)| *known == keys) {
-                Some((_, calls)) => calls.push(part.alias(&name)),
-                None => windows.push((keys, vec![part.alias(&name)])),
-            }
-            Ok(Transformed::yes(ident(name)))
-        })?;
+        let value =
+            consumer.consume_expression(expression, input.schema()).await?.transform_down(|part| {
+                let Expr::WindowFunction(call) = &part else { return Ok(Transformed::no(part)) };
+                let keys = (call.params.partition_by.clone(), call.params.order_by.clone());
+                let name = consumer.new_name("window");
+                match windows.iter_mut().find(|(known, _)| *known == keys) {
+                    Some((_, calls)) => calls.push(part.alias(&name)),
+                    None => windows.push((keys, vec![part.alias(&name)])),
+                }
+                Ok(Transformed::yes(ident(name)))
+            })?;
         values.push(match value.data {
             Expr::Column(column) => consumer.renamed(column),
             computed => computed.alias(consumer.new_name("value")),

@@ -42,7 +42,11 @@ pub fn scalar(mut call: Expr, kind: &DataType, input: &DFSchema) -> Result<Expr>
                 dates.for_each(|date| convert(date, DataType::Timestamp(TimeUnit::Microsecond, None)));
             }
         }
-        Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus | Multiply | Divide | BitwiseShiftLeft, right }) => {
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Plus | Minus | Multiply | Divide | BitwiseShiftLeft,
+            right,
+        }) => {
             for side in [left, right] {
                 match form(side) {
                     own if own == *kind => {}
@@ -82,7 +86,8 @@ pub fn added_up(value: &mut Expr, is_average: bool, kind: &DataType, input: &DFS
     let falls_short_of_a_float = if is_average { own.is_decimal() } else { own.is_integer() };
     if kind.is_floating() && falls_short_of_a_float {
         convert(value, DataType::Float64);
-    } else if is_average && !kind.is_floating() && is_exact && (own.is_integer() || scale(&own) < scale(kind)) {
+    } else if is_average && !kind.is_floating() && is_exact && (own.is_integer() || scale(&own) < scale(kind))
+    {
         convert(value, DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale(kind)));
     }
 }
