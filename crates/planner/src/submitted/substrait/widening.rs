@@ -36,11 +36,12 @@ pub fn scalar(mut call: Expr, kind: &DataType, input: &DFSchema) -> Result<Expr>
             let dividend = in_sql("round", vec![numeric(left)?, places])?;
             return from_numeric(in_sql("/", vec![dividend, numeric(right)?])?, kind);
         }
-        Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus, right }) if kind.is_temporal() => {
-            if [&*left, &*right].iter().any(|side| matches!(form(side), DataType::Interval(_))) {
-                let dates = [left, right].into_iter().filter(|side| form(side) == DataType::Date32);
-                dates.for_each(|date| convert(date, DataType::Timestamp(TimeUnit::Microsecond, None)));
-            }
+        Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus, right })
+            if kind.is_temporal()
+                && [form(left), form(right)].iter().any(|side| matches!(side, DataType::Interval(_))) =>
+        {
+            let dates = [left, right].into_iter().filter(|side| form(side) == DataType::Date32);
+            dates.for_each(|date| convert(date, DataType::Timestamp(TimeUnit::Microsecond, None)));
         }
         Expr::BinaryExpr(BinaryExpr {
             left,
