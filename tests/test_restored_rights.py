@@ -6,6 +6,7 @@ import pytest
 
 from cluster import ask
 from doors import log_in
+from known_bugs import expect, known_bug
 
 IN_ORDER = "analyst TEXT, manager TEXT, region TEXT"
 SWAPPED, OTHER = "manager TEXT, analyst TEXT, region TEXT", "boss TEXT, manager TEXT, region TEXT"
@@ -78,6 +79,20 @@ def test_both_tables_come_back_together_after_a_rename(start_cluster, db, ann, t
     other.sql("TRUNCATE territories; INSERT INTO territories VALUES ('ann', 'bob', 'north')")
     with log_in(other, "ann") as there:
         assert ask(there, "TABLE orders") == NORTH
+
+
+@known_bug("a backup does not keep the former names of columns")
+def test_undrop_knows_of_a_rename_from_before_a_restore(db, ann, tmp_path):
+    db.execute("ALTER TABLE territories RENAME analyst TO who")
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    db.execute("DROP TABLE orders, territories PURGE")
+    db.execute(f"RESTORE FROM '{tmp_path}'")
+    db.execute("DROP TABLE orders")
+    outcome = ask(db, "UNDROP TABLE orders")
+    if outcome == "2BP01":
+        db.execute("ALTER TABLE territories RENAME who TO analyst; UNDROP TABLE orders")
+    assert ask(ann, "TABLE orders") == NORTH
+    expect(outcome is None, outcome)
 
 
 @pytest.mark.parametrize("restore", ["RESTORE", "RESTORE TABLE analysts"])

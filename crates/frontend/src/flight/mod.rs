@@ -52,6 +52,7 @@ impl Flight {
         let session = self.session(&request)?;
         if handle.returns_rows().await.map_err(status)? {
             handle.use_parameters(&session, &self.1).map_err(status)?;
+            drop(session);
             return self.ticket_for(TicketStatementQuery { statement_handle: handle.encode() }, request);
         }
         handle.update(session, None, &self.1).await.map_err(status)?;
@@ -140,7 +141,17 @@ impl FlightSqlService for Flight {
         let session = self.session(&request)?;
         let quota = session.quota.clone();
         let rows = async { Handle::decode(&ticket.statement_handle)?.query(session).await };
-        Ok(Response::new(send(rows.await.map_err(status)?, quota)))
+        let replies = send(rows.await.map_err(status)?, quota);
+        // The session has ended at the first rows. The query counts against its role's limit until the last.
+        let role = Login::of(request.extensions()).map_err(status)?.principal;
+        let seat = role
+            .map(|role| self.0.users.seats.take(&role, &self.0.coordinator))
+            .transpose()
+            .map_err(status)?;
+        let seated = stream::unfold((replies, seat), async |(mut replies, seat)| {
+            Some((replies.next().await?, (replies, seat)))
+        });
+        Ok(Response::new(seated.fuse().boxed()))
     }
 
     async fn do_put_statement_update(
