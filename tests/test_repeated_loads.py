@@ -45,7 +45,7 @@ class Loads:
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
-@pytest.mark.parametrize("source", ["snapshot"])
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
 def test_a_load_that_a_restore_has_undone_is_stored_again_once(db, tmp_path, source, how):
     t = Loads(db, tmp_path, how)
     t.load(1)
@@ -127,3 +127,47 @@ def test_resume_notices_merged_files_from_any_place_that_has_them(db, tmp_path, 
     (tmp_path / "other").mkdir()
     (tmp_path / "other/2.csv").write_text("n\n2\n")
     assert (t.resume(place), t.rows()) == (outcome, [1] if outcome else [1, 2])
+
+
+def test_another_cluster_learns_only_of_the_loads_that_its_backup_has(start_cluster, tmp_path):
+    with start_cluster(workers=1).connect() as db, start_cluster(workers=1).connect() as other:
+        t = Loads(db, tmp_path, "label")
+        t.load(1)
+        t.save("snapshot", "a")
+        t.load(2)
+        t.restore("snapshot", "a")
+        db.execute(f"BACKUP TO '{tmp_path}/b'")
+        other.execute(f"RESTORE FROM '{tmp_path}/b'")
+        t.db = other
+        assert (t.load(1), t.load(2), t.rows()) == (None, None, [1, 2])
+        t.restore("backup", "b")
+        assert (t.load(1), t.load(2), t.rows()) == (None, "42710", [1])
+
+
+@pytest.mark.parametrize(
+    ("job", "outcome", "rows"),
+    [
+        ("DROP TABLE t; CREATE TABLE t (n INT); COPY t {}", None, [2]),
+        ("CREATE TABLE new (n INT); COPY new {}; DROP TABLE t; ALTER TABLE new RENAME TO t", "42710", []),
+    ],
+)
+def test_an_undone_job_that_makes_its_table_anew_does_not_pass_for_done(db, tmp_path, job, outcome, rows):
+    t = Loads(db, tmp_path, "label")
+    (tmp_path / "f.csv").write_text("n\n2\n")
+    job = job.format(f"FROM '{tmp_path}/f.csv' (FORMAT csv, HEADER, LABEL '{t.schema}')")
+    t.save("backup", "a")
+    db.execute(job)
+    t.restore("backup", "a")
+    assert (ask(db, job), ask(db, job), t.rows()) == (outcome, outcome, rows)
+
+
+@pytest.mark.parametrize(
+    "between", ["TRUNCATE t", "SET LOCAL statement_timeout = 0", "CREATE TABLE IF NOT EXISTS t (n INT)"]
+)
+def test_a_request_that_inserts_a_key_before_its_label_can_be_repeated(db, tmp_path, between):
+    t = Loads(db, tmp_path, "label")
+    (tmp_path / "f.csv").write_text("n\n2\n")
+    db.execute("CREATE TABLE runs (k INT PRIMARY KEY)")
+    job = f"INSERT INTO runs VALUES (1); {between}; COPY t FROM '{tmp_path}/f.csv' (FORMAT csv, HEADER, LABEL '{t.schema}')"
+    assert (ask(db, job), ask(db, job), t.rows()) == (None, None, [2])
+    assert ask(db, "INSERT INTO runs VALUES (1); TRUNCATE runs") == "23505"

@@ -8,7 +8,7 @@
 
 **What else was weighed.** Forgetting the labels at the restore would double a load after that restore was undone, or if it had two tables. A version in the list of files cannot be exact, since a commit does not know its own.
 
-**Elsewhere.** `RESTORE TABLE` after `TRUNCATE` in one transaction got `42P07`, and now follows the transaction's own table. A label still counts after `TRUNCATE` or `DELETE`, which remove rows on purpose.
+**Elsewhere.** An outside test of the fix found that a job which drops its table still passed for done. It is now loaded again, or refused if it swaps its table in. `RESTORE TABLE` after `TRUNCATE` in one transaction got `42P07`, and now follows the transaction's own table. A label still counts after `TRUNCATE` or `DELETE`, which remove rows on purpose.
 
 **Test.** `tests/test_repeated_loads.py`.
 

@@ -6,6 +6,8 @@
 
 **Fix.** `session/keys.rs` keeps one flag, and checks the keys before any statement but a further `INSERT`, a labelled `COPY` or the commit. The connection checks before it sends the last tag, so the error takes that tag's place, also at a Flush.
 
+**What failed on the way.** At first the keys were checked before DDL and `SET` too. An outside test found that the repeat of a request then got `23505` before it reached its label. Without `BEGIN` those statements now pass, since the failure undoes them.
+
 **Elsewhere.** `DISCARD ALL` in a transaction now gets `25001`, and an unknown savepoint `3B001`. A `40001` can still come at Sync, as a deferred constraint's error does in PostgreSQL.
 
 **Test.** `tests/test_pipelines.py`.

@@ -65,21 +65,24 @@ pub async fn restore(
         }
         let mut then = Access::default();
         then.roles = std::mem::take(&mut manifest.roles);
+        let own_version = (manifest.cluster == present.cluster.to_string()).then_some(manifest.version);
         let mut tables = selected(manifest, selection, &present)?;
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
-        restoration.restore(transaction, tables, &mut report).await
+        restoration.restore(transaction, tables, own_version, &mut report).await
     };
     restored.await.map_err(|error| error.at(format!("cannot restore backup {backup}")))?;
     Ok(Report { backup, ..report })
 }
 
 impl Restoration<'_> {
+    /// `own_version` is the backup's, if that is of this cluster.
     async fn restore(
         &self,
         transaction: &mut Transaction,
         tables: Vec<SavedTable>,
+        own_version: Option<berth_types::Version>,
         report: &mut Report,
     ) -> Result<()> {
         // All of them first, so that a name that is taken costs no copying.
@@ -89,7 +92,10 @@ impl Restoration<'_> {
                 transaction.draft_like(definition, colocate_with.clone(), *replicas).await?;
             report.notices.extend(notices);
             match draft.kind() {
-                RelationKind::Table => transaction.edit(Edit::Publish(draft.id)),
+                RelationKind::Table => {
+                    transaction.edit(Edit::Publish(draft.id));
+                    transaction.note_restored(draft.id, own_version.map(|version| (definition.id, version)));
+                }
                 _ => views.push(draft.id),
             }
             drafts.push(draft);

@@ -2,20 +2,24 @@
 
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use berth_rpc::unacknowledged_bytes;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// How long somebody who has not logged in may hold a socket.
 pub const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a client may take none of the reply that waits for it.
+pub const STALL_MAX: Duration = Duration::from_secs(60);
+/// A client that has closed only its own half still gets the answers that take no longer.
+const HALF_CLOSED_MAX: Duration = Duration::from_secs(3);
 /// A lingering socket is closed once its client has had all and is quiet for this long.
 const LINGER_QUIET: Duration = Duration::from_millis(200);
 /// Or once the client has taken nothing for this long.
@@ -47,21 +51,37 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, IpAddr) {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                sleep(Duration::from_millis(100)).await;
             }
         }
     }
 }
 
+/// Ends soon after the client has closed the socket, even if bytes before that are unread.
+pub fn when_closed(socket: &TcpStream) -> io::Result<impl Future<Output = ()> + use<>> {
+    let watched = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(async move {
+        while watched.ready(Interest::READABLE).await.is_ok_and(|ready| !ready.is_read_closed()) {
+            // Waits for the next event, and leaves the data to the socket's reader.
+            _ = watched.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        }
+        sleep(HALF_CLOSED_MAX).await
+    })
+}
+
 /// A socket that goes back to its owner when it is dropped, and is not closed.
-pub struct Lent(Option<(TcpStream, oneshot::Sender<TcpStream>)>);
+pub struct Lent {
+    loan: Option<(TcpStream, oneshot::Sender<TcpStream>)>,
+    is_impatient: bool,
+    stall: Option<Pin<Box<Sleep>>>,
+}
 
 /// Dropping it closes the socket, once that is back.
 pub struct Loan(oneshot::Receiver<TcpStream>);
 
 pub fn lend(socket: TcpStream) -> (Lent, Loan) {
     let (owner, returned) = oneshot::channel();
-    (Lent(Some((socket, owner))), Loan(returned))
+    (Lent { loan: Some((socket, owner)), is_impatient: false, stall: None }, Loan(returned))
 }
 
 impl Loan {
@@ -86,13 +106,32 @@ impl Loan {
 
 impl Lent {
     fn socket(&mut self) -> Pin<&mut TcpStream> {
-        Pin::new(&mut self.0.as_mut().expect("it is given back only when dropped").0)
+        Pin::new(&mut self.loan.as_mut().expect("it is given back only when dropped").0)
+    }
+
+    /// From now on, a write that stalls for [`STALL_MAX`] fails.
+    pub fn impatient(mut self) -> Lent {
+        self.is_impatient = true;
+        self
+    }
+
+    fn unless_stalled(
+        &mut self,
+        written: Poll<io::Result<usize>>,
+        context: &mut Context,
+    ) -> Poll<io::Result<usize>> {
+        if written.is_ready() || !self.is_impatient {
+            self.stall = None;
+            return written;
+        }
+        ready!(self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_MAX))).as_mut().poll(context));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
     }
 }
 
 impl Drop for Lent {
     fn drop(&mut self) {
-        if let Some((socket, owner)) = self.0.take() {
+        if let Some((socket, owner)) = self.loan.take() {
             let _ = owner.send(socket);
         }
     }
@@ -110,7 +149,8 @@ impl AsyncRead for Lent {
 
 impl AsyncWrite for Lent {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.socket().poll_write(context, bytes)
+        let written = self.socket().poll_write(context, bytes);
+        self.unless_stalled(written, context)
     }
 
     fn poll_write_vectored(
@@ -118,7 +158,8 @@ impl AsyncWrite for Lent {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.socket().poll_write_vectored(context, parts)
+        let written = self.socket().poll_write_vectored(context, parts);
+        self.unless_stalled(written, context)
     }
 
     fn is_write_vectored(&self) -> bool {

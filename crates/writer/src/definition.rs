@@ -160,7 +160,9 @@ impl TableSpec {
             placed => placed?,
         };
         notices.extend(placed.notices);
-        let table = Table { id: snapshot.next_table, group: placed.group, ..like.clone() };
+        let keeps_name = snapshot.check_feature_version(Table::KEY_NAMES_SINCE_FEATURE_VERSION).is_ok();
+        let key_name = like.key_name.clone().filter(|_| keeps_name);
+        let table = Table { id: snapshot.next_table, group: placed.group, key_name, ..like.clone() };
         Ok(Definition { table, group: placed.new_group, creator: None, notices })
     }
 

@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::socket::{GREETING_TIMEOUT, Loan, Socket, accept, is_on_this_machine, lend};
+use crate::socket::{GREETING_TIMEOUT, Loan, Socket, accept, is_on_this_machine, lend, when_closed};
 use crate::users::Login;
 use crate::{Frontend, audit};
 
@@ -112,6 +112,8 @@ impl Frontend {
     ) {
         let pending = Arc::new(pending);
         let serving = async {
+            // hyper sees no close behind bytes that it has not used yet.
+            let Ok(closed) = when_closed(&socket) else { return };
             if let Ok(Ok((socket, loan, is_exposed))) =
                 timeout(GREETING_TIMEOUT, self.open(socket, address)).await
             {
@@ -129,7 +131,10 @@ impl Frontend {
                     self.sessions_ended.cancelled().await;
                     client.awaited_by_drain.lock().is_some()
                 };
-                serve(socket, routes.layer(Extension(client.clone())), must_close).await;
+                tokio::select! {
+                    () = serve(socket, routes.layer(Extension(client.clone())), must_close) => {}
+                    () = closed => {}
+                }
                 if self.stopping.is_cancelled() && client.awaited_by_drain.lock().is_some() {
                     loan.linger().await;
                 }
@@ -146,6 +151,7 @@ impl Frontend {
         let mut first = [0];
         socket.peek(&mut first).await?;
         let (socket, loan) = lend(socket);
+        let socket = socket.impatient();
         Ok(match &self.http_tls {
             Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.get().accept(socket).await?), loan, false),
             tls => (Box::new(socket), loan, tls.is_some() && !is_on_this_machine(client)),

@@ -1,7 +1,7 @@
 //! When a duplicate key is reported. A check costs the replicas a write, so one serves a whole run of INSERTs.
 //!
-//! Invariant: no statement but a further INSERT, or the commit, which finds a duplicate by itself, runs while keys are
-//! unchecked. A protocol also has them checked before it gives the client an answer that it waits for.
+//! Invariant: while keys are unchecked, no statement runs that returns rows or outlasts a failure. The commit finds a
+//! duplicate by itself. A protocol also has them checked before it gives the client an answer that it waits for.
 
 use berth_types::Result;
 
@@ -19,13 +19,16 @@ impl Session {
                 Statement::Control(Control::Commit) | Statement::Change(Change { plain: Some(_), .. }) => {
                     false
                 }
-                Statement::Change(Change { tag: "INSERT 0", returns: false, .. }) => {
-                    self.block() != Block::Implicit
-                }
                 // A label may yet show that the keys are those of the transaction's own first try.
                 Statement::CopyFrom { load, .. } => load.label.is_none(),
                 Statement::LoadFiles(load) => load.label.is_none(),
-                _ => true,
+                _ if self.block() != Block::Implicit => true,
+                Statement::Change(Change { tag: "INSERT 0", returns: false, .. })
+                | Statement::Set { .. }
+                | Statement::Lock { .. }
+                | Statement::View(_)
+                | Statement::CreateTable { .. } => false,
+                _ => !statement.edits_catalog(),
             }
     }
 

@@ -20,7 +20,10 @@ impl Transaction {
             );
         }
         let now = self.context().catalog.cached();
-        let label = now.label_after_restores(label, self.committed_id(table.id))?;
+        // A job may drop its table, and make it anew.
+        let committed =
+            now.visible_table(self.committed_id(table.id)).or_else(|| now.tables.get(&table.name));
+        let label = now.label_after_restores(label, committed.map_or(table.id, |it| it.table.id))?;
         if self.label.get_or_insert(label).is_reload() != label.is_reload() {
             return Err(partly_restored());
         }
@@ -70,7 +73,14 @@ impl Transaction {
         if label.is_reload() && now.committed_as(label).is_some() {
             return Ok(());
         }
-        for table in self.written.keys().chain(&self.skipped).map(|own| self.committed_id(*own)) {
+        // The first try may have swapped its rows in for one of these.
+        let dropped = self.edits.iter().filter_map(|edit| match edit {
+            Edit::Drop(table) if self.is_repeat() => Some(table),
+            _ => None,
+        });
+        for table in
+            self.written.keys().chain(&self.skipped).chain(dropped).map(|own| self.committed_id(*own))
+        {
             let is_lasting = now.visible_table(table).is_some_and(|it| !it.table.is_temporary());
             if is_lasting && now.label_after_restores(label, table)?.is_reload() != label.is_reload() {
                 return Err(partly_restored());

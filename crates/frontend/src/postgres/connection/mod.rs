@@ -5,8 +5,6 @@ mod copy;
 mod extended;
 mod results;
 
-use std::time::Duration;
-
 use self::extended::Portals;
 use self::results::{Formats, row_tag};
 use arrow::datatypes::Schema;
@@ -26,10 +24,8 @@ use super::wire::Wire;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::{Block, Outcome, Parameters, Session};
+use crate::socket::STALL_MAX;
 use crate::sql::{self, Control, Statement};
-
-/// How long a client may take none of the rows that wait for it.
-const STALL_MAX: Duration = Duration::from_secs(60);
 
 pub struct Connection {
     pub wire: Wire,
