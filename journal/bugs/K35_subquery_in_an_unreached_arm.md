@@ -1,0 +1,14 @@
+# A subquery in an arm that no row reached failed the statement
+
+**How it showed.** `CASE WHEN n > 9 THEN (SELECT 10 / min(n) FROM parts) END` got `22012` though no row took the arm. It was a known issue of 0.2.0.
+
+**Cause.** A subquery is joined to all rows before the `CASE` chooses. One with arguments was given NULLs, but this one has none.
+
+**Fix.** It gets an argument that says whether a row has reached it, and whatever may fail in it depends on that (`crates/sql/src/rewrite/unreached.rs`).
+
+**What is left.** A subquery that is evaluated once for all its copies, as one with a `LIMIT` is, still runs. So does one that the planner cannot correlate,
+and the condition of a join inside one. The known issues have them.
+
+**Test.** `tests/slt/guarded_conditions.slt` and `tests/sql/test_differences.py`.
+
+**Cost.** If what may fail is below the subquery's aggregate, the outer rows are read twice.
