@@ -98,6 +98,12 @@ const ALL: &[Setting] = &[
         set: |all, value| switch(value).map(|on| all.planner.uses_shapes = on),
         show: |all| word_for(all.planner.uses_shapes, SWITCH),
     },
+    // `off` only makes plans slower. Use it to check an answer. See journal/sound-rules.md.
+    Setting {
+        name: "berth.optional_rules",
+        set: |all, value| switch(value).map(|on| all.planner.optional_rules = on),
+        show: |all| word_for(all.planner.optional_rules, SWITCH),
+    },
     // Forcing a strategy lets a test reach each on small data; no gain was measured. Off, since it ignores
     // what the join costs. Force one in tests, or to check the planner's choice. See
     // journal/differential-testing.md.

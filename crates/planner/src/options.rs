@@ -9,6 +9,7 @@ use berth_binder::bind::Environment;
 use berth_binder::types::Type;
 use berth_sql::Tables;
 use berth_sql::literals::Zone;
+use berth_sql::rules::optimiser::RuleSet;
 use berth_sql::times::Times;
 use berth_types::{Actor, Code, Error, RowRules, SearchPath};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct Options {
     pub always_cache: bool,
     /// Whether it may use the plan that is kept for its [shape](berth_sql::shapes).
     pub uses_shapes: bool,
+    /// Whether the optimiser runs the rules that a plan could do without.
+    pub optional_rules: bool,
     /// The text is from the catalog, and may be what only an earlier build would take from a client.
     pub stored_text: bool,
     /// A query's limit on each worker, if its session has set one.
@@ -64,6 +67,7 @@ impl Default for Options {
             query_cache: true,
             always_cache: false,
             uses_shapes: true,
+            optional_rules: true,
             stored_text: false,
             memory_bytes: None,
             time_zone: Zone::default(),
@@ -115,6 +119,7 @@ impl Options {
             parameters: self.parameters.clone(),
             files: self.files.clone(),
             has_stored_text: self.stored_text,
+            rule_set: if self.optional_rules { RuleSet::All } else { RuleSet::Required },
             ..Environment::new(tables)
         }
     }

@@ -35,7 +35,7 @@ pub struct Optimiser {
     times: Times,
     /// For the analyser, with the zone.
     analysis: Arc<ConfigOptions>,
-    rules: RuleSet,
+    pub(crate) rules: RuleSet,
 }
 
 #[derive(Clone)]

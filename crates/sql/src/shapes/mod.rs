@@ -28,6 +28,7 @@ use self::folds::Folds;
 use self::lift::{Shape, bytes_of};
 use self::slot::Test;
 use crate::optimise::{Optimised, Optimiser};
+use crate::rules::optimiser::RuleSet;
 
 /// A plan may take this part of the cache.
 const PLANS_MIN: usize = 16;
@@ -71,7 +72,8 @@ impl Shapes {
 
     /// What `optimiser` makes of a whole statement's plan, and whether that came from a kept one.
     pub fn optimise(&self, plan: LogicalPlan, optimiser: &Optimiser) -> Result<(Optimised, bool)> {
-        let Some((shape, tests)) = Shape::of(&plan, optimiser.zone(), self.plan_bytes_max)? else {
+        let shape = Shape::of(&plan, optimiser.zone(), self.plan_bytes_max)?;
+        let (Some((shape, tests)), RuleSet::All) = (shape, optimiser.rules) else {
             return Ok((optimiser.optimise(plan, false)?, false));
         };
         let key = digest(&shape);
