@@ -104,7 +104,7 @@ class Nests:
                 "{test} IS {not} TRUE",
             ]
         if depth > 0:
-            forms += ["{not} EXISTS ({pairs})", "{v} {not} IN ({rows})"] * 3 + ["{v} {op} ALL ({rows})"]
+            forms += ["{not} EXISTS ({pairs})", "{v} {not} IN ({rows})"] * 3 + ["{v} {op} ALL (SELECT * FROM ({rows}) s)"]
         return f"({self.fill(forms, **self.parts(seen, depth))})"
 
     def relation(self, alias, seen, depth):
@@ -171,7 +171,7 @@ class Nests:
         names = self.names(2)
         right, added = self.relation("t", [], depth - 1)
         last = [f"s.{name}" for name in names]
-        values = ", ".join(self.value(last + added, depth) for _ in names)
+        values = ", ".join(f"{self.value(last + added, depth)}::{self.kind}" for _ in names)
         again = f"SELECT {values} FROM r s LEFT JOIN {right} ON {self.value(last, 0)} = {self.value(added, 0)}"
         again += f" WHERE {self.test(last + added, depth)}"
         return f"WITH RECURSIVE r AS (({self.query(names, [], depth - 1)}) UNION {again}) SELECT * FROM r"

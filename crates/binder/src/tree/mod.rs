@@ -30,10 +30,26 @@ pub struct Column {
     pub of: Type,
 }
 
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone)]
 pub struct Expr {
     pub kind: Kind,
     pub of: Type,
+}
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        use CastKind::{Explicit, Implicit};
+        self.of == other.of
+            && match (&self.kind, &other.kind) {
+                // The two differ only in how they meet a modifier.
+                (Kind::Cast(a, Implicit | Explicit), Kind::Cast(b, Implicit | Explicit))
+                    if self.of.modifier.is_none() =>
+                {
+                    a == b
+                }
+                (a, b) => a == b,
+            }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq)]

@@ -242,7 +242,9 @@ impl DomainPushdown<'_> {
                 let filtered = Node::new(Op::Filter(conditions), tree.inputs[0].inputs.clone());
                 Node::compute(self.carry(&filtered)?, values.clone())
             }
-            Op::Filter(_) | Op::Compute(_) => Node::new(tree.op.clone(), vec![self.carry(&tree.inputs[0])?]),
+            Op::Filter(_) | Op::Compute(_) | Op::Barrier => {
+                Node::new(tree.op.clone(), vec![self.carry(&tree.inputs[0])?])
+            }
             Op::Union => {
                 Node::new(Op::Union, tree.inputs.iter().map(|arm| self.carry(arm)).collect::<Result<_>>()?)
             }

@@ -25,7 +25,7 @@ use super::dependencies::DropDependencies;
 use super::simplify::Simplify;
 use super::{filters, volatile};
 use crate::functions::datetime::time::CompareAsDates;
-use crate::once::is_volatile;
+use crate::once::{has_call, is_volatile};
 use crate::search::{any_expression, any_operator};
 
 type Shared = Arc<dyn OptimizerRule + Send + Sync>;
@@ -51,13 +51,10 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
         rule(DropDependencies).required(),
         rule(upstream::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()).required(),
         rule(DropDependencies).of(Join),
-        rule(upstream::eliminate_join::EliminateJoin::new()).of(Join).with_joins(Joins::Fewer).guarded(
-            // Under a DISTINCT it makes a semi join, and a draw for each pair becomes one for each row.
-            |plan, rewrite| match is_volatile(&plan)? {
-                true => Ok(Transformed::no(plan)),
-                false => keep_marks_named(plan, rewrite),
-            },
-        ),
+        rule(upstream::eliminate_join::EliminateJoin::new())
+            .of(Join)
+            .with_joins(Joins::Fewer)
+            .guarded(where_pairs_may_go),
         // These two see only the subqueries that `rewrite::subquery` has found simple.
         rule(upstream::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()).of(Subquery),
         rule(upstream::scalar_subquery_to_join::ScalarSubqueryToJoin::new()).of(Subquery),
@@ -210,6 +207,20 @@ fn where_keys_fit_any_order(plan: LogicalPlan, rewrite: Rewrite) -> Result<Trans
     };
     let is_unfit = |node: &LogicalPlan| Ok(!is_sound(node) || volatile::has_volatile_equality(node));
     if any_operator(&plan, is_unfit)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// Under a DISTINCT the rule makes a semi join, which has no pairs of rows. A draw for each pair would become one for each
+/// row, and a subquery of both sides could not be planned. The rule is given the whole plan.
+fn where_pairs_may_go(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let has_subquery = |node: &LogicalPlan| {
+        Ok(
+            matches!(node, LogicalPlan::Join(join) if join.join_type == JoinType::Inner && join.filter.iter().any(has_call)),
+        )
+    };
+    match is_volatile(&plan)? || any_operator(&plan, has_subquery)? {
+        true => Ok(Transformed::no(plan)),
+        false => keep_marks_named(plan, rewrite),
+    }
 }
 
 /// The boolean column of a mark join takes its table name from the columns of the join's right side. The rule may

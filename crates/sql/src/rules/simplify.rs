@@ -30,6 +30,8 @@ static AS_SCREEN: LazyLock<FieldRef> = LazyLock::new(|| Field::new(SCREEN, DataT
 const ROUNDS_MAX: usize = 3;
 /// The simplifier writes a shorter list out as comparisons.
 const ITEMS_MIN: usize = 4;
+/// A longer list keeps the items that it has twice.
+const COMPARED_ITEMS_MAX: usize = 32;
 
 #[derive(Debug)]
 pub struct Simplify;
@@ -157,7 +159,14 @@ fn as_one_list(expr: Expr) -> Result<Transformed<Expr>> {
         Expr::BinaryExpr(test) => vec![*test.left],
         _ => unreachable!("it is listed"),
     });
-    Ok(Transformed::yes(column.in_list(items.collect(), false)))
+    let mut items = Vec::from_iter(items);
+    // The estimates count them.
+    if items.len() <= COMPARED_ITEMS_MAX {
+        let first =
+            items.iter().enumerate().filter(|(at, item)| item.is_volatile() || !items[..*at].contains(item));
+        items = first.map(|(_, item)| item.clone()).collect();
+    }
+    Ok(Transformed::yes(column.in_list(items, false)))
 }
 
 /// The column and the number of items, if it is a list or could be one.
