@@ -8,6 +8,8 @@ from random_nests import VALUES, Nests
 
 SEED = int(os.environ.get("BERTH_TEST_SEED", "1"))
 STATEMENTS = int(os.environ.get("BERTH_TEST_STATEMENTS", "60"))
+# The only error that a statement may get. It depends on the plan.
+REFUSAL = "a subquery of a recursive term over rows that could differ"
 
 
 def answer(db, sql):
@@ -31,11 +33,11 @@ def test_answers_are_the_same_without_them(cluster, db, kind):
         plain.execute(f"SET search_path = {schema}; SET berth.optional_rules = off")
         for _ in range(STATEMENTS):
             sql = nests.statement()
-            expected, script = answer(plain, sql), ";\n".join([*setup, sql])
-            if "a subquery of a recursive term over rows that could differ" in expected:
+            expected, found, script = answer(plain, sql), answer(db, sql), ";\n".join([*setup, sql])
+            if REFUSAL in expected or REFUSAL in found:
                 continue
             assert isinstance(expected, list), f"{expected}\n{script}"
-            assert answer(db, sql) == expected, script
+            assert found == expected, script
             with_rows += bool(expected)
     assert with_rows >= STATEMENTS / 3, "empty answers prove little"
 
