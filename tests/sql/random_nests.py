@@ -104,7 +104,9 @@ class Nests:
                 "{test} IS {not} TRUE",
             ]
         if depth > 0:
-            forms += ["{not} EXISTS ({pairs})", "{v} {not} IN ({rows})"] * 3 + ["{v} {op} ALL (SELECT * FROM ({rows}) s)"]
+            forms += ["{not} EXISTS ({pairs})", "{v} {not} IN ({rows})"] * 3 + [
+                "{v} {op} ALL (SELECT * FROM ({rows}) s)"
+            ]
         return f"({self.fill(forms, **self.parts(seen, depth))})"
 
     def relation(self, alias, seen, depth):

@@ -3,7 +3,7 @@
 import pytest
 
 from cluster import ask
-from known_bugs import expect
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -304,6 +304,12 @@ def test_cases_as_operands(compare):
 
 def test_an_uncorrelated_subquery_in_an_arm(compare):
     arm = "SELECT CASE WHEN n > 9 THEN (SELECT 10 / min(n) FROM parts) END FROM parts"
+    compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})
+
+
+@known_bug("a subquery with a LIMIT that names no outer column is run even if no row reaches its arm of a CASE")
+def test_an_uncorrelated_subquery_with_a_limit_in_an_arm(compare):
+    arm = "SELECT CASE WHEN n > 9 THEN (SELECT 10 / n FROM parts LIMIT 1) END FROM parts"
     compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})
 
 

@@ -153,7 +153,6 @@ def test_facts_that_a_join_drops_overflow_nothing(db):
         assert db.execute(sql).fetchall() == [("kept", 2)]
 
 
-@known_bug("a kept plan sums floats before a join drops their rows, though huge ones have arrived since")
 def test_floats_that_arrive_later_and_that_a_join_drops_overflow_nothing(db):
     db.execute("CREATE TABLE probes AS SELECT 1 AS k, 'kept' AS name")
     db.execute("CREATE TABLE readings AS SELECT n % 2 AS k, 1::float8 AS r FROM generate_series(1, 1000) g(n)")
@@ -162,7 +161,17 @@ def test_floats_that_arrive_later_and_that_a_join_drops_overflow_nothing(db):
     for _ in range(3):
         assert ask(db, sql) == [("kept", 500)]
     db.execute("INSERT INTO readings VALUES (0, 1e308), (0, 1e308)")
-    rows = ask(db, sql)
+    assert ask(db, sql) == [("kept", 500)]
+
+
+@known_bug("floats are summed before a join drops their rows, though the transaction has added huge ones")
+def test_floats_of_the_same_transaction_that_a_join_drops_overflow_nothing(db):
+    db.execute("CREATE TABLE gauges AS SELECT 1 AS k, 'kept' AS name")
+    db.execute("CREATE TABLE levels AS SELECT n % 2 AS k, 1::float8 AS r FROM generate_series(1, 1000) g(n)")
+    db.execute("SET berth.always_split = on")
+    db.execute("BEGIN; INSERT INTO levels VALUES (0, 1e308), (0, 1e308)")
+    rows = ask(db, "SELECT name, sum(r) FROM levels JOIN gauges ON levels.k IS NOT DISTINCT FROM gauges.k GROUP BY 1")
+    db.execute("ROLLBACK")
     expect(rows != "22003")
     assert rows == [("kept", 500)]
 

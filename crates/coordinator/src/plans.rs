@@ -54,6 +54,8 @@ pub struct Planned {
     pub has_run: AtomicBool,
     /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
+    /// Their [`modest_floats`] then.
+    modest_floats: Vec<Vec<bool>>,
     /// The keys of those that its statement names itself.
     pub named: Vec<String>,
     pub reads: Reads,
@@ -307,6 +309,7 @@ impl Planned {
                 .then(|| FragmentPlan::decode(&result.program.plan).map(Arc::new))
                 .transpose()?,
             tables: plan.tables.iter().map(|table| (shared(table), rows(table))).collect(),
+            modest_floats: plan.tables.iter().map(|table| modest_floats(table, snapshot).collect()).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             awaited: Vec::new(),
             notes: plan.notes,
@@ -391,7 +394,9 @@ impl Planned {
         let has_doubled =
             |(table, rows): &(Arc<Table>, u64)| snapshot.tables[&table.name].rows > 2 * rows + 1000;
         let mut views = self.tables.iter().zip(&self.views);
+        let mut floats = self.tables().zip(&self.modest_floats);
         !self.tables.iter().any(has_doubled)
+            && floats.all(|(table, then)| modest_floats(table, snapshot).eq(then.iter().copied()))
             && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
             && self.awaited.iter().all(|compilation| compilation.outcome().is_none())
     }
@@ -425,6 +430,13 @@ impl Planned {
 
 fn encoded_bytes(value: &impl serde::Serialize) -> usize {
     postcard::experimental::serialized_size(value).unwrap_or(0)
+}
+
+/// For each of its float columns, whether a plan may sum it before a join drops its rows, and not risk an overflow.
+fn modest_floats<'a>(table: &'a Table, snapshot: &'a Snapshot) -> impl Iterator<Item = bool> + 'a {
+    let statistics = snapshot.table(table.id).into_iter().flat_map(|state| &state.columns);
+    let floats = table.columns.iter().zip(statistics).filter(|(column, _)| column.kind.arrow().is_floating());
+    floats.map(|(_, statistics)| berth_sql::failure::are_modest(statistics.range))
 }
 
 impl Weighter<Key, Arc<Planned>> for ByBytes {

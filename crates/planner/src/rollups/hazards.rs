@@ -1,7 +1,7 @@
 //! Expressions that a rollup would change: it computes them for rows that a join drops, and its keys have no -0.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use berth_sql::failure::{ARITHMETIC, Failure, is_among};
+use berth_sql::failure::{ARITHMETIC, Failure, MODEST_FLOAT_MAX, are_modest, is_among};
 use berth_types::NUMERIC;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
@@ -19,14 +19,11 @@ pub fn may_fail(expr: &Expr, columns: &Columns) -> bool {
 /// Whether its type may be too narrow for some row's value, or for a sum. A float's is taken not to be while the table
 /// has held no value within 10^270 of that.
 pub fn may_overflow(expr: &Expr, rows: &Estimate, columns: &Columns) -> bool {
-    const FLOAT_MAX: f64 = 1e30;
     const NEVER: &str =
         "coalesce nullif nullif_by_key greatest least greatest_by_key least_by_key isnan signum ceil floor";
     let is_modest = |part: &Expr| match part {
-        Expr::Column(_) => {
-            rows.value(part).range.is_some_and(|(low, high)| low.abs().max(high.abs()) < FLOAT_MAX)
-        }
-        Expr::Literal(ScalarValue::Float64(Some(number)), _) => number.abs() < FLOAT_MAX,
+        Expr::Column(_) => are_modest(rows.value(part).range),
+        Expr::Literal(ScalarValue::Float64(Some(number)), _) => number.abs() < MODEST_FLOAT_MAX,
         _ => true,
     };
     let width = |operand: &Expr| match operand.as_literal().map(|it| it.cast_to(&DataType::Int16)) {

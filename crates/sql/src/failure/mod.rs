@@ -47,6 +47,9 @@ const WITH_CONSTANTS: [(&str, usize); 11] = [
     ("float_to_numeric", 0),
 ];
 
+/// No table has rows enough for a sum of smaller floats to overflow.
+pub const MODEST_FLOAT_MAX: f64 = 1e30;
+
 /// From the safest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
@@ -75,6 +78,11 @@ impl Failure {
             || SubqueryCall::of(part).is_some();
         if is_subquery { Failure::Never } else { Failure::of_part(part, schema) }
     }
+}
+
+/// For the least and the greatest of some floats.
+pub fn are_modest(range: Option<(f64, f64)>) -> bool {
+    range.is_some_and(|(low, high)| low.abs().max(high.abs()) < MODEST_FLOAT_MAX)
 }
 
 pub fn is_among(names: &str, name: &str) -> bool {
