@@ -271,6 +271,13 @@ def test_copy_tells_what_it_leaves_out(db, tmp_path):
     assert len(notices) == 2 and "row numbers" in notices[0] and "is a title" in notices[1]
 
 
+def test_a_query_tells_what_it_leaves_out(db, tmp_path):
+    path, notices = text(tmp_path / "a.csv", ",a,b\n2025,1,2\n"), []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    assert ask(db, f"SELECT * FROM read_csv('{path}')") == [(1, 2)]
+    assert len(notices) == 1 and "row numbers" in notices[0]
+
+
 def test_header_match_is_checked(db, tmp_path):
     db.execute("CREATE TEMP TABLE paid (payer TEXT, payee TEXT)")
     load = f"COPY paid FROM '{tmp_path}' (FORMAT csv, HEADER MATCH)"

@@ -531,8 +531,15 @@ impl Session {
             refuses_policies: self.settings.refuses_policies(),
         });
         let settings = match &parameters.files {
-            Some(files) => settings.for_copy(files.clone()),
-            None => settings.with_files(self.files_of(&query.text).await?.map(Arc::new)),
+            Some(files) => {
+                self.notices.extend(files.notices());
+                settings.for_copy(files.clone())
+            }
+            None => {
+                let files = self.files_of(&query.text).await?;
+                self.notices.extend(files.iter().flat_map(|files| files.notices()));
+                settings.with_files(files.map(Arc::new))
+            }
         };
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
