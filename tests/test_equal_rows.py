@@ -7,10 +7,8 @@ from cluster import ask, wait_until
 COUNT = "SELECT count(note), sum(status) FROM t"
 
 
-@pytest.mark.without_history
-@pytest.mark.parametrize("change", ["DELETE FROM t", "UPDATE t SET status = status + 10"])
-def test_rows_stay_deleted_after_a_merge_a_restart_and_a_seal(start_cluster, uncached, change):
-    cluster = start_cluster(workers=1)
+def change_and_merge(cluster, change):
+    """Returns what COUNT must give."""
     (worker,) = cluster.workers
     with cluster.connect() as db:
         db.execute(
@@ -24,9 +22,17 @@ def test_rows_stay_deleted_after_a_merge_a_restart_and_a_seal(start_cluster, unc
         db.execute(f"{change} WHERE id BETWEEN 2 AND 300 AND random() < 0.3; {change} WHERE id <= 300")
         right = ask(db, COUNT)
         wait_until(lambda: worker.metric("berth_segment_merges_total") > merges, "the merge")
-        worker.stop()
-        worker.start()
-        assert ask(db, COUNT) == right
-        cluster.vacuum("t")
-        assert ask(db, COUNT) == right
-        assert worker.metric("berth_stray_tombstones_total") == 0
+    return right
+
+
+@pytest.mark.without_history
+@pytest.mark.parametrize("change", ["DELETE FROM t", "UPDATE t SET status = status + 10"])
+def test_rows_stay_deleted_after_a_merge_a_restart_and_a_seal(start_cluster, uncached, change):
+    cluster = start_cluster(workers=1)
+    right, (worker,) = change_and_merge(cluster, change), cluster.workers
+    worker.stop()
+    worker.start()
+    assert cluster.sql(COUNT) == right
+    cluster.vacuum("t")
+    assert cluster.sql(COUNT) == right
+    assert worker.metric("berth_stray_tombstones_total") == 0
