@@ -208,7 +208,13 @@ fn all_replicas<'a>(
         false => "unknown",
     };
     let mut rows = Vec::new();
-    for contents in snapshot.users_tables().filter(|state| state.table.kind() == RelationKind::Table) {
+    // Only the recycle bin or snapshots have these, and a disk that is discarded may have their last copy.
+    let ids = std::collections::BTreeSet::from_iter(lagging.iter().map(|(_, key)| key.table));
+    let dropped = ids.into_iter().filter(|id| snapshot.table(*id).is_none());
+    let dropped = dropped.filter_map(|id| snapshot.retained_table(id)).filter(|it| !it.table.is_system());
+    for contents in
+        snapshot.users_tables().chain(dropped).filter(|state| state.table.kind() == RelationKind::Table)
+    {
         let table = &*contents.table;
         for (bucket, &state) in (0..).zip(&contents.buckets) {
             rows.extend(snapshot.groups[&table.group].map.voters(bucket).iter().map(|&worker| Replica {
