@@ -25,6 +25,8 @@ def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_b
     switch(cluster, BERTH)
     assert first_rows(cluster, COUNT) == right
     with cluster.connect() as db:
+        # Or the two snapshots would share one image.
+        db.execute("INSERT INTO t (id) VALUES (0)")
         automatic = take_automatic(db)
         db.execute("DELETE FROM t")
         db.execute("VACUUM t")

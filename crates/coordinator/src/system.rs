@@ -1,6 +1,6 @@
 //! The tables under `system`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, Float64Array, RecordBatch, TimestampMicrosecondArray};
@@ -69,7 +69,10 @@ impl Coordinator {
             "replicas" => {
                 let snapshot = self.catalog.latest().await?;
                 self.fleet.follow(&snapshot);
-                Ok(replicas(&all_replicas(&snapshot, &self.lagging().await, &self.fleet.statuses())))
+                let mut lagging = self.lagging().await;
+                // A role's rights go by a table's name, which another's dropped table may have had.
+                lagging.retain(|(_, key)| viewer.is_none() || snapshot.table(key.table).is_some());
+                Ok(replicas(&all_replicas(&snapshot, &lagging, &self.fleet.statuses())))
             }
             "storage" => {
                 let snapshot = self.catalog.latest().await?;
@@ -209,7 +212,7 @@ fn all_replicas<'a>(
     };
     let mut rows = Vec::new();
     // Only the recycle bin or snapshots have these, and a disk that is discarded may have their last copy.
-    let ids = std::collections::BTreeSet::from_iter(lagging.iter().map(|(_, key)| key.table));
+    let ids = BTreeSet::from_iter(lagging.iter().map(|(_, key)| key.table));
     let dropped = ids.into_iter().filter(|id| snapshot.table(*id).is_none());
     let dropped = dropped.filter_map(|id| snapshot.retained_table(id)).filter(|it| !it.table.is_system());
     for contents in
