@@ -29,7 +29,8 @@ def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_b
         db.execute("INSERT INTO t (id) VALUES (0)")
         automatic = take_automatic(db)
         db.execute("DELETE FROM t")
-        db.execute("VACUUM t")
+        # Until the seal is installed, 0.2.0 would misread the merged tombstones again.
+        cluster.vacuum("t")
         assert [as_of(db, name, COUNT) for name in ("named", automatic)] == [right, "72000"]
         db.execute("INSERT INTO t (status, note) VALUES (7, '')")
     switch(cluster, releases.V0_2)
