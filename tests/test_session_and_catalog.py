@@ -4,6 +4,7 @@ import pytest
 from psycopg import errors
 
 from cluster import ask
+from known_bugs import expect, known_bug
 
 
 @pytest.mark.parametrize("sql", ["PRUNE BACKUPS FROM '{}' KEEP 1", "DRAIN WORKER 'w3'", "FINISH UPGRADE"])
@@ -58,3 +59,8 @@ def test_a_primary_key_keeps_its_name(db, columns):
     assert ask(db, "SELECT conname FROM pg_constraint WHERE conrelid = 'renamed'::regclass") == [("pk",)]
     with pytest.raises(errors.UniqueViolation, match='constraint "pk"'):
         db.execute("INSERT INTO renamed VALUES (1)")
+
+
+@known_bug("an int2vector is announced as text")
+def test_the_columns_of_an_index_are_an_int2vector(db):
+    expect(db.pgconn.exec_(b"SELECT indkey FROM pg_index").ftype(0) == 22)

@@ -4,7 +4,7 @@
 
 **Cause.** Values were read by the types from the first Describe. Each run inferred new types, and an explicit cast bridged the two.
 
-**Fix.** `Prepared` keeps the types that it settled, and every run, Describe and batch binds by them. A parameter that nothing decides stays open. So does a JSON path, which the client sends as text.
+**Fix.** `Prepared` keeps the types that it settled, and every run, Describe and batch binds by them. A parameter that nothing decides stays open. So does a JSON path, which the client sends as text. The first fix missed a path that is also used as text, which an outside test found.
 
 **Elsewhere.** SQL's `PREPARE` and a named Parse settled the types only at the first run. They now do so at once. Leaving a JSON path open also mends `EXECUTE` with one, which got `42883` (K39). Flight SQL's values carry their own types. Queries of system tables keep open types, since those tables never change.
 

@@ -155,6 +155,8 @@ struct Binder<'a> {
     environment: &'a Environment<'a>,
     /// As declared, or as their first use has settled them.
     parameters: Vec<Option<Type>>,
+    /// Those that stand for JSON paths. They come as text, and are told as open, since a declared text is no path.
+    path_parameters: BTreeSet<usize>,
     uses: Uses,
     reads_clock: bool,
     terms: expr::Terms,
@@ -309,6 +311,7 @@ impl<'a> Binder<'a> {
         Binder {
             environment,
             parameters: environment.parameters.clone(),
+            path_parameters: BTreeSet::new(),
             uses: Uses::default(),
             reads_clock: false,
             terms: expr::Terms::default(),
@@ -339,7 +342,10 @@ impl<'a> Binder<'a> {
         Statement {
             query,
             change,
-            parameters: self.parameters,
+            parameters: (0..)
+                .zip(self.parameters)
+                .map(|(at, of)| of.filter(|_| !self.path_parameters.contains(&at)))
+                .collect(),
             uses: self.uses,
             reads_clock: self.reads_clock,
         }

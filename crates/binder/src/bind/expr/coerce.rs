@@ -104,10 +104,11 @@ impl Binder<'_> {
                 self.note_instant(&value, span);
                 value
             }
-            // The client sends a path as text. The parameter stays open, since a declared text is no path.
+            // The client sends a path as text.
             Bound::Unknown(Unknown::Parameter(number))
                 if to == Type::JSONPATH && self.parameters[number].is_none_or(|of| of == Type::TEXT) =>
             {
+                self.path_parameters.insert(number);
                 return cast(Expr { kind: Kind::Parameter(number), of: Type::TEXT }, to, CastKind::Explicit);
             }
             // An earlier place may have given it another type, since it was first seen.
