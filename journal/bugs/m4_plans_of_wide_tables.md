@@ -10,3 +10,5 @@ An outside test of limits found it at c10d57bf.
 **Test.** `test_costly_statements.py`.
 
 **Cost.** Fewer wide plans are kept.
+
+**What failed.** That alone did not mend `SELECT *`. Each kept result, even one without rows, also held its plan's schema unweighed. It is weighed now.

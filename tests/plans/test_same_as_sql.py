@@ -6,7 +6,9 @@ import json
 import psycopg
 import pytest
 
+from cluster import ask
 from fragments import fragment, result, submit
+from known_bugs import expect, known_bug
 
 
 @pytest.mark.parametrize("value", ["1::bigint << bit", "2000000000::bigint * bit", r"'\x5c5cff00'::bytea"])
@@ -21,6 +23,14 @@ def test_a_window_may_stand_beside_a_correlated_subquery(db):
     db.execute("CREATE TABLE few WITH (replicated = true) AS SELECT generate_series(1, 2) AS n")
     sql = "SELECT (SELECT min(i.n + o.n) FROM few i), sum(n) OVER () FROM few o ORDER BY 1"
     assert submit(db, [result(sql)]) == [(2, 3), (3, 3)]
+
+
+@known_bug("a body refuses a correlated subquery of a window's value, or of the rows of a LIMIT")
+def test_a_correlated_subquery_may_read_a_windows_value(db):
+    ranked = "SELECT rank() OVER (ORDER BY n) AS r FROM (VALUES (5), (6)) v (n)"
+    sql = f"SELECT (SELECT min(n + r) FROM (VALUES (1), (2)) w (n)) FROM ({ranked}) o ORDER BY 1"
+    assert ask(db, sql) == [(2,), (3,)]
+    expect(ask(db, f"SUBMIT '{json.dumps({'fragments': [result(sql)]})}'") == [(2,), (3,)])
 
 
 def test_a_result_that_is_sorted_again_does_not_mix_two_orders(start_cluster):

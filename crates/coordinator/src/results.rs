@@ -94,7 +94,9 @@ impl Results {
 
     pub fn keep(&self, key: &Key, shared: &Shared, tables: TablesRead) {
         let rows_bytes: usize = shared.batches.iter().map(|batch| batch.get_array_memory_size()).sum();
-        let bytes = ENTRY_BYTES + key.plan.bytes() + rows_bytes;
+        // It outlives its plan, and is all that a result without rows has.
+        let schema_bytes = shared.schema.fields().size();
+        let bytes = ENTRY_BYTES + key.plan.bytes() + schema_bytes + rows_bytes;
         if bytes <= self.result_bytes_max {
             self.cache.insert(key.clone(), Arc::new(Kept { shared: shared.clone(), tables, bytes }));
         }

@@ -5,6 +5,7 @@ mod distribute;
 mod fragment;
 mod import;
 pub mod local;
+mod long_runs;
 mod options;
 mod prune;
 mod reruns;
@@ -28,7 +29,6 @@ pub use berth_binder::types::Type;
 use berth_sql::planning_error;
 use berth_types::{Assembly, Column, Graph, PlainView, PolicyCondition, Result, Table};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::Statement;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,7 @@ pub use berth_sql::Tables;
 pub use berth_sql::change::Change;
 pub use berth_sql::shapes::Shapes;
 use import::{Relation, import};
+use long_runs::may_run_long;
 use reruns::Reruns;
 use tree::{Col, Columns};
 use views::{Candidate, Note};
@@ -146,14 +147,6 @@ pub fn policy_condition(
 /// See [`stored::new_default`].
 pub fn default(column: &Column, options: &Options, is_upgraded: bool) -> Result<String> {
     stored::new_default(column, &options.environment(&Tables::new()), is_upgraded)
-}
-
-fn may_run_long(tree: &tree::Node) -> bool {
-    const FEW_ROWS_MAX: f64 = 1e6;
-    tree.nodes().iter().any(|node| {
-        node.rows() > FEW_ROWS_MAX
-            || matches!(node.op, tree::Op::Opaque { plan: LogicalPlan::RecursiveQuery(_), .. })
-    })
 }
 
 /// A statement with its exchanges, before it is cut at them.

@@ -10,6 +10,7 @@ mod listing;
 mod metrics;
 mod plan_cache;
 mod queries;
+mod replica_memory;
 mod resources;
 mod run_queue;
 mod settling;

@@ -1,6 +1,7 @@
 //! `berth worker`.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -87,6 +88,7 @@ pub async fn run(args: Args) -> Result<()> {
     allocator::keep_within(limit_bytes);
     let has_huge_pages = allocator::allow_huge_pages(limit_bytes / config.threads);
     let worker = Worker::start(config, server, network).await?;
+    tokio::spawn(allow_for_replicas(worker.clone(), limit_bytes));
     if has_huge_pages {
         let worker = worker.clone();
         tokio::spawn(huge_code::map_once_busy(move || worker.instances_started()));
@@ -95,5 +97,17 @@ pub async fn run(args: Args) -> Result<()> {
     tokio::select! {
         () = crate::http::serve(http, worker.http()) => Ok(()),
         () = signals.until_stopped(worker.drain(), args.drain_timeout) => Ok(()),
+    }
+}
+
+/// Otherwise a worker of very many replicas would count as overgrown for good, and large queries would wait for ever.
+async fn allow_for_replicas(worker: Arc<Worker>, limit_bytes: usize) {
+    const EVERY: Duration = Duration::from_secs(5);
+    loop {
+        let worker = worker.clone();
+        if let Ok(bytes) = tokio::task::spawn_blocking(move || worker.replicas_bytes()).await {
+            allocator::keep_within(limit_bytes + bytes);
+        }
+        tokio::time::sleep(EVERY).await;
     }
 }

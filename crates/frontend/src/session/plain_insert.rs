@@ -58,9 +58,15 @@ impl Session {
 /// A parameter is copied for each cell that names it, and a column that is left out takes room too.
 fn bytes_of_rows(insert: &PlainInsert, table: &Table, parameters: &Parameters) -> usize {
     let has_jsonb = table.columns.iter().any(|column| column.textual == Some(Textual::Jsonb));
+    let has_numeric =
+        table.columns.iter().any(|column| column.textual.and_then(Textual::zeros_max).is_some());
+    let read_as = |pg: &Type, may_be: bool, text: &str| {
+        if may_be { reading_bytes(pg, text.as_bytes(), Form::Text) } else { text.len() }
+    };
     let value_bytes = |(cell, _): &(Cell, _)| match cell {
-        Cell::Quoted(text) if has_jsonb => reading_bytes(&Type::JSONB, text.as_bytes(), Form::Text),
-        Cell::Quoted(text) => text.len(),
+        Cell::Quoted(text) => {
+            read_as(&Type::JSONB, has_jsonb, text).max(read_as(&Type::NUMERIC, has_numeric, text))
+        }
         Cell::Parameter(index) => parameters.values.get(*index).map_or(0, ScalarValue::size),
         _ => 0,
     };

@@ -21,6 +21,7 @@ use super::received::{exchange, with_stand_ins};
 use super::{keys, split, substrait};
 use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
+use crate::long_runs::may_run_long;
 use crate::reruns::Reruns;
 use crate::tree::{Columns, Node, Op};
 use crate::{Options, Tables, distribute};
@@ -231,7 +232,7 @@ fn assemble(
         reads_actor: bound.reads.has_actor,
         types,
         shown,
-        may_run_long: crate::may_run_long(&root),
+        may_run_long: may_run_long(&root),
         reruns,
     };
     Ok((fragment, built))
