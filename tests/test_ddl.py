@@ -95,7 +95,7 @@ def test_a_savepoint_undoes_the_ddl_and_the_rows_after_it(db, other):
     assert {table: values(other, table) for table in tables(other)} == {"t": [1, 2], "u": [1, 3]}
 
 
-def test_a_savepoint_within_a_load_undoes_new_tables_and_refuses_what_it_cannot_undo(db, other):
+def test_a_savepoint_within_a_load_undoes_new_tables_and_just_the_rows_after_it(db, other):
     db.execute("BEGIN; CREATE TABLE kept (n BIGINT, body TEXT)")
     load(db, "kept")
     db.execute("SAVEPOINT s; DROP TABLE t; CREATE TABLE t (n BIGINT, body TEXT)")
@@ -105,9 +105,10 @@ def test_a_savepoint_within_a_load_undoes_new_tables_and_refuses_what_it_cannot_
 
     db.execute("BEGIN")
     load(db, "kept")
-    with pytest.raises(errors.FeatureNotSupported):
-        db.execute("SAVEPOINT s; INSERT INTO kept VALUES (1, 'undone'); ROLLBACK TO s")
-    assert db.execute("COMMIT").statusmessage == "ROLLBACK"
+    db.execute("SAVEPOINT s; INSERT INTO kept VALUES (1, 'undone'); ROLLBACK TO s")
+    assert db.execute("COMMIT").statusmessage == "COMMIT"
+    copies = other.execute("SELECT n, body, count(*) FROM kept GROUP BY n, body ORDER BY n").fetchall()
+    assert copies == [(n, f"{n:032x}", 2) for n in range(LOAD_ROWS)]
 
 
 def test_of_two_that_race_for_a_name_the_second_commits_nothing(db, other):
