@@ -67,6 +67,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The cost of an instance](cost-of-an-instance.md): cache misses in 600 processes, and how to measure a gain of 5% on a noisy host.
 - [What 600 workers cost](many-workers.md): wake-ups, handshakes and relays, and what still bounds it.
 - [Pausing joins](pausing-joins.md): making a join give up its thread, so that it can be cancelled.
+- [Sound rules](sound-rules.md): a name of its own for every column, and an audit of what each rule makes.
 
 ## Data and commits
 
@@ -113,6 +114,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
 - [etcd members](etcd-members.md): why every start catches up from all the others, after a witness file lost commits; and a full etcd.
+- [Outages of the keepers](outages-of-keepers.md): which can be mended, and which would lose a commit.
+- [One reading for all files](one-reading.md): a statement settles its dates, decimal marks and names once.
 
 ## Nodes and clients
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was fixed after fcc8f3c: how it showed, its cause, the fix, the test and the cost. Those that are still open are the README's
+One file for each bug that was fixed after fcc8f3c: how it showed, its cause, the fix, the test and the cost. A few tell why a bug is still open. All open ones are among the
 [known issues](../../docs/known-issues.md).
 
 Random faults had found almost none of them. Most needed no fault at all, or two particular ones in a particular order, and were found by reading the code as an
@@ -48,6 +48,22 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A terminated session could run one more statement](terminated_session_runs_one_more.md)
 - [Errors told a role the columns of a table that it may not see](errors_show_hidden_columns.md)
 - [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
+- [Flight SQL miscounted a connection limit](flight_miscounts_a_connection_limit.md)
+- g1: [A submitted plan opened hidden rows through a view](g1_submitted_plan_opens_hidden_rows_through_a_view.md)
+- g2: [A member of an admin role lifted all policies by replacing its view](g2_replacing_an_admins_view_lifts_all_policies.md)
+- g3, g4: [System tables and the console showed hidden names and sizes](g3_g4_system_tables_and_pages_show_hidden_sizes.md)
+- g5: [The history kept the constants of an explained plan](g5_history_keeps_constants_of_explained_plans.md)
+- g6: [An error quoted a row that a view hides](g6_error_quotes_a_row_that_a_view_hides.md)
+- g7: [A snapshot gave back rows whose permission was deleted](g7_snapshot_gives_back_revoked_rows.md)
+- g8: [A failing cast quotes a row that a policy hides](g8_failing_cast_quotes_a_hidden_row.md)
+- g9: [The catalog kept the greatest value of an erased row](g9_backup_has_an_erased_value.md)
+- g11, g12: [The audit log named the wrong user, and missed refused logins](g11_g12_audit_log.md)
+- g13: [CPU time told a hidden value](g13_cpu_time_tells_a_hidden_value.md)
+- k18: [The workers' key could not be revoked](k18_workers_key_cannot_be_revoked.md)
+- [Five small holes in logins and secrets](logins_that_outlive_their_limits.md)
+- o1: [A policy that came back read other columns](o1_restored_policy_reads_other_columns.md)
+- o6: [A restore dropped a restrictive policy](o6_restore_drops_a_restrictive_policy.md)
+- [A table came back from a snapshot without its row security](restored_table_lacks_its_row_security.md)
 
 ## Transactions, loads, backups and the catalog
 
@@ -108,6 +124,21 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Two bad disks of etcd lost the last second's commits, and nobody noticed](the_last_second_before_two_bad_disks.md)
 - [`UNDROP` took the wrong one of two namesakes](undrop_takes_the_wrong_namesake.md)
 - [Workers' spares were not asked for if etcd had lost `FINISH UPGRADE`](spares_unasked_after_a_lost_upgrade.md)
+- [An accepted loss can keep part of a transaction (open)](accepted_loss_keeps_part_of_a_transaction.md)
+- [Two backups that began together got one name](backups_of_one_name.md)
+- f22: [A savepoint did not save a large transaction](f22_a_savepoint_does_not_save_a_large_transaction.md)
+- K10: [What labels and versions forget: still open](K10_what_labels_and_versions_forget.md)
+- K34: [After BEGIN, an INSERT of keys failed at a switch of layout](K34_a_keyed_insert_fails_at_a_switch_of_layout.md)
+- [A delete that S3 carried out late ruined the next backup](late_delete_ruins_a_backup.md)
+- o2: [A restore during an upgrade brought what 0.1.0 cannot read](o2_restore_in_an_upgrade_brings_new_formats.md)
+- o4: [After a cluster was put back, each prune removed the newest backup](o4_prune_removes_the_newest.md)
+- o7: [A repeated load stored nothing after a restore](o7_repeated_load_after_a_restore_stores_nothing.md)
+- o8: [A backup succeeded over rot](o8_backup_succeeds_over_rot.md)
+- o14: [A prune gave up a backup that had just begun](o14_prune_gives_up_a_new_backup.md)
+- operator-11: [PRUNE, DRAIN WORKER and FINISH UPGRADE outlasted a ROLLBACK](operator-11_three_statements_outlast_a_rollback.md)
+- [A prune deleted the files of a backup that a read error hid](read_error_hides_a_backup.md)
+- [A silent S3 held a backup for five minutes](silent_s3_holds_a_backup.md)
+- w1: [An overwrite lost a row that was committed after its transaction's read](w1_overwrite_after_a_new_layout_loses_a_row.md)
 
 ## Storage
 
@@ -142,6 +173,20 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Hundreds of open transactions kept the garbage of others](shared_fences_keep_garbage.md)
 - [VACUUM waited for a row that no worker could hold](vacuum_waits_for_a_long_row.md)
 - [VACUUM waited for workers that were back](vacuum_waits_for_workers_that_are_back.md)
+- h1: [One unreadable listing erased a snapshot](h1_unreadable_pack_erases_a_snapshot.md)
+- h2: [A snapshot's file was never mended](h2_snapshot_is_not_mended.md)
+- h3: [Seals outgrew the reserve](h3_seals_outgrow_the_reserve.md)
+- h4: [A good copy was never read if the damaged file was moved aside](h4_file_that_is_moved_aside_is_still_read.md)
+- h5: [A file that was missing at the start was never taken back](h5_missing_file_is_not_taken_back.md)
+- h7: [Putting a missing pack back destroyed a later commit](h7_missing_packs_name_is_used_again.md)
+- o5: [Replacing workers in turn lost a snapshot](o5_replacing_workers_in_turn_loses_a_snapshot.md)
+- o9: [Named snapshots lost tables unannounced](o9_named_snapshot_loses_a_table.md)
+- o12: [Accepting a loss erased an earlier snapshot](o12_accepted_loss_erases_an_earlier_snapshot.md)
+- o13: [One kill during a drain lost a snapshot](o13_kill_during_a_drain_loses_a_snapshot.md)
+- [One slow clock made a new snapshot look old](slow_clock_takes_the_way_back.md)
+- [Snapshots lost tables that nobody had purged](snapshots_lost_tables_without_need.md)
+- w2: [Deleted rows came back in a table without a key](w2_deleted_equal_rows_come_back.md)
+- w4: [Finer partitions expired rows with no way back](w4_finer_partitions_expire_with_no_way_back.md)
 
 ## The cluster and the network
 
@@ -170,6 +215,16 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Statements got `58000` while etcd's leader lost packets](etcd_leader_loses_packets.md)
 - [Sound workers were given up as an outage of etcd ended](outage_gives_up_sound_workers.md)
 - [Two running workers took one name from each other](two_workers_of_one_name.md)
+- h6: [With etcd, keepers with full disks stopped every query](h6_full_keepers_stop_all_queries.md)
+- j1: [A replaced worker that woke outvoted the keepers](j1_replaced_keeper_outvotes_the_others.md)
+- j2: [A change of `node.key` locked the keepers' log](j2_new_key_locks_the_keepers_log.md)
+- j3: [A deposed copy of an embedded catalog confirmed commits again](j3_deposed_copy_confirms_again.md)
+- j4: [An entry named chunks that etcd had lost](j4_large_commit_outlives_its_chunks.md)
+- j5: [One etcd disk of an earlier history stopped all three members](j5_etcd_disk_of_an_earlier_history.md)
+- j6: [Sizes and two settings missed another coordinator's last commit](j6_sizes_and_set_config_miss_the_last_commit.md)
+- j7: [A slow repair was begun again and again, and statements failed meanwhile](j7_slow_repair_is_begun_again.md)
+- o11: [A commit of 0.1.0 was lost with no error during an upgrade](o11_commit_of_the_release_is_lost_in_an_upgrade.md)
+- [After a read error at one start, a keeper forgot at the next all that it had confirmed](unread_kept_log_wins_at_the_next_start.md)
 
 ## Under faults
 
@@ -194,6 +249,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [The loss of a large zone failed queries](large_zone_uses_up_retries.md)
 - [Two lost messages, 12 s apart, had a result made again](old_complaint_loses_an_output.md)
 - [One kill failed a large `MERGE` into a table without a key](one_kill_fails_a_large_merge.md)
+- f5: [Deaths under a split bucket counted for ever](f5_deaths_under_a_split_bucket.md)
+- [Queries waited for their timeouts on a disk whose reads hung](reads_that_hang.md)
 
 ## Views and conditions
 
@@ -216,6 +273,9 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A view that fcc8f3c made lost rows after `pg_dump` and a restore, outside UTC](dump_of_an_earlier_builds_view.md)
 - [Three statements that fcc8f3c took failed after the upgrade](earlier_definitions_after_an_upgrade.md)
 - [A materialized view answered by the old type of a column that an earlier build had retyped](view_over_a_retyped_column.md)
+- [A view with `ASOF JOIN` gave other rows on 0.1.0](asof_view_in_an_upgrade.md)
+- o3: [A view from a partial backup read other columns](o3_view_from_a_partial_backup_reads_other_columns.md)
+- o10: [pg_restore dropped a materialized view for good](o10_pg_restore_drops_a_materialized_view.md)
 
 ## The planner and the executor
 
@@ -247,6 +307,33 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [ROLLUP told a key from a cast of it that changes nothing](rollup_of_a_key_and_its_cast.md)
 - [Subqueries over series with other bounds were taken for one](series_with_other_bounds_are_taken_for_one.md)
 - [`SET (a, b) = (SELECT ...)` ran its subquery once for each column](row_subquery_runs_for_each_column.md)
+- b4: [`CASE uuid WHEN constant` panicked](b4_case_of_a_uuid.md)
+- b10: [Grouping sets matched other expressions than PostgreSQL's](b10_keys_of_grouping_sets.md)
+- b12: [A correlated subquery tested its output in place of the column](b12_exists_tests_its_output.md)
+- b13: [Subqueries inside `WITH RECURSIVE` gave wrong rows](b13_subqueries_in_a_recursion.md)
+- b14, y1, y2: [A union's arms were read by the union's names](b14_y1_y2_unions_read_by_name.md)
+- clients-2: [A submitted join of a CHAR and a VARCHAR lost rows](clients-2_char_meets_varchar.md)
+- clients-3: [Substrait calls were computed in too narrow a type](clients-3_substrait_narrow_types.md)
+- clients-4: [A constant key took the place of a grouping set's number](clients-4_constant_key.md)
+- clients-5: [A fixedchar constant did not equal its CHAR](clients-5_fixed_char.md)
+- clients-6: [Sound plans were refused](clients-6_sound_plans_refused.md)
+- clients-9: [Substrait's set operations paired columns by name](clients-9_substrait_pairs_by_name.md)
+- clients-10: [A plan's sorted result mixed two orders after a kill](clients-10_two_orders.md)
+- clients-12: [Substrait's unions mixed up their columns](clients-12_substrait_unions.md)
+- e2: [An aggregate failed on a row that its `FILTER` drops](e2_aggregate_fails_on_a_filtered_row.md)
+- g10, y12: [A condition was tried on the other side of a join](g10_y12_conditions_copied_across_joins.md)
+- K35: [A subquery in an arm that no row reached failed the statement](K35_subquery_in_an_unreached_arm.md)
+- K36: [A kept plan overflowed on floats that a join drops](K36_kept_plan_overflows.md)
+- u3: [An exported plan changed its constants](u3_exported_constants.md)
+- u6: [DataFusion's ROLLUP gave the set's id for the sum](u6_datafusions_rollup.md)
+- u7: [Substrait's second of a time was rounded up](u7_rounded_second.md)
+- u8: [A submitted plan sent equal keys to different runs](u8_equal_keys_of_a_plan.md)
+- y3, e3: [The answer of an `EXISTS` under an `OR` was mistaken, or missing](y3_e3_answers_of_mark_joins.md)
+- y4, y5: [A cast ran on rows that an earlier test leaves out](y4_y5_casts_ahead_of_their_guards.md)
+- y6: [The greatest `LIMIT` with an `OFFSET` was called negative](y6_greatest_limit_with_offset.md)
+- y8: [A subquery's order was lost past an `unnest`](y8_order_past_an_unnest.md)
+- y9: [An inner join lost a key that had become constant](y9_join_loses_a_constant_key.md)
+- y10, y7, y11: [The simplifier combined two tests of one value wrongly](y10_y7_y11_tests_taken_for_sets.md)
 
 ## The dialect
 
@@ -344,6 +431,18 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`unnest` refused two arrays with the same text](unnest_of_twin_arrays.md)
 - [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
 - [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)
+- b1: [A set's items lost their order](b1_items_lose_their_order.md)
+- b2: [Appending to a NULL array brought its items back](b2_null_array_keeps_items.md)
+- b3: [A set in the select list was expanded before `DISTINCT ON` and `ORDER BY`](b3_sets_before_distinct_on.md)
+- b5: [A dropped operand took its aggregate along](b5_dropped_operand.md)
+- b6: [`split_part` from the end cut elsewhere](b6_split_part_from_the_end.md)
+- b7: [`trim(LEADING text, characters)` trimmed both ends](b7_trim_with_a_comma.md)
+- b8: [`g.*` of a function of plain values was a row](b8_star_of_a_function.md)
+- b9: [`lag` by a computed NULL was `lag` by 1](b9_computed_distance.md)
+- b11: [`json_agg(DISTINCT row)` sorted each object's keys](b11_json_agg_distinct.md)
+- e1: [A `RANGE` frame whose end overflowed took in the NULL keys](e1_range_frame_takes_nulls.md)
+- e4: [A day that its zone skipped kept its date](e4_skipped_day.md)
+- [to_char dropped the sign of a float that rounds to zero](to_char_of_a_float_that_rounds_to_zero.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`
 
@@ -381,6 +480,53 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
 - [`DateStyle=NonEuropean` was refused](date_style_synonyms_refused.md)
 - [`berth load` named a bad Parquet file twice](load_named_a_parquet_file_twice.md)
+- clients-8: [psqlODBC found no primary key](clients-8_odbc_finds_no_primary_key.md)
+- clients-11: [HTTP clients that left, or stopped reading, kept their work](clients-11_http_clients_that_leave_or_stop_reading.md)
+- i11: ["See how it ran" led to an earlier query](i11_link_to_an_earlier_query.md)
+- i12: [A query could not be cancelled by keyboard](i12_refresh_takes_the_focus.md)
+- u1: [A request went on after a duplicate key](u1_a_pipeline_goes_on_after_a_duplicate_key.md)
+- u2: [A prepared statement's parameter was cast to a rebuilt column's type](u2_a_prepared_parameter_is_cast_to_a_rebuilt_column.md)
+- u4: [A lone update was not run again, over Flight SQL or with a Flush](u4_a_lone_update_is_not_run_again.md)
+- u5: [A statement that failed to prepare kept its name](u5_a_statement_that_fails_to_prepare_keeps_its_name.md)
+- u10: [A primary key lost its name](u10_a_primary_key_loses_its_name.md)
+
+## Files and exports
+
+- l1: [A list of integers was rounded beside a list of doubles](l1_list_of_integers_is_rounded.md)
+- l2: [A name in another case was another column](l2_names_in_another_case.md)
+- l3: [COPY swapped the columns of a file without a header](l3_columns_swapped_without_a_header.md)
+- l4: [RESUME skipped files that it needed, and loaded others twice](l4_resume_loads_nothing_into_an_emptied_table.md)
+- l5: [berth load stored NULL for a folder's column](l5_null_for_a_folders_column.md)
+- l6: [Spark's instants moved with the session's zone](l6_int96_moves_with_the_zone.md)
+- l7: [A later file's first row was taken for a header](l7_row_taken_for_a_header.md)
+- l8: [Hidden names with = in them were read](l8_hidden_folders_are_read.md)
+- l9: [An export succeeded without one of its files](l9_export_lacks_a_file.md)
+- l10: [An error in a page of a listing ended it](l10_error_ends_a_listing.md)
+- l11: [Two exports to one file both succeeded](l11_two_exports_to_one_file.md)
+- l12: [An export took its own marker for another's](l12_export_takes_its_marker_for_anothers.md)
+- l13: [A sound table of Iceberg was called cut short](l13_sound_manifest_is_cut_short.md)
+- l14: [A folder of Iceberg gave the rows of a failed commit, or of a dropped table](l14_failed_commit_or_dropped_table.md)
+- l15: [Equality deletes missed the rows of adopted files](l15_deletes_miss_adopted_files.md)
+- l16: [Names that begin with a date were guessed to be times](l16_names_become_times.md)
+- l17: [A Parquet file of 10 KB took a worker past its memory](l17_dictionary_outgrows_a_worker.md)
+- l18: [A look at CSV took a coordinator past its memory](l18_look_outgrows_a_coordinator.md)
+- l19: [REJECTS did not set some bad rows aside](l19_bad_rows_are_not_set_aside.md)
+- l20: [The order of dates in Parquet's text was forgotten with each batch](l20_order_of_dates_for_each_batch.md)
+- l21: [HEADER MATCH of a place checked nothing](l21_header_match_checks_nothing.md)
+- l22: [IGNORE left a column in](l22_ignore_leaves_a_column_in.md)
+- l23: [A total was loaded if a blank line followed it](l23_total_before_a_blank_line.md)
+- l24: [A folder's date was read month first](l24_folders_date_month_first.md)
+- l25: [A partition of Iceberg named partitions was dropped](l25_partition_named_partitions.md)
+- l27: [One load read 1.234 in two ways](l27_one_number_in_two_ways.md)
+- l28: [A UUID in a list or a struct lost its dashes](l28_nested_uuid_loses_its_form.md)
+- l29: [A coordinator that woke deleted a later export](l29_woken_export_deletes_a_later_one.md)
+- l30: [Iceberg's timestamp moved with the session's zone](l30_iceberg_timestamp_moves.md)
+- l31: [One bad value got its whole batch rejected](l31_one_value_rejects_its_batch.md)
+- l32: [A duration past the range was stored as NULL](l32_overflow_stored_as_null.md)
+- l33: [Negative zero was no integer](l33_negative_zero.md)
+- l34: [Labels in an unnamed first field were dropped unseen](l34_labels_taken_for_row_numbers.md)
+- l35: [One cut reply let a Delta table's replaced rows in](l35_cut_listing_hides_a_log.md)
+- [Smaller misreadings of files](values_of_files.md)
 
 ## Crashes, hangs and memory
 
@@ -413,3 +559,18 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Weights counted only among queries of one class of cost](weights_count_within_one_class.md)
 - [Shuffles and plans that waited for memory held all of it](waiters_hold_all_memory_in_transit.md)
 - [A worker that restarted quickly had not died](a_quick_restart_hides_a_death.md)
+- [On a hung disk, one idle cursor froze its coordinator](hung_disk_freezes_a_coordinator.md)
+- m1: [Short numerics with large exponents stalled a coordinator](m1_large_exponents.md)
+- m2: [A group's cpu_time did not stop a slow function](m2_cpu_time_in_a_long_poll.md)
+- m3: [Spilled rows took gigabytes](m3_spilled_rows.md)
+- m4: [Kept plans of a wide table filled a coordinator](m4_plans_of_wide_tables.md)
+- m5: [A long path into deep JSON could not be cancelled](m5_deep_json_path.md)
+- m6: [Text inside arrays and rows took a node past its memory](m6_text_inside_arrays_and_rows.md)
+- m7: [Long boolean arrays took a coordinator past its memory](m7_boolean_arrays_in_a_result.md)
+- m9: [A recursion that carried an array grew with each round](m9_array_in_a_recursion.md)
+- m10: [A cancel of a request of quick statements was lost](m10_a_cancel_of_a_script_of_inserts_is_lost.md)
+- m11: [An ordered array_agg of rows took gigabytes](m11_ordered_array_agg.md)
+- m12: [array_max of rows was not bounded](m12_array_max_of_rows.md)
+- m13: [Long series and recursions passed a group's concurrency](m13_costly_queries_without_tables.md)
+- m21: [A top N of arrays failed, and so did a neighbour's sums](m21_top_of_arrays.md)
+- u11: [A query of whole rows took gigabytes](u11_whole_rows.md)
