@@ -567,6 +567,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - m5: [A long path into deep JSON could not be cancelled](m5_deep_json_path.md)
 - m6: [Text inside arrays and rows took a node past its memory](m6_text_inside_arrays_and_rows.md)
 - m7: [Long boolean arrays took a coordinator past its memory](m7_boolean_arrays_in_a_result.md)
+- m8: [Tables of many buckets made a worker fail others' scans](m8_replicas_overgrow_a_worker.md)
 - m9: [A recursion that carried an array grew with each round](m9_array_in_a_recursion.md)
 - m10: [A cancel of a request of quick statements was lost](m10_a_cancel_of_a_script_of_inserts_is_lost.md)
 - m11: [An ordered array_agg of rows took gigabytes](m11_ordered_array_agg.md)
