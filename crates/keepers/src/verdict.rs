@@ -195,7 +195,15 @@ impl Evidence<'_> {
             status.counts_for(seat)
                 || trusts_restarts && !status.has_declined && !has_moved(site, self.answers, seat)
         };
-        if are_most(&counts) && !is_takeover(site, self.ballot, claim) {
+        // A keeper that has moved to a silent one's address proves that that run has ended, as a restart there would.
+        let is_vacated = |seat: &Seat| {
+            let mut moved = list.iter().filter(|it| has_moved(site, self.answers, it));
+            trusts_restarts && moved.any(|it| self.answers[&it.name].0 == seat.address)
+        };
+        let settled = list
+            .iter()
+            .filter(|it| self.status(it).map_or_else(|| is_vacated(it), |status| counts(it, status)));
+        if is_majority(settled.count(), list) && !is_takeover(site, self.ballot, claim) {
             return None;
         }
         let have_most_a_log = are_most(&|_, status| status.held.is_some());
