@@ -5,13 +5,6 @@ A case cannot be mended if the nodes that are up see the same in two histories, 
 
 ## Mended
 
-### An etcd member restarts while another is down
-
-A member waited for both others, since its disk may be old. Once an upgrade is finished, the keepers make up for whatever etcd loses. Each member now notes that on its disk, in the file `kept`.
-Two such members with logs go on without the third after 30 s, as `--vouch present` would have them. They do so after 2 s if the third refuses connections, the other has run on, and this disk has all that the other has committed.
-The time decides only whether a repair may be needed. The simulation's `ImpatientMembers` puts the store back at every fault of a worker.
-A third member whose entries were given up [copies the others' at its next start](bugs/j5_etcd_disk_of_an_earlier_history.md).
-
 ### Most keepers are lost, and queries need none of their buckets: in part
 
 Whatever is published is in the store first. So if the store is unbroken, and a linearizable read shows just what this coordinator has published, that is the newest version (`keepers/src/outage.rs`).
@@ -33,6 +26,13 @@ Refusing would close it, at the price of logins and system tables in every outag
 ### An outage of the keepers is reported as one of etcd
 
 A read that is late now names the keepers if etcd has renewed this coordinator's lease in the last 2 s.
+
+## Tried and undone
+
+### An etcd member restarts while another is down
+
+A member waits for both others, since its disk may be old. We let two members with logs go on without the third after 30 s, since the keepers make up for whatever etcd loses.
+The simulation's `ImpatientMembers` puts the store back at every fault of a worker, and passed. But it has one store, and a real third member [may still run](bugs/cut_off_etcd_member_does_not_rejoin.md).
 
 ## Not mendable
 

@@ -2,15 +2,14 @@
 
 import pytest
 
-from cluster import berth, wait_until
-from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
+from cluster import berth, comes_true
+from keepers import SCHEMA, answer, commit, cut_power, first_rows, paused, snapshot, start
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(workers=3, coordinators=2)
-    wait_until(lambda: all((it.data_dir / "kept").exists() for it in cluster.catalogs), "members to know of keepers")
-    return cluster
+    return start_cluster(workers=3, coordinators=2)
 
 
 def start_healthy(members):
@@ -19,12 +18,31 @@ def start_healthy(members):
         member.wait_healthy(90)
 
 
+@known_bug("with one member of etcd down, a restart of another stops the catalog")
 def test_a_member_restarts_while_another_is_down(cluster):
     down, restarted, _ = cluster.catalogs
     down.kill()
     commit(cluster, "earlier")
     restarted.restart(wait=False)
+    expect(comes_true(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None, 60))
+
+
+def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_path):
+    knowing, forgetful, lagging = cluster.catalogs
     commit(cluster, "s")
+    lagging.kill()
+    restore = snapshot([forgetful], tmp_path)
+    for number in range(300):
+        assert answer(cluster, f"COMMENT ON SCHEMA s IS '{number}'") is None
+    with paused([knowing]):
+        forgetful.kill()
+        restore()
+        start([forgetful, lagging])
+        comes_true(lambda: forgetful.is_healthy() and lagging.is_healthy(), 45)
+    for member in cluster.catalogs:
+        member.wait_healthy()
+    forgetful.kill()
+    commit(cluster, "later")
 
 
 def test_two_members_that_go_on_without_a_commit_lose_nothing_and_the_third_rejoins(cluster, tmp_path):
@@ -34,6 +52,8 @@ def test_two_members_that_go_on_without_a_commit_lose_nothing_and_the_third_rejo
     commit(cluster, "s")
     cut_power([knowing, forgetful, *cluster.coordinators])
     restore()
+    for member in (forgetful, lagging):
+        berth(*member.argv[1:], "--vouch", "present")
     start_healthy([forgetful, lagging])
     start(cluster.coordinators)
     assert first_rows(cluster, SCHEMA) == [(1,)]

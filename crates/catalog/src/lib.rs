@@ -97,7 +97,6 @@ pub use cipher::OuterKey;
 pub use features::FEATURE_VERSION_MIN;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
-pub use log::is_kept;
 pub use lost_and_found::widen_kinds;
 pub use names::free_name;
 pub use pins::VersionGuard;

@@ -27,10 +27,6 @@ impl Mark {
         Read::one(&key(version.0))
     }
 
-    pub fn read_any() -> Read {
-        Read { keys: key(0)..key(u64::MAX), limit: 1 }
-    }
-
     /// Also trims the marks, by a version that the keepers are known to hold.
     pub fn add(&self, chosen: Version) -> [Write; 2] {
         let oldest = chosen.min(self.position.version).0.saturating_sub(VERSIONS_MARKED);

@@ -12,7 +12,6 @@
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use berth_catalog::EtcdConfig;
@@ -28,10 +27,6 @@ use super::wire::{Report, Request, Wire};
 
 /// The term of the entries that list a new cluster's members. Every leader has a later one.
 const FOUNDING_TERM: u64 = 1;
-/// For a silent member, once keepers make up for it. To wait spares a repair if a disk is old.
-const PATIENCE: Duration = Duration::from_secs(30);
-/// The same, if all looks like a [plain restart](is_plain_restart).
-const PATIENCE_AT_RESTART: Duration = Duration::from_secs(2);
 const OVERRIDE: &str = "`berth catalog --config FILE --vouch present`";
 
 /// What all members had on their disks, at some time since this one stopped.
@@ -68,11 +63,7 @@ impl Databases {
 
 impl<'a> Survey<'a> {
     /// Fails with the reason why the member must wait.
-    pub async fn take(
-        members: &'a Members,
-        disk: &'a Disk,
-        has_majority_since: &mut Option<Instant>,
-    ) -> Result<Survey<'a>> {
+    pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
         let is_overridden = vouch == Some(Vouch::Present);
         let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
@@ -90,23 +81,14 @@ impl<'a> Survey<'a> {
         {
             (*log, is_proved) = (whole, true);
         }
-        let own = Wal::read_end(&disk.files().wal())?.map(|wal| wal.summary());
-        let has_waited = match own.filter(|_| disk.is_kept() && 2 * others.len() >= members.others().len()) {
-            Some(own) => {
-                let waited = has_majority_since.get_or_insert_with(Instant::now).elapsed();
-                waited >= PATIENCE
-                    || waited >= PATIENCE_AT_RESTART && is_plain_restart(members, own, &others, &silent).await
-            }
-            None => false,
-        };
-        if let Some((member, error)) = silent.first().filter(|_| !is_overridden && !is_proved && !has_waited)
-        {
+        if let Some((member, error)) = silent.first().filter(|_| !is_overridden && !is_proved) {
             bail!(
                 "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is gone for \
                  good, see {OVERRIDE}",
                 member.name
             );
         }
+        let own = Wal::read_end(&disk.files().wal())?.map(|wal| wal.summary());
         let logs: Vec<Summary> = others.iter().map(|(_, log)| *log).chain(own).collect();
         let is_unused = logs.iter().all(|log| log.last.term <= FOUNDING_TERM);
         let is_founding = is_unused && own.is_none() && vouch == Some(Vouch::New);
@@ -218,23 +200,6 @@ impl<'a> Survey<'a> {
     fn logs(&self) -> impl Iterator<Item = Summary> {
         self.others.iter().map(|(_, log)| *log).chain(self.own)
     }
-}
-
-/// Whether the silent members have stopped, and the others have run on and know of no commit that this disk lacks.
-async fn is_plain_restart(
-    members: &Members,
-    own: Summary,
-    others: &[(&Member, Summary)],
-    silent: &[(&Member, anyhow::Error)],
-) -> bool {
-    let has_stopped = |error: &anyhow::Error| {
-        error
-            .downcast_ref::<std::io::Error>()
-            .is_some_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
-    };
-    silent.iter().all(|(_, error)| has_stopped(error))
-        && others.iter().all(|(_, log)| log.commit <= own.last.index)
-        && join_all(others.iter().map(|(member, _)| members.status(member))).await.iter().all(Result::is_ok)
 }
 
 /// For when the third member cannot be heard, as a leader that has [stalled](super::stall) cannot. A linearizable read shows that

@@ -6,7 +6,6 @@
 //! | `member.copy` | another member's files, while they arrive |
 //! | `member.replaced` | the last files that a copy replaced, in case they turn out to be the only good ones |
 //! | `vouched` | an operator's override (`--vouch`), for the next start |
-//! | `kept` | says that keepers make up for whatever this etcd loses |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -78,14 +77,6 @@ impl Disk {
     pub fn forget_vouch(&self) -> Result<()> {
         unless_absent(fs::remove_file(self.0.join("vouched")))?;
         Ok(File::open(&self.0)?.sync_all()?)
-    }
-
-    pub fn is_kept(&self) -> bool {
-        self.0.join("kept").exists()
-    }
-
-    pub fn note_kept(&self) -> Result<()> {
-        files::write_private(&self.0.join("kept"), "")
     }
 
     pub fn files(&self) -> Files {

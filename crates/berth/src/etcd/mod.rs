@@ -15,8 +15,6 @@
 //! have voted before. With one bad disk, a committed entry is still on another, and so in the newest of all logs.
 //! A vote that could count went to a candidate, which had saved its term before it asked.
 //!
-//! Once keepers make up for whatever etcd loses, a majority that have their disks wait for the others only for a while.
-//!
 //! Members keep their ids for good, so there is no change of membership for a second fault to interrupt. A crash
 //! while catching up leaves the disk no worse than before. The database, kept or copied, also has to pass a [`trial`].
 
@@ -170,10 +168,9 @@ async fn prepare(
 ) -> Result<()> {
     let began = Instant::now();
     let (mut databases, mut reminder) = (Databases::default(), began + FIRST_REMINDER);
-    let mut has_majority_since = None;
     loop {
         let needs_trial = async {
-            let survey = Survey::take(members, disk, &mut has_majority_since).await?;
+            let survey = Survey::take(members, disk).await?;
             if !survey.is_founding {
                 survey.catch_up(&mut databases).await?;
             }

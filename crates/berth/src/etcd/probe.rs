@@ -8,7 +8,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use axum::http::StatusCode;
@@ -17,11 +16,9 @@ use tokio::sync::watch;
 
 use super::disk::Disk;
 use super::donor::{Donor, Waiting};
-use super::members::{ANSWER_TIMEOUT, Members};
+use super::members::Members;
 use super::{Args, relay, space, stall};
 use crate::http;
-
-const LOOK_FOR_KEEPERS_EVERY: Duration = Duration::from_millis(250);
 
 /// The wrapper's end.
 pub struct Probe {
@@ -81,7 +78,6 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
     tokio::spawn(space::keep_compacting(members.clone()));
-    tokio::spawn(look_for_keepers(members.clone(), Disk(args.node.data_dir.clone())));
     tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
 
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
@@ -95,19 +91,6 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     let metrics = async move || http::get(etcd_metrics, "/metrics").await.map_err(unavailable);
     let routes = axum::Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
     Ok(axum::serve(args.node.bind(args.http_port, "--http-port")?, routes).await?)
-}
-
-/// Notes on the disk when the cluster has come to rely on keepers, since a member that starts cannot ask etcd.
-async fn look_for_keepers(members: Arc<Members>, disk: Disk) {
-    while !disk.is_kept() {
-        tokio::time::sleep(LOOK_FOR_KEEPERS_EVERY).await;
-        if let Ok(own) = members.connect(members.own()).await
-            && tokio::time::timeout(ANSWER_TIMEOUT, berth_catalog::is_kept(&own)).await == Ok(true)
-            && let Err(error) = disk.note_kept()
-        {
-            tracing::debug!(error = format!("{error:#}"), "cannot note that the catalog has keepers");
-        }
-    }
 }
 
 /// The wrapper's last reason for waiting, until it becomes etcd.

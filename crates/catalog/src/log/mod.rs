@@ -43,7 +43,6 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::chunks::chunk_key;
 use self::chunks::chunks_key;
-pub use self::terms::is_kept;
 use self::terms::{TERM, TermRecord};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};

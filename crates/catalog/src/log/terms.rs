@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Log;
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
-use crate::marks::Mark;
-use crate::store::{Read, Transaction, Write, read_member};
+use crate::store::{Read, Transaction, Write};
 
 pub(super) const TERM: &str = "term";
 const BALLOT: &str = "ballot";
@@ -27,16 +26,6 @@ impl Stored for Ballot {}
 
 impl Stored for TermRecord {
     const FORMAT: u8 = format::NAMED;
-}
-
-/// Whether the keepers hold all that any coordinator confirms, so that etcd may go back. That stays so for good.
-pub async fn is_kept(member: &etcd_client::Client) -> bool {
-    let Some(reply) = read_member(member, vec![Read::one(TERM), Mark::read_any()]).await else {
-        return false;
-    };
-    let record = reply[0].first().and_then(|record| decode::<TermRecord>(record).ok());
-    // A shared store gets a mark before its first ballot.
-    record.is_some_and(|it| it.term.ballot != Ballot::default()) && reply[1].is_empty()
 }
 
 impl Log {

@@ -302,12 +302,6 @@ pub(crate) async fn for_each_pair(
     }
 }
 
-/// What this one member holds, at one revision. None if it does not answer, or a value is damaged.
-pub(crate) async fn read_member(member: &Client, reads: Vec<Read>) -> Option<Reply> {
-    let request = Txn::new().and_then(Vec::from_iter(reads.into_iter().map(get)));
-    unseal(reply(&kv(member).txn(request).await.ok()?))
-}
-
 impl EtcdConfig {
     /// A client of one member, which dials when it is first used.
     pub async fn client(&self, endpoint: &str) -> Result<Client, etcd_client::Error> {

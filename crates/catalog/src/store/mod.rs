@@ -10,7 +10,7 @@ use berth_types::Result;
 
 pub(crate) use embedded::Embedded;
 pub use etcd::EtcdConfig;
-pub(crate) use etcd::{Etcd, for_each_pair, read_member};
+pub(crate) use etcd::{Etcd, for_each_pair};
 
 #[async_trait]
 pub(crate) trait Store: Send + Sync {
