@@ -1,0 +1,27 @@
+"""An upgrade from 0.1.0 is rolled back, and later begun again."""
+
+from unittest import mock
+
+import cluster as clusters
+import releases
+import upgrade
+from cluster import BERTH, wait_until
+from keepers import SCHEMA, answer, commit, first_rows, offer_of
+from known_bugs import expect, known_bug
+
+
+@known_bug("a second upgrade from 0.1.0 asks to accept a loss if etcd and a coordinator restarted after the rollback")
+def test_restarts_between_two_upgrades_need_no_operator(tmp_path):
+    with mock.patch.object(clusters, "BERTH", releases.V0_1), clusters.Cluster(tmp_path / "cluster", 3, 2) as cluster:
+        worker, (first, second) = cluster.workers[0], cluster.coordinators
+        commit(cluster, "s")
+        for node in (worker, first):
+            upgrade.replace(cluster, node, BERTH)
+        assert first_rows(cluster, SCHEMA) == [(1,)]
+        for node in (first, worker, *cluster.catalogs, second):
+            upgrade.replace(cluster, node, releases.V0_1)
+        upgrade.replace(cluster, worker, BERTH)
+        first.argv[0] = str(BERTH)
+        first.restart(wait=False)
+        wait_until(lambda: offer_of(first) or answer(cluster, SCHEMA) == [(1,)], "an answer or a question")
+        expect(clusters.comes_true(lambda: answer(cluster, SCHEMA) == [(1,)], 10))
