@@ -38,7 +38,7 @@ def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_p
         forgetful.kill()
         restore()
         start([forgetful, lagging])
-        comes_true(lambda: forgetful.is_healthy() and lagging.is_healthy(), 45)
+        assert not comes_true(forgetful.is_healthy, 50), "they gave up entries that a running member has committed"
     for member in cluster.catalogs:
         member.wait_healthy()
     forgetful.kill()
