@@ -58,6 +58,46 @@ def test_only_an_admin_purges_a_table_from_a_named_snapshot_and_is_told(cluster,
     assert as_of(db, "s", TOTAL) == "72000"
 
 
+@pytest.mark.parametrize("change", ["TRUNCATE t", "ALTER TABLE t SET (buckets = 3)"])
+def test_an_owner_purges_nothing_from_a_named_snapshot_under_a_new_id_and_name(cluster, db, change):
+    with log_in(cluster, db, f"owner_{db.schema}") as owner:
+        make(owner)
+        db.execute("CREATE SNAPSHOT s")
+        notices = notices_of(owner, f"BEGIN; {change}; ALTER TABLE t RENAME TO old; DROP TABLE old PURGE; COMMIT")
+    assert as_of(db, "s", TOTAL) == RIGHT
+    assert "recycle bin" in "".join(notices)
+
+
+@pytest.mark.parametrize(
+    "purge", ["DROP TABLE t PURGE", "TRUNCATE t; DROP TABLE t PURGE", "DROP TABLE t; PURGE TABLE t"]
+)
+def test_an_owners_purge_conflicts_with_a_named_snapshot_from_before_its_commit(cluster, db, purge):
+    with log_in(cluster, db, f"owner_{db.schema}") as owner:
+        make(owner)
+        owner.execute(f"BEGIN; {purge}")
+        db.execute("CREATE SNAPSHOT s")
+        assert ask(owner, "COMMIT") == "40001"
+    assert as_of(db, "s", TOTAL) == ask(db, TOTAL) == RIGHT
+
+
+@pytest.mark.parametrize("change", ["DELETE FROM t", "TRUNCATE t"])
+def test_a_vacuum_reaches_automatic_snapshots_once_the_last_named_one_is_dropped(start_cluster, change):
+    cluster = start_cluster(workers=3)
+    keep_secret(cluster)
+    with cluster.connect() as db:
+        make(db, "unvacuumed")
+        automatic = take_automatic(db)
+        db.execute("CREATE SNAPSHOT a")
+        db.execute("CREATE SNAPSHOT b")
+        for statement in change, "DELETE FROM unvacuumed", "VACUUM t", "DROP SNAPSHOT a":
+            db.execute(statement)
+        assert as_of(db, "b", "TABLE t") == [(1, SECRET)]
+        db.execute("DROP SNAPSHOT b")
+        assert as_of(db, automatic, "TABLE t") == "72000"
+        assert as_of(db, automatic, "SELECT count(*) FROM unvacuumed") == [(1000,)]
+        wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+
+
 def test_a_table_that_its_own_commit_pushes_out_of_the_bin_stays_in_snapshots(start_cluster):
     with start_cluster(workers=1).connect() as db:
         db.execute("CREATE SCHEMA many")

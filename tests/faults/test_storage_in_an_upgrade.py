@@ -5,6 +5,7 @@ import pytest
 import releases
 from cluster import BERTH
 from keepers import first_rows, start
+from known_bugs import expect, known_bug
 from test_equal_rows import COUNT, change_and_merge
 from test_snapshots import as_of, take_automatic
 
@@ -35,3 +36,18 @@ def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_b
         db.execute("INSERT INTO t (status, note) VALUES (7, '')")
     switch(cluster, releases.V0_2)
     assert first_rows(cluster, COUNT) == [(1, 7)]
+
+
+@known_bug("before FINISH UPGRADE, nothing remembers a VACUUM that a named snapshot has put off")
+@pytest.mark.without_history
+def test_a_vacuum_reaches_automatic_snapshots_once_the_named_one_is_dropped(start_cluster, monkeypatch):
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+    switch(cluster, BERTH)
+    assert first_rows(cluster, "TABLE t") == [(1,)]
+    with cluster.connect() as db:
+        automatic = take_automatic(db)
+        for statement in "CREATE SNAPSHOT named", "DELETE FROM t", "VACUUM t", "DROP SNAPSHOT named":
+            db.execute(statement)
+        expect(as_of(db, automatic, "TABLE t") == "72000")

@@ -115,6 +115,7 @@ impl Snapshot {
             &SavedChange::Vacuum(table) => {
                 if self.spares_images() {
                     self.change_saved(&SavedChange::Erase(self.erasure_by_vacuum(table)))?;
+                    self.put_off_erasure(table);
                 } else {
                     for id in self.ids_of(table) {
                         self.erase(id, |image| id != table || image.deleted_since_s.is_some());
@@ -128,6 +129,15 @@ impl Snapshot {
             }
         }
         Ok(())
+    }
+
+    /// Marks the images that VACUUM has spared, so that each goes with its last named snapshot.
+    fn put_off_erasure(&mut self, table: TableId) {
+        for name in Vec::from_iter(self.images_with_lost_rows(table).map(Image::name)) {
+            if let Some(image) = self.past_mut(name.0).images.iter_mut().find(|it| it.name() == name) {
+                image.deleted_since_s = AT_ONCE;
+            }
+        }
     }
 
     fn check_may_save(&self, name: &str) -> Result<()> {
@@ -164,6 +174,12 @@ impl Snapshot {
                 self.change_images(id, |images| images.retain(is_needed));
             }
             self.forget_needless_past(id);
+        }
+        if self.spares_images() {
+            let is_due = |it: &&Image| it.has_rows() && it.deleted_since_s == AT_ONCE && !self.is_named(it);
+            for name in Vec::from_iter(self.images().filter(is_due).map(Image::name)) {
+                self.erase(name.0, |image| image.name() == name);
+            }
         }
     }
 

@@ -47,6 +47,8 @@ pub enum Premise {
         table: TableId,
         at: Version,
     },
+    /// It purges the table, and its author may not take that out of a named snapshot.
+    InNoNamedSnapshot(TableId),
     /// The table with this key has at most so many materialized views.
     Views {
         table: String,
@@ -168,6 +170,10 @@ impl Premise {
             Premise::Dropped { table, at } => require(
                 !now.retained.contains_key(table) || now.dropped_at(*table) == Some(*at),
                 format_args!("brought back table \"{}\"", name_of(table)),
+            ),
+            Premise::InNoNamedSnapshot(table) => require(
+                now.names_with_table(*table).is_empty(),
+                format_args!("made a named snapshot that has table \"{}\"", name_of(table)),
             ),
             Premise::Views { table, most } => require(
                 now.views_of(table).len() <= *most,

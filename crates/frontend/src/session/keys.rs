@@ -34,6 +34,8 @@ impl Session {
 
     pub async fn check_keys(&mut self) -> Result<()> {
         if std::mem::take(&mut self.transaction.has_unchecked_keys) {
+            // The run ends here, so the next INSERT looks up its table and its rights again.
+            self.transaction.batch_table = None;
             let version = self.pin().await?;
             if let Err(error) = self.writes().check_keys(version).await {
                 self.note_written(Err(&error));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Snapshot};
+use berth_catalog::{Edit, Premise, Snapshot};
 use berth_types::{Code, Name, Result, Table};
 
 use super::{Outcome, Session, check_new_name, done};
@@ -41,11 +41,11 @@ impl Session {
     pub(super) fn check_purge(&mut self, table: &Table) -> Result<()> {
         let committed = self.frontend.coordinator.catalog().cached();
         // This transaction may have truncated it.
-        let is_draft = committed.drafts().any(|draft| draft.table.id == table.id);
-        let id = committed.tables.get(&table.name).filter(|_| is_draft).map_or(table.id, |it| it.table.id);
+        let id = self.writes().committed_id(table.id);
         let names = committed.names_with_table(id);
-        if !names.is_empty() {
-            self.check_admin(&format!("purging \"{}\", which a named snapshot has,", table.name))?;
+        match self.check_admin(&format!("purging \"{}\", which a named snapshot has,", table.name)) {
+            Err(_) if names.is_empty() => self.writes().rely_on([Premise::InNoNamedSnapshot(id)]),
+            allowed => allowed?,
         }
         self.notices.extend(names.iter().map(|name| format!("snapshot \"{name}\" loses \"{}\"", table.name)));
         Ok(())

@@ -49,7 +49,8 @@ impl Transaction {
         self.replacements().fold(committed, |id, (old, new)| if old == id { new } else { id })
     }
 
-    fn committed_id(&self, own: TableId) -> TableId {
+    /// The id that a table had before this transaction truncated it or changed its layout.
+    pub fn committed_id(&self, own: TableId) -> TableId {
         self.replacements().rfold(own, |id, (old, new)| if new == id { old } else { id })
     }
 
