@@ -99,3 +99,11 @@ def test_a_backup_that_cannot_be_looked_at_is_not_taken_for_absent(cluster, db, 
             strace.terminate()
     db.execute(restore)
     assert ask(db, "SELECT sum(n) FROM found") == [(3,)]
+
+
+def test_a_file_that_a_crash_left_half_written_goes_with_its_backup(db, tmp_path):
+    [(older, *_)], [(newer, *_)] = (ask(db, f"BACKUP TO '{tmp_path}'") for _ in range(2))
+    (tmp_path / "backups" / older / "alive#1").touch()
+    for _ in range(2):
+        db.execute(f"PRUNE BACKUPS FROM '{tmp_path}' KEEP 1")
+    assert listed(db, tmp_path) == [newer]

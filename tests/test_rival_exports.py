@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import ask
+from cluster import ask, wait_until
 from lakes import cluster_with_s3
 
 
@@ -48,3 +48,20 @@ def test_an_export_that_is_overtaken_fails_and_harms_nothing(cluster, name, held
             released.set()
         assert first.result() == error
     assert cluster.sql(f"SELECT who FROM read_parquet('{cluster.store.url(name)}')") == [("second",)]
+
+
+def test_an_export_that_is_cancelled_as_it_begins_takes_its_marker_away(cluster):
+    reached, released = threading.Event(), threading.Event()
+    is_marker = lambda method, path, *_: method == "PUT" and "cancelled/UNFINISHED" in path
+    cluster.proxy.fault = lambda *request: is_marker(*request) and (reached.set(), released.wait())[0]
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        outcome = pool.submit(ask, db, f"COPY (SELECT 1) TO '{cluster.store.url('cancelled')}' (FORMAT parquet)")
+        try:
+            assert reached.wait(60)
+            db.cancel()
+            assert outcome.result() == "57014"
+            wait_until(lambda: any("cancelled%2F_staged" in path for _, path, _ in cluster.proxy.requests), "the sweep")
+        finally:
+            released.set()
+    wait_until(lambda: any(is_marker(*request) for request in cluster.proxy.requests), "the marker")
+    wait_until(lambda: not cluster.store.path("cancelled/UNFINISHED.parquet").exists(), "the marker to go", 30)

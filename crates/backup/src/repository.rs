@@ -117,6 +117,24 @@ impl Repository {
         Ok(all.filter_map(|(path, stat)| Some((path.filename()?.to_owned(), stat))).collect())
     }
 
+    /// Takes away what a crash has left half written directly in `folder`, so that the folder can go.
+    /// The `spared` file may be being written.
+    pub async fn sweep(&self, folder: &str, spared: &'static str) {
+        if !self.address.starts_with("s3://") {
+            let path = std::path::PathBuf::from(format!("{}/{folder}", self.address));
+            let sweep = move || {
+                let is_partial = |file: &std::path::PathBuf| {
+                    file.file_name().is_some_and(|it| {
+                        it.to_string_lossy().contains('#') && !it.to_string_lossy().starts_with(spared)
+                    })
+                };
+                let files = local::walk(&path, 1).flatten().map(|(file, _)| file);
+                files.filter(is_partial).for_each(|file| _ = std::fs::remove_file(file));
+            };
+            _ = tokio::task::spawn_blocking(sweep).await;
+        }
+    }
+
     pub async fn has(&self, path: &str) -> Result<bool> {
         match self.store.head(&path.into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
@@ -245,7 +263,10 @@ fn local_entries(folder: &std::path::Path) -> std::io::Result<Vec<Entry>> {
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         Ok((name, (!metadata.is_dir()).then_some(stat)))
     });
-    described.collect()
+    // The library writes `NAME#1`, and then renames it. It refuses to touch one that a crash has left.
+    let is_whole =
+        |entry: &std::io::Result<Entry>| !matches!(entry, Ok((name, Some(_))) if name.contains('#'));
+    described.filter(is_whole).collect()
 }
 
 fn in_s3(bucket: &str, options: &s3::Options, retry: RetryConfig) -> Result<impl ObjectStore, AnyError> {

@@ -98,5 +98,6 @@ pub(crate) async fn remove(repository: &Repository, backup: &str) -> Result<()> 
     repository.put(&path_of("abandoned"), Vec::new()).await?;
     repository.delete([path_of("finished")]).await?;
     repository.delete(["manifest.json", "begun", "alive"].map(path_of)).await?;
+    repository.sweep(&format!("backups/{backup}"), "abandoned").await;
     repository.delete([path_of("abandoned")]).await
 }

@@ -183,11 +183,18 @@ impl Export {
         let Export { is_naming, has_made_folder, .. } = *self;
         Some(tokio::spawn(async move {
             // A rename that was given up may yet happen, so then the marker stays.
-            if !is_naming && !site.is_one_file() {
+            let removes_marker = !is_naming && !site.is_one_file();
+            if removes_marker {
                 _ = site.remove_own_marker().await;
             }
             site.sweep(has_made_folder).await;
-            tokio::spawn(site.sweep_later(has_made_folder));
+            tokio::spawn(async move {
+                site.clone().sweep_later(has_made_folder).await;
+                // A cancel does not stop a write of the marker that has begun.
+                if removes_marker {
+                    _ = site.remove_own_marker().await;
+                }
+            });
         }))
     }
 }
