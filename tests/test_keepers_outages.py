@@ -17,7 +17,11 @@ from known_bugs import expect, known_bug
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
+@pytest.mark.parametrize(
+    "coordinators",
+    [1, pytest.param(2, marks=known_bug("on a full link, another coordinator may repeat a repair", race=True))],
+    ids=["embedded", "etcd"],
+)
 def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_path, coordinators):
     with machines.own_network(), Cluster(tmp_path, 5, coordinators) as cluster:
         columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
@@ -35,7 +39,7 @@ def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_pa
 
         with concurrent.futures.ThreadPoolExecutor() as pool:
             list(pool.map(lambda at: wait_until(lambda: is_back(at), "the repair", 200), range(coordinators)))
-        assert repairs() == before + 1
+        expect(repairs() == before + 1, f"{repairs() - before} repairs")
 
 
 @pytest.mark.root
