@@ -48,3 +48,14 @@ All 22 queries of TPC-H and all 99 of TPC-DS have DuckDB's answers, and 110 of t
 | TPC-DS 49, 71 and 74 | A join's sides are swapped; a join is made in each arm of a union; two filters fewer |
 
 The two builds loaded the data apart and their estimates differ, which may explain the last line.
+
+## Time
+
+`bench/run analytics --scale 0.3 --suites tpch,tpcds --rounds 1` ran three times on each build, alternately, on 32 cores that did nothing else. These are Berth's times over DuckDB's:
+
+| Build | TPC-H | TPC-DS |
+|---|---|---|
+| c10d57bf | 0.65, 0.72, 0.62 | 0.48, 0.45, 0.47 |
+| e6f83f4b, with these rules and other fixes | 0.56, 0.67, 0.58 | 0.45, 0.46, 0.46 |
+
+So no cost shows at that size. In the second run of the later build, TPC-H 1 took three times DuckDB's time.

@@ -19,7 +19,12 @@ from known_bugs import expect, known_bug
 @pytest.mark.root
 @pytest.mark.parametrize(
     "coordinators",
-    [1, pytest.param(2, marks=known_bug("on a full link, another coordinator may repeat a repair", race=True))],
+    [
+        1,
+        pytest.param(
+            2, marks=known_bug("on a full link, another coordinator may repeat a repair, or give up", race=True)
+        ),
+    ],
     ids=["embedded", "etcd"],
 )
 def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_path, coordinators):
@@ -33,8 +38,10 @@ def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_pa
         restarted.restart(wait=False)
 
         def is_back(at):
-            assert answer(cluster, f"CREATE SCHEMA s{next(numbers)}", at) is None
-            assert answer(cluster, "SELECT count(*) FROM pg_tables WHERE tablename = 'wide'", at) == [(1,)]
+            created = answer(cluster, f"CREATE SCHEMA s{next(numbers)}", at)
+            counted = answer(cluster, "SELECT count(*) FROM pg_tables WHERE tablename = 'wide'", at)
+            expect("58000" not in (created, counted), "a statement did not wait")
+            assert (created, counted) == (None, [(1,)])
             return restarted.is_healthy() and repairs() > before
 
         with concurrent.futures.ThreadPoolExecutor() as pool:

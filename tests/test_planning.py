@@ -147,6 +147,7 @@ FIFTY_SUBQUERIES = {
 }
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("kind", FIFTY_SUBQUERIES)
 def test_fifty_subqueries_are_answered(cluster, db, kind):
     statement, rows = FIFTY_SUBQUERIES[kind]

@@ -22,4 +22,4 @@ probably time out behind the first one's last copies. Two fixes were tried, and 
 - Giving up a repair if another has ended during its survey, and noting progress while copies trail. It still showed in 5 of 20 runs.
 - Putting off every repair while such notes change. It showed in 2 of 20, and a third run got `58000`.
 
-The test's case with etcd is marked as a known race, for its count of repairs alone.
+Of 20 runs at once without either, 6 repeated the repair and 4 gave a statement `58000`. The test's case with etcd is marked as a known race, for those two outcomes.
