@@ -10,4 +10,4 @@
 
 **Test.** That test.
 
-**Cost.** A few seconds of CI.
+**Cost.** A few seconds of CI. The limit is no longer held under load, so planning could slow by nearly half unnoticed.

@@ -1,11 +1,12 @@
 //! A column of texts or numerics is views into buffers, which it shares with the columns that it was picked from. So a
 //! few values may keep, and send, all the text of many batches. Here that is found and undone, at any depth of arrays and rows.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, GenericByteViewArray, GenericListArray, MutableArrayData, OffsetSizeTrait,
-    RecordBatch, RecordBatchOptions, make_array,
+    Array, ArrayRef, AsArray, ByteView, GenericByteViewArray, GenericListArray, MutableArrayData,
+    OffsetSizeTrait, RecordBatch, RecordBatchOptions, make_array,
 };
 use arrow::buffer::{Buffer, OffsetBuffer};
 use arrow::datatypes::{ByteViewType, DataType};
@@ -65,7 +66,9 @@ impl Compaction {
         let buffers = views.data_buffers();
         let alive_bytes = || buffers.iter().map(|it| it.capacity().max(it.len())).sum::<usize>();
         let is_sparse = match self {
-            _ if is_nested && buffers.len() > NESTED_BUFFERS_MAX => true,
+            _ if is_nested && buffers.len() > NESTED_BUFFERS_MAX => {
+                return Some(Arc::new(with_each_buffer_once(views).unwrap_or_else(|| views.gc())));
+            }
             Compaction::ToCompute => false,
             Compaction::ToKeep => !buffers.is_empty() && alive_bytes() > 2 * views.total_buffer_bytes_used(),
             Compaction::ToSend => {
@@ -94,6 +97,30 @@ impl Compaction {
             nulls,
         )))
     }
+}
+
+/// None unless the values share so much text that a copy of each would be larger than their buffers are.
+fn with_each_buffer_once<T: ByteViewType>(
+    views: &GenericByteViewArray<T>,
+) -> Option<GenericByteViewArray<T>> {
+    const INLINE_BYTES_MAX: u32 = 12;
+    let (mut numbers, mut distinct) = (HashMap::new(), Vec::new());
+    let renumbered = Vec::from_iter(views.data_buffers().iter().map(|buffer| {
+        *numbers.entry((buffer.as_ptr(), buffer.len())).or_insert_with(|| {
+            distinct.push(buffer.clone());
+            distinct.len() as u32 - 1
+        })
+    }));
+    if views.total_buffer_bytes_used() <= distinct.iter().map(Buffer::len).sum() {
+        return None;
+    }
+    let moved = views.views().iter().map(|&raw| match ByteView::from(raw) {
+        view if view.length > INLINE_BYTES_MAX => {
+            view.with_buffer_index(renumbered[view.buffer_index as usize]).as_u128()
+        }
+        _ => raw,
+    });
+    Some(GenericByteViewArray::new(moved.collect(), distinct, views.nulls().cloned()))
 }
 
 /// Calls `visit` with each buffer of text that the column lists, as often as it does.
