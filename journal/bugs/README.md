@@ -575,3 +575,26 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - m13: [Long series and recursions passed a group's concurrency](m13_costly_queries_without_tables.md)
 - m21: [A top N of arrays failed, and so did a neighbour's sums](m21_top_of_arrays.md)
 - u11: [A query of whole rows took gigabytes](u11_whole_rows.md)
+
+## Found by tests of the fixes, and by CI
+
+- [An export that was cancelled as it began left its marker](cancelled_export_leaves_its_marker.md)
+- [Compacting an array of one shared text took gigabytes](compaction_copies_shared_text.md)
+- [A coordinator that was ready stood aside](coordinator_stands_aside_on_a_stale_catalog.md)
+- [A member of etcd that was cut off did not rejoin](cut_off_etcd_member_does_not_rejoin.md)
+- [The test of fifty subqueries failed now and then](fifty_subqueries_on_busy_cores.md)
+- [One killed backup blocked every prune](half_written_file_blocks_prunes.md)
+- [A keeper that moved to a lost one's address stopped commits](keeper_at_a_lost_ones_address_stops_commits.md)
+- [A file with a late fraction is refused beside another](late_fraction_beside_another_file.md)
+- [An empty file hides every `_day=` partition](marker_hides_partitions.md)
+- [One file's decimal mark rewrites another's numbers](one_files_mark_rewrites_another.md)
+- [A restore is refused after a column that a policy reads has changed](restore_is_refused_for_a_policy.md)
+- [Similar keys of JSON are mixed up](similar_json_keys_are_mixed_up.md)
+- [A similar name drops or overrides the exact one in a load](similar_name_drops_an_exact_one.md)
+- [A subquery that repeats an outer join's key is refused](subquery_repeats_an_outer_joins_key.md)
+- [A top N over a table sorted by a float lost its NULLs](top_n_of_a_sorted_float_loses_nulls.md)
+- [A union view shows revoked rows in a snapshot](union_view_shows_revoked_rows.md)
+- [An upgrade from 0.1.0 after a rollback asks to accept a loss](upgrade_after_a_rollback_asks_to_accept_a_loss.md)
+- [After BEGIN, INSERTs of keys kept a stale table](ways-1_keyed_inserts_keep_a_stale_table.md)
+- [An owner who was no admin still purged a table from a named snapshot](ways-2_an_owner_purges_a_named_snapshot.md)
+- [A deleted row outlasted VACUUM and DROP SNAPSHOT](ways-5_automatic_snapshots_outlast_a_vacuum.md)

@@ -1,0 +1,45 @@
+"""What one file of a load shows must not change how another is read."""
+
+from decimal import Decimal
+
+import pytest
+
+from cluster import ask
+from known_bugs import expect, known_bug
+from lakes import text
+
+
+@pytest.fixture
+def load(db, tmp_path):
+    def loaded(files, options=""):
+        for name, content in files.items():
+            text(tmp_path / name, content)
+        db.execute("CREATE TEMP TABLE fees (k TEXT, tax NUMERIC, fee NUMERIC)")
+        return ask(db, f"COPY fees FROM '{tmp_path}' (FORMAT csv{options})") or ask(db, "SELECT max(fee) FROM fees")
+
+    return loaded
+
+
+@known_bug("one file's decimal mark is forced on a file whose other columns show the other mark")
+def test_a_file_with_points_keeps_them_beside_one_with_commas(load):
+    most = load({"a.csv": 'k,tax,fee\na,"0,5","0,5"\n', "b.csv": "k,tax,fee\nb,0.5,3.125\n"})
+    expect(most in ("22P04", [(Decimal("3.125"),)]), most)
+
+
+@known_bug("the files' decimal comma is applied to a folder's value")
+def test_a_folders_number_has_a_point(load):
+    most = load({"fee=3.125/a.csv": "k;tax\na;0,5\n"}, ", DECIMAL_MARK comma")
+    expect(most == [(Decimal("3.125"),)], most)
+
+
+@known_bug("folders of a column that begins with an underscore are left out beside any other file")
+def test_an_empty_marker_hides_no_partition(load):
+    most = load({"_day=1/a.csv": "k,tax,fee\na,1,3\n", "ready": ""})
+    expect(most == [(3,)], most)
+
+
+@known_bug("a file whose first fraction comes late is refused beside another")
+def test_a_late_fraction_is_read_beside_another_file(load):
+    header = "k\ttax\tfee\n"
+    most = load({"a.csv": header + "a\t0\t\n", "b.csv": header + f"{'b' * 200}\t0\t0\n" * 110_000 + "b\t0\t0,5\n"})
+    expect(most == [(Decimal("0.5"),)], most)
