@@ -4,13 +4,16 @@ import subprocess
 
 import pytest
 
-from cluster import ask
+import releases
+from cluster import BERTH, ask
 from doors import log_in
-from known_bugs import expect, known_bug
 
 IN_ORDER = "analyst TEXT, manager TEXT, region TEXT"
 SWAPPED, OTHER = "manager TEXT, analyst TEXT, region TEXT", "boss TEXT, manager TEXT, region TEXT"
 NORTH = [("north",)]
+ORDERS = """CREATE TABLE orders AS SELECT unnest(ARRAY['north', 'south']) AS region;
+            GRANT SELECT ON orders TO PUBLIC; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY own ON orders USING (region IN (SELECT region FROM territories WHERE analyst = current_user))"""
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -25,11 +28,7 @@ def territories(columns, name="territories"):
 
 @pytest.fixture
 def ann(cluster, db):
-    db.execute(
-        f"""{territories(IN_ORDER)}; CREATE TABLE orders AS SELECT unnest(ARRAY['north', 'south']) AS region;
-            GRANT SELECT ON orders TO PUBLIC; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
-            CREATE POLICY own ON orders USING (region IN (SELECT region FROM territories WHERE analyst = current_user))"""
-    )
+    db.execute(f"{territories(IN_ORDER)}; {ORDERS}")
     with log_in(cluster, "ann") as ann:
         yield ann
     db.execute("DROP TABLE IF EXISTS orders, territories CASCADE PURGE")
@@ -81,18 +80,59 @@ def test_both_tables_come_back_together_after_a_rename(start_cluster, db, ann, t
         assert ask(there, "TABLE orders") == NORTH
 
 
-@known_bug("a backup does not keep the former names of columns")
 def test_undrop_knows_of_a_rename_from_before_a_restore(db, ann, tmp_path):
     db.execute("ALTER TABLE territories RENAME analyst TO who")
     db.execute(f"BACKUP TO '{tmp_path}'")
     db.execute("DROP TABLE orders, territories PURGE")
     db.execute(f"RESTORE FROM '{tmp_path}'")
     db.execute("DROP TABLE orders")
-    outcome = ask(db, "UNDROP TABLE orders")
-    if outcome == "2BP01":
-        db.execute("ALTER TABLE territories RENAME who TO analyst; UNDROP TABLE orders")
+    db.execute("UNDROP TABLE orders")
     assert ask(ann, "TABLE orders") == NORTH
-    expect(outcome is None, outcome)
+
+
+@pytest.mark.parametrize("apart", [False, True])
+def test_its_table_is_restored_last_after_a_rename(db, ann, tmp_path, apart):
+    db.execute("ALTER TABLE territories RENAME analyst TO who")
+    tables = ["orders", "territories"]
+    for table in tables:
+        db.execute(f"BACKUP {f'TABLE {table}' if apart else ''} TO '{tmp_path / table}'")
+    db.execute("DROP TABLE orders, territories")
+    for table in tables:
+        db.execute(f"RESTORE TABLE {table} FROM '{tmp_path / table}'")
+    assert ask(ann, "TABLE orders") == NORTH
+
+
+def test_a_policy_whose_column_was_widened_shows_nothing_until_it_is_made_again(db, ann, tmp_path):
+    db.execute("ALTER TABLE territories ADD rank INT DEFAULT 1")
+    policy = """ALTER POLICY own ON orders
+                USING (region IN (SELECT region FROM territories WHERE analyst = current_user AND rank = 1))"""
+    db.execute(policy)
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    db.execute("DROP TABLE orders")
+    db.execute("ALTER TABLE territories ALTER rank TYPE BIGINT")
+    db.execute(f"RESTORE TABLE orders FROM '{tmp_path}'")
+    assert (ask(db, "SELECT count(*) FROM orders"), ask(ann, "TABLE orders")) == ([(2,)], "2BP01")
+    db.execute(policy)
+    assert ask(ann, "TABLE orders") == NORTH
+
+
+@pytest.mark.without_history
+def test_a_rename_under_the_release_before_is_known(start_cluster, monkeypatch, tmp_path):
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    cluster = start_cluster(workers=1)
+    cluster.sql(f"CREATE USER ann PASSWORD 'p'; {territories(IN_ORDER)}; {ORDERS}")
+    cluster.sql("ALTER TABLE territories RENAME analyst TO who")
+    cluster.sql(f"BACKUP TO '{tmp_path}/backup'")
+    for node in cluster.workers + cluster.coordinators:
+        node.argv[0] = str(BERTH)
+        node.restart()
+    cluster.sql("FINISH UPGRADE")
+    restores = [f"RESTORE TABLE {table} FROM '{tmp_path}/backup'" for table in ("orders", "territories")]
+    for statements in (["DROP TABLE orders", "UNDROP TABLE orders"], ["DROP TABLE orders, territories", *restores]):
+        for statement in statements:
+            cluster.sql(statement)
+        with log_in(cluster, "ann") as ann:
+            assert ask(ann, "TABLE orders") == NORTH
 
 
 @pytest.mark.parametrize("restore", ["RESTORE", "RESTORE TABLE analysts"])

@@ -100,19 +100,27 @@ def test_it_outlasts_a_worker(filled, write, fault):
     assert filled.sql(SUMMARY) == expected
 
 
+def copy_with_hedges_and_empty(cluster, held):
+    """Says whether the hedged write made more segments than one without hedges."""
+    made = sum(map(encoded, cluster.workers))
+    with cluster.connect() as db:
+        db.execute(f"SET berth.hedging = off; BEGIN; {COPIED}")
+        needed = sum(map(encoded, cluster.workers)) - made
+        db.execute(f"ROLLBACK; SET berth.hedging = always; {COPIED}")
+    has_made_more = sum(map(encoded, cluster.workers)) - made > 2 * needed
+    assert cluster.sql(SUMMARY) == [(ROWS, ROWS, 0, 64 * ROWS)]
+    # Only segments that no link lists would outlast this.
+    cluster.sql("DELETE FROM t")
+    cluster.sql("VACUUM t")
+    wait_until(lambda: held_segments(cluster) <= held, "the segments to go")
+    return has_made_more
+
+
 def test_what_hedges_staged_goes_after_the_commit(filled):
     filled.sql(EMPTY.format(""))
-    held, made = held_segments(filled), sum(map(encoded, filled.workers))
-    with filled.connect() as db:
-        db.execute(f"SET berth.hedging = off; BEGIN; {COPIED}")
-        needed = sum(map(encoded, filled.workers)) - made
-        db.execute(f"ROLLBACK; SET berth.hedging = always; {COPIED}")
-    assert sum(map(encoded, filled.workers)) - made > 2 * needed
-    assert filled.sql(SUMMARY) == [(ROWS, ROWS, 0, 64 * ROWS)]
-    # Only segments that no link lists would outlast this.
-    filled.sql("DELETE FROM t")
-    filled.sql("VACUUM t")
-    wait_until(lambda: held_segments(filled) <= held, "the segments to go")
+    held = held_segments(filled)
+    # The losers may all be stopped before they stage anything. Such a round must hold too, but proves nothing.
+    assert any(copy_with_hedges_and_empty(filled, held) for _ in range(10))
 
 
 def test_a_cancel_frees_what_was_staged(filled):

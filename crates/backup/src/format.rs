@@ -62,6 +62,9 @@ pub(crate) struct SavedTable {
     pub replicas: u32,
     #[serde(default)]
     pub acl: Acl,
+    /// What its columns were once called, each with its position.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_names: Vec<(usize, String)>,
     pub folder: String,
     /// For each bucket that has ever had a row.
     pub listings: Vec<(Bucket, String)>,

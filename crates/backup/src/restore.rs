@@ -57,6 +57,7 @@ pub async fn restore(
     let restored = async {
         let mut manifest = read_manifest(&repository, &backup).await?;
         retype_views_sources(&mut manifest.tables);
+        add_names_that_policies_know(&mut manifest.tables);
         let present = catalog.latest().await?.as_edited(transaction.edits())?;
         if selection.table.is_none() {
             surroundings(&manifest, &present, &mut report.notices)
@@ -104,6 +105,8 @@ impl Restoration<'_> {
         views.into_iter().for_each(|view| transaction.edit(Edit::Publish(view)));
         let present = self.catalog.latest().await?.as_edited(transaction.edits())?;
         for (saved, draft) in tables.iter().zip(&drafts) {
+            let former_names = present.edit_for_former_names(draft, saved.former_names.clone());
+            former_names.into_iter().for_each(|edit| transaction.edit(edit));
             for edit in grants(draft, &saved.acl, &present.access, &mut report.notices) {
                 transaction.edit(Edit::Access(edit));
             }
@@ -265,6 +268,19 @@ fn retype_views_sources(tables: &mut [SavedTable]) {
     }
 }
 
+/// Backups of earlier builds have no former names.
+fn add_names_that_policies_know(tables: &mut [SavedTable]) {
+    let securities = tables.iter().flat_map(|saved| &saved.acl.row_security);
+    let conditions = securities.flat_map(|security| security.conditions());
+    for source in Vec::from_iter(conditions.flat_map(|(_, condition)| condition.sources.clone())) {
+        let is_read =
+            |table: &Table| table.name == source.binding.key && source.check("", Some(table)).is_ok();
+        if let Some(saved) = tables.iter_mut().find(|saved| is_read(&saved.definition)) {
+            saved.former_names.extend(source.columns.iter().map(|it| (it.position, it.name.clone())));
+        }
+    }
+}
+
 /// A bare name is in `public`, and a bare new one stays in the table's schema.
 fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -> Result<Vec<SavedTable>> {
     let mut then = std::mem::take(&mut manifest.sources);
@@ -290,6 +306,9 @@ fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -
                 let (key, then) = (&source.binding.key, then.get(&source.binding.key).copied());
                 match (restored.get(key), present.tables.get(key)) {
                     (Some(now), _) => check_source(&reader, source, then, now, &Snapshot::default())?,
+                    // A policy may wait for its columns' types, and shows no row meanwhile.
+                    (None, Some(now))
+                        if table.plain_view.is_none() && source.check("", Some(&now.table)).is_err() => {}
                     (None, Some(now)) => check_source(&reader, source, then, &now.table, present)?,
                     // A policy may wait for its table.
                     (None, None) if table.plain_view.is_none() => {}

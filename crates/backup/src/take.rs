@@ -172,6 +172,7 @@ fn described(snapshot: &Snapshot, state: &TableState) -> SavedTable {
         colocate_with: group.name.clone(),
         replicas: group.replicas_wanted as u32,
         acl: snapshot.access.table(table.id).clone(),
+        former_names: snapshot.former_names(table.id).to_vec(),
         folder: format!("tables/{}-{}", snapshot.cluster, table.id.0),
         listings: Vec::new(),
         rows: 0,

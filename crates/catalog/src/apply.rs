@@ -273,6 +273,7 @@ impl Snapshot {
             )));
         }
         self.feature_version = version;
+        self.learn_former_names();
         Ok(())
     }
 

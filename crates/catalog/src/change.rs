@@ -168,6 +168,11 @@ pub enum Edit {
         table: TableId,
         source: Option<(TableId, Version)>,
     },
+    /// Says what the columns of a restored table were once called, each with its position.
+    FormerNames {
+        table: TableId,
+        names: Vec<(usize, String)>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

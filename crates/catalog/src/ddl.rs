@@ -69,6 +69,9 @@ impl Snapshot {
                 }
                 Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) | Edit::Save { .. } => {}
                 Edit::Rewind { .. } => {}
+                Edit::FormerNames { table, ref names } => {
+                    Arc::make_mut(&mut view).add_former_names(table, names)
+                }
                 Edit::Undrop(ref table) => {
                     // Or newer rows would be read by an older definition.
                     if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
@@ -176,6 +179,10 @@ impl Snapshot {
             }
             Edit::Rewind { table, source } => {
                 self.rewind(table, source);
+                Ok(())
+            }
+            Edit::FormerNames { table, ref names } => {
+                self.add_former_names(table, names);
                 Ok(())
             }
             Edit::Unchanged { .. } | Edit::Save { .. } => Ok(()),

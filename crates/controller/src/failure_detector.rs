@@ -31,6 +31,11 @@ pub(crate) struct Probes {
 }
 
 impl Controller {
+    /// Whether one has been away for longer than `replace_after`.
+    pub fn has_overdue_worker(&self) -> bool {
+        *self.has_overdue_worker.lock()
+    }
+
     pub(crate) async fn watch_workers(&self) {
         let mut probes = Probes::new(self.config.replace_after);
         let mut next_at = Instant::now() + probes.every;
@@ -40,6 +45,7 @@ impl Controller {
             let probed = self.catalog.cached();
             probes.note(&probed, self.probe_workers(&probed, probes.every).await);
             *self.away.lock() = probes.away();
+            *self.has_overdue_worker.lock() = probes.missed.values().any(|it| *it > probes.lost_after);
             self.catalog.set_reach(if self.check().is_ok() { probes.reach() } else { Reach::Unknown });
             if !self.is_leader() {
                 continue;

@@ -85,6 +85,7 @@ pub struct Controller {
     membership: heartbeat::Membership,
     /// Ascending: the workers that have missed this coordinator's probes for a few seconds.
     away: Mutex<Vec<WorkerId>>,
+    has_overdue_worker: Mutex<bool>,
     strays: Mutex<survivors::Strays>,
 }
 
@@ -105,6 +106,7 @@ impl Controller {
             incarnation,
             config,
             away: Mutex::default(),
+            has_overdue_worker: Mutex::default(),
             strays: Mutex::default(),
         })
     }

@@ -136,6 +136,7 @@ impl Flights {
 fn may_share(request: &Request) -> bool {
     // Every field is listed, so that whoever adds one has to say whether it changes the rows.
     let Request {
+        deadline: _,
         source: _,
         mode,
         user: _,

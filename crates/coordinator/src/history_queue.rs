@@ -148,7 +148,8 @@ mod tests {
         let queue = Queue::new(true, &mut registry);
         let records = Records::new("c".into(), Incarnation(1), Metrics::new(&mut registry), queue.clone());
         for _ in 0..5000 {
-            let sender = Sender { user: "ann", role: None, application: "", resource_group: None };
+            let sender =
+                Sender { user: "ann", role: None, application: "", resource_group: None, deadline: None };
             records.begin_write(sender, &"x".repeat(8000)).finish();
         }
         let kept = queue.take().len();

@@ -21,9 +21,11 @@ pub struct Overview {
     coordinators: Vec<CoordinatorRow>,
     workers: Vec<WorkerRow>,
     history: Vec<Point>,
-    /// None if no worker is away.
+    /// None if no worker is away, and every table can be read.
     impact: Option<Impact>,
     replace_after_us: u64,
+    /// Whether a worker has been away for so long that its buckets would be copied by now, if they could.
+    is_repair_overdue: bool,
 }
 
 #[derive(Serialize)]
@@ -86,7 +88,7 @@ impl Coordinator {
         let snapshot = self.catalog.cached();
         self.fleet.follow(&snapshot);
         let (statuses, backlogs_us) = (self.fleet.statuses(), self.history.mean_backlogs_us());
-        let replica_counts = replica_counts(&snapshot, lagging.into_iter().map(|(worker, _)| worker));
+        let replica_counts = replica_counts(&snapshot, lagging.iter().map(|(worker, _)| *worker));
         let workers =
             statuses.iter().zip(replica_counts).enumerate().map(|(index, (row, replica_counts))| {
                 let WorkerStatus { member, view, .. } = row;
@@ -102,16 +104,19 @@ impl Coordinator {
             });
         let seconds = answers.into_iter().flat_map(|(_, seconds)| seconds);
         let is_away = Vec::from_iter(statuses.iter().map(|it| matches!(it.state(), "down" | "suspect")));
-        let impact = match is_away.contains(&true) {
+        let is_any_away = is_away.contains(&true);
+        let impact = match is_any_away || !lagging.is_empty() {
             true => {
                 let seen = snapshot.clone().as_seen_by(principal)?;
-                let work = move || impact(&seen, |worker| is_away.get(worker.index()) != Some(&true));
+                let work =
+                    move || impact(&seen, &lagging, |worker| is_away.get(worker.index()) != Some(&true));
                 Some(tokio::task::spawn_blocking(work).await.map_err(Error::internal)?)
             }
             false => None,
         };
         Ok(Overview {
-            impact,
+            impact: impact.filter(|impact| is_any_away || impact.has_unreadable_table()),
+            is_repair_overdue: self.controller.has_overdue_worker(),
             replace_after_us: self.controller.replace_after().as_micros() as u64,
             version: snapshot.version,
             unready: self.ready().err().map(|error| error.message),

@@ -2,6 +2,8 @@
 //! that users see, so a query that is not shown holds nothing for long.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -17,6 +19,7 @@ use crate::history::{Tally, since_epoch};
 use crate::history_queue::{Pending, Queue};
 use crate::metrics::Metrics;
 use crate::recent::{Recent, Shelf};
+use crate::shape::shape;
 use crate::statistics::Statistics;
 
 const RECENT_BYTES_MAX: usize = 32 << 20;
@@ -43,6 +46,8 @@ struct State {
 struct Entry {
     began: Instant,
     cancel: CancellationToken,
+    /// Whether the statistics have it. It changes under the lock of `record`.
+    is_counted: AtomicBool,
     record: Mutex<QueryRecord>,
 }
 
@@ -52,6 +57,8 @@ pub struct Live {
     records: Arc<Records>,
     entry: Arc<Entry>,
     history: Arc<Pending>,
+    deadline: Option<Instant>,
+    is_withdrawn: AtomicBool,
     /// Its rows are yet to be stored when they have all been read, so only its [`WriteRecord`] can finish it.
     pub is_write: bool,
 }
@@ -62,13 +69,20 @@ pub struct Sender<'a> {
     pub role: Option<u32>,
     pub application: &'a str,
     pub resource_group: Option<&'a str>,
+    /// When its session gives the statement up.
+    pub deadline: Option<Instant>,
 }
 
 /// The record of a statement that writes rows. It is listed as running until it is ended, and as cancelled if it is dropped.
+#[derive(Clone)]
 pub struct WriteRecord(pub(crate) Arc<Live>);
 
 /// That of a write which has finished, in a transaction that may yet fail.
-pub struct FinishedWrite(Weak<Entry>, Arc<Pending>);
+pub struct FinishedWrite {
+    entry: Weak<Entry>,
+    history: Arc<Pending>,
+    records: Arc<Records>,
+}
 
 impl Records {
     pub fn new(
@@ -127,9 +141,22 @@ impl Records {
             fragments: Vec::new(),
             attempts: Vec::new(),
         };
-        let entry = Arc::new(Entry { began: Instant::now(), cancel, record: Mutex::new(record) });
+        let entry = Arc::new(Entry {
+            began: Instant::now(),
+            cancel,
+            is_counted: false.into(),
+            record: Mutex::new(record),
+        });
         state.live.insert(id.sequence, entry.clone());
-        Live { id, records: self.clone(), entry, history: self.history.pending(), is_write }
+        Live {
+            id,
+            records: self.clone(),
+            entry,
+            history: self.history.pending(),
+            deadline: sender.deadline,
+            is_withdrawn: false.into(),
+            is_write,
+        }
     }
 
     pub fn renewal(&self) -> Renew {
@@ -285,7 +312,13 @@ impl WriteRecord {
 
     pub fn finish(self) -> FinishedWrite {
         self.0.record().state = QueryState::Finished;
-        FinishedWrite(Arc::downgrade(&self.0.entry), self.0.history.clone())
+        let Live { entry, history, records, .. } = &*self.0;
+        FinishedWrite { entry: Arc::downgrade(entry), history: history.clone(), records: records.clone() }
+    }
+
+    /// Its statement is run again, under another record. So this one will leave no trace.
+    pub fn withdraw(self) {
+        self.0.is_withdrawn.store(true, Relaxed);
     }
 
     pub fn fail(self, error: &Error) {
@@ -295,27 +328,41 @@ impl WriteRecord {
 
 impl FinishedWrite {
     pub fn is_listed(&self) -> bool {
-        self.0.strong_count() > 0
+        self.entry.strong_count() > 0
     }
 
     /// It has stored no row after all, perhaps because of an `error`.
     pub fn void(&self, error: Option<&Error>) {
-        if let Some(entry) = self.0.upgrade() {
+        if let Some(entry) = self.entry.upgrade() {
             let mut record = entry.record.lock();
             record.totals.rows = 0;
             record.state = error.cloned().map_or(QueryState::Finished, QueryState::Failed);
+            if error.is_some() && entry.is_counted.load(Relaxed) {
+                self.records.statistics.count_as_failed(&record);
+            }
         }
-        self.1.void(error);
+        self.history.void(error);
     }
 }
 
 impl Drop for Live {
     fn drop(&mut self) {
+        if *self.is_withdrawn.get_mut() {
+            self.records.state.lock().live.remove(&self.id.sequence);
+            return;
+        }
         let (shelf, bytes, elapsed_us, has_failed) = {
             let mut record = self.record();
             if !has_ended(&record) {
-                record.state =
-                    QueryState::Failed(Code::Cancelled.error("the client cancelled it, or went away"));
+                let why = match self.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                    true => "canceling statement due to statement timeout",
+                    false => "the client cancelled it, or went away",
+                };
+                record.state = QueryState::Failed(Code::Cancelled.error(why));
+            }
+            // It was never planned.
+            if record.shape == 0 {
+                record.shape = shape(&record.text);
             }
             if self.is_write && record.state != QueryState::Finished {
                 record.totals.rows = 0;
@@ -323,6 +370,7 @@ impl Drop for Live {
             record.elapsed_us = self.elapsed_us();
             self.records.metrics.count(&record);
             self.records.statistics.count(&record);
+            self.entry.is_counted.store(true, Relaxed);
             self.history.fill(&record);
             log(&record);
             let is = |kind| is_of_kind(&record, kind);

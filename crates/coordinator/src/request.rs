@@ -27,6 +27,8 @@ pub struct Request {
     pub application: String,
     pub settings: Settings,
     pub cancel: CancellationToken,
+    /// When its session gives it up.
+    pub deadline: Option<std::time::Instant>,
     /// The DDL that its transaction has yet to commit.
     pub edits: Vec<Edit>,
     /// What it reads in place of the newest version, under REPEATABLE READ.
@@ -45,6 +47,7 @@ impl Request {
             role: self.role(),
             application: &self.application,
             resource_group: self.settings.resource_group.as_deref().or(roles_group),
+            deadline: self.deadline,
         }
     }
 

@@ -18,7 +18,7 @@ const SPAN: Duration = Duration::from_secs(15 * 60);
 /// In a span. Further ones count together, for each user and application, up to as many again.
 const STATEMENTS_MAX: usize = 2048;
 const TEXT_BYTES_MAX: usize = 1 << 10;
-/// Stands for the statements that were not planned, or did not fit.
+/// Stands for the statements that did not fit.
 const OTHERS: u64 = 0;
 const GROUPS_LISTED: usize = 100;
 
@@ -88,6 +88,18 @@ impl Statistics {
         if *elapsed_us >= counts.slowest_us {
             (counts.slowest_us, counts.slowest_id) = (*elapsed_us, query.id.to_string());
             counts.slowest_text = query.text[..query.text.floor_char_boundary(TEXT_BYTES_MAX)].into();
+        }
+    }
+
+    /// One that was counted as a success, and whose transaction has failed since.
+    pub fn count_as_failed(&self, QueryRecord { user, role, application, shape, .. }: &QueryRecord) {
+        let mut spans = self.spans.lock();
+        for key in [*shape, OTHERS].map(|shape| self.hasher.hash_one((user, role, application, shape))) {
+            let mut found = spans.current().iter_mut().filter_map(|span| span.get_mut(&key));
+            if let Some((counts, ..)) = found.find(|(counts, tally, _)| counts.failed < tally.total()) {
+                counts.failed += 1;
+                return;
+            }
         }
     }
 

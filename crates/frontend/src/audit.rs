@@ -80,7 +80,11 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             Edit::Labels(labels) => format!("restore {} labels", labels.len()),
             Edit::Access(edit) => describe_access(edit, table)?,
             Edit::Save { .. } => "create an automatic snapshot".to_owned(),
-            Edit::Recycle { .. } | Edit::Expire { .. } | Edit::Unchanged { .. } | Edit::Rewind { .. } => {
+            Edit::Recycle { .. }
+            | Edit::Expire { .. }
+            | Edit::Unchanged { .. }
+            | Edit::Rewind { .. }
+            | Edit::FormerNames { .. } => {
                 return None;
             }
         })

@@ -14,7 +14,7 @@ const ABANDONED_COMMIT_MAX: Duration = Duration::from_secs(6);
 #[derive(Clone, Default)]
 pub struct Interrupt {
     pub cancel: CancellationToken,
-    deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
 }
 
 impl Interrupt {

@@ -9,6 +9,7 @@ mod from;
 mod grouping;
 mod kernels;
 mod names;
+mod permissions;
 pub mod policies;
 mod query;
 mod relations;

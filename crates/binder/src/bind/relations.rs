@@ -9,9 +9,10 @@ use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast;
 
 use super::definitions::{as_created, materialized_view};
+use super::permissions::combines_rows;
 use super::{Binder, Origin, Place, Scope, rename, unsupported, words};
 use crate::functions::Lowering;
-use crate::tree::{Body, Column, Expr, FromItem, Kind, Query, Relation, Same, SetOperator, Source};
+use crate::tree::{Column, Expr, Kind, Relation, Same, Source};
 use crate::types::Type;
 
 const FUNCTIONS: Place = Place { has_sets: true, ..Place::plain("functions in FROM") };
@@ -173,10 +174,10 @@ impl Binder<'_> {
 
     fn is_view_with_join(&self, source: &Source) -> Result<bool> {
         match source {
-            Source::View(_, query) => Ok(has_join(query)),
+            Source::View(_, query) => Ok(combines_rows(query)),
             Source::Table(state) if let Some(view) = &state.0.table.view => {
                 as_created(view, self.environment.tables, |statement, environment| {
-                    Ok(has_join(
+                    Ok(combines_rows(
                         &materialized_view(&statement, view, &state.0.table.columns, environment)?.query,
                     ))
                 })
@@ -250,14 +251,6 @@ impl Binder<'_> {
         scope.relations[0].is_scalar = is_scalar;
         Ok((relation, scope))
     }
-}
-
-/// Subqueries, INTERSECT and EXCEPT count as joins.
-fn has_join(query: &Query) -> bool {
-    matches!(&query.body, Body::Select(select) if matches!(select.from, Some(FromItem::Join(_))))
-        || matches!(&query.body, Body::SetOperation { operator, .. } if *operator != SetOperator::Union)
-        || query.expressions().iter().any(|value| value.any(&|part| part.subquery().is_some()))
-        || query.queries().into_iter().any(has_join)
 }
 
 fn is_set_call(expr: &Expr) -> bool {

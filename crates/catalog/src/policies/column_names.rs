@@ -7,17 +7,28 @@ use std::sync::Arc;
 
 use berth_types::{Table, TableId};
 
-use crate::Snapshot;
+use crate::{Edit, Snapshot};
 
-const SINCE_FEATURE_VERSION: u32 = 7;
+pub(crate) const SINCE_FEATURE_VERSION: u32 = 7;
 /// Of one table.
 const FORMER_NAMES_MAX: usize = 100;
 
 impl Snapshot {
+    /// Each with its column's position.
+    pub fn former_names(&self, table: TableId) -> &[(usize, String)] {
+        self.retained.get(&table).map_or(&[], |it| &it.former_names)
+    }
+
+    /// What gives a restored table the `names` that its columns have had. None if there is nothing to remember.
+    pub fn edit_for_former_names(&self, table: &Table, mut names: Vec<(usize, String)>) -> Option<Edit> {
+        names.retain(|(at, name)| table.columns.get(*at).is_some_and(|column| column.name != *name));
+        (self.feature_version >= SINCE_FEATURE_VERSION && !names.is_empty())
+            .then_some(Edit::FormerNames { table: table.id, names })
+    }
+
     pub fn is_or_was_called(&self, table: &Table, position: usize, name: &str) -> bool {
-        let former = self.retained.get(&table.id).into_iter().flat_map(|it| &it.former_names);
         table.columns.get(position).is_some_and(|column| column.name == name)
-            || former.into_iter().any(|(at, former)| (*at, &**former) == (position, name))
+            || self.former_names(table.id).iter().any(|(at, former)| (*at, &**former) == (position, name))
     }
 
     /// Remembers those of `names` that the table's columns no longer have.
@@ -39,7 +50,11 @@ impl Snapshot {
     }
 
     pub(crate) fn copy_former_names(&mut self, old: TableId, new: TableId) {
-        let names = self.retained.get(&old).map(|it| it.former_names.clone()).unwrap_or_default();
-        self.note_names(new, names.iter().map(|(at, name)| (*at, &**name)));
+        let names = self.former_names(old).to_vec();
+        self.add_former_names(new, &names);
+    }
+
+    pub(crate) fn add_former_names(&mut self, table: TableId, names: &[(usize, String)]) {
+        self.note_names(table, names.iter().map(|(at, name)| (*at, &**name)));
     }
 }

@@ -35,6 +35,19 @@ impl Snapshot {
         })
     }
 
+    /// Earlier builds kept no former names, but the policies that are in force know those that matter.
+    pub(crate) fn learn_former_names(&mut self) {
+        let known = |link: Link| {
+            (
+                link.found.id,
+                Vec::from_iter(link.wanted.columns.iter().map(|it| (it.position, it.name.clone()))),
+            )
+        };
+        for (table, names) in Vec::from_iter(self.links().map(known)) {
+            self.add_former_names(table, &names);
+        }
+    }
+
     /// A policy that comes to read a table, or whose table comes back, must find the columns that it means.
     fn check_new_links(&self, edits: &[Edit], after: &Snapshot) -> Result<()> {
         let earlier = HashSet::<_>::from_iter(self.links().map(|link| (link.found.id, &link.wanted.columns)));

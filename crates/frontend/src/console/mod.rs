@@ -34,8 +34,8 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css; charset=utf-8": ["base.css", "cluster.css", "query.css"],
     "text/javascript; charset=utf-8": [
         "advice.js", "api.js", "attempts.js", "chart.js", "cluster.js", "dom.js", "findings.js", "format.js",
-        "graph.js", "heat-map.js", "login.js", "main.js", "queries.js", "query.js", "sql.js",
-        "statements.js", "tables.js", "timeline.js"
+        "graph.js", "heat-map.js", "history.js", "login.js", "main.js", "queries.js", "query.js",
+        "sql.js", "statements.js", "tables.js", "timeline.js"
     ]
 };
 

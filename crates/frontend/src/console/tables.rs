@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::Frontend;
 use crate::http::Failure;
+use crate::introspection::sized_tables;
 use crate::users::Login;
 
 /// The sizes of so many buckets are drawn, evenly spaced in order of size.
@@ -20,12 +21,16 @@ pub async fn list(State(frontend): State<Arc<Frontend>>, login: Login) -> Result
     // It sorts every bucket of every table.
     let shown = tokio::task::spawn_blocking(move || {
         let tables = snapshot.users_tables().filter(|state| state.table.kind() == RelationKind::Table);
-        tables.map(|state| show(state, &snapshot)).collect()
+        let is_sized = sized_tables(&login, &snapshot)?;
+        Ok::<Value, berth_types::Error>(
+            tables.map(|it| show(it, &snapshot, is_sized(&it.table.name))).collect(),
+        )
     });
-    Ok(Json(shown.await.map_err(berth_types::Error::internal)?))
+    Ok(Json(shown.await.map_err(berth_types::Error::internal)??))
 }
 
-fn show(state: &TableState, snapshot: &Snapshot) -> Value {
+/// Unless it `is_sized`, a policy hides its sizes from the user.
+fn show(state: &TableState, snapshot: &Snapshot, is_sized: bool) -> Value {
     let (table, group) = (&state.table, &snapshot.groups[&state.table.group]);
     let mut sizes = Vec::from_iter(state.buckets.iter().map(|bucket| bucket.bytes).zip(0u32..));
     sizes.sort_unstable_by(|a, b| b.cmp(a));
@@ -37,15 +42,15 @@ fn show(state: &TableState, snapshot: &Snapshot) -> Value {
     json!({
         "name": table.name,
         "owner": snapshot.access.table(table.id).owner,
-        "rows": state.rows,
-        "bytes": state.bytes,
+        "rows": is_sized.then_some(state.rows),
+        "bytes": is_sized.then_some(state.bytes),
         "buckets": sizes.len(),
         "bucket_by": bucket_by,
         "replicas": group.map.replicas(),
         "colocate_with": group.name,
         "largest_bucket": sizes[0].1,
         "bucket_bytes": bars,
-        "partitions": partitions(state),
+        "partitions": partitions(state).filter(|_| is_sized),
     })
 }
 

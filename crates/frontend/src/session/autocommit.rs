@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
+use berth_coordinator::WriteRecord;
 use berth_types::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -67,6 +68,7 @@ impl Session {
             self.transaction.times = times;
             let began = Instant::now();
             let outcome = self.run(statement, parameters, interrupt).await;
+            let record = self.transaction.listed_writes.running.clone();
             let give_up_at = *give_up_at.get_or_insert(Instant::now() + RETRY_FOR);
             let queue =
                 self.contended_row.take().filter(|_| !has_queued).map(|row| frontend.row_queues.of(row));
@@ -75,7 +77,7 @@ impl Session {
             if let (Ok(_), Some(queue), None) = (&outcome, queue, &turn) {
                 // Whoever is ahead is about to change the row that this has read.
                 let run_took = began.elapsed();
-                self.start_again(notices);
+                self.start_again(notices, record);
                 turn = interrupt.guard(async { Ok(timeout_at(give_up_at, queue.lock()).await.ok()) }).await?;
                 if !frontend.coordinator.catalog().is_embedded() && rand::random_ratio(1, YIELD_ONE_IN) {
                     sleep((4 * run_took).min(YIELD_MAX)).await;
@@ -103,7 +105,7 @@ impl Session {
                 Err(error)
                     if error.code == Code::Conflict && has_time && self.transaction.is_one_statement =>
                 {
-                    self.start_again(notices)
+                    self.start_again(notices, record)
                 }
                 outcome => {
                     self.has_committed_early = outcome.is_ok();
@@ -127,7 +129,8 @@ impl Session {
         }
     }
 
-    fn start_again(&mut self, notices: usize) {
+    fn start_again(&mut self, notices: usize, record: Option<WriteRecord>) {
+        record.into_iter().for_each(WriteRecord::withdraw);
         self.notices.truncate(notices);
         self.transaction.reads.undo_statement();
         self.forget_writes();

@@ -57,9 +57,7 @@ impl Writes {
 
     /// The query of the running write has been listed. It has ended already if there is no `record`.
     pub fn listed(&mut self, record: Option<WriteRecord>) {
-        if let Some(earlier) = std::mem::replace(&mut self.running, record) {
-            earlier.fail(&Code::Cancelled.error("it was run again"));
-        }
+        std::mem::replace(&mut self.running, record).into_iter().for_each(WriteRecord::withdraw);
         self.unlisted = None;
     }
 }

@@ -83,6 +83,8 @@ pub struct Session {
     has_committed_early: bool,
     /// For the client to be told, before the statement's outcome.
     pub notices: Vec<String>,
+    /// That of the last statement.
+    deadline: Option<std::time::Instant>,
     /// What `pg_backend_pid` gives.
     pub pid: i32,
     /// Those WITH HOLD whose transactions have committed.
@@ -134,6 +136,7 @@ impl Session {
             contended_row: None,
             has_committed_early: false,
             notices: Vec::new(),
+            deadline: None,
             pid: 0,
             held_cursors: HashMap::new(),
             prepared: HashMap::new(),
@@ -159,6 +162,7 @@ impl Session {
         self.transaction.times =
             Some(self.transaction.times.map_or_else(Times::now, Times::of_next_statement));
         self.transaction.reads.end_statement();
+        self.deadline = interrupt.deadline.map(Into::into);
         self.expect_write(statement);
         let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
         let outcome = match statement {
@@ -556,6 +560,7 @@ impl Session {
             application,
             settings,
             cancel,
+            deadline: self.deadline,
             edits,
             version,
             is_alone,

@@ -86,6 +86,7 @@ impl Session {
             user: &self.user.name,
             role,
             resource_group,
+            deadline: self.deadline,
             application: self.settings.application_name(),
         };
         self.frontend.coordinator.begin_write(sender, as_shown(text))

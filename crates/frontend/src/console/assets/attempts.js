@@ -24,13 +24,16 @@ function measure(fragment, attempts) {
   const done = attempts.filter((attempt) => attempt.state === "Done" && !attempt.is_relay);
   const startUs = attempts[0]?.started_us ?? 0;
   const endUs = attempts.reduce((latest, attempt) => Math.max(latest, attempt.endUs), startUs);
-  const last = (done.length ? done : attempts).toSorted((a, b) => a.endUs - b.endUs).at(-1);
+  // Those that the query's end stopped, and not a rival that finished first.
+  const isUndone = (it) => it.state !== "Done" && (!it.replacements.length || it.replacements.every(isUndone));
+  const stopped = attempts.filter((it) => outcome(it) === "stopped" && isUndone(it) && !it.is_relay);
+  const last = [stopped, done, attempts].find((some) => some.length)?.toSorted((a, b) => a.endUs - b.endUs).at(-1);
   const medianUs = done.map((attempt) => attempt.tookUs).sort((a, b) => a - b)[(done.length - 1) >> 1] ?? 0;
   const firsts = attempts.filter((attempt) => !attempt.original && !attempt.is_relay);
   const relays = attempts.filter((attempt) => !attempt.original && attempt.is_relay);
   const rows = sum(done, (attempt) => attempt.rows);
   for (const attempt of attempts) attempt.fragment = fragment;
-  return Object.assign(fragment, { attempts, firsts, relays, done, last, startUs, endUs, medianUs, rows });
+  return Object.assign(fragment, { attempts, firsts, relays, done, stopped, last, startUs, endUs, medianUs, rows });
 }
 
 export const workerNames = (attempts) => names([...new Set(attempts.map((attempt) => attempt.worker.name))]);

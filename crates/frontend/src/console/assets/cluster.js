@@ -18,12 +18,13 @@ export function clusterPage(main, signal) {
   });
 }
 
-function heading({ coordinators, version, unready }, workers) {
+function heading({ coordinators, version, unready, impact }, workers) {
   const named = (items) => names(items.map((item) => item.name).sort(byName));
   const are = (items, what) =>
     items.length > 0 && `${named(items)} ${items.length > 1 ? "are" : "is"} ${what}`;
   const troubles = [
     unready,
+    impact?.unreadable.count > 0 && `${plural(impact.unreadable.count, "table")} cannot be read`,
     are(
       coordinators.filter((coordinator) => !coordinator.answered),
       "not answering",
@@ -53,16 +54,12 @@ function heading({ coordinators, version, unready }, workers) {
   );
 }
 
-function impact({ impact: { unreadable, unwritable, lacks_workers }, replace_after_us, unready }, workers) {
+function impact(overview, workers) {
+  const { impact: { unreadable, unwritable }, unready } = overview;
   const tables = ({ count: all, first }, what) => {
     const more = all > first.length ? ` and ${count(all - first.length)} more` : "";
     return all > 0 && html("p", html("b", what), ` ${first.join(", ")}${more}`);
   };
-  const repair = workers.some((worker) => worker.arriving > 0)
-    ? "Replicas are being copied to other workers."
-    : lacks_workers
-      ? "Too few workers are left to hold every replica. Start those that are away, or add others."
-      : `Repair begins when a worker has been away for ${time(replace_after_us)}.`;
   const isWell = !unready && unreadable.count + unwritable.count === 0;
   return card(
     "What this means",
@@ -71,8 +68,19 @@ function impact({ impact: { unreadable, unwritable, lacks_workers }, replace_aft
     isWell && html("p", "Every bucket of your tables still has the replicas to be read and written."),
     tables(unreadable, "Some rows can be neither read nor written in:"),
     tables(unwritable, "Some rows can be read but not written in:"),
-    html("p", repair),
+    html("p", repair(overview, workers)),
   );
+}
+
+function repair({ impact, replace_after_us, is_repair_overdue }, workers) {
+  if (impact.unreadable.count > 0)
+    return "No worker in reach has those rows. Bring back one that has, restore a backup, or accept the loss.";
+  if (workers.some((worker) => worker.arriving > 0)) return "Replicas are being copied to other workers.";
+  if (impact.lacks_workers)
+    return "Too few workers are left to hold every replica. Start those that are away, or add others.";
+  if (is_repair_overdue)
+    return "No replica is being copied, though a worker has been away for long enough. Start it, or drain it.";
+  return `Repair begins when a worker has been away for ${time(replace_after_us)}.`;
 }
 
 function traffic(history) {
@@ -128,7 +136,7 @@ function replicas(workers) {
       "div.figures",
       total("In all", (worker) => worker.replicas, "copies of buckets", "plain"),
       total("Out of reach", away, "on workers that do not answer", "bad"),
-      total("Lagging", (worker) => worker.lagging, "being repaired from peers", "warn"),
+      total("Lagging", (worker) => worker.lagging, "that lack some commits", "warn"),
       total("Moving", (worker) => worker.arriving, "being copied to other workers", "first"),
     ),
     troubled.length > 0 && html("div.scroll", table(headings, troubled.slice(0, TROUBLED_LISTED).map(row))),

@@ -64,16 +64,17 @@ function recoveries(all) {
 }
 
 /** A fragment ends with its last instance, so that one's time is the one to explain. */
-function slowest({ name, attempts, done, last, medianUs }) {
+function slowest({ name, attempts, done, stopped, last, medianUs }) {
   const running = attempts.filter((attempt) => attempt.state === "Running");
   if (running.length > 0) {
     const title = `Fragment ${name} has run for ${time(running[0].tookUs)}.`;
     return { us: running[0].tookUs, title, detail: `It waits for ${workerNames(running)}.`, tone: "first" };
   }
-  if (done.length === 0) {
+  if (done.length === 0 || stopped.length > 0) {
     return {
       us: last.tookUs,
       title: `Fragment ${name} was stopped after ${time(last.tookUs)}.`,
+      detail: stopped.length > 0 && `It was waiting for ${workerNames(stopped)}.`,
       tone: "first",
     };
   }

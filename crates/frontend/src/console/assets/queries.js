@@ -24,6 +24,8 @@ const HEADINGS = [
   "",
 ];
 
+const NONE = "No such queries lately. Those from before a coordinator's start are in system.query_history.";
+
 /** As many as a coordinator sends. */
 const LISTED_MAX = 100;
 
@@ -64,7 +66,7 @@ export function queriesPage(main, signal) {
       shown = isHeld ? shown.map(now) : queries;
       const live = queries.length < LISTED_MAX ? "Live, newest first" : `Only the newest ${LISTED_MAX}`;
       fill(status, isHeld ? "Held still under the pointer" : live);
-      fill(list, shown.length ? table(HEADINGS, shown.map(row)) : html("p.empty", "No such queries lately."));
+      fill(list, shown.length ? table(HEADINGS, shown.map(row)) : html("p.empty", NONE));
     });
   };
   const choice = ([kind, label]) => {

@@ -6,6 +6,7 @@ import { card, figure, fill, html, table } from "./dom.js";
 import { findings } from "./findings.js";
 import { bytes, clock, count, plural, sum, time } from "./format.js";
 import { graph } from "./graph.js";
+import { pastQuery } from "./history.js";
 import { cancelButton, isLive, statePill } from "./queries.js";
 import { timeline, timelineKeys } from "./timeline.js";
 
@@ -37,9 +38,18 @@ export function queryPage(main, signal, id) {
       card("Statement", null, html("pre.statement", reply.query.text)),
     );
   };
+  let past;
+  const showPast = async () => {
+    fill(main, html("p.card.empty", MISSING));
+    const asked = (past = pastQuery(id, signal).catch(() => undefined));
+    const query = await asked;
+    if (query && past === asked && !signal.aborted) fill(main, fromHistory(query));
+  };
   watch(`/console/api/queries/${encodeURIComponent(id)}`, 500, signal, (reply) => {
-    if (reply) show(reply);
-    else fill(main, html("p.card.empty", MISSING));
+    if (reply) {
+      past = undefined;
+      show(reply);
+    } else if (!past) showPast();
     return !reply || isLive(reply.query);
   });
 }
@@ -59,6 +69,35 @@ function operators({ outline, operators }) {
   return html("div.operators", table(headings, outline.split("\n").map(row)));
 }
 
+function heading(query) {
+  const origin = [`${query.user} on ${query.coordinator}`, clock(query.started_unix_us / 1e6)];
+  if (query.version !== null) origin.push(`data version ${count(query.version)}`);
+  return html(
+    "div.heading",
+    html("h1", "Query", html("code", query.id)),
+    statePill(query),
+    cancelButton(query),
+    html("span.muted.end", origin.join(" · ")),
+  );
+}
+
+function fromHistory(query) {
+  const { cpu_us, rows, retries } = query.totals;
+  const figures = html(
+    "div.figures",
+    figure("Time", time(query.elapsed_us)),
+    cpu_us !== null && figure("CPU on workers", time(cpu_us)),
+    figure("Rows", count(rows)),
+    figure("Retries", count(retries)),
+  );
+  const failure = query.state.Failed && html("p", `It failed with ${query.state.Failed.message}.`);
+  return [
+    heading(query),
+    card("From the history", "It keeps neither the timeline nor the constants", figures, failure),
+    card("Statement", null, html("pre.statement", query.text)),
+  ];
+}
+
 function summary(query, fragments) {
   const { cpu_us, rows, instances, retries, hedges } = query.totals;
   const attempts = fragments.flatMap((fragment) => fragment.attempts);
@@ -67,17 +106,9 @@ function summary(query, fragments) {
     fragments.flatMap((fragment) => fragment.done),
     (attempt) => attempt.usage.scanned_rows,
   );
-  const origin = [`${query.user} on ${query.coordinator}`, clock(query.started_unix_us / 1e6)];
-  if (query.version !== null) origin.push(`data version ${count(query.version)}`);
   const finding = ({ title, detail, tone }) => html(`li.${tone}`, html("b", title), " ", detail);
   return [
-    html(
-      "div.heading",
-      html("h1", "Query", html("code", query.id)),
-      statePill(query),
-      cancelButton(query),
-      html("span.muted.end", origin.join(" · ")),
-    ),
+    heading(query),
     html(
       "section.card",
       html(

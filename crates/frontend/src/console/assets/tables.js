@@ -30,8 +30,8 @@ function row(each) {
   return [
     html("b", each.name),
     each.owner ?? html("span.muted", "admins"),
-    count(each.rows),
-    bytes(each.bytes),
+    each.rows === null ? "–" : count(each.rows),
+    each.bytes === null ? "–" : bytes(each.bytes),
     buckets(each),
     each.partitions && partitions(each.partitions),
     hasSkew && [
