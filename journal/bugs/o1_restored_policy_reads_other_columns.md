@@ -10,4 +10,4 @@ For this, a table remembers its columns' last 100 former names. Ids were tried o
 
 **Test.** `tests/test_restored_rights.py`.
 
-**Cost.** The former names are kept from feature version 7 on, and not in backups. After a rename that is not remembered, `UNDROP` of the policy's table gets `2BP01` until the column has its old name again.
+**Cost.** The former names are kept from feature version 7 on. At first, [restores lost them](restore_refused_for_a_policy.md).

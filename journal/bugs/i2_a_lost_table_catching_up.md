@@ -1,0 +1,11 @@
+# A lost table was shown as catching up
+
+**How it showed.** After the only replica's disk was emptied, the console promised a repair for good. An outside trial of the console found it at c10d57bf.
+
+**Cause.** Only workers that were away counted against a table, and not replicas that lagged.
+
+**Fix.** A table is named as unreadable if some bucket has no replica that is both in reach and up to date.
+
+**Test.** `tests/test_console_truth.py`.
+
+**Cost.** While replicas lag, each look at the page walks the bucket maps.
