@@ -87,7 +87,14 @@ pub fn distribute(
     let result = result.iter().copied().collect();
     let tree = &rewrite::rewritten(tree, &result, columns, options);
     let tree = &coarser::from_finer(tree, columns, options);
-    let mut distributor = Distributor { columns, options, costs, in_place: false, shared: HashMap::new() };
+    let mut distributor = Distributor {
+        columns,
+        options,
+        costs,
+        in_place: false,
+        shared: HashMap::new(),
+        hidden: ColSet::new(),
+    };
     distributor.result(tree, &result)
 }
 
@@ -95,7 +102,14 @@ pub fn distribute(
 pub fn in_place(tree: &Tree, result: &[Col], columns: &mut Columns) -> Tree {
     let options = &Options { join_filters: Some(false), ..Options::default() };
     let costs = Costs { workers: 1.0 };
-    let mut distributor = Distributor { columns, options, costs, in_place: true, shared: HashMap::new() };
+    let mut distributor = Distributor {
+        columns,
+        options,
+        costs,
+        in_place: true,
+        shared: HashMap::new(),
+        hidden: ColSet::new(),
+    };
     distributor.place(tree, &result.iter().copied().collect(), &[]).tree
 }
 
@@ -106,6 +120,8 @@ struct Distributor<'a> {
     /// Tables are taken to be wholly in the one run, whatever their layout.
     in_place: bool,
     shared: HashMap<*const Node, Placed>,
+    /// The columns of the scans below barriers, which a placed tree no longer shows.
+    hidden: ColSet,
 }
 
 impl Placed {
@@ -206,7 +222,12 @@ impl Distributor<'_> {
         let placed = match &tree.op {
             Op::Scan(scan) if scan.guard.is_empty() => self.scan(scan, needed),
             Op::Scan(scan) => self.filtered_scan(scan, &scan.guard, needed),
-            Op::Barrier => self.place_loosely(&tree.inputs[0], needed, wanted),
+            Op::Barrier => {
+                let placed = self.place_loosely(&tree.inputs[0], needed, wanted);
+                let scans = placed.tree.nodes().into_iter().filter(|node| matches!(node.op, Op::Scan(_)));
+                self.hidden.extend(scans.flat_map(|scan| &scan.output));
+                placed
+            }
             Op::Files(files) => self.files(files, &[], needed),
             Op::Filter(all) if let Op::Files(files) = &tree.inputs[0].op => self.files(files, all, needed),
             _ if let Some(rewritten) = self.percentiles_first(tree) => {

@@ -80,7 +80,9 @@ impl Distributor<'_> {
             return None;
         }
         let (_, mut path) = way_to_facts(input)?;
-        let Op::Scan(scan) = &path.first().map(|(node, side)| &node.inputs[*side])?.op else { return None };
+        let facts = path.first().map(|(node, side)| &node.inputs[*side])?;
+        let Op::Scan(scan) = &facts.op else { return None };
+        let has_hidden_rows = facts.output.iter().any(|column| self.hidden.contains(column));
         path.reverse();
         let is_join = |node: &Node| matches!(node.op, Op::Join(_));
         (0..path.len()).rev().filter(|at| is_join(path[*at].0)).take(CUTS_TRIED_MAX).find_map(|at| {
@@ -96,7 +98,7 @@ impl Distributor<'_> {
                 return None;
             }
             let region = Region::along(aggregate, above, scan, rows.output.iter().copied().collect())?;
-            grouped_first(&region, rows, self.columns, |grouping, rows| {
+            grouped_first(&region, rows, has_hidden_rows, self.columns, |grouping, rows| {
                 accept(grouping, rows, &region, &dimensions)
             })
         })

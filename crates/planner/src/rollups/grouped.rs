@@ -7,12 +7,14 @@
 //!                                              orders
 //! ```
 
+use berth_types::NUMERIC;
 use datafusion::logical_expr::Expr;
 
 use super::hazards::{may_fail, may_overflow};
 use super::matching::{Matcher, with_keys, with_measures};
 use super::region::{Region, Step};
 use super::rollup::{Call, Function, Key, Measure, Rollup};
+use crate::tree::barrier::is_leakproof;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Node, Op, Side, Tree};
 
 /// The region's aggregate over the groups of `rows`, on which its steps stand. `accept` is shown that grouping, and gives
@@ -20,6 +22,7 @@ use crate::tree::{Aggregate, Col, ColSet, Columns, Node, Op, Side, Tree};
 pub fn grouped_first(
     region: &Region,
     rows: &Tree,
+    has_hidden_rows: bool,
     columns: &mut Columns,
     accept: impl FnOnce(Aggregate, Tree) -> Option<Tree>,
 ) -> Option<Tree> {
@@ -57,7 +60,7 @@ pub fn grouped_first(
     casts.retain(|(column, _)| used.contains(column));
     used.extend(Col::used_by(casts.iter().map(|(_, value)| value)));
     calls.retain(|(column, _)| used.contains(column));
-    if !is_safe(region, &rollup, rows, columns) {
+    if !is_safe(region, &rollup, rows, has_hidden_rows, columns) {
         return None;
     }
     let groups = stored[..rollup.keys.len()].to_vec();
@@ -67,15 +70,19 @@ pub fn grouped_first(
     Some(Node::new(Op::Compute(results), vec![Node::new(Op::Aggregate(above.aggregate), vec![joined])]))
 }
 
-/// Whether the rollup raises no error that the query would have avoided, by a join or a CASE.
-fn is_safe(region: &Region, rollup: &Rollup, rows: &Node, columns: &Columns) -> bool {
+/// Whether the rollup raises no error that the query would have avoided, by a join or a CASE. If that join may be a
+/// policy's, it is not enough that an error is unlikely.
+fn is_safe(region: &Region, rollup: &Rollup, rows: &Node, has_hidden_rows: bool, columns: &Columns) -> bool {
     let keeps_all = region.steps.iter().all(|step| match step {
         Step::Join { join, side, .. } => Side::of(join.kind)[1 - side].null_extended,
         Step::Filter(_) => false,
     });
-    let is_total = |value: &Expr| !may_fail(value, columns) && !may_overflow(value, &rows.estimate, columns);
+    let is_total = |value: &Expr| match has_hidden_rows {
+        true => is_leakproof(value, columns),
+        false => !may_fail(value, columns) && !may_overflow(value, &rows.estimate, columns),
+    };
     let is_safe_key = |key: &Key| match key {
-        Key::Period(_) => true,
+        Key::Period(_) => !has_hidden_rows || keeps_all,
         Key::Value(key) => is_total(key) || keeps_all && region.groups.iter().any(|(_, group)| group == key),
     };
     let is_safe_measure = |measure: &Measure| {
@@ -84,8 +91,13 @@ fn is_safe(region: &Region, rollup: &Rollup, rows: &Node, columns: &Columns) -> 
             Ok(Call::Average(argument)) => argument == measure.argument,
             _ => false,
         };
+        // A constant may be as large as its type allows.
+        let may_be_huge = has_hidden_rows
+            && columns.kind_of(&measure.argument) == Some(NUMERIC)
+            && columns.unchanged(&measure.argument).is_none();
         let total_fits = measure.function != Function::Sum
-            || measure.call(columns).is_some_and(|sum| !may_overflow(&sum, &rows.estimate, columns));
+            || !may_be_huge
+                && measure.call(columns).is_some_and(|sum| !may_overflow(&sum, &rows.estimate, columns));
         is_total(&measure.argument) && total_fits || keeps_all && region.aggregate.calls.iter().any(is_asked)
     };
     rollup.keys.iter().all(is_safe_key) && rollup.measures.iter().all(is_safe_measure)
