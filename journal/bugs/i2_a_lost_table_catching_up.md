@@ -4,8 +4,8 @@
 
 **Cause.** Only workers that were away counted against a table, and not replicas that lagged.
 
-**Fix.** A table is named as unreadable if some bucket has no replica that is both in reach and up to date.
+**Fix.** A table is named as unreadable if some bucket has no replica that is both in reach and up to date. `berth status` fails with its name.
 
-**Test.** `tests/test_console_truth.py`.
+**Test.** `tests/test_console_truth.py` and `tests/test_status.py`.
 
 **Cost.** While replicas lag, each look at the page walks the bucket maps.

@@ -18,7 +18,7 @@ const CHECKS_AT_ONCE: usize = 64;
 /// Of more nodes than this, only those with a problem are listed.
 const LISTED_MAX: usize = 24;
 
-/// Fails if a node is down or unhealthy.
+/// Fails if a node is down or unhealthy, or if rows are missing.
 #[derive(clap::Args)]
 #[group(id = "status")]
 pub struct Args {
@@ -38,8 +38,22 @@ pub async fn run(args: Args) -> Result<()> {
     let url = url.context("no coordinator is healthy")?;
     let shown = tokio::time::timeout(ANSWER_TIMEOUT, show_cluster(&url)).await;
     let unwell = unwell_nodes.max(shown.context("the coordinator did not answer")??);
+    match unreadable_tables(&url).await {
+        Ok(tables) => ensure!(tables.is_empty(), "no worker in reach has all rows of: {}", tables.join(", ")),
+        // A very large cluster may have too many replicas to list.
+        Err(error) => eprintln!("The replicas could not be checked: {error:#}"),
+    }
     ensure!(unwell == 0, "{unwell} of the nodes need attention");
     Ok(())
+}
+
+/// Those with a bucket whose replicas in reach all lack some of its commits.
+async fn unreadable_tables(url: &str) -> Result<Vec<String>> {
+    let sql = "SELECT DISTINCT table_name FROM system.replicas GROUP BY table_name, bucket
+        HAVING bool_or(state = 'lagging') AND NOT bool_or(state = 'ok') ORDER BY table_name";
+    let asked = async { Session::open(url).await?.query(sql).await };
+    let found = tokio::time::timeout(ANSWER_TIMEOUT, asked).await??;
+    Ok(found.rows.into_iter().flatten().flatten().collect())
 }
 
 /// Returns the URL of a healthy coordinator, and the number of nodes that are not healthy.
