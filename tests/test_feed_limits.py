@@ -12,15 +12,10 @@ from test_keys import copy
 VERSIONED = "(k INT PRIMARY KEY, at INT) WITH (version_by = 'at', buckets = 1)"
 
 
-@known_bug("only a feed's delete is remembered, and only by its own table")
-@pytest.mark.parametrize("is_copied", [False, True])
-def test_a_late_upsert_does_not_bring_a_deleted_key_back(db, is_copied):
+@known_bug("only a feed's delete is remembered")
+def test_a_late_upsert_does_not_bring_a_deleted_key_back(db):
     db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
-    if is_copied:
-        copy(db, "t", "MODE delete", [(1, 6)])
-        db.execute(f"ALTER TABLE t RENAME TO old; CREATE TABLE t {VERSIONED}; INSERT INTO t TABLE old")
-    else:
-        db.execute("DELETE FROM t")
+    db.execute("DELETE FROM t")
     copy(db, "t", "MODE upsert", [(1, 4)])
     expect(ask(db, "TABLE t") == [])
 

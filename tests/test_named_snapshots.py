@@ -129,6 +129,17 @@ def test_a_change_of_layout_alone_loses_no_row_for_vacuum_to_erase(db, first, le
     assert as_of(db, name, TOTAL) == left
 
 
+@pytest.mark.parametrize("other", ["SELECT 1", "INSERT INTO t VALUES (0, 0)", "TRUNCATE t", "DELETE FROM t"])
+@pytest.mark.parametrize("place", range(3))
+def test_nor_does_one_inside_a_transaction(db, other, place):
+    make(db)
+    name, statements = take_automatic(db), ["ALTER TABLE t SET (buckets = 8)", "ALTER TABLE t SET (buckets = 2)"]
+    statements.insert(place, other)
+    for statement in "BEGIN", *statements, "COMMIT", "VACUUM t":
+        db.execute(statement)
+    assert as_of(db, name, TOTAL) == ("72000" if other.endswith(" t") else RIGHT)
+
+
 def test_a_table_that_has_left_the_bin_comes_back_with_its_last_owner_and_row_security(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(coordinator="keep-dropped=1s"))
     with cluster.connect() as db:

@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import ask, settings, wait_until
+from test_keys import SECRET, files_with, keep_secret
 
 pytestmark = [pytest.mark.without_history, pytest.mark.usefixtures("uncached")]
 READ, RIGHT = "SELECT count(*), max(note) FROM t", [(100_000, "fffffe98d0963d27015c198262d97221")]
@@ -62,3 +63,21 @@ def test_a_missing_pack_takes_no_later_commit_with_it_when_it_is_put_back(start_
     worker.restart()
     with cluster.connect() as db:
         assert ask(db, "TABLE early UNION ALL TABLE late ORDER BY 1") == [(1,), (2,)]
+
+
+def test_a_purge_erases_a_pack_that_was_put_back_under_a_running_worker(start_cluster):
+    cluster = start_cluster(workers=3)
+    keep_secret(cluster)
+    worker = cluster.workers[0]
+    worker.kill()
+    packs = {path: path.read_bytes() for path in worker.data_dir.glob("packs/*.pack")}
+    assert any(SECRET.encode() in data for data in packs.values())
+    for path in packs:
+        path.unlink()
+    worker.start()
+    for path, data in packs.items():
+        path.write_bytes(data)
+    cluster.sql("UPDATE t SET secret = 'gone'")
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone", 90)
+    assert cluster.sql("TABLE t") == [(1, "gone")]

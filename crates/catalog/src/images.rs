@@ -51,6 +51,23 @@ impl Snapshot {
             .filter(move |it| it.deleted_since_s.is_some() || was_emptied(it.state.table.id))
     }
 
+    /// Whether a purge of its table has begun since the deletes that it notes.
+    pub fn has_begun_purge_of(&self, image: &Image) -> bool {
+        let id = image.state.table.id;
+        let present = self.saved.pasts[&id].successor.unwrap_or(id);
+        let has_had_one = |id| self.purges(id) > 0 || self.buckets_to_purge(id) > 0;
+        [id, present].iter().all(|id| self.deleted_since_s(*id) != image.deleted_since_s)
+            && [id, present].into_iter().any(has_had_one)
+    }
+
+    /// Of the snapshots that keep rows which a VACUUM was to erase. An automatic one that shares them with a named one
+    /// counts only if it might outlast that.
+    pub fn names_with_lost_rows(&self, table: TableId) -> impl Iterator<Item = &str> {
+        let spared = self.images_with_lost_rows(table).filter(|image| self.is_named(image));
+        let saved = spared.flat_map(|image| self.saved_with(image));
+        saved.filter(|it| it.cause == Cause::Named || !self.spares_images()).map(|it| it.name.as_str())
+    }
+
     /// Of the named snapshots that have the table, as it is or as it was.
     pub fn names_with_table(&self, table: TableId) -> BTreeSet<&str> {
         let as_it_is = self.saved.among(&(self.unchanged_from(table)..u64::MAX)).iter();
@@ -319,10 +336,7 @@ impl Snapshot {
         if replaced.is_empty() {
             return;
         }
-        // The switch of a change of layout that went on beside writers. Its commit has no other statement.
-        let is_switch = edits.windows(2).any(|pair| {
-            matches!(pair, [Edit::Unchanged { table, .. }, Edit::Replace { new, .. }] if [*table, *new] == [successor; 2])
-        });
+        let is_switch = self.is_whole_copy(successor, edits);
         let pasts =
             self.saved.pasts.iter().filter(|(id, it)| replaced.contains(&it.successor.unwrap_or(**id)));
         for id in Vec::from_iter(pasts.map(|(id, _)| *id)) {
@@ -330,6 +344,23 @@ impl Snapshot {
             past.is_only_relaid = is_switch && (past.is_only_relaid || past.successor.is_none());
             past.successor = Some(successor);
         }
+    }
+
+    /// Whether only changes of layout lead to the draft, and no row was deleted on the way. Unlike TRUNCATE, each says
+    /// just before its [`Edit::Replace`] that its copy is unchanged.
+    fn is_whole_copy(&self, mut draft: TableId, edits: &[Edit]) -> bool {
+        for (at, edit) in edits.iter().enumerate().rev() {
+            if let Edit::Replace { old, new } = edit
+                && *new == draft
+            {
+                let is_copy = matches!(edits[..at], [.., Edit::Unchanged { table, .. }] if table == draft);
+                if !is_copy || self.deleted_since_s(old.id).is_some() {
+                    return false;
+                }
+                draft = old.id;
+            }
+        }
+        true
     }
 
     fn note_deletes(&mut self, id: TableId, since_s: u64) {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use berth_catalog::{Change, SavedChange, Snapshot};
+use berth_catalog::{Cause, Change, Image, SavedChange, Snapshot};
 use berth_types::{Code, Result, TableId};
 use tokio::time::sleep;
 
@@ -14,23 +14,54 @@ const STALL_MAX: Duration = Duration::from_secs(1800);
 /// A delete that is dated further ahead was dated by a wrong clock.
 const SKEW_MAX: Duration = Duration::from_secs(60);
 
-/// Whether a delete is that old.
-pub(crate) fn has_passed(wait: Duration, since_s: u64, now: SystemTime) -> bool {
-    let since = UNIX_EPOCH + Duration::from_secs(since_s);
-    since > now + SKEW_MAX || now.duration_since(since).is_ok_and(|age| age >= wait)
+fn is_ahead(since_s: u64, now: SystemTime) -> bool {
+    UNIX_EPOCH + Duration::from_secs(since_s) > now + SKEW_MAX
+}
+
+fn has_passed(wait: Duration, since_s: u64, now: SystemTime) -> bool {
+    now.duration_since(UNIX_EPOCH + Duration::from_secs(since_s)).is_ok_and(|age| age >= wait)
 }
 
 impl Controller {
     /// Deletes whose age is not known are purged at once, since an early purge does no harm.
+    fn is_purge_due(&self, snapshot: &Snapshot, since_s: u64) -> bool {
+        // Sooner, so that the snapshots from before it have had their time when the rows must be gone.
+        let lead = self.config.keep_snapshots.min(self.config.purge_after / 2);
+        let lead = if snapshot.saved_versions().is_empty() { Duration::ZERO } else { lead };
+        let wait = self.config.purge_after - lead;
+        self.clock.latest().is_some_and(|now| is_ahead(since_s, now))
+            || self.clock.earliest().is_some_and(|now| has_passed(wait, since_s, now))
+    }
+
+    /// Whether `purge-after` has passed for its deleted rows. An early erasure is a loss, so a delete that a wrong clock
+    /// has dated counts from when the image was saved.
+    pub(crate) fn is_overdue(&self, snapshot: &Snapshot, image: &Image) -> bool {
+        let (Some(earliest), Some(latest), Some(deleted_s)) =
+            (self.clock.earliest(), self.clock.latest(), image.deleted_since_s)
+        else {
+            return false;
+        };
+        let saved_s = snapshot.saved_with(image).iter().map(|saved| saved.unix_us as u64 / 1_000_000);
+        let since_s = [deleted_s].into_iter().chain(saved_s).find(|it| !is_ahead(*it, latest));
+        image.has_rows() && since_s.is_none_or(|it| has_passed(self.config.purge_after, it, earliest))
+    }
+
+    /// The images that a VACUUM has spared only for the named snapshot `number`. Before feature version 7 it leaves no
+    /// mark, but nothing else begins a purge that is not yet due.
+    pub(crate) fn spared_for(&self, snapshot: &Snapshot, number: u64) -> Vec<(TableId, u64)> {
+        let was_spared = |image: &&Image| {
+            let named = snapshot.saved_with(image).iter().filter(|saved| saved.cause == Cause::Named);
+            named.map(|saved| saved.number).eq([number])
+                && snapshot.has_begun_purge_of(image)
+                && image.deleted_since_s.is_some_and(|since_s| !self.is_purge_due(snapshot, since_s))
+        };
+        snapshot.images().filter(|it| it.has_rows()).filter(was_spared).map(Image::name).collect()
+    }
+
     pub(crate) async fn begin_due_purges(&self) -> Result<()> {
-        let Some(now) = self.clock.earliest() else { return Ok(()) };
         for table in self.catalog.cached().tables.values().map(|state| state.table.id) {
             let beginning = |snapshot: &Snapshot| {
-                // Sooner, so that the snapshots from before it have had their time when the rows must be gone.
-                let lead = self.config.keep_snapshots.min(self.config.purge_after / 2);
-                let lead = if snapshot.saved_versions().is_empty() { Duration::ZERO } else { lead };
-                let is_old =
-                    has_passed(self.config.purge_after - lead, snapshot.deleted_since_s(table)?, now);
+                let is_old = self.is_purge_due(snapshot, snapshot.deleted_since_s(table)?);
                 let is_due = is_old && snapshot.buckets_to_purge(table) == 0;
                 (is_due && snapshot.visible_table(table).is_some()).then_some(Change::BeginPurge(table))
             };

@@ -42,12 +42,17 @@ impl Controller {
 
     pub async fn drop_snapshot(&self, name: &str) -> Result<()> {
         self.catalog.latest().await?;
+        let mut spared = Vec::new();
         let dropping = |snapshot: &Snapshot| match snapshot.saved_versions().iter().find(|it| it.name == name)
         {
-            Some(saved) => Ok(Some(Change::Saved(SavedChange::Drop(vec![saved.number])))),
+            Some(saved) => {
+                spared = self.spared_for(snapshot, saved.number);
+                Ok(Some(Change::Saved(SavedChange::Drop(vec![saved.number]))))
+            }
             None => Err(Code::UndefinedObject.error(format!("snapshot \"{name}\" does not exist"))),
         };
-        self.catalog.change(dropping).await.map(drop)
+        self.catalog.change(dropping).await?;
+        self.change_if_due(|_| unless_empty(spared.clone(), SavedChange::Erase)).await
     }
 
     /// What only snapshots keep on the disks of the workers that answer.
@@ -81,7 +86,9 @@ impl Controller {
     }
 
     async fn follow_the_clock(&self, started: Instant) -> Result<()> {
-        let Some(now) = self.clock.earliest() else { return Ok(()) };
+        if self.clock.earliest().is_none() {
+            return Ok(());
+        }
         let (unix_us, every) = (self.clock.latest_us().await, self.config.snapshot_every);
         // One that a wrong clock has dated ahead must not hold up the next.
         let age = |then_us: i64| Duration::from_micros(unix_us.abs_diff(then_us));
@@ -102,8 +109,7 @@ impl Controller {
         })
         .await?;
         self.change_if_due(|snapshot| {
-            let is_due = |since_s| crate::purging::has_passed(self.config.purge_after, since_s, now);
-            let due = snapshot.images().filter(|it| it.has_rows() && it.deleted_since_s.is_some_and(is_due));
+            let due = snapshot.images().filter(|image| self.is_overdue(snapshot, image));
             unless_empty(
                 due.filter(|it| !snapshot.is_named(it)).map(Image::name).collect(),
                 SavedChange::Erase,

@@ -16,6 +16,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use berth_protocol::seals::FetchRange;
 use berth_storage::{Download, Purpose};
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Replicas;
+use crate::peers::CALL_DEADLINE;
 
 pub(crate) const RANGE_BYTES: u32 = 1 << 20;
 /// While one file is hashed and synced, others are on their way.
@@ -42,6 +44,8 @@ pub(crate) struct Sources {
     standings: Mutex<FxHashMap<SocketAddr, Standing>>,
     /// See [`crate::pace`].
     pub is_paced: bool,
+    /// Of each call for bytes.
+    pub deadline: Duration,
 }
 
 /// The least is asked first.
@@ -58,7 +62,7 @@ impl Sources {
         for (peer, keys) in peers {
             keys.iter().for_each(|key| by_key.entry(*key).or_default().push(*peer));
         }
-        Sources { cluster, by_key, standings: Mutex::default(), is_paced: false }
+        Sources { cluster, by_key, standings: Mutex::default(), is_paced: false, deadline: CALL_DEADLINE }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -163,7 +167,7 @@ impl Replicas {
         }
         let mut untried = peers.to_vec();
         while let Some(peer) = sources.take_best(&mut untried) {
-            let reply = self.call(peer, &fetch).await;
+            let reply = self.call_by(sources.deadline, peer, &fetch).await;
             sources.give_back(peer, reply.is_err());
             if let Ok(Some(bytes)) = reply {
                 self.write_range(download, fetch.offset, bytes).await?;

@@ -16,6 +16,8 @@ use crate::Replicas;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 /// For a peer that answers probes while its disk hangs.
 pub(crate) const CALL_DEADLINE: Duration = Duration::from_secs(30);
+/// The same in the first round of a pull that somebody waits for. Peers that are only slow get their time in the next.
+pub(crate) const FIRST_DEADLINE: Duration = Duration::from_secs(4);
 /// When a peer has been silent for this long, the coordinator is asked as well. The first to bring a reply wins.
 const PROXY_AFTER: Duration = Duration::from_millis(600);
 /// If the coordinator won, it is asked first for this long.
@@ -32,7 +34,15 @@ impl Replicas {
         C: Call<Reply = Result<T>> + Clone,
         Proxied<C>: Call<Reply = Option<Result<T>>>,
     {
-        let reply = tokio::time::timeout(CALL_DEADLINE, self.call_either_way(peer, call)).await;
+        self.call_by(CALL_DEADLINE, peer, call).await
+    }
+
+    pub(crate) async fn call_by<T, C>(&self, deadline: Duration, peer: SocketAddr, call: &C) -> Result<T>
+    where
+        C: Call<Reply = Result<T>> + Clone,
+        Proxied<C>: Call<Reply = Option<Result<T>>>,
+    {
+        let reply = tokio::time::timeout(deadline, self.call_either_way(peer, call)).await;
         reply.map_err(|_| Code::Unavailable.error(format!("{peer} did not answer in time")))??
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use berth_protocol::data::{Describe, ListStalls, Stall};
 use berth_protocol::members::Locate;
@@ -19,7 +19,7 @@ use crate::Replicas;
 use crate::desired_state::Current;
 use crate::download::{Peers, Sources};
 use crate::manifests::abridge;
-use crate::peers::{CALL_DEADLINE, TIMEOUT};
+use crate::peers::{CALL_DEADLINE, FIRST_DEADLINE, TIMEOUT};
 
 pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the voters of a
@@ -207,8 +207,9 @@ impl Pull {
     }
 
     async fn rounds(&self) -> Result<()> {
-        for _ in 0..ROUNDS {
-            if !self.round().await? {
+        for round in 0..ROUNDS {
+            let is_hurried = round == 0 && self.urgency == Urgency::Awaited;
+            if !self.round(if is_hurried { FIRST_DEADLINE } else { CALL_DEADLINE }).await? {
                 break;
             }
         }
@@ -220,8 +221,8 @@ impl Pull {
     }
 
     /// Asks all voters at once and takes each head from the first that has it, so that a paused voter costs nothing.
-    /// Says whether another round may get more.
-    async fn round(&self) -> Result<bool> {
+    /// Says whether another round may get more. `deadline` is for a peer that is not the only one.
+    async fn round(&self, deadline: Duration) -> Result<bool> {
         let Replicas { store, identity, .. } = &*self.replicas;
         self.derive().await?;
         let mut lacking = FxHashMap::from_iter(self.urgency.wanted(store, self.heads.iter().copied()));
@@ -232,6 +233,9 @@ impl Pull {
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
         let mut sources = Sources::new(cluster, &asks);
+        if asks.len() > 1 {
+            sources.deadline = deadline;
+        }
         // A learner may be asked to catch up before it has heard of its move.
         let is_read_replica = |current: &Current| {
             matches!(self.urgency, Urgency::Awaited) && lacking.keys().all(|key| current.vote(*key).is_none())

@@ -58,7 +58,9 @@ struct Holds {
 impl Sweeper {
     /// Call it between collecting and reclaiming. Says whether it must be called again, even if nothing changes.
     pub fn sweep(&mut self, store: &Store, current: &Current) -> bool {
-        self.hear_of_purges(current);
+        if self.hear_of_purges(current) {
+            store.sweep_packs_put_back();
+        }
         let keeps_read_replicas =
             self.caught_up_at.is_some_and(|at| current.confirmed_at <= at + READ_REPLICA_LIFETIME);
         self.pending.retain(|table, purge| !purge.advance(store, current, *table, keeps_read_replicas));
@@ -82,7 +84,9 @@ impl Sweeper {
         }
     }
 
-    fn hear_of_purges(&mut self, current: &Current) {
+    /// Says whether there was a new one.
+    fn hear_of_purges(&mut self, current: &Current) -> bool {
+        let mut has_heard = false;
         self.purges.retain(|table, _| !current.is_dropped(*table));
         for desired in current.desired_state.tables.iter().filter(|desired| desired.sweeps() > 0) {
             let table = desired.table.id;
@@ -101,7 +105,9 @@ impl Sweeper {
             let (version, open) = (current.desired_state.version, FxHashSet::default());
             self.pending
                 .insert(table, Purge { version, awaited: awaited.collect(), open, swept: None, not_before });
+            has_heard = true;
         }
+        has_heard
     }
 }
 

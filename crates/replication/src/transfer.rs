@@ -114,7 +114,8 @@ impl Transfer<'_> {
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
             let page = self
                 .replicas
-                .call(
+                .call_by(
+                    self.sources.deadline,
                     self.peer,
                     &FetchSegments { cluster: self.sources.cluster(), segments, even_damaged: false },
                 )

@@ -19,7 +19,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Int16Type, Schema, SchemaRef};
 pub use berth_types::ChangeKind as Kind;
-use berth_types::{Code, Error, Result, Table};
+use berth_types::{Code, Error, Result, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -35,6 +35,30 @@ pub struct Change {
     pub overwritten: Vec<Range<i64>>,
     /// If many runs of it can be one query. That returns, for each row that it affects, the place of its run.
     pub batching: Option<Batching>,
+    pub original: Option<Original>,
+}
+
+/// A [`Change`] as workers get it, who may be of an earlier release.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Change")]
+pub(crate) struct ForWorkers {
+    table: Arc<Table>,
+    kind: Kind,
+    may_duplicate_key: bool,
+    needs: Needs,
+    only_locks: bool,
+    overwritten: Vec<Range<i64>>,
+    batching: Option<Batching>,
+    #[serde(skip)]
+    original: Option<Original>,
+}
+
+/// The table whose keys and versions an INSERT copies as they are.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Original {
+    pub table: TableId,
+    /// Where those columns are in the copy, and in the original.
+    pub columns: Vec<(usize, usize)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,15 +4,20 @@
 //!
 //! The defaults add about 150 MB a day. One row in a hundred is up to a year late. With `keyed`, they are upserts of new keys.
 
+#[path = "../tests/support/decided.rs"]
+mod decided;
+
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray};
-use berth_storage::{Arrival, Intent, SealLimits, Store, Vote, segment};
+use berth_storage::{Arrival, SealLimits, Store, Vote, segment};
 use berth_types::hash::mix;
 use berth_types::*;
+
+use self::decided::Decided;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -28,23 +33,6 @@ const SEAL_BYTES: u64 = 16 << 20;
 const SEAL_AFTER_S: u64 = 3600;
 const CACHE_BYTES: usize = 256 << 20;
 const NUMBERS: u64 = 9;
-
-struct Decided(Vote);
-
-impl Intent for Decided {
-    fn is_dropped(&self, _: TableId) -> bool {
-        false
-    }
-    fn vote(&self, _: ReplicaKey) -> Option<Vote> {
-        Some(self.0)
-    }
-    fn may_still_win(&self, _: CommitId) -> bool {
-        false
-    }
-    fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
-        None
-    }
-}
 
 fn table(is_keyed: bool) -> Table {
     let mut columns = vec![Column::new("at", ColumnType::Timestamp), Column::new("note", ColumnType::Text)];
@@ -133,7 +121,7 @@ fn main() {
                 sealing += began.elapsed();
             }
             store.compact(&[(KEY, vote)]).unwrap();
-            store.collect(&Decided(vote), Instant::now());
+            store.collect(&Decided(vote, None), Instant::now());
             store.reclaim().unwrap();
         }
         if second % DAY_S < every_s {

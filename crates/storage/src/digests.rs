@@ -4,17 +4,17 @@
 //! lookup to narrow its rows keep their values. The others are NULL.
 //!
 //! Invariant: rows that a [`Comparison`](crate::keys::Comparison) finds equal have one digest, in every build and
-//! however their columns have been widened.
+//! however their columns have been widened. In one segment, tombstones with one digest are equal in all columns.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
-use arrow::compute::cast;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use berth_types::{ColumnType, Effect, Error, Key, Operation, Result, Table, hash};
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::segment::{Shape, arrow_bytes, encode_change};
 use crate::stored::Segment;
@@ -71,7 +71,17 @@ pub(crate) fn digest_columns(segment: &Segment) -> Option<[usize; 2]> {
     (first < segment.shape.kinds.len()).then_some([first, first + 1])
 }
 
-/// Those two columns, for rows that are whole.
+/// Gives each tombstone the values of the first with its digest, since their segments may have kept different columns.
+/// 0.2.0 would take them for tombstones of different rows, and spend only one.
+pub(crate) fn made_alike(columns: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
+    let [low, high] = [2, 1].map(|back| columns[columns.len() - back].as_primitive::<Int64Type>().values());
+    let mut firsts = FxHashMap::default();
+    let rows = low.iter().zip(high).zip(0..).map(|(digest, row)| *firsts.entry(digest).or_insert(row));
+    let rows = UInt32Array::from_iter_values(rows);
+    columns.iter().map(|column| take(column, &rows, None).map_err(Error::internal)).collect()
+}
+
+/// The [`digest_columns`] of rows that are whole.
 pub(crate) fn digests(columns: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
     let widest = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8View | DataType::Decimal128(..) => Ok(column.clone()),

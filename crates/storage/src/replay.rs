@@ -35,6 +35,7 @@ impl Store {
         }
         store.log.packs().iter().for_each(|pack| pack.stop_reading_ahead());
         store.measure_seal_room(&[]);
+        store.make_tombstones_alike();
         Ok(Arc::new(store))
     }
 

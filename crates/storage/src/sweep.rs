@@ -1,6 +1,7 @@
 //! What a worker does so that the bytes of purged rows leave its disk.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use berth_types::{CommitId, ReplicaKey, TableId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -31,6 +32,17 @@ impl Store {
             let is_new = || replica.segments.values().all(|it| intent.may_still_win(it.label.commit));
             key.table != table || intent.is_unsettled(table) || intent.vote(*key).is_some() || is_new()
         });
+    }
+
+    /// A pack that was put back may have any rows. It is [set aside](crate::salvage), and so goes only once nothing is lacking.
+    pub fn sweep_packs_put_back(&self) {
+        let taken = self.log.take_in_packs(|pack| {
+            *self.set_aside_at.lock() = Instant::now();
+            pack.set_aside.store(true, SeqCst);
+        });
+        if let Err(error) = taken {
+            tracing::warn!(%error, "cannot look for packs that were put back");
+        }
     }
 
     /// As [`Store::sweep`], for all tables that are dropped. Call it after [`Store::collect`].

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use berth_catalog::Catalog;
+use berth_catalog::{Catalog, Snapshot};
 use berth_protocol::members::ReadClock;
 use berth_rpc::Network;
 use futures::future::join_all;
@@ -21,6 +21,8 @@ const RETRY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator may share its clock with a worker, so of three clocks two may be wrong together.
 const OUTVOTING_CLOCKS_MIN: usize = 4;
+/// Earlier builds take a delete that is dated after their earliest clock for an overdue one.
+const LATE_DELETES_SINCE_FEATURE_VERSION: u32 = 7;
 
 pub struct Clock {
     catalog: Catalog,
@@ -57,9 +59,20 @@ impl Clock {
         unix_us(self.earliest())
     }
 
-    /// In seconds since 1970, and until then by this machine's clock.
-    pub(crate) fn earliest_s(&self) -> u64 {
-        self.earliest_us() as u64 / 1_000_000
+    /// A time that has surely not passed.
+    pub fn latest(&self) -> Option<SystemTime> {
+        self.now().map(|now| now.latest)
+    }
+
+    /// The date of deletes that follow `snapshot`, in seconds since 1970. One that is too early would take their table
+    /// from the automatic snapshots.
+    pub(crate) fn deletes_at_s(&self, snapshot: &Snapshot) -> u64 {
+        let unix_us = match self.latest() {
+            _ if snapshot.feature_version < LATE_DELETES_SINCE_FEATURE_VERSION => self.earliest_us(),
+            Some(latest) => unix_us(Some(latest)),
+            None => unix_us(None).max(snapshot.saved_versions().last().map_or(0, |saved| saved.unix_us)),
+        };
+        unix_us as u64 / 1_000_000
     }
 
     /// As [`Clock::earliest_us`], a time that has surely not passed, for dating what must be kept for a while.
@@ -67,7 +80,7 @@ impl Clock {
         if self.now().is_none() {
             self.set().await;
         }
-        unix_us(self.now().map(|now| now.latest))
+        unix_us(self.latest())
     }
 
     fn now(&self) -> Option<AgreedTime> {

@@ -234,7 +234,11 @@ impl BulkLoad {
         self.private_heads = heads;
         // A table that another has dropped may come back before the commit.
         additions.unsent.retain(|segment| base.table(segment.key.table).is_none());
-        self.private_heads.overlay(base, view, &additions.deltas(base, self.context.clock.earliest_s()))?;
+        self.private_heads.overlay(
+            base,
+            view,
+            &additions.deltas(base, self.context.clock.deletes_at_s(base)),
+        )?;
         Ok(open)
     }
 

@@ -244,7 +244,7 @@ async fn follow(
     let (since, state) = (state_at(&reached, &successor.old)?, state_at(&aim, &successor.old)?);
     let (readout, mut writes) =
         (Readout { context: &writer.context, since: Some(since), state, suspects }, writer.begin());
-    let rows = writes.write_readout(readout, &successor.new, &|_| Ok(())).await?;
+    let rows = writes.write_readout(readout, &successor.new, &Ok, &|_| Ok(())).await?;
     commit_step(successor, &aim, writes).await.map(|()| rows)
 }
 

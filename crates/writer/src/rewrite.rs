@@ -10,8 +10,8 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Pinned, Premise, Snapshot};
-use berth_types::{Result, Table};
+use berth_catalog::{Edit, Pinned, Premise, Snapshot};
+use berth_types::{Result, Table, Version};
 
 use crate::{LayoutChange, Transaction, View};
 
@@ -64,6 +64,8 @@ impl Transaction {
 
     /// Puts the new table in the old one's place, with its markers. The caller then adds the live rows.
     pub async fn switch(&mut self, Rewrite { old, new, lock, view, .. }: &Rewrite) -> Result<()> {
+        // It always holds. It tells snapshots that this is no TRUNCATE.
+        self.edit(Edit::Unchanged { table: new.id, since: Version(u64::MAX) });
         self.replace(old.clone(), new.id);
         self.copy_markers(&view.snapshot().tables[&old.name], new, &|now| lock.check(now)).await
     }

@@ -76,7 +76,7 @@ pub(crate) async fn commit(
                 _ => {}
             }
         }
-        let tables = staged.deltas(&pinned, context.clock.earliest_s());
+        let tables = staged.deltas(&pinned, context.clock.deletes_at_s(&pinned));
         let kept = tables.iter().filter(|delta| !edits.contains(&Edit::Drop(delta.table)));
         let notices = Vec::from_iter(kept.filter_map(|delta| notice_of_load(delta, &pinned)));
         let commit = Arc::new(Commit { id: open.id, lowest_open: open.fence_after(), tables, edits, label });

@@ -157,7 +157,9 @@ impl Session {
         self.frontend.coordinator.controller().vacuum(&tables).await?;
         let snapshot = self.frontend.coordinator.catalog().cached();
         let present = tables.iter().filter_map(|table| snapshot.present_of(*table));
-        for name in snapshot.names_with(present.flat_map(|table| snapshot.images_with_lost_rows(table.id))) {
+        for name in std::collections::BTreeSet::from_iter(
+            present.flat_map(|table| snapshot.names_with_lost_rows(table.id)),
+        ) {
             self.notices
                 .push(format!("snapshot \"{name}\" keeps deleted rows on the disks, until it is dropped"));
         }

@@ -26,7 +26,7 @@ pub struct Target {
 /// What the query's columns are.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Form {
-    Change(Change),
+    Change(#[serde(with = "crate::change::ForWorkers")] Change),
     /// One for each of the table's, as for CREATE TABLE AS.
     Rows(Arc<Table>),
     /// One for each that is not dropped, as they are stored in a table with these very columns.

@@ -25,6 +25,7 @@ use super::apply::Derivation;
 use super::lookup::key_columns;
 use super::markers::are_alike;
 use crate::contents::{Hits, Part, Traces};
+use crate::digests::made_alike;
 use crate::segment::Shape;
 use crate::stored::Segment;
 use crate::{Contents, Store};
@@ -173,6 +174,8 @@ impl Store {
             concat(&Vec::from_iter(pieces.iter().map(|it| it as &dyn Array))).map_err(Error::internal)
         };
         let columns = columns.iter().map(whole).collect::<Result<Vec<_>>>()?;
+        let has_digests = columns.len() > key.columns.len();
+        let columns = if has_digests { made_alike(&columns)? } else { columns };
         Ok(Some((
             shape.encode_sorted(&columns, Some(Effect { operation: Operation::Delete, key }))?,
             targets,

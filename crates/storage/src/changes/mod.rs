@@ -21,6 +21,7 @@
 //! | `check` | a commit's duplicates and conflicts, found as it is linked |
 //! | `markers` | the tombstones that outlive their rows, so that a late upsert is ignored |
 //! | `merge` | the newest segments of a tail as one of tombstones and one of rows |
+//! | `alike` | merged tombstones of 0.2.0 that it would misread, written again |
 //! | `join` | the keys that many commits wrote as one segment, for the checks of old transactions |
 //! | `difference` | the rows and markers that turn one head into another, for a change of layout |
 //!
@@ -28,6 +29,7 @@
 //! that they index. So no restart, repair or merge can leave a bitmap with rows that it was not made for, and a head is
 //! readable only once it has them all.
 
+mod alike;
 mod apply;
 mod ascending;
 mod check;

@@ -128,6 +128,12 @@ impl Pack {
         })
     }
 
+    fn open(path: &Path, number: u64, version: u8) -> io::Result<Arc<Pack>> {
+        let file = File::open(path)?;
+        let length = file.metadata()?.len();
+        Ok(Pack::new(number, version, file, length))
+    }
+
     pub fn count_records(&self, listing: &Listing) {
         let links = listing.links.iter().chain(&listing.candidates).map(|(key, _)| key);
         let mut records = self.records.lock();
@@ -277,14 +283,8 @@ impl Log {
     /// The packs as they are now, for reading only: nothing in them is known to be durable.
     pub fn view(directory: &Path) -> io::Result<Log> {
         let mut packs = Vec::new();
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
-            let Some((number, version)) = path.file_name().and_then(|name| parse_name(name.to_str()?)) else {
-                continue;
-            };
-            let file = File::open(&path)?;
-            let length = file.metadata()?.len();
-            packs.push(Pack::new(number, version, file, length));
+        for (path, number, version) in packs_in(directory)? {
+            packs.push(Pack::open(&path, number, version)?);
         }
         packs.sort_by_key(|pack| pack.number);
         let tail = Tail { active: None, next_number: packs.last().map_or(0, |pack| pack.number + 1) };
@@ -299,6 +299,30 @@ impl Log {
             syncing: Mutex::default(),
             unsealed: Mutex::default(),
         })
+    }
+
+    /// Takes in the packs of its own that have been put back since the start. `prepare` sees each first. Nothing in them is read.
+    pub fn take_in_packs(&self, prepare: impl Fn(&Pack)) -> io::Result<()> {
+        self.check_directory()?;
+        for (path, number, version) in packs_in(&self.directory)? {
+            // So that no pack is being made. One that is being deleted loses its file first.
+            let mut tail = self.tail();
+            if version > FORMAT_VERSION || self.packs.lock().iter().any(|pack| pack.number == number) {
+                continue;
+            }
+            let pack = match Pack::open(&path, number, version) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                pack => pack?,
+            };
+            if Owner::of(&pack).is_none_or(|owner| self.owner.get() == Some(&owner)) {
+                prepare(&pack);
+                tail.next_number = tail.next_number.max(number + 1);
+                let mut packs = self.packs.lock();
+                packs.push(pack);
+                packs.sort_by_key(|pack| pack.number);
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the path no longer leads to the directory that was opened, as when a disk has been unmounted.
@@ -464,6 +488,17 @@ fn name(number: u64, version: u8) -> String {
         1 => format!("{number:010}.pack"),
         _ => format!("{number:010}.v{version}.pack"),
     }
+}
+
+/// Each with its number and its format's version.
+fn packs_in(directory: &Path) -> io::Result<Vec<(PathBuf, u64, u8)>> {
+    let mut packs = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let parsed = path.file_name().and_then(|name| parse_name(name.to_str()?));
+        packs.extend(parsed.map(|(number, version)| (path, number, version)));
+    }
+    Ok(packs)
 }
 
 fn parse_name(name: &str) -> Option<(u64, u8)> {

@@ -1,31 +1,12 @@
 //! What a snapshot has stays on the disk while the link that lists it cannot be read.
 
-use berth_storage::{Intent, SavedHead, Vote};
+#[path = "../support/decided.rs"]
+mod decided;
 
+use berth_storage::{SavedHead, Vote};
+
+use self::decided::Decided;
 use super::*;
-
-struct WithSnapshot(Vote, SavedHead);
-
-impl Intent for WithSnapshot {
-    fn is_dropped(&self, _: TableId) -> bool {
-        false
-    }
-    fn vote(&self, _: ReplicaKey) -> Option<Vote> {
-        Some(self.0)
-    }
-    fn may_still_win(&self, _: CommitId) -> bool {
-        false
-    }
-    fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
-        None
-    }
-    fn is_saved(&self, _: ReplicaKey, head: Head) -> bool {
-        head == self.1.head
-    }
-    fn saved_heads_of(&self, _: ReplicaKey) -> impl Iterator<Item = SavedHead> {
-        [self.1].into_iter()
-    }
-}
 
 impl World {
     /// Nobody reads an earlier version afterwards.
@@ -45,7 +26,7 @@ impl World {
         store.install_seals(&votes).unwrap();
         for _ in 0..2 {
             store.compact(&votes).unwrap();
-            store.collect(&WithSnapshot(votes[0].1, saved), later);
+            store.collect(&Decided(votes[0].1, Some(saved)), later);
             store.release_set_aside(votes.into_iter(), [saved], later);
             store.sweep(KEY.table);
             store.reclaim().unwrap();

@@ -1,6 +1,8 @@
 //! What a seal writes: which files, with which rows, and at what cost.
 
 mod bitmaps;
+#[path = "../support/decided.rs"]
+mod decided;
 mod memory;
 
 use std::collections::BTreeSet;
@@ -9,14 +11,16 @@ use std::ops::Bound;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use arrow::array::{ArrayRef, AsArray, Date32Array, Int32Array, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{Date32Type, Int64Type};
-use berth_storage::{Arrival, Crew, Intent, SealLimits, Store, Vote, segment};
+use berth_storage::{Arrival, Crew, SealLimits, Store, Vote, segment};
 use berth_types::*;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tempfile::TempDir;
+
+use self::decided::Decided;
 
 const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
 const LIMITS: SealLimits = SealLimits {
@@ -28,23 +32,6 @@ const LIMITS: SealLimits = SealLimits {
 
 /// A day and a number, which does not compress.
 type Row = (Option<i32>, i64);
-
-struct Decided(Vote);
-
-impl Intent for Decided {
-    fn is_dropped(&self, _: TableId) -> bool {
-        false
-    }
-    fn vote(&self, _: ReplicaKey) -> Option<Vote> {
-        Some(self.0)
-    }
-    fn may_still_win(&self, _: CommitId) -> bool {
-        false
-    }
-    fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
-        None
-    }
-}
 
 /// One replica of a table that has a partition for each week, and is sorted by its numbers.
 struct Bucket {
@@ -158,7 +145,7 @@ impl Bucket {
 
     fn tidy(&self) {
         self.store.compact(&[(KEY, self.vote)]).unwrap();
-        self.store.collect(&Decided(self.vote), Instant::now());
+        self.store.collect(&Decided(self.vote, None), Instant::now());
         self.store.reclaim().unwrap();
     }
 

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::BooleanArray;
+use arrow::array::{BooleanArray, RecordBatch, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use berth_catalog::Snapshot;
+use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_protocol::readout::Kind;
-use berth_types::{Error, Result, Table, TableState};
+use berth_types::{Error, Result, Table, TableId, TableState};
 use tokio::sync::mpsc;
 
 use super::Transaction;
+use crate::destinations::dropped;
 use crate::readout::{Failure, Readout, Suspects};
 use crate::rows::Rows;
 
@@ -17,6 +18,8 @@ const READOUTS_MAX: u32 = 4;
 
 /// It is shown a recent version now and then, and its error ends a copy.
 pub type CopyCheck<'a> = dyn Fn(&Snapshot) -> Result<()> + Sync + 'a;
+/// Gives rows that were read out the columns of the copy.
+type Arrange<'a> = dyn Fn(RecordBatch) -> Result<RecordBatch> + Sync + 'a;
 
 impl Transaction {
     /// `from` is of a version that the caller keeps pinned. The live rows must be added afterwards: markers that came after
@@ -27,13 +30,52 @@ impl Transaction {
         into: &Arc<Table>,
         check: &CopyCheck<'_>,
     ) -> Result<()> {
+        self.copy_markers_as(from, into, &Ok, check).await
+    }
+
+    /// Whether it has made the table, and given it no rows so far.
+    pub fn is_yet_to_fill(&self, table: TableId) -> bool {
+        self.edits.contains(&Edit::Publish(table)) && !self.written.contains_key(&table)
+    }
+
+    /// As [`Transaction::copy_markers`], from a table with other columns. `columns` say where the key and the version are
+    /// in `into`, and in `from`.
+    pub async fn inherit_markers(
+        &mut self,
+        from: TableId,
+        into: &Arc<Table>,
+        columns: &[(usize, usize)],
+        base: Arc<Pinned>,
+    ) -> Result<()> {
+        let view = self.view(base).await?;
+        let from = view.snapshot().visible_table(from).ok_or_else(|| dropped(&view.base, from))?;
+        let arrange = |markers: RecordBatch| {
+            let nulls =
+                into.columns.iter().map(|it| ("", new_null_array(&it.kind.arrow(), markers.num_rows())));
+            let mut arranged = Vec::from_iter(nulls);
+            for &(at, source) in columns {
+                arranged[at].1 =
+                    into.columns[at].conform(Some(markers.column(source)), markers.num_rows())?;
+            }
+            RecordBatch::try_from_iter(arranged).map_err(Error::internal)
+        };
+        self.copy_markers_as(from, into, &arrange, &|_| Ok(())).await
+    }
+
+    async fn copy_markers_as(
+        &mut self,
+        from: &Arc<TableState>,
+        into: &Arc<Table>,
+        arrange: &Arrange<'_>,
+        check: &CopyCheck<'_>,
+    ) -> Result<()> {
         if self.skips_change_of(into.id) || into.version_by.is_none() {
             return Ok(());
         }
         let (context, suspects, mut readouts) = (self.context().clone(), Suspects::default(), 1);
         loop {
             let readout = Readout { context: &context, since: None, state: from, suspects: &suspects };
-            match self.write_readout(readout, into, check).await {
+            match self.write_readout(readout, into, arrange, check).await {
                 // A marker that is copied twice means the same.
                 Err(Failure::Midway(_)) if readouts < READOUTS_MAX => readouts += 1,
                 outcome => return Ok(outcome.map(drop)?),
@@ -46,6 +88,7 @@ impl Transaction {
         &mut self,
         readout: Readout<'_>,
         into: &Arc<Table>,
+        arrange: &Arrange<'_>,
         check: &CopyCheck<'_>,
     ) -> Result<u64, Failure> {
         let (batches, mut received) = mpsc::channel(1);
@@ -55,6 +98,7 @@ impl Transaction {
             let (statement, mut count) = (self.statement, 0);
             while let Some((kind, batch)) = received.recv().await {
                 check(&self.context().catalog.cached())?;
+                let batch = arrange(batch)?;
                 count += batch.num_rows() as u64;
                 let rows = match kind {
                     Kind::Removed => {

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::assign::{has_row_subquery, written_type};
+use super::original::original;
 use super::rows::{Rows, Slot, all, case, constant, derived, is, row_number, whole};
 use super::{Affected, Rewriter, Target, code, syntax};
 use crate::bind::policies::joined;
@@ -207,7 +208,9 @@ impl Rewriter<'_, '_> {
                 None => self.stored(position, output),
             });
         let outputs = outputs.collect::<Result<_>>()?;
-        Ok((self.binder.retyped(draft, outputs), filled))
+        let query = self.binder.retyped(draft, outputs);
+        self.original = original(&self.table, &filled, &query);
+        Ok((query, filled))
     }
 
     /// The visible columns of `row`, as those of a relation.

@@ -18,6 +18,7 @@ mod batch;
 mod insert;
 mod lock;
 mod merge;
+mod original;
 mod overwrite;
 mod policies;
 mod rows;
@@ -25,7 +26,7 @@ mod update;
 
 use std::sync::Arc;
 
-use berth_sql::change::{Action, Batching, Change, Kind, Needs};
+use berth_sql::change::{Action, Batching, Change, Kind, Needs, Original};
 use berth_types::{Code, Command, Error, Layout, Result, Table, TableState};
 use datafusion::sql::sqlparser::ast::{self, SetExpr};
 
@@ -46,6 +47,7 @@ struct Rewriter<'a, 'b> {
     /// What the result is sorted by.
     order: Option<Slot>,
     batching: Option<Batching>,
+    original: Option<Original>,
     /// Whether the table's policies bind the statement.
     is_restricted: bool,
     /// Whether a row has failed each of their checks, and the action that it then gets.
@@ -136,6 +138,7 @@ impl<'a, 'b> Rewriter<'a, 'b> {
             needs: Needs::default(),
             order: None,
             batching: None,
+            original: None,
         })
     }
 
@@ -267,10 +270,19 @@ impl<'a, 'b> Rewriter<'a, 'b> {
 
     /// Once all of the statement is bound.
     fn into_change(self, kind: Kind) -> Change {
-        let Rewriter { table, mut needs, batching, .. } = self;
+        let Rewriter { table, mut needs, batching, original, .. } = self;
         needs.select |= self.binder.uses.read.contains(&table.id);
         let may_duplicate_key = !table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
-        Change { table, kind, may_duplicate_key, needs, only_locks: false, overwritten: Vec::new(), batching }
+        Change {
+            table,
+            kind,
+            may_duplicate_key,
+            needs,
+            only_locks: false,
+            overwritten: Vec::new(),
+            batching,
+            original,
+        }
     }
 }
 

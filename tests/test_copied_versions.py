@@ -1,0 +1,69 @@
+"""A copy of a table with `version_by` remembers what feeds have deleted, if its keys and versions are the same."""
+
+import pytest
+
+from cluster import ask
+from test_ddl_layout import connect, db  # noqa: F401
+from test_feed_limits import VERSIONED
+from test_keys import copy
+
+# ruff: noqa: F811
+
+
+def make_original(db):
+    """Keys 1 and 2 are deleted at version 6, and SQL has put 2 back with a lower one."""
+    db.execute(f"CREATE TABLE old {VERSIONED}; INSERT INTO old VALUES (1, 5), (2, 5), (3, 5)")
+    copy(db, "old", "MODE delete", [(1, 6), (2, 6)])
+    db.execute("INSERT INTO old VALUES (2, 0)")
+
+
+def test_a_late_upsert_does_not_bring_a_key_back_in_the_copy_of_an_emptied_table(db):
+    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
+    copy(db, "t", "MODE delete", [(1, 6)])
+    db.execute(f"ALTER TABLE t RENAME TO old; CREATE TABLE t {VERSIONED}; INSERT INTO t TABLE old")
+    copy(db, "t", "MODE upsert", [(1, 4)])
+    assert ask(db, "TABLE t") == []
+
+
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+@pytest.mark.parametrize("ending", ["", "WHERE k > 0", "ON CONFLICT DO NOTHING"])
+def test_the_documented_copy_keeps_deletes_and_rows_in_other_columns(db, site, ending):
+    make_original(db)
+    for statement in [
+        f"BEGIN; SET LOCAL berth.writes = {site}; LOCK old",
+        "CREATE TABLE new (note TEXT NOT NULL, v BIGINT, id BIGINT PRIMARY KEY) WITH (version_by = 'v', buckets = 3)",
+        f"INSERT INTO new SELECT 'copied', at, k FROM old {ending}",
+        "DROP TABLE old; ALTER TABLE new RENAME TO old; COMMIT",
+    ]:
+        db.execute(statement)
+    copy(db, "old", "MODE upsert", [("late", 5, 1)])
+    assert ask(db, "SELECT id, v FROM old ORDER BY 1") == [(2, 0), (3, 5)]
+    copy(db, "old", "MODE upsert", [("new", 6, 1)])
+    assert ask(db, "SELECT note FROM old WHERE id = 1") == [("new",)]
+
+
+@pytest.mark.parametrize(
+    "filling",
+    [
+        "INSERT INTO t SELECT k + 10, at FROM old",
+        "INSERT INTO t SELECT k, 0 FROM old",
+        "INSERT INTO t SELECT at, k FROM old",
+        "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE old",
+        "SAVEPOINT s; INSERT INTO t TABLE old; ROLLBACK TO s",
+    ],
+)
+def test_a_table_that_is_no_such_copy_takes_every_key(db, filling):
+    make_original(db)
+    db.execute(f"BEGIN; CREATE TABLE t {VERSIONED}; {filling}; COMMIT")
+    copy(db, "t", "MODE upsert", [(1, 1)])
+    assert ask(db, "SELECT at FROM t WHERE k = 1") == [(1,)]
+
+
+@pytest.mark.parametrize("kind, key", [("UUID", "0" * 31 + "1"), ("VARCHAR(9)", "a"), ("NUMERIC", "1.5")])
+def test_a_copy_that_gains_partitions_keeps_deletes(db, kind, key):
+    definition = f"(k {kind}, day DATE, at TIMESTAMPTZ, PRIMARY KEY (k, day)) WITH (version_by = 'at'"
+    db.execute(f"CREATE TABLE old {definition})")
+    copy(db, "old", "MODE delete", [(key, "2027-01-01", "2027-01-03")])
+    db.execute(f"CREATE TABLE t {definition}, partition_by = 'day'); INSERT INTO t SELECT * FROM old")
+    copy(db, "t", "MODE upsert", [(key, "2027-01-01", "2027-01-02")])
+    assert ask(db, "TABLE t") == []
