@@ -174,3 +174,17 @@ def test_a_restore_shortens_no_retention(db):
     db.execute("ALTER TABLE t SET (retention = '13 months')")
     db.execute("RESTORE TABLE t FROM SNAPSHOT s")
     assert "retention=1 year 1 month" in options_of(db)
+
+
+def test_no_further_one_is_taken_while_named_snapshots_fill_their_share_of_memory(start_cluster):
+    with start_cluster(workers=1, flags=settings(worker="cache=64KiB")).connect() as db:
+        make(db, options="buckets = 64")
+        db.execute("VACUUM t")
+        db.execute("CREATE SNAPSHOT s")
+        db.execute("UPDATE t SET n = 2")
+        db.execute("VACUUM t")
+        one_more = lambda: ask(db, "CREATE SNAPSHOT further") or ask(db, "DROP SNAPSHOT further")
+        assert wait_until(one_more, "only the snapshot to have its files") == "54001"
+        assert as_of(db, "s", TOTAL) == RIGHT
+        db.execute("DROP SNAPSHOT s")
+        assert one_more() is None

@@ -34,16 +34,19 @@ impl Controller {
     }
 
     /// Whether `purge-after` has passed for its deleted rows. An early erasure is a loss, so a delete that a wrong clock
-    /// has dated counts from when the image was saved.
-    pub(crate) fn is_overdue(&self, snapshot: &Snapshot, image: &Image) -> bool {
+    /// has dated counts from the next snapshot with a sound date, or else from when this coordinator `started`.
+    pub(crate) fn is_overdue(&self, snapshot: &Snapshot, image: &Image, started: Instant) -> bool {
         let (Some(earliest), Some(latest), Some(deleted_s)) =
-            (self.clock.earliest(), self.clock.latest(), image.deleted_since_s)
+            (self.clock.earliest(), self.clock.latest(), image.deleted_since_s.filter(|_| image.has_rows()))
         else {
             return false;
         };
-        let saved_s = snapshot.saved_with(image).iter().map(|saved| saved.unix_us as u64 / 1_000_000);
-        let since_s = [deleted_s].into_iter().chain(saved_s).find(|it| !is_ahead(*it, latest));
-        image.has_rows() && since_s.is_none_or(|it| has_passed(self.config.purge_after, it, earliest))
+        let saved = snapshot.saved_versions().iter().filter(|saved| saved.number >= image.numbers.start);
+        let mut dates_s = [deleted_s].into_iter().chain(saved.map(|saved| saved.unix_us as u64 / 1_000_000));
+        match dates_s.find(|date_s| !is_ahead(*date_s, latest)) {
+            Some(since_s) => has_passed(self.config.purge_after, since_s, earliest),
+            None => started.elapsed() >= self.config.purge_after,
+        }
     }
 
     /// The images that a VACUUM has spared only for the named snapshot `number`. Before feature version 7 it leaves no

@@ -109,7 +109,7 @@ impl Controller {
         })
         .await?;
         self.change_if_due(|snapshot| {
-            let due = snapshot.images().filter(|image| self.is_overdue(snapshot, image));
+            let due = snapshot.images().filter(|image| self.is_overdue(snapshot, image, started));
             unless_empty(
                 due.filter(|it| !snapshot.is_named(it)).map(Image::name).collect(),
                 SavedChange::Erase,

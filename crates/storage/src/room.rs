@@ -168,3 +168,33 @@ fn two_largest(sizes: impl Iterator<Item = u64>) -> u64 {
         sizes.fold((0, 0), |(first, second), size| (size.max(first), size.min(first).max(second)));
     first + second
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Int64Array, RecordBatch};
+    use berth_types::*;
+
+    use super::*;
+    use crate::Arrival;
+
+    #[test]
+    fn markers_take_no_room_from_deletes_once_a_seal_lists_them() {
+        let columns = ["id", "at"].map(|name| Column::new(name, ColumnType::BigInt)).into();
+        let table = Table { columns, primary_key: vec![0], version_by: Some(1), ..Table::default() };
+        let rows =
+            RecordBatch::try_new(table.schema(), vec![Arc::new(Int64Array::from(vec![1])) as _; 2]).unwrap();
+        let effect = Effect { operation: Operation::Delete, key: Key::versioned(&table) };
+        let bytes = crate::segment::encode_change(&table, effect, &rows).unwrap();
+        let (key, commit) =
+            (ReplicaKey { table: table.id, bucket: 0 }, CommitId { writer: WriterId(1), sequence: 0 });
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), 0).unwrap();
+        let marker = Arrival { key, id: SegmentId::staged(commit, 0), commit, bytes: bytes.clone() };
+        store.link(commit, vec![marker], &[(key, Head::EMPTY, 1)]).unwrap();
+        let seals = Seals { next_base: Some(Head::EMPTY.then(commit)), ..Seals::default() };
+        let built = store.build_seal(&table, 0, &seals, false, crate::SealLimits::within(0)).unwrap();
+        store.keep_built(vec![built]).unwrap();
+        assert_eq!(store.usage().segments, 2);
+        assert_eq!(store.tombstone_bytes(), bytes.len() as u64, "only the tail's copy counts");
+    }
+}

@@ -334,3 +334,19 @@ fn a_replica_that_is_behind_gives_up_only_what_a_peer_shows_to_have_lost() {
     assert_eq!(gone_after(&[proof(peer.head)]), [aborted, outrun]);
     assert!(disk.is_whole());
 }
+
+#[test]
+fn a_commit_whose_bytes_a_failed_pack_has_lost_is_refused_though_its_own_sync_succeeds() {
+    for is_lost in [false, true] {
+        let disk = Disk::with_commits(1);
+        let (began, commit) = (Instant::now(), CommitId { writer: WriterId(1), sequence: 1 });
+        disk.store.link(commit, vec![arrival(KEY, commit, 100)], &[(KEY, disk.head, 1)]).unwrap();
+        disk.change(0, |pack| *pack.iter_mut().nth_back(200).unwrap() ^= u8::from(is_lost));
+        // That taints it as a failed sync does, and so it is drained.
+        fs::remove_file(disk.pack(0)).unwrap();
+        disk.store.reclaim().unwrap();
+        disk.store.sync().unwrap();
+        assert_eq!(disk.store.check_no_write_lost_since(began).is_err(), is_lost);
+        assert!(disk.store.check_no_write_lost_since(Instant::now()).is_ok());
+    }
+}

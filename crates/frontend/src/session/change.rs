@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
+use berth_sql::change::Original;
 use berth_sql::storing::{Form, Target, stored_column};
-use berth_types::{ChangeKind, Changes, Code, Column, Error, Result, Table, batch_bytes};
+use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
 use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -118,12 +119,17 @@ impl Session {
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
         // Or a feed's late upsert would bring a deleted key back in the copy.
-        if let Some(original) = change.original.as_ref().filter(|_| change.kind == ChangeKind::Insert)
+        if let Some(Original { table: from, columns }) = &change.original
             && self.writes().is_yet_to_fill(table.id)
         {
-            let version = self.pin().await?;
-            Box::pin(self.writes().inherit_markers(original.table, &table, &original.columns, version))
-                .await?;
+            let view = match answer.view.clone() {
+                Some(view) => view,
+                None => {
+                    let version = self.pin().await?;
+                    Box::pin(self.writes().view(version)).await?
+                }
+            };
+            Box::pin(self.writes().inherit_markers(*from, &table, columns, &view)).await?;
         }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
         let Some(Written { count, first_key, returned, charge, .. }) = written.await? else {

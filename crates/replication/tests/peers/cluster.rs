@@ -68,11 +68,11 @@ pub fn keys() -> impl Iterator<Item = ReplicaKey> {
     (0..BUCKETS).map(|bucket| ReplicaKey { table: TableId(0), bucket })
 }
 
-fn network() -> Network {
+pub fn network() -> Network {
     Network::new(Ipv4Addr::LOCALHOST.into(), Security::plain("test"))
 }
 
-fn bind() -> Server {
+pub fn bind() -> Server {
     Server::bind((Ipv4Addr::LOCALHOST, 0).into(), Security::plain("test")).unwrap()
 }
 

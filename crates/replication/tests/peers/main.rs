@@ -1,6 +1,7 @@
 //! Replicas repair themselves from their peers, and never answer with other rows than a head's.
 
 mod cluster;
+mod hung;
 mod manifests;
 
 use std::fs;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use berth_catalog::{Edit, Pinned, Snapshot};
+use berth_catalog::{Edit, Snapshot};
 use berth_protocol::readout::Kind;
 use berth_types::{Error, Result, Table, TableId, TableState};
 use tokio::sync::mpsc;
 
 use super::Transaction;
+use crate::View;
 use crate::destinations::dropped;
 use crate::readout::{Failure, Readout, Suspects};
 use crate::rows::Rows;
@@ -45,9 +46,8 @@ impl Transaction {
         from: TableId,
         into: &Arc<Table>,
         columns: &[(usize, usize)],
-        base: Arc<Pinned>,
+        view: &View,
     ) -> Result<()> {
-        let view = self.view(base).await?;
         let from = view.snapshot().visible_table(from).ok_or_else(|| dropped(&view.base, from))?;
         let arrange = |markers: RecordBatch| {
             let nulls =
