@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import ask, settings, wait_until
+from doors import over_flight
 from test_keys import SECRET, files_with, keep_secret
 from test_snapshots import as_of, db, log_in, make, take_automatic
 
@@ -29,6 +30,20 @@ def test_vacuum_names_the_snapshot_whose_rows_go_only_with_it(start_cluster, cha
         assert notices == ['snapshot "year_end" keeps deleted rows on the disks, until it is dropped']
         db.execute("DROP SNAPSHOT year_end")
         wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+
+
+def test_flight_sql_has_no_notices_and_so_names_the_snapshot_in_an_error(cluster, db):
+    make(db)
+    db.execute("CREATE USER chief SUPERUSER PASSWORD 'p'")
+    db.execute("CREATE SNAPSHOT year_end")
+    db.execute("DELETE FROM t WHERE id > 1")
+    statements = f"VACUUM {db.schema}.t", f"DROP TABLE {db.schema}.t PURGE"
+    for statement in statements:
+        told = over_flight(cluster, "chief", statement)
+        assert "2BP01" in told and '"year_end"' in told
+    assert (as_of(db, "year_end", TOTAL), ask(db, TOTAL)) == (RIGHT, [(1, 1)])
+    db.execute("DROP SNAPSHOT year_end")
+    assert [over_flight(cluster, "chief", statement) for statement in statements] == [[], []]
 
 
 def test_purge_after_spares_a_named_snapshot_and_no_later_row(start_cluster):

@@ -1,4 +1,4 @@
-"""A load whose commit an operator has given up is repeated under its label."""
+"""What is left of commits that an operator has given up, though workers have merged them with earlier rows."""
 
 from keepers import first_rows
 from known_bugs import expect, known_bug
@@ -15,3 +15,16 @@ def test_a_repeated_load_is_stored_once(start_cluster, tmp_path):
     cluster.sql(load)
     rows = cluster.sql("SELECT id FROM t ORDER BY id")
     expect(rows == [(1,), (2,)], rows)
+
+
+@known_bug("a bucket goes back if one replica can, and otherwise keeps the lost commits")
+def test_a_lost_transaction_is_kept_whole_or_not_at_all(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    for name, replicas in ("everywhere", 3), ("paired", 2):
+        cluster.sql(f"CREATE TABLE {name} WITH (buckets = 1, replicas = {replicas}) AS SELECT 1 AS id")
+    pair = cluster.sql("SELECT worker FROM system.replicas WHERE table_name = 'paired'")
+    (laggard,) = [worker for worker in cluster.workers if (worker.name,) not in pair]
+    lost = "INSERT INTO everywhere VALUES (2); INSERT INTO paired VALUES (2)"
+    lose_merged(cluster, [], [lost], links=2, laggard=laggard)
+    rows = [first_rows(cluster, f"SELECT id FROM {name} ORDER BY id") for name in ("everywhere", "paired")]
+    expect(rows[0] == rows[1], rows)

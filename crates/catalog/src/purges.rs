@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{ColumnType, Head, Result, TableId};
+use berth_types::{ColumnType, Head, RelationKind, Result, Table, TableId};
 
 use crate::change::conflict;
 use crate::sample::blurred;
@@ -44,6 +44,32 @@ impl Snapshot {
         self.table(table).is_none()
             && (self.deleted_since_s(table).is_some() || self.buckets_to_purge(table) > 0)
             && self.retained.range(table..).any(|(_, later)| later.replaces.contains(&table))
+    }
+
+    /// Whether VACUUM must copy the table, to be rid of the values of columns that it has dropped.
+    pub fn owes_copy(&self, table: &Table) -> bool {
+        // Before that, the copy would take the table from its snapshots.
+        self.spares_images()
+            && table.kind() == RelationKind::Table
+            && !self.was_found(table.id)
+            && self.has_dropped_values(table.id, table)
+    }
+
+    /// Of the snapshots whose files may have such values.
+    pub fn names_with_dropped_columns(&self, table: TableId) -> impl Iterator<Item = &str> {
+        let now = self.visible_table(table).map(|state| &state.table);
+        let images = self.all_images_of(table);
+        let images =
+            images.filter(move |it| now.is_some_and(|now| self.has_dropped_values(it.state.table.id, now)));
+        images.flat_map(|image| self.saved_with(image)).map(|saved| saved.name.as_str())
+    }
+
+    /// `id` is one that the table has, or has had.
+    fn has_dropped_values(&self, id: TableId, now: &Table) -> bool {
+        now.columns
+            .iter()
+            .zip(self.summaries(id))
+            .any(|(column, summary)| column.is_dropped && summary.has_values())
     }
 
     /// Those that the purge under way has yet to seal. It is zero if there is none.

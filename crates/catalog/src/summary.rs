@@ -78,6 +78,11 @@ impl ColumnSummary {
         }
     }
 
+    /// Whether any row ever had one.
+    pub(crate) fn has_values(&self) -> bool {
+        self.registers.iter().any(|rank| *rank > 0)
+    }
+
     pub fn stats(&self, rows: u64) -> ColumnStats {
         let distinct = (self.distinct().round() as u64).min(rows.saturating_sub(self.nulls));
         ColumnStats {

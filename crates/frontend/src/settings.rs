@@ -112,6 +112,8 @@ pub struct Settings {
     pub query: berth_coordinator::Settings,
     /// The resource group of its role, as of its last statement.
     pub roles_group: Option<Arc<str>>,
+    /// Whether its protocol has no way to pass notices on.
+    pub drops_notices: bool,
     changed: BTreeMap<&'static str, String>,
     idle_timeout: Duration,
     is_admin: bool,
@@ -173,6 +175,7 @@ impl Settings {
             changed.insert("is_superuser", "on".to_owned());
         }
         Settings {
+            drops_notices: false,
             query: Default::default(),
             roles_group: None,
             changed,

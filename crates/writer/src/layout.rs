@@ -15,11 +15,18 @@ pub struct LayoutChange {
     pub named: BTreeSet<String>,
     /// The table's new group takes the name of its present one, whose other tables follow.
     pub(crate) takes_group: bool,
+    /// Even a table that has this layout already is copied.
+    always_copies: bool,
 }
 
 impl LayoutChange {
     pub const OPTIONS: [&str; 6] =
         ["bucket_by", "buckets", "colocate_with", "replicas", "replicated", "sort_by"];
+
+    /// To the layout that the table has.
+    pub fn copy() -> LayoutChange {
+        LayoutChange { always_copies: true, ..LayoutChange::default() }
+    }
 
     /// The same change. It is of the whole group if the table stays in that, with other buckets or replicas.
     pub(crate) fn with_group_if_needed(&self, old: &Table, snapshot: &Snapshot) -> Result<LayoutChange> {
@@ -36,7 +43,7 @@ impl LayoutChange {
 
     /// Whether the table has this layout already.
     pub(crate) fn keeps(&self, old: &Table, snapshot: &Snapshot) -> Result<bool> {
-        Ok(self.define(old, snapshot)?.table.is_laid_out_as(old))
+        Ok(self.define(old, snapshot)?.table.is_laid_out_as(old) && !self.always_copies)
     }
 
     /// As it would be created right after `snapshot`, which shows the transaction's own edits.

@@ -168,7 +168,7 @@ impl Binder<'_> {
                 partitions,
                 sample,
                 ..
-            } if with_hints.is_empty() && partitions.is_empty() => {
+            } if with_hints.is_empty() && partitions.is_empty() || self.is_earlier() => {
                 let (mut relation, scope) = self.named_relation(name, alias.as_ref())?;
                 if let Some(sample) = sample {
                     relation.sample = Some(self.sample(sample, &relation, &scope)?.into());

@@ -142,6 +142,7 @@ impl Handle {
         used: &UsedBindings,
     ) -> Result<i64> {
         let statement = self.statement().await?;
+        session.settings.drops_notices = true;
         let (mut messages, mut count) = (Messages::default(), 0);
         let mut dictionaries = session.quota.empty_charge();
         let _parsed = session.quota.charge(statement.bytes(&self.sql))?;

@@ -432,14 +432,18 @@ fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {
 }
 
 fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
-    // It has the view's columns, so that those over it are restored, and fails when it is read.
+    // It has the view's columns, so that those over it are restored, and fails with the view's text when it is read.
     let stand_in = || {
         let column = |field: &FieldRef| {
             let kind = type_name(&pg_type(field.data_type()), Some(type_modifier(field.data_type())));
             format!("NULL::{kind} AS {}", identifier(field.name()))
         };
         let columns = Vec::from_iter(view.columns.fields().iter().map(column)).join(", ");
-        format!("SELECT {columns} WHERE ('this view {NOT_DUMPED} ' || random()::text)::boolean")
+        let failing = |more: &str| {
+            format!("SELECT {columns} WHERE ('this view {NOT_DUMPED} {more}' || random()::text)::boolean")
+        };
+        let written = view.definition.as_deref().unwrap_or_default().replace('\'', "''");
+        for_script(&failing(&format!("as: {written} "))).unwrap_or_else(|_| failing(""))
     };
     let text = match view.definition.as_ref()? {
         _ if facts.settings.is_dumping() && !view.is_reprinted => Ok(stand_in()),

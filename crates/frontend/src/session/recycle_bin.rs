@@ -47,6 +47,12 @@ impl Session {
             Err(_) if names.is_empty() => self.writes().rely_on([Premise::InNoNamedSnapshot(id)]),
             allowed => allowed?,
         }
+        if let Some(name) = names.first().filter(|_| self.settings.drops_notices) {
+            return Err(Code::DependentObjects.error(format!(
+                "snapshot \"{name}\" would lose \"{}\": drop the snapshot first, or purge over the PostgreSQL protocol",
+                table.name
+            )));
+        }
         self.notices.extend(names.iter().map(|name| format!("snapshot \"{name}\" loses \"{}\"", table.name)));
         Ok(())
     }

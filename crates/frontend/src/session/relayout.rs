@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use berth_catalog::Snapshot;
 use berth_coordinator::WriteRecord;
-use berth_types::{Code, Result, Table};
+use berth_types::{Code, Result, Table, TableId};
 use berth_writer::{LayoutChange, NextStep, Relayout};
 use tokio_util::sync::CancellationToken;
 
@@ -76,6 +76,43 @@ impl Session {
         self.transaction.listed_writes.listed(progress.record);
         self.transaction.relayout = Some(Box::new(relayout));
         Ok(())
+    }
+
+    /// Copies the table if its files have values of a dropped column, and gives it its new `id`. A seal could not clear
+    /// them, since earlier versions of the same head read its files too. Returns what to tell the client if that fails.
+    pub(super) async fn leave_dropped_columns_behind(&mut self, id: &mut TableId) -> Option<String> {
+        let catalog = self.frontend.coordinator.catalog().clone();
+        let table = catalog.cached().present_of(*id)?.clone();
+        if table.is_temporary() || !catalog.cached().owes_copy(&table) {
+            return None;
+        }
+        let notices = self.notices.len();
+        let was_one_statement = std::mem::replace(&mut self.transaction.is_one_statement, true);
+        let outcome = self.copy_as_it_is(&table).await;
+        self.notices.truncate(notices);
+        self.forget_writes();
+        (self.transaction.is_one_statement, self.transaction.relayout) = (was_one_statement, None);
+        *id = catalog.cached().present_of(table.id).map_or(table.id, |now| now.id);
+        let error = outcome.err()?;
+        Some(format!(
+            "table \"{}\" keeps a dropped column on the disks, since its copy failed: {error}",
+            table.name
+        ))
+    }
+
+    async fn copy_as_it_is(&mut self, table: &Arc<Table>) -> Result<()> {
+        let (change, cancel) = (LayoutChange::copy(), CancellationToken::new());
+        let _cancelled_with_the_statement = cancel.clone().drop_guard();
+        loop {
+            self.change_layout_online(table.clone(), &change, &cancel).await?;
+            self.settle_edits(0).await?;
+            self.transaction.reads.undo_statement();
+            let (writes, listed) = (self.take_writes(), std::mem::take(&mut self.transaction.listed_writes));
+            match self.commit_writes(writes, listed, &self.interrupt()).await {
+                Err(error) if error.code == Code::Conflict => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Says whether the transaction now has the switch.

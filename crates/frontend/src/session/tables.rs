@@ -1,6 +1,6 @@
 //! CREATE TABLE, and DROP of a table or a view.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Schema};
@@ -154,15 +154,26 @@ impl Session {
             tables.extend(written.map(|state| state.table.id));
         }
         drop(snapshot);
+        let mut left = Vec::new();
+        for table in &mut tables {
+            left.extend(Box::pin(self.leave_dropped_columns_behind(table)).await);
+        }
         self.frontend.coordinator.controller().vacuum(&tables).await?;
         let snapshot = self.frontend.coordinator.catalog().cached();
-        let present = tables.iter().filter_map(|table| snapshot.present_of(*table));
-        for name in std::collections::BTreeSet::from_iter(
-            present.flat_map(|table| snapshot.names_with_lost_rows(table.id)),
-        ) {
-            self.notices
-                .push(format!("snapshot \"{name}\" keeps deleted rows on the disks, until it is dropped"));
+        let present = || tables.iter().filter_map(|table| Some(snapshot.present_of(*table)?.id));
+        let rows = BTreeSet::from_iter(present().flat_map(|table| snapshot.names_with_lost_rows(table)));
+        let columns =
+            BTreeSet::from_iter(present().flat_map(|table| snapshot.names_with_dropped_columns(table)));
+        for (names, what) in [(rows, "deleted rows"), (columns, "a dropped column")] {
+            let tell = |name| format!("snapshot \"{name}\" keeps {what} on the disks, until it is dropped");
+            left.extend(names.into_iter().map(tell));
         }
+        if self.settings.drops_notices && !left.is_empty() {
+            return Err(
+                Code::DependentObjects.error(format!("VACUUM has done all else, but {}", left.join("; ")))
+            );
+        }
+        self.notices.extend(left);
         Ok(done("VACUUM"))
     }
 
@@ -391,6 +402,7 @@ impl Session {
             if table.kind() == RelationKind::Table && !table.is_temporary() {
                 match purge.then(|| self.check_purge(&table)) {
                     Some(Ok(())) => {}
+                    Some(Err(error)) if error.code != Code::Forbidden => return Err(error),
                     Some(Err(refusal)) => {
                         self.notices.push(format!("{refusal}: it goes to the recycle bin"));
                         self.writes().recycle(table.id)
