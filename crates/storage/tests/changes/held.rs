@@ -3,7 +3,7 @@
 #[path = "../support/decided.rs"]
 mod decided;
 
-use berth_storage::{SavedHead, Vote};
+use berth_storage::SavedHead;
 
 use self::decided::Decided;
 use super::*;
