@@ -39,7 +39,9 @@ def test_a_dropped_column_leaves_the_disks_once_no_snapshot_has_it(start_cluster
         names = [take_automatic(db)] if has_snapshot else []
         db.execute("ALTER TABLE t DROP secret")
         told = [f'snapshot "{name}" keeps a dropped column on the disks, until it is dropped' for name in names]
-        assert notices_of(db, "VACUUM") == told
+        unnamed = 'table "t" keeps a dropped column on the disks, until a VACUUM names it'
+        assert notices_of(db, "VACUUM") == [unnamed, *told]
+        assert notices_of(db, "VACUUM t") == told
         for name in names:
             assert as_of(db, name, "TABLE t") == [(1, SECRET)]
             db.execute(f"DROP SNAPSHOT {name}")

@@ -10,6 +10,8 @@ forward is a guess: a bucket's top link looks the same whether its commit won or
 the table would lose the earlier rows too. Workers would have to store every commit's name and label, which is one more copy of the log whose every
 copy was lost.
 
+Refusing every label that the table does not know would stop each feed, since a new label looks the same as a lost one.
+
 **Fix.** Only where a snapshot has the kept rows: [those now come back](o12_accepted_loss_erases_an_earlier_snapshot.md).
 
-**Test.** `tests/test_repeats_after_a_loss.py` is expected to fail.
+**Test.** `tests/test_repeats_after_a_loss.py` has both cases, which are expected to fail.

@@ -11,7 +11,7 @@ merged.
 **What else was weighed.** Reserving by the ratio of earlier seals comes too late for a first load. Moving a stalled seal past the `DELETE` does not
 help while that is refused.
 
-**Elsewhere.** By reading, sealed markers counted against the room for deletes for good. They no longer do. No test shows that.
+**Elsewhere.** By reading, sealed markers counted against the room for deletes for good. They no longer do. The test in `crates/storage/src/room.rs` shows that.
 
 **Test.** `tests/faults/test_swelling_seals.py`.
 

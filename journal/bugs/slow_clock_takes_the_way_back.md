@@ -7,8 +7,9 @@ was dropped seconds later.
 
 **Fix.** They are dated by the latest, and dropped by the earliest, as the recycle bin's tables are.
 
-**What is left.** Deletes are dated by the earliest, so a clock that is `purge-after` slow can take a table from automatic snapshots.
+**Elsewhere.** Deletes were dated by the earliest too, so a clock that was `purge-after` slow took a table from automatic snapshots. From feature version 7 they are dated by the latest.
+The first try then lost the table to a fast clock, since a delete that is dated ahead counted as overdue. It still begins a purge, but for a snapshot it counts from the next sound date.
 
 **Test.** `tests/faults/test_snapshot_clocks.py`.
 
-**Cost.** A fast clock that is not outvoted makes a snapshot stay longer.
+**Cost.** A fast clock that is not outvoted makes a snapshot stay longer, and puts a purge off by as much as it is fast.

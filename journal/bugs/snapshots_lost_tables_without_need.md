@@ -9,7 +9,7 @@ a table counted as truncated.
 **Fix.** A drop with a `Recycle` is no purge. A purge is under way only while some bucket owes it a seal. A table's past notes whether only changes of
 layout lead from it.
 
-**What is left.** A change of layout inside a transaction has the edits of a `TRUNCATE`, so `VACUUM` still takes that table from automatic snapshots.
+**Elsewhere.** A change of layout inside a transaction had the edits of a `TRUNCATE`. It now marks its copy as the other does, and every step of a transaction must be such a copy, with no delete between.
 
 **Test.** `tests/test_named_snapshots.py`.
 

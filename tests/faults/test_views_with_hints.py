@@ -1,14 +1,11 @@
 """Earlier builds passed over a table's hints, so a view that has one is still read and dumped."""
 
-import pytest
-
 import releases
 from cluster import BERTH, ask
 from keepers import first_rows
 from test_storage_in_an_upgrade import switch
 
 
-@pytest.mark.without_history
 def test_an_earlier_view_is_dumped_whole_or_else_with_its_text(start_cluster, monkeypatch):
     monkeypatch.setattr("cluster.BERTH", releases.FCC8F3C)
     cluster = start_cluster(workers=1)

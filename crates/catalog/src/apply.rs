@@ -110,6 +110,7 @@ impl Snapshot {
         commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         if !commit.edits.is_empty() {
+            self.note_copies(&commit.edits);
             self.check_schemas()?;
             self.settle_views()?;
         }

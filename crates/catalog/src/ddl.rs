@@ -355,6 +355,7 @@ impl Snapshot {
             purges: 0,
             purging_since_s: None,
             late_purges: 0,
+            is_copy: false,
             history: History::new(vec![Head::EMPTY; buckets as usize]),
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
             seals: Arc::default(),

@@ -346,15 +346,13 @@ impl Snapshot {
         }
     }
 
-    /// Whether only changes of layout lead to the draft, and no row was deleted on the way. Unlike TRUNCATE, each says
-    /// just before its [`Edit::Replace`] that its copy is unchanged.
+    /// Whether only changes of layout lead to the draft, and no row was deleted on the way.
     fn is_whole_copy(&self, mut draft: TableId, edits: &[Edit]) -> bool {
-        for (at, edit) in edits.iter().enumerate().rev() {
+        for edit in edits.iter().rev() {
             if let Edit::Replace { old, new } = edit
                 && *new == draft
             {
-                let is_copy = matches!(edits[..at], [.., Edit::Unchanged { table, .. }] if table == draft);
-                if !is_copy || self.deleted_since_s(old.id).is_some() {
+                if !Edit::copies(edits).any(|copy| copy == draft) || self.deleted_since_s(old.id).is_some() {
                     return false;
                 }
                 draft = old.id;

@@ -468,13 +468,13 @@ impl Snapshot {
     pub fn relaid(&self, old: &Table) -> Option<&Arc<Table>> {
         let new = self.successor_of(old.id)?;
         let mut later = new;
-        // A step that kept the layout was a TRUNCATE or a restore.
+        // Before copies were noted, only another layout told one from a TRUNCATE or a restore.
+        let is_copy = |new: &Table, old: &Table| self.retained[&new.id].is_copy || !new.is_laid_out_as(old);
         for &id in self.retained[&new.id].replaces.iter().take_while(|id| **id != old.id) {
-            later = Some(&self.retained_table(id)?.table).filter(|between| !between.is_laid_out_as(later))?;
+            later = Some(&self.retained_table(id)?.table).filter(|between| is_copy(later, between))?;
         }
         let Table { id, group, layout, sort_by, .. } = Table::clone(new);
-        (!later.is_laid_out_as(old) && **new == Table { id, group, layout, sort_by, ..old.clone() })
-            .then_some(new)
+        (is_copy(later, old) && **new == Table { id, group, layout, sort_by, ..old.clone() }).then_some(new)
     }
 
     fn dropped_at(&self, table: TableId) -> Option<Version> {

@@ -51,7 +51,7 @@ impl Snapshot {
         // Before that, the copy would take the table from its snapshots.
         self.spares_images()
             && table.kind() == RelationKind::Table
-            && !self.was_found(table.id)
+            && !(table.is_temporary() || table.is_system() || self.was_found(table.id))
             && self.has_dropped_values(table.id, table)
     }
 

@@ -154,6 +154,9 @@ pub(crate) struct Retained {
     /// See [`Snapshot::late_purges`].
     #[serde(default)]
     pub late_purges: u32,
+    /// It has the rows of the table that it [`replaces`](Self::replaces), unlike after a TRUNCATE or a restore.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_copy: bool,
     pub history: History,
     /// By bucket. Empty until its first seal.
     #[serde(default)]

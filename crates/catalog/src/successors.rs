@@ -4,12 +4,29 @@ use std::sync::Arc;
 
 use berth_types::TableId;
 
-use crate::Snapshot;
+use crate::{Edit, Snapshot};
 
 /// Earlier builds do neither of these, and must reach the same snapshots.
 const SINCE_FEATURE_VERSION: u32 = 6;
+const COPIES_SINCE_FEATURE_VERSION: u32 = 7;
+
+impl Edit {
+    /// The drafts that are copies of the tables which they replace. Unlike TRUNCATE, each says just before that it is unchanged.
+    pub fn copies(edits: &[Edit]) -> impl Iterator<Item = TableId> {
+        edits.windows(2).filter_map(|pair| match *pair {
+            [Edit::Unchanged { table, .. }, Edit::Replace { new, .. }] if table == new => Some(new),
+            _ => None,
+        })
+    }
+}
 
 impl Snapshot {
+    pub(crate) fn note_copies(&mut self, edits: &[Edit]) {
+        if self.feature_version >= COPIES_SINCE_FEATURE_VERSION {
+            Edit::copies(edits).for_each(|id| Arc::make_mut(&mut self.retained[&id]).is_copy = true);
+        }
+    }
+
     /// Those who wait for a table that has been replaced can only fail. Each would hold up the next until its timeout.
     pub(crate) fn dismiss_waiters(&mut self, table: TableId) {
         if self.feature_version >= SINCE_FEATURE_VERSION {

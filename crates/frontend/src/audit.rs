@@ -65,7 +65,8 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             Edit::Purge(id) => format!("purge {}", table(id)),
             Edit::Undrop(new) => format!("undrop {} as {}", table(&new.id), new.name),
             Edit::Replace { old, new }
-                if snapshot.table(*new).is_some_and(|new| !new.table.is_laid_out_as(old)) =>
+                if Edit::copies(edits).any(|copy| copy == *new)
+                    || snapshot.table(*new).is_some_and(|new| !new.table.is_laid_out_as(old)) =>
             {
                 format!("change the layout of {}", table(&old.id))
             }

@@ -83,7 +83,7 @@ impl Session {
     pub(super) async fn leave_dropped_columns_behind(&mut self, id: &mut TableId) -> Option<String> {
         let catalog = self.frontend.coordinator.catalog().clone();
         let table = catalog.cached().present_of(*id)?.clone();
-        if table.is_temporary() || !catalog.cached().owes_copy(&table) {
+        if !catalog.cached().owes_copy(&table) {
             return None;
         }
         let notices = self.notices.len();

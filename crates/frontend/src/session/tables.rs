@@ -153,9 +153,17 @@ impl Session {
             });
             tables.extend(written.map(|state| state.table.id));
         }
+        // A copy can fail others' transactions, so it is made only of a table that is named.
+        let unnamed = snapshot.tables.values().filter(|it| names.is_empty() && snapshot.owes_copy(&it.table));
+        self.notices.extend(unnamed.map(|it| {
+            format!(
+                "table \"{}\" keeps a dropped column on the disks, until a VACUUM names it",
+                it.table.name
+            )
+        }));
         drop(snapshot);
         let mut left = Vec::new();
-        for table in &mut tables {
+        for table in &mut tables[..names.len()] {
             left.extend(Box::pin(self.leave_dropped_columns_behind(table)).await);
         }
         self.frontend.coordinator.controller().vacuum(&tables).await?;

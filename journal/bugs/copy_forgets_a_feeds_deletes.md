@@ -1,0 +1,15 @@
+# A late upsert brought a deleted key back in a copy (K11)
+
+**How it showed.** The manual admitted it, and an outside test of migrations showed it. After the documented `LOCK`, `CREATE TABLE`, `INSERT ... SELECT` and rename, the new table took an upsert that was older than a feed's delete.
+
+**Cause.** A query gives only live rows, and the deletes lie in markers.
+
+**Fix.** The binder sees that an `INSERT` takes a table's key and version unchanged from those of one other table. If the transaction has made its target and not yet written to it, the markers are copied first, as for a change of layout.
+
+**What failed.** The first try took only plain inserts, and missed `ON CONFLICT DO NOTHING`.
+
+**What cannot be carried.** A marker has no value for a column that the new key gains. Under a narrower key, one row's delete would hide the changes of another. Into a table that others can write, markers could delete their rows.
+
+**Test.** `tests/test_copied_versions.py`.
+
+**Cost.** Such a copy reads and stores every marker, so it no longer gets rid of them. `SELECT k + 0`, or a view, still does. Workers get a `Change` in its old form.
