@@ -60,7 +60,8 @@ def test_a_table_is_copied_once_for_a_dropped_column_and_keeps_its_feed_grants_a
             fed += 1
             copy(db, "fed", "MODE upsert", [(-fed, 1)])
         vacuum.result()
-    assert ask(db, "SELECT *, has_table_privilege('clerk', 'fed', 'SELECT') FROM total") == [(50000 + fed, True)]
+    assert ask(db, "TABLE total") == [(50000 + fed,)]
+    assert ask(db, "SELECT has_table_privilege('clerk', 'fed', 'SELECT')") == [(True,)]
     with db.transaction():
         db.execute("UPDATE fed SET n = n + 1 WHERE id = 1")
         cluster.sql("VACUUM fed")
