@@ -1,6 +1,5 @@
 """What labels and versions do not remember."""
 
-import pytest
 
 from cluster import ask
 from known_bugs import expect, known_bug

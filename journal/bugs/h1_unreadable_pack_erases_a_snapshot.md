@@ -9,8 +9,8 @@ file. Another outside test got the same on three replicas, by read errors at a s
 that lacks such a link keeps all that it had at its start, unless its disk is nearly full.
 
 **Elsewhere.** Compaction and collection went on if a held link could not be written. The replica now keeps its chain until it is. By reading, a link
-could also be acknowledged by a later sync, after its own pack had failed one and lost bytes. It now fails if any write was lost since it began. No
-test shows that race.
+could also be acknowledged by a later sync, after its own pack had failed one and lost bytes. It now fails if any write was lost since it began.
+`crates/storage/tests/unreadable.rs` shows the store's part of that.
 
 **Test.** `crates/storage/tests/changes/held.rs`.
 
