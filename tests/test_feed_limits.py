@@ -1,6 +1,5 @@
 """What labels and versions do not remember."""
 
-
 from cluster import ask
 from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
