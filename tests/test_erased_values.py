@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow.parquet as pq
 import pytest
 
 from cluster import ask, wait_until
@@ -74,3 +75,16 @@ def test_a_backup_lacks_a_small_greatest_value_once_that_is_erased(db, tmp_path)
     db.execute("VACUUM small")
     db.execute(f"BACKUP TABLE small TO '{tmp_path}'")
     expect(not [path for path in tmp_path.rglob("*") if path.is_file() and b"487.0" in path.read_bytes()])
+
+
+def test_a_backup_right_after_a_vacuum_takes_no_purged_row_from_the_one_before(cluster, db, tmp_path):
+    rows = f"SELECT id, CASE id WHEN 7 THEN '{SECRET}' ELSE md5(id::text) END FROM generate_series(1, 50000) id"
+    db.execute(f"CREATE TABLE people (id INT PRIMARY KEY, name TEXT) WITH (buckets = 1); INSERT INTO people {rows}")
+    cluster.vacuum("people")
+    has_it = lambda: any(SECRET in pq.read_table(it).column(1).to_pylist() for it in tmp_path.rglob("*.parquet"))
+    db.execute("DELETE FROM people WHERE id = 7")
+    db.execute(f"BACKUP TABLE people TO '{tmp_path}'")
+    assert has_it()
+    for statement in "VACUUM people", f"BACKUP TABLE people TO '{tmp_path}'", f"PRUNE BACKUPS FROM '{tmp_path}' KEEP 1":
+        db.execute(statement)
+    assert not has_it()

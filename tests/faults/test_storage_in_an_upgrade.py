@@ -73,3 +73,16 @@ def test_a_vacuum_reaches_automatic_snapshots_once_the_named_one_is_dropped(star
         db.execute("DROP SNAPSHOT named")
         assert as_of(db, automatic, "TABLE t") == "72000"
         assert as_of(db, automatic, "TABLE unvacuumed") == [(1,)]
+
+
+@pytest.mark.without_history
+def test_a_new_backup_takes_no_revived_row_from_one_of_the_earlier_release(start_cluster, monkeypatch, tmp_path):
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    cluster = start_cluster(workers=1)
+    right = change_and_merge(cluster, "DELETE FROM t")
+    for binary, name in (releases.V0_2, "earlier"), (BERTH, "later"):
+        switch(cluster, binary)
+        first_rows(cluster, COUNT)
+        cluster.sql(f"BACKUP TABLE t TO '{tmp_path}/b'")
+        cluster.sql(f"RESTORE TABLE t AS {name} FROM '{tmp_path}/b'")
+        assert (cluster.sql(COUNT.replace("FROM t", f"FROM {name}")) == right) == (binary == BERTH)

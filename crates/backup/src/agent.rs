@@ -58,7 +58,7 @@ impl Agent {
 
     async fn back_up(
         self: Arc<Self>,
-        BackUp { job, heads, verifies }: BackUp,
+        BackUp { job, heads, verifies, purges, generations }: BackUp,
     ) -> Result<Vec<Progress<BackedUp>>> {
         let work = move |agent: Arc<Agent>, job, repository, until| async move {
             let (store, findings) = (agent.replicas.store().clone(), agent.findings.clone());
@@ -72,6 +72,8 @@ impl Agent {
                 until,
                 pace,
                 verifies,
+                purges,
+                generations,
             };
             let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
             buckets.buffered(UPLOADS_AT_ONCE).try_collect().await

@@ -173,10 +173,11 @@ pub(crate) fn parquet_name(hash: &str, twin: usize) -> String {
 
 /// How the name of a listing begins. It depends on all of the columns that shapes the files, since a change to those makes no
 /// new head, and a cluster that was put back may make another. And on the format, so that no listing lacks something.
-pub(crate) fn listing_prefix(table: &Table, head: Head) -> String {
+/// And on its `purges`, which also sets it apart from those of 0.2.0: they may have rows that were deleted.
+pub(crate) fn listing_prefix(table: &Table, head: Head, purges: u32) -> String {
     let columns =
         Vec::from_iter(table.columns.iter().map(|it| (it.kind, it.textual, &it.missing, it.is_dropped)));
-    format!("{head}{}-", &hash_of(&json(&(FORMAT, columns)))[..16])
+    format!("{head}{}-", &hash_of(&json(&(FORMAT, columns, purges)))[..16])
 }
 
 /// Whether a backup may have written a file of this name.

@@ -14,6 +14,8 @@ use crate::format::{FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTab
 use crate::repository::Repository;
 use crate::{Report, under_way};
 
+const PURGES_SINCE_FEATURE_VERSION: u32 = 7;
+
 /// What a backup is to do.
 pub struct Scope<'a> {
     /// Everything, if there are none.
@@ -82,7 +84,12 @@ async fn copy(
             let (location, backup, folder) = (location.clone(), name.clone(), saved.folder.clone());
             let job = Job { to, location, backup, table: table.clone(), folder };
             let heads = buckets.iter().map(|&bucket| (bucket, head(bucket))).collect();
-            BackUp { job, heads, verifies: scope.verifies }
+            let tells_purges = snapshot.feature_version >= PURGES_SINCE_FEATURE_VERSION;
+            let purges = if tells_purges { snapshot.purges(table.id) } else { 0 };
+            let generation =
+                |&bucket: &Bucket| (bucket, snapshot.seal_state(table.id, bucket).seals().generation);
+            let generations = buckets.iter().filter(|_| purges > 0).map(generation).collect();
+            BackUp { job, heads, verifies: scope.verifies, purges, generations }
         };
         let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter, stragglers };
         let copied = dispatch.run((0..table.buckets()).filter(|&bucket| head(bucket) != Head::EMPTY), call);

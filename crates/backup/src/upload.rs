@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use berth_protocol::backups::{BackedUp, Job, Progress};
 use berth_storage::segment::{self, GROUP_BYTES_MAX, arrow_bytes};
 use berth_storage::{Part, PartFile, Store};
-use berth_types::{Bucket, Code, Column, Error, Head, Result, Table};
+use berth_types::{Bucket, Code, Column, Error, Head, ReplicaKey, Result, Table};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
@@ -35,6 +35,7 @@ const NEW_FILE_BYTES: u64 = 32 << 20;
 const POSITIONS_PER_BATCH: usize = 64 << 10;
 /// By then a backup has ended, or another worker has finished the bucket.
 const FINDINGS_KEPT_FOR: Duration = Duration::from_secs(3600);
+const SEAL_POLL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Upload {
     pub allowance: Allowance,
@@ -45,6 +46,8 @@ pub(crate) struct Upload {
     pub until: Instant,
     pub pace: Pace,
     pub verifies: bool,
+    pub purges: u32,
+    pub generations: BTreeMap<Bucket, u32>,
 }
 
 /// Spreads the bytes of all of a worker's uploads over time. A low priority alone leaves a backup every idle moment, and
@@ -147,7 +150,7 @@ impl Upload {
         head: Head,
         folder: &mut Folder<'_>,
     ) -> Result<Option<(String, Listing)>> {
-        let prefix = listing_prefix(&self.job.table, head);
+        let prefix = listing_prefix(&self.job.table, head, self.purges);
         'earlier: for name in
             Vec::from_iter(folder.present.keys().filter(|it| it.starts_with(&prefix)).cloned())
         {
@@ -165,12 +168,28 @@ impl Upload {
             }
             return Ok(Some((name, listing)));
         }
+        // A replica that is behind still gives the right rows, but no later backup may take its files.
+        let purges = if self.await_purge(bucket).await? { self.purges } else { 0 };
+        let prefix = listing_prefix(&self.job.table, head, purges);
         let Some(listing) = self.copy(bucket, head, folder).await? else { return Ok(None) };
         let bytes = json(&listing);
         let name = folder.notes.free_name(format!("{prefix}{}.json", hash_of(&bytes)));
         folder.copied_bytes += bytes.len() as u64;
         self.repository.put(&folder.path_of(&name), bytes).await?;
         Ok(Some((name, listing)))
+    }
+
+    /// Says whether the replica has installed the files of the last purge, within the call's time.
+    async fn await_purge(&self, bucket: Bucket) -> Result<bool> {
+        let Some(&generation) = self.generations.get(&bucket) else { return Ok(true) };
+        let (store, key) = (self.store.clone(), ReplicaKey { table: self.job.table.id, bucket });
+        while store.generation(key) < generation {
+            if Instant::now() > self.until {
+                return Ok(false);
+            }
+            tokio::time::sleep(SEAL_POLL).await;
+        }
+        spawn_blocking(move || store.derive([key])).await.map(|()| true).map_err(Error::internal)
     }
 
     /// None if the call's time ran out.

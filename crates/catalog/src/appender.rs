@@ -153,6 +153,11 @@ async fn append_some(
             absent.push(request);
             continue;
         };
+        if matches!(&decision, Ok(Some(change)) if !batch.admits(change)) {
+            request.tries -= 1;
+            waiting.push_front(request);
+            break;
+        }
         let add = |change| publisher.check_room(&change, &mut batch_bytes).and_then(|()| batch.add(change));
         let added = decision.and_then(|change| change.map(add).transpose());
         match batch.is_empty() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use berth_types::Result;
 
 use crate::room::encoded_bytes;
-use crate::{Change, Snapshot};
+use crate::{Change, Edit, SavedChange, Snapshot};
 
 const SINCE_FEATURE_VERSION: u32 = 6;
 /// Before compression. The last change may pass it.
@@ -36,6 +36,11 @@ impl Batch {
         self.bytes_left == 0
     }
 
+    /// Otherwise the change must begin the next batch.
+    pub fn admits(&self, change: &Change) -> bool {
+        self.is_empty() || !stands_alone(change)
+    }
+
     /// A change that is refused leaves it as it was.
     pub fn add(&mut self, change: Change) -> Result<()> {
         self.so_far.check_features(&change)?;
@@ -45,7 +50,8 @@ impl Batch {
             self.so_far.check_transition(&commit.edits, &next)?;
         }
         self.so_far = Arc::new(next);
-        self.bytes_left = self.bytes_left.saturating_sub(encoded_bytes(&change));
+        self.bytes_left =
+            if stands_alone(&change) { 0 } else { self.bytes_left.saturating_sub(encoded_bytes(&change)) };
         self.changes.push(change);
         Ok(())
     }
@@ -56,5 +62,15 @@ impl Batch {
         let mut next = Arc::unwrap_or_clone(self.so_far);
         next.version.0 += 1;
         Some((change, next))
+    }
+}
+
+/// Only their versions tell whether a labelled commit came before a snapshot or a restore.
+fn stands_alone(change: &Change) -> bool {
+    match change {
+        Change::Commit(commit) => {
+            commit.edits.iter().any(|edit| matches!(edit, Edit::Save { .. } | Edit::Rewind { .. }))
+        }
+        _ => matches!(change, Change::Saved(SavedChange::Save { .. })),
     }
 }

@@ -94,6 +94,16 @@ pub struct Image {
 /// Of a version that is [read as of](crate::Catalog::pin_as_of) a saved one: why some of its tables cannot be read.
 pub(crate) type Refusals = OrdMap<TableId, Error>;
 
+impl SavedVersion {
+    /// The last whose commits it has. One that a commit has asked for lacks that commit.
+    pub fn last_version(&self) -> Version {
+        match self.cause {
+            Cause::Named | Cause::Periodic => self.version,
+            Cause::Retention | Cause::Restore => Version(self.version.0 - 1),
+        }
+    }
+}
+
 impl Saved {
     pub fn is_unused(&self) -> bool {
         self.next_number == 0

@@ -40,6 +40,12 @@ pub struct BackUp {
     /// Also reads the files that an earlier backup has verified. Earlier builds always do.
     #[serde(default)]
     pub verifies: bool,
+    /// How many the table has had. They make no new head, and yet no listing from before one will do.
+    #[serde(default)]
+    pub purges: u32,
+    /// If there was one, by bucket: the last seal that was published.
+    #[serde(default)]
+    pub generations: std::collections::BTreeMap<Bucket, u32>,
 }
 call!(74, Bulk, BackUp => Result<Vec<Progress<BackedUp>>>);
 
