@@ -18,6 +18,16 @@ def test_a_late_upsert_does_not_bring_a_deleted_key_back(db):
     expect(ask(db, "TABLE t") == [])
 
 
+@known_bug("a delete has no value for a column that the key gains")
+def test_nor_in_a_copy_with_a_wider_key(db):
+    db.execute("CREATE TABLE old (k INT PRIMARY KEY, at INT, shop INT) WITH (version_by = 'at')")
+    copy(db, "old", "MODE delete", [(1, 6)])
+    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
+    copy(db, "t", "MODE upsert", [(1, 4, 9)])
+    expect(ask(db, "TABLE t") == [])
+
+
 @known_bug("a label belongs to the role that sent it")
 def test_another_role_repeats_a_label(db, connect):
     db.execute("CREATE TABLE t (k INT); CREATE USER relief PASSWORD 'p'; GRANT INSERT ON t TO relief")

@@ -5,6 +5,7 @@ import pytest
 import releases
 from cluster import BERTH
 from keepers import first_rows, start
+from known_bugs import expect, known_bug
 from test_equal_rows import COUNT, change_and_merge
 from test_named_snapshots import notices_of
 from test_snapshots import as_of, take_automatic
@@ -15,6 +16,16 @@ def switch(cluster, binary):
         node.stop()
         node.argv[0] = str(binary)
     start(cluster.nodes)
+
+
+@pytest.fixture
+def upgrading(start_cluster, monkeypatch):
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+    switch(cluster, BERTH)
+    assert first_rows(cluster, "TABLE t") == [(1,)]
+    return cluster
 
 
 @pytest.mark.without_history
@@ -52,13 +63,8 @@ def test_unsealed_equal_rows_stay_deleted_back_on_the_earlier_release(start_clus
 
 @pytest.mark.without_history
 @pytest.mark.parametrize("meanwhile", ["SELECT 1", "FINISH UPGRADE"])
-def test_a_vacuum_reaches_automatic_snapshots_once_the_named_one_is_dropped(start_cluster, monkeypatch, meanwhile):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
-    cluster = start_cluster(workers=1)
-    cluster.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
-    switch(cluster, BERTH)
-    assert first_rows(cluster, "TABLE t") == [(1,)]
-    with cluster.connect() as db:
+def test_a_vacuum_reaches_automatic_snapshots_once_the_named_one_is_dropped(upgrading, meanwhile):
+    with upgrading.connect() as db:
         db.execute("CREATE TABLE unvacuumed AS TABLE t; CREATE TABLE truncated AS TABLE t")
         db.execute("VACUUM unvacuumed")
         automatic = take_automatic(db)
@@ -86,3 +92,13 @@ def test_a_new_backup_takes_no_revived_row_from_one_of_the_earlier_release(start
         cluster.sql(f"BACKUP TABLE t TO '{tmp_path}/b'")
         cluster.sql(f"RESTORE TABLE t AS {name} FROM '{tmp_path}/b'")
         assert (cluster.sql(COUNT.replace("FROM t", f"FROM {name}")) == right) == (binary == BERTH)
+
+
+@known_bug("before FINISH UPGRADE, nothing remembers the VACUUM of a truncated table")
+@pytest.mark.without_history
+def test_truncated_rows_go_with_the_named_snapshot_that_a_vacuum_spared(upgrading):
+    with upgrading.connect() as db:
+        automatic = take_automatic(db)
+        for statement in "CREATE SNAPSHOT named", "TRUNCATE t", "VACUUM t", "DROP SNAPSHOT named":
+            db.execute(statement)
+        expect(as_of(db, automatic, "TABLE t") == "72000")
