@@ -108,7 +108,6 @@ def test_a_write_that_was_rolled_back_is_counted_as_failed(db, api):
     expect(counted["failed"] == 1)
 
 
-@known_bug("a COPY FROM STDIN that is cancelled runs until its client sends more")
 def test_a_cancel_ends_a_copy_that_waits_for_its_client(cluster, db, api):
     db.execute("CREATE TABLE awaited (n INT)")
     running = lambda: [query for query, state in states(cluster, "COPY awaited").items() if state == "running"]
@@ -116,8 +115,7 @@ def test_a_cancel_ends_a_copy_that_waits_for_its_client(cluster, db, api):
     with contextlib.suppress(psycopg.errors.QueryCanceled), db.cursor().copy("COPY awaited FROM STDIN"):
         assert api(f"queries/{wait_until(running, 'the COPY')[0]}", "DELETE")
         has_ended = bool(comes_true(lambda: not running(), 10))
-    assert has_ended is not None
-    expect(has_ended)
+    assert has_ended
 
 
 def test_the_console_has_the_queries_of_the_history(start_cluster, page):  # noqa: F811

@@ -1,6 +1,6 @@
 """Short statements that cost much keep to their node's memory, their group's limits and their timeout."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -54,6 +54,38 @@ def test_concurrency_binds_a_long_query_of_no_table(small, endless):
         seen = ask(second, endless.format(1)), ask(second, "SELECT count(*) FROM generate_series(1, 10)")
         first.close()
         assert seen == ("53000", [(10,)])
+
+
+SLOW = "levenshtein(repeat(md5(n::text), 700), repeat(md5((-n)::text), 7))"
+
+
+def test_concurrency_binds_queries_that_only_seemed_trivial(small):
+    connect = member_of(small, "concurrency = 1, wait = '1s'")
+    with connect() as first, connect() as second, ThreadPoolExecutor() as pool:
+        slow = lambda db, start: pool.submit(ask, db, f"SELECT sum({SLOW}) FROM generate_series({start}, 90000) n")
+        done = wait([slow(first, 1), slow(second, 2)], 40, FIRST_COMPLETED).done
+        first.cancel(), second.cancel()
+    assert [it.result() for it in done] == ["53000"]
+
+
+def test_cpu_time_stops_a_last_step_on_the_coordinator(small):
+    connect = member_of(small, "cpu_time = '2s'")
+    small.sql("CREATE TABLE t WITH (buckets = 8) AS SELECT -n AS id, n FROM generate_series(1, 30000) n")
+    small.sql("GRANT SELECT ON t TO member")
+    with connect() as db, pytest.raises(psycopg.errors.QueryCanceled, match="cpu_time"):
+        db.execute("SET statement_timeout = '60s'")
+        db.execute(f"SELECT sum({SLOW}) FROM (SELECT row_number() OVER (ORDER BY n) AS n FROM t) numbered")
+
+
+def test_a_costly_write_that_finds_no_room_is_told_that_the_cluster_is_busy(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(worker="threads=1", coordinator="wait-max=1s"))
+    cluster.sql("CREATE TABLE t AS SELECT * FROM generate_series(1, 2000000) n; CREATE TABLE sums (total BIGINT)")
+
+    def write(number):
+        with cluster.connect(options="-c statement_timeout=12s") as db:
+            return ask(db, f"INSERT INTO sums SELECT count(*) FROM t a, t b WHERE (a.n + b.n) % 97 = {number}")
+
+    assert set(ThreadPoolExecutor(30).map(write, range(30))) == {"53000", "57014"}
 
 
 def test_a_long_json_path_frees_its_thread_at_the_timeout(small):

@@ -2,12 +2,14 @@
 
 import base64
 import json
+import select
 import socket
 from urllib.parse import urlparse
 
 import pytest
 
 from cluster import wait_until
+from test_logins_and_audit import frame
 
 
 def send(cluster, sql, more=""):
@@ -34,3 +36,27 @@ def test_an_unread_reply_is_let_go(start_cluster):
     with send(cluster, "SELECT repeat('x', 200) || n FROM generate_series(1, 150000) AS g(n)") as client:
         assert client.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200" and reserved() > 20e6
         wait_until(lambda: reserved() < 1e6, "the reply to be dropped", 90)
+
+
+def test_a_reply_that_gets_no_window_is_let_go(start_cluster):
+    """The client reads its socket, and answers pings."""
+    cluster = start_cluster(workers=1)
+    reserved = lambda: cluster.coordinators[0].metric("berth_coordinator_reserved_bytes")
+    login, address = urlparse(cluster.url), urlparse(cluster.coordinators[0].http)
+    basic = b"Basic " + base64.b64encode(f"{login.username}:{login.password}".encode())
+    head = b"\x83\x86\x04\x07/v1/sql\x01\x01x\x0f\x10\x10application/json\x0f\x08" + bytes([len(basic)]) + basic
+    body = json.dumps({"sql": "SELECT repeat('x', 200) || n FROM generate_series(1, 150000) AS g(n)"}).encode()
+    with socket.create_connection((address.hostname, address.port)) as client:
+
+        def reserved_after_reading():
+            while select.select([client], [], [], 0)[0]:
+                header = client.recv(9, socket.MSG_WAITALL)
+                payload = client.recv(int.from_bytes(header[:3]), socket.MSG_WAITALL)
+                if header[3] == 6:
+                    client.sendall(frame(6, 1, 0, payload))
+            return reserved()
+
+        client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b""))
+        client.sendall(frame(1, 4, 1, head) + frame(0, 1, 1, body))
+        wait_until(lambda: reserved_after_reading() > 20e6, "the reply to be made")
+        wait_until(lambda: reserved_after_reading() < 1e6, "the reply to be dropped", 120)

@@ -16,4 +16,4 @@ The wait that is left is that of a query that has sent no rows, which starts ane
 **Test.** In `faults/test_hostile_clients.py`, `test_a_request_that_is_crowded_out_does_not_outlive_its_end` and `test_users_who_each_hold_a_part_do_not_wait_for_each_other` fail with those waits.
 The three first cases, and a load, are there as known bugs.
 
-**Left.** The bug itself, which the README lists. A request could be charged whole, by the length in its header, before any of it is read. A result has no known length, so only one holder at a time could be let wait.
+**Left.** The bug itself, until [the second fix](f23_no_wait_for_a_coordinators_memory.md). A request could be charged whole, by the length in its header, before any of it is read. A result has no known length, so only one holder at a time could be let wait.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import threading
 import time
@@ -255,7 +256,12 @@ def test_a_query_that_meets_two_deaths_is_not_sent_to_a_third_worker(everywhere)
     assert code == "58000" and "two workers died" in message
 
 
-def restart_unseen(cluster, worker):
+def restart_seen(_, worker, how):
+    worker.kill(how)
+    worker.start()
+
+
+def restart_unseen(cluster, worker, how):
     """The worker's next process is up before the coordinator hears that its connection has closed."""
 
     def listens():
@@ -264,15 +270,17 @@ def restart_unseen(cluster, worker):
 
     cluster.coordinators[0].pause()
     try:
-        worker.restart(wait=False)
+        worker.kill(how)
+        worker.start(wait=False)
         wait_until(listens, "it to listen")
     finally:
         cluster.coordinators[0].resume()
     worker.wait_healthy()
 
 
-@pytest.mark.parametrize("restart", [lambda _, worker: worker.restart(), restart_unseen], ids=["seen", "unseen"])
-def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back(start_cluster, restart):
+@pytest.mark.parametrize("restart", [restart_seen, restart_unseen], ids=["seen", "unseen"])
+@pytest.mark.parametrize(("how", "deaths"), [(signal.SIGABRT, 4), (signal.SIGKILL, 16)], ids=["crashes", "kills"])
+def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back(start_cluster, restart, how, deaths):
     cluster = start_cluster(workers=3, flags=["--worker-set", "threads=1"])
     cluster.sql(f"CREATE TABLE t WITH (buckets = 1) AS SELECT id FROM {SERIES}")
 
@@ -285,14 +293,15 @@ def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back
         db.execute("SET berth.skew_splitting = off; SET berth.hedging = off")
         outcome = pool.submit(sqlstate, db, ENDLESS["scan"])
         try:
-            for _ in range(4):
+            for _ in range(deaths):
                 wait_until(lambda: outcome.done() or runner(), "it to run")
                 assert not outcome.done(), outcome.result()
-                restart(cluster, runner())
+                resource.prlimit((victim := runner()).pid, resource.RLIMIT_CORE, (0, 0))
+                restart(cluster, victim, how)
             code, message = outcome.result(FREED_WITHIN_S)
         finally:
             db.cancel()
-    assert code == "58000" and "4 workers died in turn" in message
+    assert code == "58000" and f"{deaths} workers died in turn" in message
 
 
 def test_a_zone_that_goes_down_is_one_death(everywhere):

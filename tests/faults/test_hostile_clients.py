@@ -17,7 +17,6 @@ import psycopg
 import pytest
 
 from cluster import BERTH, Cluster, ask, wait_until
-from known_bugs import expect, known_bug
 
 MEMORY_MIB = 256
 # The process itself, pages on their way, and what the allocator keeps.
@@ -193,15 +192,9 @@ def beside_one_neighbour(cluster, work):
             answer = pool.submit(work, db)
             wait([answer], timeout=10)
             neighbour.close()
-        try:
-            return answer.result()
-        except psycopg.OperationalError as error:
-            # A client that is still sending may see only that its connection was closed.
-            expect(error.sqlstate not in {"53000", None}, error)
-            raise
+        return answer.result()
 
 
-@known_bug("later rows and long requests do not wait for a coordinator's memory")
 @pytest.mark.parametrize(
     ("sql", "parameters", "count"),
     [
@@ -215,13 +208,22 @@ def test_a_user_with_a_cursor_waits_for_what_one_neighbour_holds(cluster, stack,
     assert len(beside_one_neighbour(cluster, lambda db: db.execute(sql, parameters).fetchall())) == count
 
 
-@known_bug("a load does not wait for a coordinator's memory")
 def test_a_load_waits_for_what_one_neighbour_holds(cluster, stack):
     def load(db):
         with db.cursor().copy("COPY notes FROM STDIN") as copy:
             copy.write_row((0, "x" * (4 << 20)))
 
     beside_one_neighbour(cluster, load)
+
+
+def test_a_request_that_finds_no_room_leaves_its_connection_open(cluster, stack):
+    db = stack.enter_context(contextlib.closing(as_reader(cluster)))
+    for _ in range(2):
+        hoard(cluster, stack.enter_context(contextlib.closing(as_reader(cluster))))
+    for sql, parameters in ("SELECT 1 -- " + "x" * (8 << 20), None), ("SELECT length(%s::TEXT)", ["x" * (8 << 20)]):
+        with pytest.raises(psycopg.errors.InsufficientResources):
+            db.execute(sql, parameters)
+        assert ask(db, "SELECT 1") == [(1,)]
 
 
 @pytest.mark.parametrize("ending", ["cancel", "timeout", "disconnect"])

@@ -15,7 +15,6 @@ import abandon
 import machines
 from clients import STYLES
 from cluster import ask, comes_true, fill, total, wait_until
-from known_bugs import expect, known_bug
 
 # Ten seconds or so of CPU, in the fragments that read the relays and the skew splits.
 ROWS, KEYS = 60_000, 6
@@ -47,7 +46,6 @@ def test_a_query_outlives_its_relay_or_the_worker_of_a_skew_split(start_cluster,
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
 
 
-@known_bug("four kills under one unfinished part of a query end it, whatever their cause")
 def test_a_long_query_outlives_four_kills_in_turn(start_cluster):
     cluster = start_cluster(workers=3, flags=["--worker-set", "threads=1"])
     cluster.sql("CREATE TABLE texts WITH (buckets = 1) AS SELECT md5(n::text) AS s FROM generate_series(1, 15000) g(n)")
@@ -64,8 +62,7 @@ def test_a_long_query_outlives_four_kills_in_turn(start_cluster):
             wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
         if not comes_true(answer.done, 3):
             db.cancel()
-    assert answer.result() in ("58000", "57014")
-    expect(answer.result() != "58000")
+    assert answer.result() == "57014"
 
 
 @pytest.mark.parametrize("stage", ["f0", "f2"], ids=["finding matches", "pairing"])

@@ -6,14 +6,17 @@ use std::time::{Duration, Instant};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
 use berth_scheduler::admission::{
-    AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Priority, Ticket, Verdict,
+    AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Priority, Ticket, Verdict, wait_ran_out,
 };
-use berth_types::{Incarnation, Result, Share, ShareId, ShareLimits};
+use berth_types::{Code, Error, Incarnation, Result, Share, ShareId, ShareLimits};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::group_metrics::{GroupMeter, GroupMetrics};
+
+const TRIVIAL_US_MAX: u64 = 500_000;
+const NOT_TRIVIAL: &str = "the query must wait for its resource group after all";
 
 pub struct Admission {
     pub metrics: GroupMetrics,
@@ -33,7 +36,18 @@ pub struct Permit {
     priority: Priority,
     limits: ShareLimits,
     meter: GroupMeter,
+    /// It seemed too trivial to count toward its group's `concurrency`.
+    pub has_passed_its_group: bool,
     resumption: Option<oneshot::Receiver<Result<()>>>,
+}
+
+/// Ends a query that has passed its group, once it has used too much CPU time for that.
+pub fn check_trivial(cpu_us: u64) -> Result<()> {
+    if cpu_us > TRIVIAL_US_MAX { Err(Code::Busy.error(NOT_TRIVIAL)) } else { Ok(()) }
+}
+
+pub fn was_not_trivial(error: &Error) -> bool {
+    error.code == Code::Busy && error.message == NOT_TRIVIAL
 }
 
 impl Admission {
@@ -48,6 +62,7 @@ impl Admission {
         ticket: Ticket,
         (group, share): (&str, Share),
         estimate: Estimate,
+        wait_max: Duration,
     ) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
         let meter = self.metrics.arrive(group);
@@ -62,10 +77,15 @@ impl Admission {
                 priority,
                 limits: share.limits,
                 meter,
+                has_passed_its_group: false,
                 resumption: None,
             }
         };
-        verdict.await.expect("a waiter is kept until its verdict").inspect_err(|_| permit.meter.refuse())?;
+        let verdict = match tokio::time::timeout(wait_max, verdict).await {
+            Ok(verdict) => verdict.expect("a waiter is kept until its verdict"),
+            Err(_) => Err(wait_ran_out(wait_max)),
+        };
+        verdict.inspect_err(|_| permit.meter.refuse())?;
         permit.meter.admit();
         permit.priority = self.state.lock().queue.admitted(self.began.elapsed(), permit.priority);
         Ok(permit)

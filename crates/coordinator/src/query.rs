@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::admission::was_not_trivial;
 use crate::client_memory::is_crowded_out;
 use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
@@ -83,8 +84,13 @@ impl Coordinator {
         // If it is planned again, it must be of the period that its followers are.
         request.settings.planner.times.get_or_insert_with(Times::now);
         let (began, mut crowded_since, mut pause) = (Instant::now(), None, Duration::ZERO);
+        let mut runs_long = false;
         loop {
-            match self.attempt(&request, writes.as_deref_mut(), began, std::mem::take(&mut pause)).await {
+            match self
+                .attempt(&request, writes.as_deref_mut(), began, std::mem::take(&mut pause), runs_long)
+                .await
+            {
+                Err(error) if was_not_trivial(&error) => runs_long = true,
                 // It holds nothing while it waits, so those that wait never keep each other out.
                 Err(error) if is_crowded_out(&error) => {
                     let waited = crowded_since.get_or_insert_with(Instant::now).elapsed();
@@ -104,13 +110,9 @@ impl Coordinator {
         writes: Option<&mut Transaction>,
         began: Instant,
         pause: Duration,
+        runs_long: bool,
     ) -> Result<Answer> {
-        let limits = &self.limits;
-        let timeout =
-            match request.settings.statement_timeout.unwrap_or_else(|| self.default_timeout(request)) {
-                Duration::ZERO => limits.statement_timeout_max,
-                asked => asked.min(limits.statement_timeout_max),
-            };
+        let timeout = self.timeout(request);
         // A child token, so that cancelling the query by its id leaves its session alone.
         let bounds = Bounds { cancel: request.cancel.child_token(), timeout, deadline: began + timeout };
         let live = Arc::new(self.records.begin(
@@ -143,17 +145,18 @@ impl Coordinator {
                 }
                 Role::Served(_) | Role::Alone => None,
             };
-            let mut admitted = self.admit(request, writes, &live, planned, flight.as_ref()).await?;
+            let mut admitted =
+                self.admit(request, writes, &live, planned, flight.as_ref(), runs_long).await?;
             let (first, charge) = admitted.execution.run().await?;
             let view = match &admitted.pinned {
                 Some(Pin::View(view)) if admitted.execution.planned.change.is_some() => Some(view.clone()),
                 _ => None,
             };
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
-            while request.mode == Mode::Analyze && !admitted.execution.outbox.is_finished() {
-                admitted.execution.step().await?;
-                while let Some((batch, _)) = admitted.execution.outbox.pop()? {
-                    live.record().totals.rows += batch.num_rows() as u64;
+            while request.mode == Mode::Analyze && !admitted.execution.outbox.is_drained() {
+                match admitted.execution.outbox.pop()? {
+                    Some((batch, _)) => live.record().totals.rows += batch.num_rows() as u64,
+                    None => admitted.execution.step().await?,
                 }
             }
             let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
@@ -169,7 +172,7 @@ impl Coordinator {
             {
                 self.dashboards.count(request, planned, live.record().totals);
             }
-            if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
+            if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_drained()) {
                 flight.share(first.clone(), planned, snapshot);
             }
             let batches = stream::iter(first).map(Ok).boxed();
@@ -193,7 +196,7 @@ impl Coordinator {
                 version,
                 record: None,
             };
-            Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
+            Ok((answer, (!admitted.execution.outbox.is_drained()).then_some(admitted)))
         };
         let record = request.write.is_some().then(|| WriteRecord(live.clone()));
         match bounds.enforce(answering).await {
@@ -376,6 +379,7 @@ impl Coordinator {
         live: &Arc<Live>,
         (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
         flight: Option<&Flight<'_>>,
+        runs_long: bool,
     ) -> Result<Admitted> {
         let Request { settings, user, edits, version, .. } = request;
         let _plan_charge = self.quota(user).charge(planned.bytes())?;
@@ -386,7 +390,8 @@ impl Coordinator {
         let estimate = Estimate {
             least_us: estimate_us(planned.costs.least_ns_per_row()),
             likely_us: estimate_us(planned.costs.ns_per_row()),
-            scans: planned.may_run_long
+            scans: runs_long
+                || planned.may_run_long
                 || planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
             writes: live.is_write,
         };
@@ -517,8 +522,7 @@ impl Admitted {
         let execution = &mut self.execution;
         let mut unread_since = Instant::now();
         let mut has_read = pin!(client.notified());
-        let mut disk = execution.workers.coordinator.memory.disk();
-        while execution.outbox.has_rows() || !execution.outbox.is_finished() {
+        while !execution.outbox.is_drained() {
             let (has_rows, is_finished) = (execution.outbox.has_rows(), execution.outbox.is_finished());
             if !has_rows {
                 unread_since = Instant::now();
@@ -527,12 +531,13 @@ impl Admitted {
                 self.pinned = None;
             } else if unread_since.elapsed() > UNREAD_WHILE_PINNED_MAX && execution.is_result_made() {
                 // Without room on the disk, the rest stays on the workers.
-                disk.take_if(|disk| execution.outbox.spool(disk).is_err());
+                execution.outbox.spool();
             }
             tokio::select! {
                 biased;
                 Ok(room) = batches.reserve(), if has_rows => {
-                    let (batch, charge) = execution.outbox.pop()?.expect("it has rows");
+                    let (batch, mut charge) = execution.outbox.pop()?.expect("it has rows");
+                    charge.settle().await?;
                     execution.live.record().totals.rows += batch.num_rows() as u64;
                     room.send((batch, charge));
                     unread_since = Instant::now();

@@ -306,6 +306,10 @@ impl WriteRecord {
         self.0.record().totals.rows = rows;
     }
 
+    pub async fn cancelled(&self) {
+        self.0.entry.cancel.cancelled().await
+    }
+
     pub fn is_cancelled(&self) -> bool {
         self.0.entry.cancel.is_cancelled()
     }

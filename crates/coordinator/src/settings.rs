@@ -1,4 +1,4 @@
-//! What a session can set. All but the timeout, the resource group, the snapshot, the memory limit and the cache's switch are baselines and overrides for tests.
+//! What a session can set. All but the timeout, the resource group, the snapshot, the limits of memory and of withheld rows, and the cache's switch are baselines and overrides for tests.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -29,7 +29,11 @@ pub struct Settings {
     pub(crate) files: Option<Arc<StatementFiles>>,
     /// None goes by size.
     writes_on_workers: Option<bool>,
+    withheld_bytes: Option<u64>,
 }
+
+/// A client waits for its first row while so much is made, which takes a few seconds at most.
+const WITHHELD_BYTES: u64 = 1 << 30;
 
 const TIME_UNITS_US: &[(&str, f64)] =
     &[("", 1e3), ("us", 1.0), ("ms", 1e3), ("s", 1e6), ("min", 6e7), ("h", 3.6e9), ("d", 8.64e10)];
@@ -185,6 +189,11 @@ const ALL: &[Setting] = &[
         },
         show: |all| all.supervisor.wave_bytes.to_string(),
     },
+    Setting {
+        name: "berth.withheld_bytes",
+        set: |all, value| size_bytes(value).map(|bytes| all.withheld_bytes = Some(bytes)),
+        show: |all| all.withheld_bytes_max().to_string(),
+    },
     // On 60 workers `direct` shuffled 1,280 MB in 518 ms, and `relayed` in 963; on 600, one query took 2.3 to
     // 5.0 s `direct`, and under 0.3 s over relays. So the default goes by cost. Force one in tests and
     // benchmarks. See journal/exchanges.md.
@@ -212,6 +221,10 @@ const ALL: &[Setting] = &[
 ];
 
 impl Settings {
+    pub(crate) fn withheld_bytes_max(&self) -> u64 {
+        self.withheld_bytes.unwrap_or(WITHHELD_BYTES)
+    }
+
     /// For one statement.
     pub fn with_files(mut self, files: Option<Arc<StatementFiles>>) -> Settings {
         if let Some(files) = &files {
@@ -235,7 +248,8 @@ impl Settings {
 
     /// An override can make a query cost forty times as much, so only admins may set one.
     pub fn is_override(name: &str) -> bool {
-        ![AS_OF, "berth.query_memory", "berth.query_cache", "berth.view_rewrite"].contains(&name)
+        ![AS_OF, "berth.query_memory", "berth.query_cache", "berth.view_rewrite", "berth.withheld_bytes"]
+            .contains(&name)
             && name.starts_with("berth.")
     }
 
@@ -246,6 +260,7 @@ impl Settings {
             statement_timeout: _,
             resource_group: _,
             as_of: _,
+            withheld_bytes: _,
             planner: _,
             writes_on_workers: _,
             placement,

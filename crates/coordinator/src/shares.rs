@@ -42,13 +42,27 @@ impl Coordinator {
         let access = self.catalog.cached().access.clone();
         let group = self.group_for(&access, request);
         // A pool's `SELECT 1` must not wait for its group's jobs.
-        let group = group.filter(|(_, share)| share.limits.concurrency.is_none() || !estimate.is_trivial());
-        let share = group.unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
-        self.admission.enter(ticket, share, estimate).await
+        let passes =
+            estimate.is_trivial() && group.is_some_and(|(_, share)| share.limits.concurrency.is_some());
+        let share =
+            group.filter(|_| !passes).unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
+        // The queue lets a costly write wait on. It must be refused while it could still finish in time.
+        let wait = share.1.limits.wait.unwrap_or(self.limits.admission.wait_max);
+        let wait_max = (self.timeout(request) / 2).max(wait);
+        let mut permit = self.admission.enter(ticket, share, estimate, wait_max).await?;
+        permit.has_passed_its_group = passes;
+        Ok(permit)
+    }
+
+    pub(crate) fn timeout(&self, request: &Request) -> Duration {
+        match request.settings.statement_timeout.unwrap_or_else(|| self.default_timeout(request)) {
+            Duration::ZERO => self.limits.statement_timeout_max,
+            asked => asked.min(self.limits.statement_timeout_max),
+        }
     }
 
     /// For a session that has set none. A group's own wait comes on top, or a long one could never be used.
-    pub(crate) fn default_timeout(&self, request: &Request) -> Duration {
+    fn default_timeout(&self, request: &Request) -> Duration {
         let wait = self.group_for(&self.catalog.cached().access, request).and_then(|(_, it)| it.limits.wait);
         match self.limits.statement_timeout {
             Duration::ZERO => Duration::ZERO,

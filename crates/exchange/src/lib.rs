@@ -18,6 +18,7 @@
 
 mod buffer;
 mod builder;
+mod disk_calls;
 mod gather;
 mod router;
 mod rows;
@@ -27,6 +28,7 @@ mod wire;
 
 pub use buffer::{Budget, Buffer, Page};
 pub use builder::{Builder, Storage};
+pub use disk_calls::{Patience, waiting_for_disk};
 pub use router::{Router, place_in_order};
 pub use rows::without_partitions;
 pub use select::{Selection, keep_skew_split};

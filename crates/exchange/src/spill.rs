@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::fs::File;
+use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,7 +10,9 @@ use std::sync::{Arc, LazyLock, mpsc};
 
 use arrow::array::RecordBatch;
 use berth_types::{Code, Result};
+use rustix::io::{ReadWriteFlags, preadv2};
 
+use crate::disk_calls::DiskCalls;
 use crate::wire;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
@@ -33,6 +36,7 @@ pub struct SpillDisk {
     limit_bytes: u64,
     spare_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     used_bytes: AtomicU64,
+    calls: DiskCalls,
 }
 
 /// The file has no name, so a crash leaves nothing behind.
@@ -43,7 +47,7 @@ pub struct SpillFile {
 }
 
 struct Open {
-    file: File,
+    file: Arc<File>,
     disk: Arc<SpillDisk>,
     length: u64,
 }
@@ -73,6 +77,7 @@ impl SpillDisk {
             limit_bytes,
             spare_bytes: Box::new(spare_bytes),
             used_bytes: 0.into(),
+            calls: DiskCalls::default(),
         })
     }
 
@@ -103,9 +108,12 @@ impl fmt::Debug for SpillDisk {
 
 impl SpillFile {
     pub fn create(disk: Arc<SpillDisk>) -> Result<SpillFile> {
-        let directory = &disk.directory;
-        let file = std::fs::create_dir_all(directory).and_then(|()| tempfile::tempfile_in(directory));
-        let open = Some(Open { file: file.map_err(cannot_spill)?, disk, length: 0 });
+        let directory = disk.directory.clone();
+        disk.calls.wait_while_hung().map_err(cannot_spill)?;
+        let file = disk
+            .calls
+            .make(|| std::fs::create_dir_all(&directory).and_then(|()| tempfile::tempfile_in(directory)));
+        let open = Some(Open { file: Arc::new(file.map_err(cannot_spill)?), disk, length: 0 });
         Ok(SpillFile { open, read_bytes: AtomicU64::new(0) })
     }
 
@@ -116,10 +124,12 @@ impl SpillFile {
         }
         let bytes = wire::encode(batch)?;
         let extent = Extent { offset: *length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
+        disk.calls.wait_while_hung().map_err(cannot_spill)?;
         disk.take(extent.bytes())?;
-        let written = file.write_all_at(&bytes, extent.offset);
+        let file = file.clone();
+        let written = disk.calls.make(move || file.write_all_at(&bytes, extent.offset));
         written.inspect_err(|_| disk.give_back(extent.bytes())).map_err(cannot_spill)?;
-        *length += bytes.len() as u64;
+        *length += extent.bytes();
         Ok(extent)
     }
 
@@ -130,9 +140,17 @@ impl SpillFile {
     pub fn read(&self, extent: Extent) -> Result<RecordBatch> {
         self.read_bytes.fetch_add(extent.length as u64, Relaxed);
         let mut bytes = vec![0; extent.length];
-        match self.open().file.read_exact_at(&mut bytes, extent.offset) {
-            Ok(()) if crc32fast::hash(&bytes) == extent.checksum => wire::decode(bytes.into()),
-            Ok(()) => Err(Code::Unavailable.error("spilled rows were damaged on disk")),
+        let (file, calls) = (self.open().file.clone(), &self.open().disk.calls);
+        // What the kernel has cached needs no other thread.
+        let cached =
+            preadv2(&file, &mut [IoSliceMut::new(&mut bytes)], extent.offset, ReadWriteFlags::NOWAIT);
+        let read = match cached == Ok(extent.length) {
+            true => Ok(bytes),
+            false => calls.make(move || file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes)),
+        };
+        match read {
+            Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => wire::decode(bytes.into()),
+            Ok(_) => Err(Code::Unavailable.error("spilled rows were damaged on disk")),
             Err(error) => Err(Code::Unavailable.error(format!("cannot read spilled rows: {error}"))),
         }
     }
@@ -144,9 +162,18 @@ impl SpillFile {
 
 impl Drop for SpillFile {
     fn drop(&mut self) {
-        if let Some(large) = self.open.take_if(|open| open.length >= CLOSED_APART_BYTES) {
-            _ = CLOSER.send(large);
+        let open = self.open.take().expect("it is dropped once");
+        if open.length >= CLOSED_APART_BYTES || open.disk.calls.is_hung() {
+            _ = CLOSER.send(open);
+            return;
         }
+        let (file, disk) = (open.file.clone(), open.disk.clone());
+        drop(open);
+        let close = move || {
+            drop(file);
+            Ok(())
+        };
+        _ = disk.calls.make_while(|| false, close);
     }
 }
 

@@ -223,13 +223,21 @@ pub struct Page {
     pub rows: Option<Bytes>,
 }
 
-/// Stops one attempt and drops its output. The reply is the age of the worker's process.
+/// Stops one attempt and drops its output.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Abort {
     pub query: QueryId,
     pub attempt: AttemptId,
 }
-call!(3, Control, Abort => Duration);
+call!(3, Control, Abort => Life);
+
+/// Of a worker's process.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Life {
+    pub age: Duration,
+    /// The process before it had not crashed, and was not short of memory.
+    pub follows_a_calm_end: bool,
+}
 
 /// Frees all that a query has on a worker. If it is lost, the next renewal does the same.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

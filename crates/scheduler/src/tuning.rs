@@ -314,8 +314,10 @@ pub(crate) mod recovery {
     pub const FAILURE_FREE_MIN: Duration = Duration::from_secs(10);
     /// So many failed workers in one zone are no chance, and few enough to leave a query most of its tries.
     pub const FAILED_IN_AN_OUTAGE_MIN: usize = 3;
-    /// Each of three replicas may be restarted in turn under a long query.
+    /// Each of three replicas may crash in turn under a long query.
     pub const DEATHS_OF_ONE_PARTITION_MAX: usize = 4;
+    /// With the kills from outside. Something that the worker cannot see may make those because of the query.
+    pub const KILLS_OF_ONE_PARTITION_MAX: usize = 16;
     /// A worker that is back has answered a renewal by then.
     pub const RETURN_NOTICED_WITHIN: Duration = Duration::from_secs(1);
     /// Bounds one query's memory. It is hundreds of stages on 600 workers.

@@ -15,6 +15,8 @@ use crate::network::{Message, Network, Read};
 use crate::rows::{self, Number, Row};
 use crate::scenario::{FaultKind, Node};
 
+const WITHHELD_DELIVERIES_MAX: u64 = 4;
+
 pub struct Client {
     query: QueryId,
     node: Node,
@@ -36,6 +38,8 @@ pub struct Client {
     pub deliveries: u64,
     /// How often the result was begun anew.
     pub making: u32,
+    /// None of the deliveries has been passed on.
+    pub is_withholding: bool,
 }
 
 struct Reading {
@@ -68,18 +72,30 @@ impl Client {
             going_out: None,
             deliveries: 0,
             making: 0,
+            is_withholding: false,
         }
     }
 
     /// The client keeps the rows that it has.
     pub fn rewind(&mut self, network: &mut Network) {
+        let is_too_large = self.deliveries >= WITHHELD_DELIVERIES_MAX;
+        assert!(!network.scenario.withholds || is_too_large, "a result that might differ was not withheld");
         (self.replayed, self.last_partition, self.reading) = (Some(Wrapping(0)), None, None);
         self.going_out = None;
         self.making += 1;
         network.counts.note("replays");
     }
 
+    /// The client has had no rows.
+    pub fn restart(&mut self, network: &mut Network) {
+        assert!(self.is_withholding, "a result starts again after its first rows");
+        let (partitions, making) = (std::mem::take(&mut self.partitions), self.making + 1);
+        *self = Client { partitions, making, ..Client::new(self.query, self.node, self.is_sorted) };
+        network.counts.note("results started again");
+    }
+
     pub fn finish_delivery(&mut self) {
+        self.is_withholding &= self.deliveries < WITHHELD_DELIVERIES_MAX;
         match (self.going_out.take(), &mut self.replayed) {
             (Some(sum), Some(replayed)) => *replayed += sum,
             (Some(sum), None) => {

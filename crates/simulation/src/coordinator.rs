@@ -262,6 +262,7 @@ impl Coordinator {
         let (now, policy) = (network.now, network.scenario.queries[query.position].policy);
         let mut workers = Workers { fleet: &mut self.fleet, policy, network };
         let mut outcome = None;
+        query.supervisor.set_withheld(query.client.is_withholding);
         let actions = query.supervisor.handle(now, event, &mut workers);
         check_orders(&actions, network);
         for action in actions {
@@ -275,11 +276,14 @@ impl Coordinator {
                     network.send(self.node, Node::Worker(worker), Message::Abort { query: id, attempt });
                 }
                 Action::Deliver(delivery) => {
+                    query.client.is_withholding |=
+                        network.scenario.withholds && query.supervisor.should_withhold();
                     if let Progress::Ended(ended) = query.deliver(delivery, network) {
                         outcome = Some(ended);
                     }
                 }
                 Action::Rewind => query.client.rewind(network),
+                Action::Restart => query.client.restart(network),
                 Action::Fail(error) => outcome = Some(Outcome::Error(error)),
             }
         }

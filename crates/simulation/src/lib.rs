@@ -52,6 +52,8 @@ pub enum Stress {
     Zone,
     /// Results go out in small waves, and the only fault is that workers lose their outputs meanwhile.
     Replay,
+    /// The same, but the first deliveries of a result that might differ are withheld.
+    Withheld,
 }
 
 #[derive(Debug, Clone, Copy, Default)]

@@ -28,6 +28,7 @@ pub struct Scenario {
     pub pause_chance: f64,
     /// Workers lose their outputs just as a result has begun to go out, which a fault at a random time seldom hits.
     pub aims_at_results: bool,
+    pub withholds: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -108,6 +109,7 @@ impl Scenario {
             work_in_flight: AdmissionLimits::default().work_in_flight,
             pause_chance: 0.01,
             aims_at_results: fault_mode == FaultMode::Storm && seed.is_multiple_of(2),
+            withholds: false,
             fault_mode,
             members,
             coordinators,

@@ -30,6 +30,10 @@ impl World {
         match stress {
             Some(Stress::Overload) => scenario.overload(&mut random),
             Some(Stress::Replay) => scenario.lose_results(),
+            Some(Stress::Withheld) => {
+                scenario.lose_results();
+                scenario.withholds = true;
+            }
             Some(Stress::Zone) => scenario.fail_a_zone(&mut random),
             None => {}
         }

@@ -14,29 +14,40 @@ use berth_scheduler::supervisor::{
 use berth_types::{Assignment, FragmentId, Input, Output, Version, WorkerId, Zone};
 use graphs::{fragment, graph};
 
-struct OneWorker {
+/// The first runs everything, and the second is in another zone.
+#[derive(Default)]
+struct TwoWorkers {
     restarted_at: Option<Version>,
+    is_silent: [bool; 2],
 }
 
-impl Cluster for OneWorker {
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    Unknown,
+    Restarts,
+    Pauses,
+    Starvation,
+}
+
+impl Cluster for TwoWorkers {
     fn workers(&self) -> usize {
-        1
+        2
     }
 
-    fn zone(&self, _: WorkerId) -> Zone {
-        Zone(0)
+    fn zone(&self, worker: WorkerId) -> Zone {
+        self.reachable()[worker.index()].1
     }
 
     fn reachable(&self) -> Vec<(WorkerId, Zone)> {
-        vec![(WorkerId(0), Zone(0))]
+        vec![(WorkerId(0), Zone(0)), (WorkerId(1), Zone(1))]
     }
 
-    fn is_suspected(&self, _: WorkerId) -> bool {
-        false
+    fn is_suspected(&self, worker: WorkerId) -> bool {
+        self.is_silent[worker.index()]
     }
 
-    fn may_have_lapsed(&self, _: WorkerId, _: Duration) -> bool {
-        false
+    fn may_have_lapsed(&self, worker: WorkerId, _: Duration) -> bool {
+        self.is_suspected(worker)
     }
 
     fn restarted_at(&self, _: WorkerId) -> Option<Version> {
@@ -69,14 +80,17 @@ fn supervisor() -> Supervisor {
 }
 
 /// Whether it outlives a hundred losses, one every three seconds.
-fn goes_on(by_restarts: bool) -> bool {
-    let (mut supervisor, mut cluster) = (supervisor(), OneWorker { restarted_at: None });
+fn goes_on(cause: Cause) -> bool {
+    let (mut supervisor, mut cluster) = (supervisor(), TwoWorkers::default());
     let (mut events, mut losses) = (VecDeque::from([Event::Tick]), 0);
     while losses < 100 {
         let event = events.pop_front().expect("an attempt is running");
+        cluster.is_silent = [false; 2];
         if matches!(event, Event::Failed(..)) {
             losses += 1;
-            cluster.restarted_at = by_restarts.then_some(Version(losses));
+            cluster.restarted_at = (cause == Cause::Restarts).then_some(Version(losses));
+            let is_late = [cause == Cause::Pauses || cause == Cause::Starvation, cause == Cause::Starvation];
+            cluster.is_silent = is_late;
         }
         for action in supervisor.handle(Duration::from_secs(3 * losses), event, &mut cluster) {
             let order = match action {
@@ -97,17 +111,20 @@ fn goes_on(by_restarts: bool) -> bool {
 
 #[test]
 fn restarts_only_delay_it() {
-    assert!(goes_on(true));
+    assert!(goes_on(Cause::Restarts));
 }
 
 #[test]
 fn losses_that_no_restart_explains_end_it() {
-    assert!(!goes_on(false));
+    assert!(!goes_on(Cause::Unknown));
 }
 
-/// A known issue, so this is expected to fail: workers that are paused in turn look like starved ones.
 #[test]
-#[should_panic(expected = "a known bug")]
 fn pauses_only_delay_it() {
-    assert!(goes_on(false), "a known bug: the 17th lost output ends the query");
+    assert!(goes_on(Cause::Pauses));
+}
+
+#[test]
+fn workers_that_are_late_in_several_zones_end_it() {
+    assert!(!goes_on(Cause::Starvation));
 }

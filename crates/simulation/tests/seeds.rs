@@ -63,6 +63,12 @@ fn a_replay_ends_just_where_the_client_is() {
 }
 
 #[test]
+fn a_result_that_is_withheld_starts_again() {
+    let total = total_of(0..700, Some(Stress::Withheld));
+    assert!(total.of("results started again") >= 40, "{total}");
+}
+
+#[test]
 fn two_hundred_workers_that_fail_in_turn_use_up_no_bound() {
     total_of([8100049, 8100449, 8100699, 8103749, 8103899, 8106249], Some(Stress::Zone));
 }

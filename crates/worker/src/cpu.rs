@@ -31,14 +31,15 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
+use berth_exchange::{Patience, waiting_for_disk};
 use berth_protocol::query::{Run, Urgency};
 use berth_scheduler::tuning::FOREGROUND_US_FOR_EACH_THREAD;
-use berth_sql::bounds::meter::charging;
-use berth_telemetry::thread_cpu_time;
+use berth_sql::bounds::meter::ChargedPolls;
 use berth_types::{Error, Result, Share};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
 use crate::run_queue::{self, Priority, RunQueue, Tier};
 use crate::slowdown::SlowdownMeter;
@@ -78,6 +79,8 @@ pub struct CpuAccount {
     expected_us: u64,
     own_us: AtomicU64,
     query_us: Arc<AtomicU64>,
+    /// Whether its jobs should go on waiting for a spill file.
+    patience: Option<Patience>,
 }
 
 /// Work that is under way, and stops when this is dropped. A panic in it is an error.
@@ -131,9 +134,16 @@ impl Cpu {
         Arc::new(self.account(urgency, 0, query_us))
     }
 
-    pub fn open_account_for(&self, run: &Run, query_us: Arc<AtomicU64>) -> Arc<CpuAccount> {
+    pub fn open_account_for(
+        &self,
+        run: &Run,
+        query_us: Arc<AtomicU64>,
+        unwanted: &CancellationToken,
+    ) -> Arc<CpuAccount> {
         let account = self.account(run.limits.urgency, run.cost_us, query_us);
-        Arc::new(CpuAccount { is_write: run.limits.is_write, ..account })
+        let unwanted = unwanted.clone();
+        let patience: Patience = Arc::new(move || !unwanted.is_cancelled());
+        Arc::new(CpuAccount { is_write: run.limits.is_write, patience: Some(patience), ..account })
     }
 
     fn account(&self, urgency: Urgency, cost_us: u64, query_us: Arc<AtomicU64>) -> CpuAccount {
@@ -146,6 +156,7 @@ impl Cpu {
             expected_us: query_us.load(Relaxed).saturating_add(cost_us),
             own_us: AtomicU64::new(0),
             query_us,
+            patience: None,
         }
     }
 
@@ -199,20 +210,13 @@ impl Cpu {
     async fn metered<F: Future>(self: Arc<Self>, account: Arc<CpuAccount>, work: F) -> Result<F::Output> {
         let mut begun = None;
         let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
-        // The thread's CPU time up to which the present poll has been charged.
-        let charged = Arc::new(Mutex::new(Duration::ZERO));
-        let (cpu, own, since) = (self.clone(), account.clone(), charged.clone());
-        let charge = Arc::new(move || {
-            let now = thread_cpu_time();
-            cpu.charge(&own, now - std::mem::replace(&mut *since.lock(), now))
-        });
+        let (cpu, own) = (self.clone(), account.clone());
+        let polls = ChargedPolls::new(move |used| cpu.charge(&own, used));
         std::future::poll_fn(|context| {
-            *charged.lock() = thread_cpu_time();
-            let poll = charging(charge.clone(), || work.as_mut().poll(context));
-            let allowed = charge();
+            let poll =
+                waiting_for_disk(account.patience.clone(), || polls.run(|| work.as_mut().poll(context)));
             begun.replace(self.begun[self.tier(&account) as usize].clone());
-            allowed?;
-            poll.map_err(Error::from_panic)
+            poll?.map_err(Error::from_panic)
         })
         .await
     }
@@ -292,6 +296,8 @@ impl<T> Drop for Job<T> {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+
+    use berth_telemetry::thread_cpu_time;
 
     use super::*;
 

@@ -3,6 +3,7 @@
 
 mod attempt;
 mod batch_pace;
+mod calm;
 mod cpu;
 mod fetch;
 mod http;

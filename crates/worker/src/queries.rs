@@ -25,7 +25,7 @@ pub struct Queries {
 
 struct Query {
     shared: QueryContext,
-    attempts: FxHashMap<AttemptId, Slot>,
+    attempts: FxHashMap<AttemptId, (Slot, DropGuard)>,
 }
 
 /// What a query's attempts on one worker have in common.
@@ -56,6 +56,8 @@ pub struct Registration {
     attempt: AttemptId,
     pub shared: QueryContext,
     pub cancel: CancellationToken,
+    /// Unlike `cancel`, it lasts for as long as the attempt's output is kept.
+    pub unwanted: CancellationToken,
     is_kept: bool,
 }
 
@@ -77,20 +79,22 @@ impl Queries {
         };
         let mut leases = self.leases.lock();
         let entered = leases.enter(self.began.elapsed(), query, begin)?;
-        let cancel = CancellationToken::new();
-        entered.attempts.insert(attempt, Slot::Running { _cancel: cancel.clone().drop_guard() });
+        let (cancel, unwanted) = (CancellationToken::new(), CancellationToken::new());
+        let running = Slot::Running { _cancel: cancel.clone().drop_guard() };
+        entered.attempts.insert(attempt, (running, unwanted.clone().drop_guard()));
         Some(Registration {
             queries: self.clone(),
             query,
             attempt,
             shared: entered.shared.clone(),
             cancel,
+            unwanted,
             is_kept: false,
         })
     }
 
     pub fn materialized(&self, query: QueryId, attempt: AttemptId) -> Option<Arc<Materialized>> {
-        match self.leases.lock().get(query)?.attempts.get(&attempt)? {
+        match &self.leases.lock().get(query)?.attempts.get(&attempt)?.0 {
             Slot::Materialized(materialized) => Some(materialized.clone()),
             Slot::Running { .. } => None,
         }
@@ -130,7 +134,9 @@ impl Registration {
     /// False if the attempt was stopped meanwhile.
     pub fn keep(mut self, materialized: Materialized) -> bool {
         let mut leases = self.queries.leases.lock();
-        if let Some(slot) = leases.get(self.query).and_then(|query| query.attempts.get_mut(&self.attempt)) {
+        if let Some((slot, _)) =
+            leases.get(self.query).and_then(|query| query.attempts.get_mut(&self.attempt))
+        {
             *slot = Slot::Materialized(Arc::new(materialized));
             self.is_kept = true;
         }

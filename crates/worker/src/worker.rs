@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use berth_exec::{Memory, Profile, Transit};
 use berth_protocol::members::ListViews;
 use berth_protocol::query::{
-    Abort, Done, Failure, Fetch, Page, Progress, Release, Renewal, Report, Run, Usage, WorkerLoad,
+    Abort, Done, Failure, Fetch, Life, Page, Progress, Release, Renewal, Report, Run, Usage, WorkerLoad,
 };
 use berth_replication::Replicas;
 use berth_rpc::{Backlog, Network, Router, Server, Unsent};
@@ -22,6 +22,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
 use crate::attempt::{self, Attempt, AttemptOutput, Finished};
+use crate::calm::CalmMark;
 use crate::cpu::Cpu;
 use crate::fetch;
 use crate::listing::{Entry, Kind, Listing};
@@ -65,6 +66,7 @@ pub struct Worker {
     memory: Arc<Memory>,
     memory_bytes: u64,
     is_draining: AtomicBool,
+    follows_a_calm_end: bool,
 }
 
 impl Worker {
@@ -122,12 +124,15 @@ impl Worker {
             },
             network.clone(),
         )?;
+        let mark = CalmMark::within(&spill_directory);
+        let follows_a_calm_end = mark.was_left();
         // Whatever an earlier process spilled belongs to queries that have ended.
         let _ = std::fs::remove_dir_all(&spill_directory);
         let store = replicas.store().clone();
         store.limit_rows(memory_bytes + cache_bytes + LONG_ROW_ROOM_BYTES);
         let memory = Memory::keeping_free(memory_bytes, spill_directory, move || store.reserve_bytes())?;
         let memory = Arc::new(memory.full_while(is_overgrown));
+        tokio::spawn(mark.keep(is_overgrown));
         let used = memory.clone();
         // Beside other shares, operators spill from half.
         let cpu = Cpu::new(threads, move || used.used_bytes() > memory_bytes / 8 * 3);
@@ -188,6 +193,7 @@ impl Worker {
             memory,
             memory_bytes: memory_bytes as u64,
             is_draining: AtomicBool::new(false),
+            follows_a_calm_end,
         })
     }
 
@@ -199,10 +205,11 @@ impl Worker {
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();
         router.on_large(move |fetch: Fetch, backlog| worker.clone().fetch(fetch, backlog.clone()));
-        let (queries, began) = (self.queries.clone(), Instant::now());
+        let (queries, began, follows_a_calm_end) =
+            (self.queries.clone(), Instant::now(), self.follows_a_calm_end);
         router.on(move |Abort { query, attempt }| {
             queries.abort(query, attempt);
-            async move { began.elapsed() }
+            async move { Life { age: began.elapsed(), follows_a_calm_end } }
         });
         let queries = self.queries.clone();
         router.on(move |Release { query }| {
@@ -288,7 +295,11 @@ impl Worker {
             memory: registration.shared.memory.clone(),
             memory_bytes_max,
             memory_lock: registration.shared.memory_lock.clone(),
-            account: self.resources.cpu.open_account_for(&run, registration.shared.cpu_us.clone()),
+            account: self.resources.cpu.open_account_for(
+                &run,
+                registration.shared.cpu_us.clone(),
+                &registration.unwanted,
+            ),
             disk: Arc::new(DiskAccount::of(run.limits.urgency.share, run.limits.urgency.is_background)),
             cancel: registration.cancel.clone(),
             profile: run.is_profiled.then(Profile::default),

@@ -11,65 +11,98 @@
 //! If both runs sort the same rows, those that are left out are a prefix but for ties, and the rest stay in order. If
 //! they might not, a new row that comes *early*, before the last repeat, must be seen to tie with the last that went out.
 
-use std::collections::hash_map::Entry;
-
-use arrow::array::{BooleanArray, RecordBatch};
+use arrow::array::{BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::row::{RowConverter, SortField};
 use berth_sql::bounds::sizes;
 use berth_types::{Error, Result};
-use rustc_hash::FxHashMap;
+use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Charge;
 
 /// 128 MiB of digests.
 const ROWS_MAX: usize = 8 << 20;
+/// To sort more would hold up the thread's other sessions.
+const SORTED_INLINE_MAX: usize = 1 << 16;
 /// For the rows that are in Arrow's row format at once. There a boolean of an array takes ten bytes, and in a page a bit.
 const ENCODED_BYTES_MAX: usize = 8 << 20;
 
 pub type Digest = u128;
 
 pub struct Delivered {
-    /// None if some rows have gone out that are not in it.
-    digests: Option<Vec<Digest>>,
-    /// Those that the present run has yet to give, each with how many times.
-    expected: FxHashMap<Digest, u32>,
+    /// Those of earlier runs come first, and are sorted.
+    digests: Vec<Digest>,
+    /// For each of those, whether the present run has given it.
+    repeated: BooleanBufferBuilder,
+    /// How many it has yet to give.
+    expected: usize,
+    /// False if some later rows have no digest here.
+    is_known: bool,
     charge: Charge,
 }
 
 impl Delivered {
     pub fn new(charge: Charge) -> Delivered {
-        Delivered { digests: Some(Vec::new()), expected: FxHashMap::default(), charge }
+        let repeated = BooleanBufferBuilder::new(0);
+        Delivered { digests: Vec::new(), repeated, expected: 0, is_known: true, charge }
     }
 
     pub fn is_known(&self) -> bool {
-        self.digests.is_some()
+        self.is_known
+    }
+
+    pub fn len(&self) -> usize {
+        self.digests.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.digests.as_ref().is_some_and(Vec::is_empty)
+        self.is_known && self.digests.is_empty()
     }
 
     /// Whether the present run has given every row that the earlier ones did.
     pub fn has_caught_up(&self) -> bool {
-        self.expected.is_empty()
+        self.expected == 0
     }
 
-    pub fn clear(&mut self) {
-        self.digests = Some(Vec::new());
-        self.expected = FxHashMap::default();
-        self.charge.shrink_to(0);
+    /// Ends the present run. Only the first `rows` that were added have gone out, and all of those were known.
+    pub fn truncate(&mut self, rows: usize) {
+        self.digests.truncate(rows);
+        self.digests.shrink_to_fit();
+        (self.repeated, self.expected, self.is_known) = (BooleanBufferBuilder::new(0), 0, true);
+        self.charge.shrink_to(size_of_val(&self.digests[..]));
     }
 
     /// Begins another run.
-    pub fn rewind(&mut self) -> Result<()> {
-        let digests = self.digests.as_ref().expect("only what is known is made again");
-        // The list, and a table that is at least half full.
-        self.charge.grow_to(digests.len() * 5 * size_of::<Digest>())?;
-        self.expected = FxHashMap::default();
-        digests.iter().for_each(|digest| *self.expected.entry(*digest).or_default() += 1);
-        Ok(())
+    pub fn rewind(&mut self) {
+        assert!(self.is_known, "only what is known is made again");
+        match self.digests.len() > SORTED_INLINE_MAX {
+            true => block_in_place(|| self.digests.sort_unstable()),
+            false => self.digests.sort_unstable(),
+        }
+        self.expected = self.digests.len();
+        self.repeated = BooleanBufferBuilder::new(self.expected);
+        self.repeated.append_n(self.expected, false);
+    }
+
+    /// Ticks off one row of an earlier run, if any with this digest is left.
+    fn is_repeat(&mut self, digest: Digest) -> bool {
+        // Equal digests are ticked off from the left, so one search finds the next of them.
+        let (mut low, mut high) = (0, self.repeated.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            let found = self.digests[middle];
+            match found < digest || found == digest && self.repeated.get_bit(middle) {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        let is_repeat = low < self.repeated.len() && self.digests[low] == digest;
+        if is_repeat {
+            self.repeated.set_bit(low, true);
+            self.expected -= 1;
+        }
+        is_repeat
     }
 
     /// Takes out of `rows`, and out of their `digests`, those that have gone out before. Also says how many of
@@ -84,27 +117,35 @@ impl Delivered {
         }
         let (mut is_new, mut early) = (Vec::with_capacity(digests.len()), 0);
         digests.retain(|digest| {
-            let is_behind = !self.expected.is_empty();
-            let entry = self.expected.entry(*digest);
-            is_new.push(matches!(entry, Entry::Vacant(_)));
-            early += usize::from(is_behind && matches!(entry, Entry::Vacant(_)));
-            match entry {
-                Entry::Vacant(_) => return true,
-                Entry::Occupied(times) if *times.get() == 1 => _ = times.remove(),
-                Entry::Occupied(mut times) => *times.get_mut() -= 1,
-            }
-            false
+            let is_behind = !self.has_caught_up();
+            let is_repeat = is_behind && self.is_repeat(*digest);
+            is_new.push(!is_repeat);
+            early += usize::from(is_behind && !is_repeat);
+            !is_repeat
         });
         Ok((filter_record_batch(&rows, &BooleanArray::from(is_new)).map_err(Error::internal)?, early))
     }
 
-    /// Notes rows that are going out. Without room for their digests, the delivery cannot be made again.
+    /// Whether so many more rows can be remembered.
+    pub fn make_room(&mut self, rows: usize) -> bool {
+        let rows = self.digests.len() + rows;
+        self.is_known && rows <= ROWS_MAX && self.charge.grow_to(rows * size_of::<Digest>()).is_ok()
+    }
+
+    /// Notes rows that may go out. If they do without room for their digests, the delivery cannot be made again.
     pub fn add(&mut self, more: Vec<Digest>) {
-        self.digests = self.digests.take().and_then(|mut digests| {
-            digests.extend(more);
-            let fits = digests.len() <= ROWS_MAX && self.charge.grow_to(size_of_val(&digests[..])).is_ok();
-            fits.then_some(digests)
-        });
+        self.is_known = self.make_room(more.len());
+        if self.is_known {
+            self.digests.extend(more);
+        }
+    }
+
+    /// All that was added has gone out. Digests of only a part of it are of no use, once this run is past them.
+    pub fn confirm(&mut self) {
+        if !self.is_known && self.has_caught_up() {
+            self.truncate(0);
+            self.is_known = false;
+        }
     }
 }
 
@@ -152,7 +193,7 @@ mod tests {
 
     /// What the client gets of a run that gives one row for each of `letters`.
     fn run(delivered: &mut Delivered, letters: &str) -> String {
-        delivered.rewind().unwrap();
+        delivered.rewind();
         let column: ArrayRef = Arc::new(StringArray::from_iter_values(letters.chars().map(String::from)));
         let rows = RecordBatch::try_from_iter([("letter", column)]).unwrap();
         let mut digests = digests(&rows, &[]).unwrap();

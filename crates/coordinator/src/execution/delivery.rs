@@ -6,22 +6,25 @@
 //! Rows that may come out otherwise are made again all the same, and checked: none is added until the new making has
 //! given all that the client has. So the client ends up with exactly the rows of that making, or with an error.
 //!
+//! To spare it that error, such rows are *withheld*: they wait on the coordinator's disk until no loss can spoil them, and
+//! are thrown away after one. So are rows that are too many to remember. Only what is too large for that is passed on.
+//!
 //! Invariant: every row of the result becomes ready exactly once, and in order, or the query fails.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_exchange::{Extent, SpillDisk, SpillFile, place_in_order};
+use berth_exchange::{SpillDisk, place_in_order};
 use berth_scheduler::supervisor::{Delivery, Event, Outputs, Sequel};
 use berth_types::{Assembly, Code, Error, Graph, Result, SortColumn, batch_bytes};
 use futures::StreamExt;
-use tokio::task::block_in_place;
 
 use super::QueryExecution;
 use super::delivered::{Delivered, Digest, Tally, digests};
 use super::pages::{Page, Pages, USUAL_PAGE_BYTES, Unread, excess};
+use super::row_queue::{RowQueue, size_bytes};
 use crate::{Charge, Quota};
 
 /// Nothing more is read while this much waits for the client.
@@ -54,15 +57,30 @@ pub struct Outbox {
     held: Vec<RecordBatch>,
     held_digests: Vec<Digest>,
     held_bytes: usize,
-    spool: Option<SpillFile>,
-    /// These rows come before those in `ready`.
-    spooled: VecDeque<Extent>,
-    ready: VecDeque<RecordBatch>,
-    ready_bytes: usize,
+    /// The rows that are ready, and then those that are withheld.
+    queue: RowQueue,
+    /// Set while all of the result is withheld.
+    result_start: Option<Checkpoint>,
+    /// Set while the rest of the present delivery is.
+    rest_start: Option<Checkpoint>,
+    withheld_bytes: u64,
+    withheld_bytes_max: u64,
     has_finished_a_delivery: bool,
     is_finished: bool,
-    charge: Charge,
+    /// Rows have gone out, so the query can no longer wait for memory by starting anew.
+    pub(super) has_begun: Arc<AtomicBool>,
+    pub(super) charge: Charge,
     quota: Quota,
+}
+
+/// What an [`Outbox`] had released when it began to withhold rows.
+struct Checkpoint {
+    position: usize,
+    digests: usize,
+    assembly: Assembly,
+    last_key: Option<Digest>,
+    last_place: Box<[u8]>,
+    withheld_bytes: u64,
 }
 
 struct Reading {
@@ -77,7 +95,13 @@ struct Reading {
 }
 
 impl Outbox {
-    pub fn new(schema: SchemaRef, graph: &Graph, quota: &Quota) -> Outbox {
+    pub fn new(
+        schema: SchemaRef,
+        graph: &Graph,
+        quota: &Quota,
+        disk: Option<Arc<SpillDisk>>,
+        withheld_bytes_max: u64,
+    ) -> Outbox {
         let (result, inputs) = graph.fragments.split_last().expect("a graph has a result fragment");
         // After a new sample, a replay would have other rows in its partitions.
         let may_replay = inputs
@@ -96,16 +120,18 @@ impl Outbox {
             tally: may_replay.then(Tally::default),
             replayed: None,
             held_digests: Vec::new(),
-            spool: None,
-            spooled: VecDeque::new(),
             reading: None,
             delivered: Delivered::new(quota.empty_charge()),
             held: Vec::new(),
             held_bytes: 0,
-            ready: VecDeque::new(),
-            ready_bytes: 0,
+            queue: RowQueue::new(disk),
+            result_start: None,
+            rest_start: None,
+            withheld_bytes: 0,
+            withheld_bytes_max,
             has_finished_a_delivery: false,
             is_finished: false,
+            has_begun: Arc::default(),
             charge: quota.empty_charge(),
             quota: quota.clone(),
         }
@@ -116,23 +142,36 @@ impl Outbox {
         self.is_finished
     }
 
-    pub fn ready_bytes(&self) -> usize {
-        self.ready_bytes
+    /// Whether the last row has been taken.
+    pub fn is_drained(&self) -> bool {
+        self.is_finished && !self.has_rows()
+    }
+
+    pub(super) fn withholds_all(&self) -> bool {
+        self.result_start.is_some()
+    }
+
+    /// The position in the queue.
+    fn withheld_from(&self) -> Option<usize> {
+        self.result_start.as_ref().or(self.rest_start.as_ref()).map(|start| start.position)
+    }
+
+    /// Whether about so many `bytes` are ready, or as many as there will be for a while.
+    pub(super) fn has_ready(&self, bytes: usize) -> bool {
+        self.has_rows() && (self.queue.has_spooled_rows() || self.queue.memory_bytes() >= bytes)
     }
 
     pub fn has_rows(&self) -> bool {
-        !self.ready.is_empty() || !self.spooled.is_empty()
+        self.queue.start() < self.withheld_from().unwrap_or(self.queue.end())
     }
 
-    /// The next rows, with a charge for their [`excess`].
+    /// The next rows, with a charge for their [`excess`], which must be [settled](Charge::settle).
     pub fn pop(&mut self) -> Result<Option<(RecordBatch, Charge)>> {
-        let rows = match self.spool.as_ref().zip(self.spooled.pop_front()) {
-            Some((spool, extent)) => Some(named(&block_in_place(|| spool.read(extent))?, &self.schema)?),
-            None => self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows)),
-        };
-        let Some(rows) = rows else { return Ok(None) };
-        self.charge.shrink_to(STREAMING_BYTES.max(self.ready_bytes + self.held_bytes));
-        let charge = self.quota.charge(excess(batch_bytes(&rows)))?;
+        let rows = if self.has_rows() { self.queue.pop()? } else { None };
+        let Some(rows) = rows.map(|rows| named(&rows, &self.schema)).transpose()? else { return Ok(None) };
+        self.charge.shrink_to(STREAMING_BYTES.max(self.queue.memory_bytes() + self.held_bytes));
+        let mut charge = self.quota.empty_charge();
+        charge.cover(excess(batch_bytes(&rows)), self.has_begun.load(Relaxed))?;
         Ok(Some((rows, charge)))
     }
 
@@ -142,19 +181,9 @@ impl Outbox {
         std::mem::replace(&mut self.charge, self.quota.empty_charge())
     }
 
-    /// Moves the ready rows to disk, which makes room to read more. Those that it cannot stay ready.
-    /// The thread's other tasks are handed over first, or a disk that hangs would stop every session.
-    pub fn spool(&mut self, disk: &Arc<SpillDisk>) -> Result<()> {
-        let spool = match &mut self.spool {
-            Some(spool) => spool,
-            none => none.insert(block_in_place(|| SpillFile::create(disk.clone()))?),
-        };
-        while let Some(rows) = self.ready.front() {
-            self.spooled.push_back(block_in_place(|| spool.append(rows))?);
-            self.ready_bytes -= size_bytes(rows);
-            self.ready.pop_front();
-        }
-        Ok(())
+    /// Moves the ready rows to disk if it can, which makes room to read more.
+    pub fn spool(&mut self) {
+        self.queue.spool();
     }
 
     /// The result is being made anew, from its first row.
@@ -166,8 +195,32 @@ impl Outbox {
         if self.replayed.is_some() && self.tally.is_none() { Err(came_out_otherwise()) } else { Ok(()) }
     }
 
-    fn abandon_reading(&mut self) -> Result<()> {
+    /// Likewise, while all of it is withheld.
+    pub(super) fn restart(&mut self) {
+        self.rest_start = Some(self.result_start.take().expect("the supervisor was told so"));
+        self.drop_unsent_rest();
+        (self.tally, self.has_finished_a_delivery) = (self.tally.map(|_| Tally::default()), false);
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
+        let Outbox { assembly, last_key, withheld_bytes, .. } = *self;
+        let (position, digests, last_place) =
+            (self.queue.end(), self.delivered.len(), self.last_place.clone());
+        Checkpoint { position, digests, assembly, last_key, last_place, withheld_bytes }
+    }
+
+    fn drop_unsent_rest(&mut self) {
         (self.reading, self.held, self.held_digests, self.held_bytes) = (None, Vec::new(), Vec::new(), 0);
+        if let Some(start) = self.rest_start.take() {
+            self.queue.truncate(start.position);
+            self.delivered.truncate(start.digests);
+            (self.assembly, self.withheld_bytes) = (start.assembly, start.withheld_bytes);
+            (self.last_key, self.last_place) = (start.last_key, start.last_place);
+        }
+    }
+
+    fn abandon_reading(&mut self) -> Result<()> {
+        self.drop_unsent_rest();
         match self.delivered.is_known() {
             true => Ok(()),
             false => Err(Code::Unavailable
@@ -183,24 +236,28 @@ impl Outbox {
         }
     }
 
-    /// All the rows that are ready, with the charge for them.
+    /// The first rows that are ready and in memory, with the charge for them.
     pub(super) fn take_ready(&mut self) -> Result<(Vec<RecordBatch>, Charge)> {
-        let mut charge = std::mem::replace(&mut self.charge, self.quota.empty_charge());
-        let column_bytes = COLUMN_BYTES * (1 + self.ready.len());
-        let columns = self.schema.fields().iter().map(|field| field.name().len() + column_bytes);
-        charge.resize(self.ready_bytes + columns.sum::<usize>())?;
-        if !self.is_finished {
-            // Now, while a client that has too many cursors can still be refused as a whole.
-            self.charge.grow(STREAMING_BYTES.max(self.held_bytes))?;
+        let (mut first, queued_bytes) = (Vec::new(), self.queue.memory_bytes());
+        while self.has_rows() && !self.queue.has_spooled_rows() {
+            first.extend(self.queue.pop()?);
         }
-        self.ready_bytes = 0;
-        Ok((self.ready.drain(..).collect(), charge))
+        let mut charge = std::mem::replace(&mut self.charge, self.quota.empty_charge());
+        let column_bytes = COLUMN_BYTES * (1 + first.len());
+        let columns = self.schema.fields().iter().map(|field| field.name().len() + column_bytes);
+        charge.resize(queued_bytes - self.queue.memory_bytes() + columns.sum::<usize>())?;
+        if !self.is_drained() {
+            // Now, while a client that has too many cursors can still be refused as a whole.
+            self.charge.grow(STREAMING_BYTES.max(self.queue.memory_bytes() + self.held_bytes))?;
+        }
+        self.has_begun.store(true, Relaxed);
+        Ok((first, charge))
     }
 
     /// The next page of the delivery that is being read, or its end. It waits while there is none, or no room.
     pub(super) async fn next_page(&mut self) -> Option<Result<Page, Unread>> {
         match &mut self.reading {
-            Some(reading) if self.ready_bytes < READY_BYTES_MAX => reading.pages.next().await,
+            Some(reading) if self.queue.memory_bytes() < READY_BYTES_MAX => reading.pages.next().await,
             _ => std::future::pending().await,
         }
     }
@@ -233,13 +290,19 @@ impl Outbox {
         }
         self.held_bytes += size_bytes(&rows);
         self.held.push(rows);
-        self.charge.grow_to(self.ready_bytes + self.held_bytes)?;
+        self.charge.cover(self.queue.memory_bytes() + self.held_bytes, self.has_begun.load(Relaxed))?;
         if !is_passed_on {
             return Ok(());
         }
         self.held_digests.extend(digests.expect("what is passed on has digests"));
         if !self.is_repeatable && !self.delivered.has_caught_up() {
             return Ok(());
+        }
+        if self.rest_start.is_none() && self.delivered.is_known() {
+            let may_differ = !self.is_repeatable && self.delivered.is_empty();
+            if may_differ || !self.delivered.make_room(self.held_digests.len()) {
+                self.rest_start = Some(self.checkpoint());
+            }
         }
         self.delivered.add(std::mem::take(&mut self.held_digests));
         self.release()
@@ -266,6 +329,9 @@ impl Outbox {
         if !self.is_repeatable && !self.delivered.has_caught_up() {
             return Err(came_out_otherwise());
         }
+        // Nothing can be lost after the last delivery.
+        self.result_start.take_if(|_| sequel == Sequel::Nothing);
+        self.rest_start = None;
         self.release()?;
         match sequel {
             _ if self.is_finished => {}
@@ -274,7 +340,7 @@ impl Outbox {
             _ if !self.delivered.has_caught_up() => return Err(came_out_otherwise()),
             Sequel::Nothing => self.is_finished = true,
             Sequel::OtherRows => {
-                self.delivered.clear();
+                self.delivered.truncate(0);
                 (self.tally, self.has_finished_a_delivery) = (self.tally.map(|_| tally), true);
             }
         }
@@ -288,7 +354,7 @@ impl Outbox {
         if sequel == Sequel::Nothing || is_too_long { Err(came_out_otherwise()) } else { Ok(()) }
     }
 
-    /// Makes the held rows ready, but for those outside the OFFSET and the LIMIT.
+    /// Queues the held rows, but for those outside the OFFSET and the LIMIT.
     fn release(&mut self) -> Result<()> {
         self.held_bytes = 0;
         if let Some(rows) = self.held.iter().rfind(|rows| rows.num_rows() > 0) {
@@ -305,11 +371,19 @@ impl Outbox {
             *fetch = fetch.map(|fetch| fetch - taken);
             if taken > 0 {
                 let rows = named(&rows.slice(skipped as usize, taken as usize), &self.schema)?;
-                self.ready_bytes += size_bytes(&rows);
-                self.ready.push_back(rows);
+                self.withheld_bytes += size_bytes(&rows) as u64;
+                self.queue.push(rows);
             }
         }
         self.is_finished |= self.assembly.fetch == Some(0);
+        let goes_on_withholding = self.withheld_from().is_some()
+            && !self.is_finished
+            && self.withheld_bytes <= self.withheld_bytes_max
+            && (self.queue.memory_bytes() < READY_BYTES_MAX || self.queue.spool());
+        if !goes_on_withholding {
+            (self.result_start, self.rest_start, self.withheld_bytes) = (None, None, 0);
+            self.delivered.confirm();
+        }
         Ok(())
     }
 }
@@ -319,7 +393,14 @@ impl QueryExecution {
         let is_replay = matches!(&delivery, Delivery::Read(outputs) if outputs.is_replay);
         if !is_replay {
             self.outbox.end_replay()?;
-            self.outbox.delivered.rewind()?;
+            self.outbox.delivered.rewind();
+        }
+        let is_part = |outputs: &Outputs| outputs.is_large || outputs.sequel != Sequel::Nothing;
+        if matches!(&delivery, Delivery::Read(outputs) if is_part(outputs))
+            && self.outbox.queue.end() == 0
+            && self.supervisor.should_withhold()
+        {
+            self.outbox.result_start = Some(self.outbox.checkpoint());
         }
         let outbox = &self.outbox;
         let tally = outbox.replayed.or(outbox.tally).unwrap_or_default();
@@ -396,11 +477,6 @@ fn came_out_otherwise() -> Error {
 
 fn is_passed_on(outputs: &Outputs) -> bool {
     outputs.is_large || outputs.sequel == Sequel::Superset
-}
-
-/// Rows without columns take no room, but a queue of their batches does.
-fn size_bytes(rows: &RecordBatch) -> usize {
-    batch_bytes(rows) + size_of::<RecordBatch>()
 }
 
 /// Exchanges carry neither names nor promises about NULLs. Hidden columns end here.

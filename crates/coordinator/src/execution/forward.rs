@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::Charge;
 
 pub struct Forwarder {
-    charge: Charge,
+    pub charge: Charge,
     outputs: FxHashMap<AttemptId, Bytes>,
     /// One for each exchange that has been read, and so only a few.
     merged: Vec<Merged>,
@@ -30,9 +30,9 @@ impl Forwarder {
         Forwarder { charge, outputs: FxHashMap::default(), merged: Vec::new() }
     }
 
-    pub fn keep(&mut self, attempt: AttemptId, rows: Bytes) -> Result<()> {
+    pub fn keep(&mut self, attempt: AttemptId, rows: Bytes, may_owe: bool) -> Result<()> {
         // The rows are in memory twice: as they came, and merged.
-        self.charge.grow(2 * rows.len())?;
+        self.charge.cover(self.charge.bytes() + 2 * rows.len(), may_owe)?;
         self.outputs.insert(attempt, rows);
         Ok(())
     }

@@ -3,12 +3,14 @@
 mod delivered;
 mod delivery;
 mod forward;
+mod inquest;
 mod pages;
+mod row_queue;
 
 pub use delivery::lost_the_rest;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -17,7 +19,7 @@ use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Re
 use berth_protocol::query::{
     Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, SplitSeal, Usage,
 };
-use berth_rpc::{Peer, Symptom, Unreachable};
+use berth_rpc::Unreachable;
 use berth_scheduler::load::SpeedSample;
 use berth_scheduler::supervisor::{
     Action, Activity, Cause, Event, HedgeReason, Order, Role, Sizes, Sources, Step, Supervisor, Task,
@@ -35,8 +37,9 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use self::delivery::Outbox;
 use self::forward::Forwarder;
+use self::inquest::Inquest;
 use self::pages::Paging;
-use crate::admission::Permit;
+use crate::admission::{Permit, check_trivial};
 use crate::fleet::Reservation;
 use crate::plans::Planned;
 use crate::records::Live;
@@ -56,8 +59,6 @@ const TIMEOUT: Duration = Duration::from_millis(2500);
 /// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
 /// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
 const TIMEOUT_MAX: Duration = Duration::from_secs(8);
-/// For a worker that has closed its connection to refuse another, which its kernel does at once unless it is starved.
-const REDIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A query that has outputs on more workers than this does not wake each one to free a small output. That goes with the
 /// worker's next message, which is at the latest a renewal.
 const RELEASED_AT_ONCE_MAX: usize = 16;
@@ -68,21 +69,8 @@ const SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION: u32 = 6;
 /// An attempt that got no reply.
 struct Lost {
     cause: Unreachable,
-    /// The worker's process ended after the attempt was sent.
-    has_ended: bool,
-}
-
-impl Lost {
-    /// A worker that is paused or cut off is silent, and one that was dead already refuses the call. A connection can
-    /// also be reset under a worker that lives, so it is dialled again. By then its next process may answer.
-    async fn examine(cause: Unreachable, peer: Peer, abort: Abort, sent: Instant) -> Lost {
-        let has_ended = cause.symptom == Symptom::Closed
-            && match peer.call(&abort, REDIAL_TIMEOUT).await {
-                Ok(age) => age < sent.elapsed(),
-                Err(again) => again.symptom != Symptom::Other,
-            };
-        Lost { cause, has_ended }
-    }
+    /// If the worker seems to have died.
+    inquest: Option<Inquest>,
 }
 
 /// The I/O of one admitted query. Dropping it frees all that the query has on workers.
@@ -107,7 +95,10 @@ pub struct QueryExecution {
     permit: Permit,
     activity: Activity,
     admitted: Instant,
+    /// The CPU time of the last fragment, if that runs here.
+    merge_us: Arc<AtomicU64>,
     calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Lost>)>>,
+    acquittals: FuturesUnordered<BoxFuture<'static, Option<Event>>>,
     reservations: FxHashMap<AttemptId, Reservation>,
     /// The attempts that are running or whose output is materialized.
     on_workers: FxHashMap<AttemptId, WorkerId>,
@@ -126,8 +117,11 @@ impl QueryExecution {
         let caching = advise_on_caching(&workers, &planned, &mut sizes);
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // A write is run again if it loses the rest of its rows.
+        let withheld_bytes_max = if live.is_write { 0 } else { workers.settings.withheld_bytes_max() };
+        let disk = workers.coordinator.memory.disk();
         QueryExecution {
-            outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota),
+            outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota, disk, withheld_bytes_max),
             write: None,
             pagings: FxHashMap::default(),
             activity: Activity::working(Duration::from_micros(live.elapsed_us())),
@@ -143,7 +137,9 @@ impl QueryExecution {
             is_profiled,
             permit,
             admitted: Instant::now(),
+            merge_us: Arc::default(),
             calls: FuturesUnordered::new(),
+            acquittals: FuturesUnordered::new(),
             reservations: FxHashMap::default(),
             on_workers: FxHashMap::default(),
         }
@@ -152,7 +148,10 @@ impl QueryExecution {
     /// Runs the query until its result is whole, or large enough to be worth passing on.
     pub async fn run(&mut self) -> Result<(Vec<RecordBatch>, Charge)> {
         self.supervise(Event::Tick)?;
-        while !self.outbox.is_finished() && self.outbox.ready_bytes() < FIRST_BYTES {
+        while !self.outbox.is_finished() && !self.outbox.has_ready(FIRST_BYTES) {
+            if self.permit.has_passed_its_group {
+                check_trivial(self.live.record().totals.cpu_us + self.merge_us.load(Relaxed))?;
+            }
             self.step().await?;
         }
         self.outbox.take_ready()
@@ -160,8 +159,14 @@ impl QueryExecution {
 
     /// Waits for one thing to happen, and acts on it. Nothing is lost if the future is dropped.
     pub async fn step(&mut self) -> Result<()> {
+        for charge in [&mut self.outbox.charge, &mut self.forwarder.charge] {
+            if charge.owes() {
+                Box::pin(charge.settle()).await?;
+            }
+        }
         let event = tokio::select! {
             Some((attempt, reply)) = self.calls.next() => Some(self.hear(attempt, reply)?),
+            Some(acquittal) = self.acquittals.next() => acquittal,
             page = self.outbox.next_page() => self.read(page)?,
             () = self.permit.resumed() => Some(self.activity.resume(self.now())),
             _ = self.ticks.tick() => Some(Event::Tick),
@@ -197,6 +202,7 @@ impl QueryExecution {
     fn supervise(&mut self, event: Event) -> Result<()> {
         let mut placed = None;
         self.workers.just_split.clear();
+        self.supervisor.set_withheld(self.outbox.withholds_all());
         for action in self.supervisor.handle(self.now(), event, &mut self.workers) {
             match action {
                 Action::Run(order) => {
@@ -210,6 +216,7 @@ impl QueryExecution {
                 Action::Fail(error) => return Err(error),
                 Action::Deliver(delivery) => self.deliver(delivery)?,
                 Action::Rewind => self.outbox.rewind()?,
+                Action::Restart => self.outbox.restart(),
             }
         }
         Ok(())
@@ -268,7 +275,11 @@ impl QueryExecution {
             let _charge = charge;
             match reply.await {
                 Ok(report) => (attempt, Ok(report)),
-                Err(cause) => (attempt, Err(Box::pin(Lost::examine(cause, peer, abort, sent)).await)),
+                Err(cause) => {
+                    let inquest = Inquest { peer, abort, sent };
+                    let seems_dead = Box::pin(inquest.seems_dead(&cause)).await;
+                    (attempt, Err(Lost { cause, inquest: seems_dead.then_some(inquest) }))
+                }
             }
         }));
         self.on_workers.insert(attempt, worker);
@@ -380,12 +391,13 @@ impl QueryExecution {
     }
 
     /// Records an attempt's reply, and turns it into an event for the supervisor.
-    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Lost>) -> Result<Event> {
+    fn hear(&mut self, attempt: AttemptId, mut reply: Result<Report, Lost>) -> Result<Event> {
         let mut query = self.live.record();
         let worker = query.attempts[attempt.0 as usize].worker;
         let fleet = &self.workers.coordinator.fleet;
-        let has_ended = reply.as_ref().is_err_and(|lost| lost.has_ended);
-        let death = has_ended.then(|| fleet.tracker().zone_if_in_service(fleet.now(), worker)).flatten();
+        let inquest = reply.as_mut().err().and_then(|lost| lost.inquest.take());
+        let death =
+            inquest.and_then(|it| Some((it, fleet.tracker().zone_if_in_service(fleet.now(), worker)?)));
         fleet.tracker().observe(worker, reply.as_ref().ok().map(|report| report.load));
         let outcome =
             reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
@@ -404,7 +416,11 @@ impl QueryExecution {
         }
         let done = match outcome {
             Ok(done) => done,
-            Err(_) if let Some(zone) = death => return Ok(Event::Died(attempt, zone)),
+            Err(_) if let Some((inquest, zone)) = death => {
+                let acquittal = async move { Some(Event::Acquitted(attempt, inquest.acquittal().await?)) };
+                self.acquittals.push(Box::pin(acquittal));
+                return Ok(Event::Died(attempt, zone));
+            }
             Err(failure) => return Ok(Event::Failed(attempt, failure)),
         };
         (record.rows, record.bytes, record.usage) =
@@ -424,7 +440,7 @@ impl QueryExecution {
             self.pagings.insert(attempt, Paging { cursors: done.cursors, mean_bytes });
         }
         if let Some(rows) = done.inline {
-            self.forwarder.keep(attempt, rows)?;
+            self.forwarder.keep(attempt, rows, self.outbox.has_begun.load(Relaxed))?;
         }
         Ok(Event::Done(attempt, done.output_stats))
     }

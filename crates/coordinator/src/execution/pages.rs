@@ -1,6 +1,8 @@
 //! Fetches the rows of one delivery, in order and several pages at a time.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -8,6 +10,7 @@ use berth_exec::{Profile, Request, RunContext};
 use berth_protocol::query::Fetch;
 use berth_rpc::Peer;
 use berth_scheduler::supervisor::{InputSources, ResultOutput};
+use berth_sql::bounds::meter::ChargedPolls;
 use berth_types::{AttemptId, Error, Result, batch_bytes};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -52,6 +55,7 @@ struct Wanted {
     timeout: Duration,
     inexact: Option<Arc<[usize]>>,
     quota: Quota,
+    may_wait: Arc<AtomicBool>,
     compute: Handle,
 }
 
@@ -89,7 +93,11 @@ impl QueryExecution {
         let memory = context.memory.clone();
         let cancel = context.cancel.clone().drop_guard();
         let (profile, live) = (self.is_profiled.then(Profile::default), self.live.clone());
-        let merging = coordinator.compute.spawn(async move {
+        let (limits, workers_us, merge_us) =
+            (self.permit.limits(), live.record().totals.cpu_us, self.merge_us.clone());
+        let charge =
+            move |used_us| limits.check_cpu_time(workers_us + merge_us.fetch_add(used_us, Relaxed) + used_us);
+        let merging = async move {
             let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
             let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
@@ -107,8 +115,8 @@ impl QueryExecution {
                     .add_operators(&profile.operators());
             }
             Ok(batches)
-        });
-        let merging = AbortOnDropHandle::new(merging);
+        };
+        let merging = AbortOnDropHandle::new(coordinator.compute.spawn(metered(merging, charge)));
         let merged = async move {
             let (merged, _cancel): (Result<_>, _) = (merging.await.map_err(Error::internal)?, cancel);
             let batches = merged.map_err(|error| blame(&memory, error))?;
@@ -145,6 +153,7 @@ impl QueryExecution {
                     timeout,
                     inexact: inexact.clone(),
                     quota: self.quota.clone(),
+                    may_wait: self.outbox.has_begun.clone(),
                     compute: coordinator.compute.clone(),
                 };
                 pages.push(wanted.fetch_on_compute().boxed());
@@ -167,8 +176,14 @@ impl Wanted {
         AbortOnDropHandle::new(self.compute.clone().spawn(self.fetch())).await.map_err(Error::internal)?
     }
 
+    async fn charge_for(&self, bytes: usize, charge: &mut Charge) -> Result<()> {
+        charge.cover(excess(bytes), self.may_wait.load(Relaxed))?;
+        charge.settle().await
+    }
+
     async fn fetch(mut self) -> Result<Fetched, Unread> {
-        let mut charge = self.quota.charge(excess(self.likely_bytes))?;
+        let mut charge = self.quota.empty_charge();
+        self.charge_for(self.likely_bytes, &mut charge).await?;
         self.fetch.room_bytes = u32::try_from(self.likely_bytes + LEEWAY_BYTES).unwrap_or(u32::MAX);
         let page = self.holder.call(&self.fetch, self.timeout).await;
         let page = page.ok().flatten().ok_or(Unread::Lost(self.fetch.attempt))?;
@@ -176,11 +191,22 @@ impl Wanted {
             return Ok(Fetched::TooLarge(Box::new(Wanted { likely_bytes: page.bytes as usize, ..self })));
         }
         let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
-        charge.grow_to(excess(encoded.len()))?;
+        self.charge_for(encoded.len(), &mut charge).await?;
         let page = decode(encoded, self.inexact.as_deref())?;
-        charge.resize(excess(batch_bytes(&page.rows)))?;
+        let bytes = batch_bytes(&page.rows);
+        charge.shrink_to(excess(bytes));
+        self.charge_for(bytes, &mut charge).await?;
         Ok(Fetched::Page(Page { charge: Some(charge), ..page }))
     }
+}
+
+/// Tells `charge` of the CPU time that `work` takes, in microseconds, also during a long poll. An error of that ends it.
+async fn metered<T>(
+    work: impl Future<Output = Result<T>>,
+    charge: impl Fn(u64) -> Result<()> + Send + Sync + 'static,
+) -> Result<T> {
+    let (mut work, polls) = (pin!(work), ChargedPolls::new(move |used| charge(used.as_micros() as u64)));
+    std::future::poll_fn(|context| polls.run(|| work.as_mut().poll(context))?).await
 }
 
 /// Takes digests if it is told which columns to leave out of them.

@@ -277,6 +277,11 @@ impl Reservation {
             && self.try_grow(bytes).is_ok()
     }
 
+    pub fn absorb(&mut self, mut other: Reservation) {
+        assert!(Arc::ptr_eq(&self.pool, &other.pool), "both are of one query");
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+
     pub fn shrink(&mut self, bytes: usize) {
         self.bytes -= bytes;
         self.pool.give_back(bytes);

@@ -15,6 +15,7 @@ use berth_sql::literals::Zone;
 use berth_sql::values::Form;
 use berth_types::{Code, Column, Constant, Error, Result, Table};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 pub use berth_sql::storing::{convert, sizes};
 pub use feed::{Load, Mode};
@@ -98,15 +99,33 @@ pub struct Target {
 
 /// The most that one COPY has needed at once, which is charged until it ends. Clones share it.
 #[derive(Clone, Default)]
-pub struct Peak(Option<Arc<Mutex<Charge>>>);
+pub struct Peak(Option<Arc<(Mutex<Charge>, CancellationToken)>>);
 
 impl Peak {
-    pub fn new(charge: Charge) -> Peak {
-        Peak(Some(Arc::new(Mutex::new(charge))))
+    pub fn new(charge: Charge, ended: CancellationToken) -> Peak {
+        Peak(Some(Arc::new((Mutex::new(charge), ended))))
     }
 
+    /// Raises it, once other users leave room.
+    pub async fn wait_for(&self, bytes: usize) -> Result<()> {
+        let Some((charge, ended)) = self.0.as_deref().filter(|_| !self.try_raising_to(bytes)) else {
+            return Ok(());
+        };
+        let quota = charge.lock().quota().clone();
+        let raised = ended.run_until_cancelled(quota.patiently(|| charge.lock().grow_to(bytes))).await;
+        raised.unwrap_or_else(|| Err(Code::Cancelled.error("the COPY has ended")))
+    }
+
+    /// Likewise for a decoder, whose thread may block.
     pub fn raise_to(&self, bytes: usize) -> Result<()> {
-        self.0.as_ref().map_or(Ok(()), |charge| charge.lock().grow_to(bytes))
+        match self.try_raising_to(bytes) {
+            true => Ok(()),
+            false => tokio::runtime::Handle::current().block_on(self.wait_for(bytes)),
+        }
+    }
+
+    fn try_raising_to(&self, bytes: usize) -> bool {
+        self.0.as_deref().is_none_or(|(charge, _)| charge.lock().grow_to(bytes).is_ok())
     }
 }
 

@@ -249,6 +249,14 @@ impl Reply {
         self.charge.grow_to(bytes.max(self.json.capacity()))
     }
 
+    async fn wait_for_room(&mut self, coming_bytes: usize, interrupt: &Interrupt) -> Result<()> {
+        if self.make_room(coming_bytes).is_ok() {
+            return Ok(());
+        }
+        let quota = self.session.quota.clone();
+        interrupt.guard(quota.patiently(|| self.make_room(coming_bytes))).await
+    }
+
     async fn rows(&mut self, mut rows: Rows, interrupt: &Interrupt) -> Result<()> {
         self.json.extend(b"{\"columns\":");
         self.write(&columns(&rows.schema));
@@ -271,12 +279,13 @@ impl Reply {
                     if let Some(long) = text.filter(|text| text.len() > SHORT_BYTES_MAX) {
                         // JSON spells most control characters in six.
                         let is_spelt = |byte: &&u8| **byte < b' ' && !b"\n\r\t".contains(byte);
-                        self.make_room(long.len() + 5 * long.iter().filter(is_spelt).count())?;
+                        let bytes = long.len() + 5 * long.iter().filter(is_spelt).count();
+                        self.wait_for_room(bytes, interrupt).await?;
                     }
                     self.value(pg, text);
                 }
                 self.json.push(b']');
-                self.make_room(0)?;
+                self.wait_for_room(0, interrupt).await?;
             }
             tokio::task::yield_now().await;
         }

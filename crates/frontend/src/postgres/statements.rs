@@ -61,7 +61,7 @@ pub struct Statements {
 }
 
 impl Statements {
-    pub fn insert(&mut self, name: String, prepared: Prepared, quota: &Quota) -> Result<()> {
+    pub async fn insert(&mut self, name: String, prepared: Prepared, quota: &Quota) -> Result<()> {
         if name.is_empty() {
             self.remove("");
         }
@@ -74,7 +74,7 @@ impl Statements {
         if self.bytes + bytes > BYTES_MAX || self.by_name.len() == COUNT_MAX {
             return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
         }
-        let charge = quota.charge(bytes)?;
+        let charge = quota.wait_for(bytes).await?;
         self.bytes += bytes;
         self.by_name.insert(name, Arc::new(NamedStatement { prepared, told: Mutex::default(), charge }));
         Ok(())

@@ -8,10 +8,10 @@ use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::extendedquery::{
     MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_CLOSE, MESSAGE_TYPE_BYTE_FLUSH, MESSAGE_TYPE_BYTE_PARSE,
-    MESSAGE_TYPE_BYTE_SYNC,
+    MESSAGE_TYPE_BYTE_SYNC, Parse,
 };
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
-use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
+use pgwire::messages::simplequery::{MESSAGE_TYPE_BYTE_QUERY, Query};
 use pgwire::messages::startup::ParameterStatus;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,6 +20,7 @@ use tokio::time::{self, Instant};
 use tokio_rustls::TlsAcceptor;
 
 use crate::COPIES_OF_A_REQUEST;
+use crate::interrupt::Interrupt;
 use crate::socket::Socket;
 
 /// COPY data has no such limit, since it is passed on as it arrives.
@@ -46,6 +47,8 @@ pub struct Wire {
     input: BytesMut,
     /// What has yet to come of the CopyData message that is being read.
     copy_bytes_left: usize,
+    /// Likewise, of a message that was refused.
+    refused_bytes_left: usize,
     /// Whole messages only. The first `sent` bytes have gone.
     pub output: Vec<u8>,
     sent: usize,
@@ -55,10 +58,12 @@ pub struct Wire {
     next_probe: Option<Instant>,
     /// After the login: for the largest message, in or out, since the buffers were last shrunk.
     pub charge: Option<Charge>,
+    /// What that could not grow to.
+    wanted_bytes: Option<usize>,
     overdraft: Option<SemaphorePermit<'static>>,
     pub encrypted: bool,
-    /// An error if the last message was a statement that is not UTF-8, which then must not be run.
-    pub encoding: Result<()>,
+    /// An error if the last message was a statement that must not be run: it is not UTF-8, or there was no room for it.
+    pub acceptance: Result<()>,
     /// Nothing more can be read from it, and the session must end.
     pub broken: bool,
 }
@@ -88,14 +93,16 @@ impl Wire {
             context,
             input: BytesMut::new(),
             copy_bytes_left: 0,
+            refused_bytes_left: 0,
             output: Vec::new(),
             sent: 0,
             held_back: None,
             next_probe: None,
             charge: None,
+            wanted_bytes: None,
             overdraft: None,
             encrypted: false,
-            encoding: Ok(()),
+            acceptance: Ok(()),
             broken: false,
         }
     }
@@ -115,9 +122,25 @@ impl Wire {
     }
 
     pub async fn receive(&mut self) -> Result<PgWireFrontendMessage> {
+        self.receive_unless(Interrupt::default).await
+    }
+
+    /// A request is charged whole before it is read, so it holds nothing if it must wait for room. Then it asks for an
+    /// `interrupt`.
+    pub async fn receive_unless(
+        &mut self,
+        mut interrupt: impl FnMut() -> Interrupt,
+    ) -> Result<PgWireFrontendMessage> {
         loop {
-            if let Err(refusal) = self.charge_at_least(COPIES_OF_A_REQUEST * self.input.len()) {
-                return Err(self.fatal(refusal.code, refusal.message));
+            let request = self.next_request();
+            let bytes = COPIES_OF_A_REQUEST * request.map_or(0, |(_, bytes)| bytes).max(self.input.len());
+            if self.charge_at_least(bytes).is_err()
+                && let Err(refusal) = self.patiently(&interrupt(), |wire| wire.charge_at_least(bytes)).await
+            {
+                return match request.filter(|_| !self.broken) {
+                    Some((kind, bytes)) => Ok(self.refuse(kind, bytes, refusal)),
+                    None => Err(self.fatal(refusal.code, refusal.message)),
+                };
             }
             match self.decode() {
                 Ok(Some(message)) => return Ok(message),
@@ -125,6 +148,31 @@ impl Wire {
                 Err(why) => return Err(self.fatal(Code::ProtocolViolation, why)),
             }
         }
+    }
+
+    /// The kind and the whole length of the message that has begun to arrive, if it is a statement or its parameters.
+    fn next_request(&self) -> Option<(u8, usize)> {
+        let &[kind, len @ ..] = self.input.first_chunk::<5>().filter(|_| self.copy_bytes_left == 0)?;
+        let bytes = 1 + u32::from_be_bytes(len) as usize;
+        let is_request =
+            matches!(kind, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE | MESSAGE_TYPE_BYTE_BIND);
+        (is_request && (self.input.len()..=5 + MESSAGE_BYTES_MAX).contains(&bytes)).then_some((kind, bytes))
+    }
+
+    /// Skips a request unread, and gives an empty one in its place.
+    fn refuse(&mut self, kind: u8, bytes: usize, refusal: Error) -> PgWireFrontendMessage {
+        (self.refused_bytes_left, self.acceptance) = (bytes, Err(refusal));
+        self.drop_refused();
+        match kind {
+            MESSAGE_TYPE_BYTE_QUERY => PgWireFrontendMessage::Query(Query::new(String::new())),
+            _ => PgWireFrontendMessage::Parse(Parse::new(None, String::new(), Vec::new())),
+        }
+    }
+
+    fn drop_refused(&mut self) {
+        let bytes = self.refused_bytes_left.min(self.input.len());
+        self.input.advance(bytes);
+        self.refused_bytes_left -= bytes;
     }
 
     /// Waits for the next message to begin, which a client that wants an answer has sent.
@@ -184,6 +232,10 @@ impl Wire {
         if self.input.len() < READ_AHEAD_BYTES && self.charge_at_least(self.input.len()).is_ok() {
             return self.read().await;
         }
+        self.probe().await
+    }
+
+    async fn probe(&mut self) -> Result<()> {
         time::sleep_until(*self.next_probe.get_or_insert_with(|| Instant::now() + PROBE_EVERY)).await;
         self.next_probe = None;
         if self.output.is_empty() {
@@ -199,7 +251,10 @@ impl Wire {
         let expected = if self.copy_bytes_left > 0 { FLUSH_BYTES } else { self.input.len().min(FLUSH_BYTES) };
         self.input.reserve(expected.max(IDLE_BYTES / 2));
         match self.socket.read_buf(&mut self.input).await {
-            Ok(1..) => Ok(()),
+            Ok(1..) => {
+                self.drop_refused();
+                Ok(())
+            }
             _ => Err(self.fatal(Code::Cancelled, "the client has closed the connection")),
         }
     }
@@ -211,7 +266,9 @@ impl Wire {
             return Ok(());
         }
         // In steps, since this is asked for each row.
-        charge.grow_to(bytes.next_multiple_of(FREE_BYTES_MAX)).or_else(|refusal| {
+        let bytes = bytes.next_multiple_of(FREE_BYTES_MAX);
+        charge.grow_to(bytes).or_else(|refusal| {
+            self.wanted_bytes = Some(bytes);
             self.overdraft =
                 Some(is_ordinary.then(|| OVERDRAFTS.try_acquire().ok()).flatten().ok_or(refusal)?);
             Ok(())
@@ -221,6 +278,37 @@ impl Wire {
     /// For output that is about to be made.
     pub fn make_room(&mut self, bytes: usize) -> Result<()> {
         self.charge_at_least(self.output.len() + bytes)
+    }
+
+    /// Repeats `step`, which must leave no trace if it fails, while other users have the memory that it needs.
+    pub async fn patiently(
+        &mut self,
+        interrupt: &Interrupt,
+        mut step: impl FnMut(&mut Wire) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            self.wanted_bytes = None;
+            match (step(self), self.wanted_bytes) {
+                (Err(_), Some(bytes)) => Box::pin(self.wait_for_room(bytes, interrupt)).await?,
+                (outcome, _) => return outcome,
+            }
+        }
+    }
+
+    async fn wait_for_room(&mut self, bytes: usize, interrupt: &Interrupt) -> Result<()> {
+        let charge = self.charge.as_ref().expect("only a charge is refused");
+        let (quota, held_bytes) = (charge.quota().clone(), charge.bytes());
+        let mut waiting =
+            std::pin::pin!(interrupt.guard(quota.patiently(|| quota.extension(held_bytes, bytes))));
+        let more = loop {
+            tokio::select! {
+                biased;
+                more = &mut waiting => break more?,
+                probed = self.probe() => probed?,
+            }
+        };
+        self.charge.as_mut().expect("it was there above").absorb(more);
+        Ok(())
     }
 
     /// pgwire decodes whole messages. This checks a length before they gather, and hands COPY data on in pieces.
@@ -239,7 +327,7 @@ impl Wire {
                     self.copy_bytes_left = len;
                 }
                 Some(len) if len <= most => {
-                    self.encoding = check_encoding(kind, body.get(..len).unwrap_or_default())
+                    self.acceptance = check_encoding(kind, body.get(..len).unwrap_or_default())
                 }
                 _ => {
                     return Err(format!(
@@ -274,11 +362,11 @@ impl Wire {
     }
 
     /// `messages` are from [`frame`].
-    pub fn send_framed(&mut self, mut messages: Vec<u8>) -> Result<()> {
+    pub fn send_framed(&mut self, messages: &mut Vec<u8>) -> Result<()> {
         self.make_room(messages.len())?;
         match self.output.is_empty() {
-            true => self.output = messages,
-            false => self.output.append(&mut messages),
+            true => self.output = std::mem::take(messages),
+            false => self.output.append(messages),
         }
         Ok(())
     }

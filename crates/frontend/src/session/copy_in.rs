@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use berth_catalog::Label;
 use berth_coordinator::Charge;
 use berth_sql::values::Form;
-use berth_types::{Column, Constant, Error, Name, Result, Table};
-use tokio_util::sync::CancellationToken;
+use berth_types::{Code, Column, Constant, Error, Name, Result, Table};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Session;
 use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
@@ -39,6 +39,7 @@ pub struct CopyIn {
     peak: Peak,
     /// For its defaults, and what its decoder has before any row.
     _setup: Charge,
+    _ended: DropGuard,
 }
 
 impl Session {
@@ -53,14 +54,16 @@ impl Session {
         let table = self.table_with_columns_to_fill(table, mode.privileges(), columns).await?;
         let (input, by_default) = (mode.input(&table)?, mode.default_columns(&table));
         let columns = if columns.is_empty() { &by_default } else { columns };
-        let peak = Peak::new(self.quota.empty_charge());
+        let ended = CancellationToken::new();
+        let peak = Peak::new(self.quota.empty_charge(), ended.clone());
         let target = Target::new(input.clone(), columns, self.settings.time_zone().clone(), peak.clone())?;
         let left_out: Vec<&Column> = target.left_out().map(|position| &input.columns[position]).collect();
         let defaults = self.stored_defaults(&left_out, cancel).await?;
         let values = defaults.iter().filter_map(|default| default.value.as_ref());
         let values_bytes: usize =
             values.map(|value| if let Constant::Text(text) = value { text.len() } else { 0 }).sum();
-        let _setup = self.quota.charge(values_bytes + COLUMN_BYTES * input.columns.len())?;
+        let setup_bytes = values_bytes + COLUMN_BYTES * input.columns.len();
+        let _setup = self.quota.wait_for(setup_bytes).await?;
         let drawn = target.left_out().zip(&defaults).filter(|(_, default)| default.is_volatile);
         let drawn = drawn.map(|(position, _)| (position, input.columns[position].clone())).collect();
         let target = target.with_defaults(defaults.into_iter().map(|default| default.value).collect())?;
@@ -91,7 +94,20 @@ impl Session {
             undecoded_bytes: 0,
             peak,
             _setup,
+            _ended: ended.drop_guard(),
         })
+    }
+
+    /// Ends if the COPY that is running is cancelled by its id.
+    pub fn copy_cancelled(&self) -> impl Future<Output = Error> + use<> {
+        let record = self.transaction.listed_writes.running.clone();
+        async move {
+            match record {
+                Some(record) => record.cancelled().await,
+                None => std::future::pending().await,
+            }
+            Code::Cancelled.error("canceling statement due to user request")
+        }
     }
 }
 
@@ -110,7 +126,7 @@ impl CopyIn {
     async fn gather(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
         self.undecoded_bytes += bytes.len();
         // As bytes, and again as the batch that they become.
-        self.peak.raise_to(2 * self.undecoded_bytes)?;
+        self.peak.wait_for(2 * self.undecoded_bytes).await?;
         self.gathered.extend_from_slice(bytes);
         if self.gathered.len() >= GATHER_BYTES { self.drain(session).await } else { Ok(()) }
     }

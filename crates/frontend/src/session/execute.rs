@@ -35,7 +35,7 @@ impl Session {
             );
         }
         let _charge =
-            self.quota.charge(name.len() + types.concat().len() + size_of_val(types) + sql.len())?;
+            self.quota.wait_for(name.len() + types.concat().len() + size_of_val(types) + sql.len()).await?;
         let types = types.iter().map(|written| without_modifier(written)).collect();
         let kept = Kept { types, sql: sql.to_owned(), inferred: OnceLock::new(), _charge };
         // Its parameters keep these types, whatever becomes of its tables.
@@ -75,9 +75,9 @@ impl Session {
         let inferred = if arguments.len() > types.len() { self.inferred(kept).await? } else { &[] };
         let kind = |at: usize| types.get(at).or_else(|| inferred.get(at)?.as_ref());
         let filled = filled(sql, |at| (arguments[at].clone(), kind(at).cloned()))?;
-        let mut charge = self.quota.charge(COPIES_OF_A_REQUEST * filled.len())?;
+        let mut charge = self.quota.wait_for(COPIES_OF_A_REQUEST * filled.len()).await?;
         let statement = sql::parse_off_thread(&filled).await?;
-        charge.grow(statement.cells_bytes()).map(|()| (statement, charge))
+        self.quota.patiently(|| charge.grow(statement.cells_bytes())).await.map(|()| (statement, charge))
     }
 
     async fn inferred<'a>(&self, kept: &'a Kept) -> Result<&'a [Option<String>]> {

@@ -189,8 +189,10 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.transaction.seen.clear();
-        let _cells =
-            (statement.cells_bytes() > 0).then(|| self.quota.charge(statement.cells_bytes())).transpose()?;
+        let _cells = match statement.cells_bytes() {
+            0 => None,
+            bytes => Some(self.quota.wait_for(bytes).await?),
+        };
         // These must work though the role that has been set is gone.
         if let Statement::Set { name, value, .. } = statement
             && name == ROLE

@@ -43,7 +43,7 @@ impl Session {
         if bytes > ROWS_BYTES_MAX {
             return Ok(None);
         }
-        let _charge = self.quota.charge(bytes)?;
+        let _charge = self.quota.wait_for(bytes).await?;
         let Some(rows) = rows_of(insert, &table, parameters, self.settings.time_zone()) else {
             return Ok(None);
         };

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use berth_protocol::coordinators::ShareInFlight;
-use berth_types::{Code, Incarnation, Share, ShareId, ShareLimits};
+use berth_types::{Code, Error, Incarnation, Share, ShareId, ShareLimits};
 
 use crate::admission::elsewhere::{Elsewhere, Turn};
 use crate::admission::{Ticket, Verdict};
@@ -82,6 +82,10 @@ struct Waiter {
     claim: Claim,
     since: Duration,
     turn: Turn,
+}
+
+pub fn wait_ran_out(after: Duration) -> Error {
+    Code::Busy.error(format!("busy: the wait for admission ran out after {after:?}; try again in 5 s"))
 }
 
 impl Account {
@@ -233,9 +237,7 @@ impl CapacityQueue {
             };
             for queue in &mut account.waiting {
                 for waiter in queue.iter().filter(|waiter| is_late(waiter)) {
-                    let late =
-                        format!("busy: the wait for admission ran out after {wait_max:?}; try again in 5 s");
-                    verdicts.push((waiter.ticket, Err(Code::Busy.error(late))));
+                    verdicts.push((waiter.ticket, Err(wait_ran_out(wait_max))));
                 }
                 queue.retain(|waiter| !is_late(waiter));
             }

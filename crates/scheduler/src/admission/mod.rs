@@ -8,7 +8,7 @@
 //!
 //! The pacer only orders queries, and keeps workers' queues short. Capacity is the hard bound. Every query that
 //! arrives gets exactly one verdict within `wait_max`, unless it leaves first or is a *job*: a costly write,
-//! which waits for as long as its statement may. One that has rested gets another verdict each time it resumes.
+//! whose caller bounds the wait by the statement's timeout. One that has rested gets another verdict each time it resumes.
 //!
 //! Every role or resource group has a [share](Share), with a pacer and queues of its own. Admission sees to it that
 //! each has work on the workers, and they divide their time by weight.
@@ -27,6 +27,7 @@ use berth_protocol::coordinators::{InFlight, ShareInFlight};
 use berth_protocol::query::Urgency;
 use berth_types::{Incarnation, Result, Share, ShareId};
 
+pub use self::capacity::wait_ran_out;
 use self::capacity::{CapacityQueue, Claim, Class, Rules};
 use self::deadlines::{Concurrency, Deadlines};
 use self::elsewhere::Elsewhere;

@@ -74,6 +74,8 @@ pub enum Event {
     Failed(AttemptId, Failure),
     /// Its worker, in this zone, was alive when it was sent, and has ended without having been asked to stop.
     Died(AttemptId, Zone),
+    /// The worker of an attempt that [died](Event::Died) answers again, and shows that the query did not end it.
+    Acquitted(AttemptId, Acquittal),
     /// The last [`Delivery::Read`] has been read to its end, and the client has room for more.
     Delivered,
     /// It has been given up, because this attempt's output could not be read.
@@ -82,6 +84,14 @@ pub enum Event {
         /// Some of its rows have gone to the client. The coordinator will leave them out when they come again.
         is_partly_read: bool,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Acquittal {
+    /// It is the same process, so only its connections were reset.
+    Survived,
+    /// It was killed, with no crash and no shortage of memory.
+    KilledFromOutside,
 }
 
 #[derive(Debug, Clone)]
@@ -101,6 +111,8 @@ pub enum Action {
     /// The result is being made anew, and may come out otherwise. The delivery that is being read is off. The next ones
     /// are [replays](Outputs::is_replay) of the partitions that have been read, and then comes that one again.
     Rewind,
+    /// Likewise, but the client has had no row. So all that was read is thrown away, and the deliveries begin again.
+    Restart,
     /// The last action.
     Fail(Error),
 }

@@ -13,7 +13,7 @@ mod wave_sizes;
 
 pub use cost::Sizes;
 pub use interface::{
-    Action, Cause, Cluster, Delivery, Event, HedgeReason, InputSources, Options, Order, Outputs,
+    Acquittal, Action, Cause, Cluster, Delivery, Event, HedgeReason, InputSources, Options, Order, Outputs,
     PlacementRequest, ResultOutput, Role, Routing, Sequel, Sources, Task,
 };
 pub use preview::{Preview, estimate_us, preview};

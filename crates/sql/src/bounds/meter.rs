@@ -5,6 +5,7 @@
 //! made until it is dropped or the poll ends. By then an operator that keeps the result has reserved memory for it.
 
 use std::cell::{Cell, RefCell};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -47,7 +48,7 @@ pub trait Reservation: Send + 'static {
 }
 
 /// Charges a query for the CPU time that its poll has used so far. An error if it may use no more.
-pub trait ChargeCpu: Fn() -> Result<(), Error> + Send + Sync {}
+trait ChargeCpu: Fn() -> Result<(), Error> + Send + Sync {}
 
 impl<F: Fn() -> Result<(), Error> + Send + Sync> ChargeCpu for F {}
 
@@ -84,12 +85,37 @@ pub fn on_long_poll(give_way: fn() -> bool) {
     ON_LONG_POLL.set(Some(give_way));
 }
 
-/// Has `charge` called every so often while `poll` goes on. That must not panic.
-pub fn charging<T>(charge: Arc<dyn ChargeCpu>, poll: impl FnOnce() -> T) -> T {
-    let outer = CHARGE_CPU.replace(Some(charge));
-    let polled = poll();
-    CHARGE_CPU.set(outer);
-    polled
+/// Charges the CPU time of a job's polls: after each, and every so often during a long one.
+pub struct ChargedPolls {
+    /// The thread's CPU time up to which the present poll has been charged, in nanoseconds.
+    charged_ns: Arc<AtomicU64>,
+    charge: Arc<dyn ChargeCpu>,
+}
+
+impl ChargedPolls {
+    pub fn new(charge: impl Fn(Duration) -> Result<(), Error> + Send + Sync + 'static) -> ChargedPolls {
+        let charged_ns = Arc::new(AtomicU64::new(0));
+        let since_ns = charged_ns.clone();
+        let charge = move || {
+            let now_ns = cpu_time().as_nanos() as u64;
+            charge(Duration::from_nanos(now_ns - since_ns.swap(now_ns, Relaxed)))
+        };
+        ChargedPolls { charged_ns, charge: Arc::new(charge) }
+    }
+
+    /// An error if the job may use no more.
+    pub fn run<T>(&self, poll: impl FnOnce() -> T) -> Result<T, Error> {
+        struct Outer(Option<Arc<dyn ChargeCpu>>);
+        impl Drop for Outer {
+            fn drop(&mut self) {
+                CHARGE_CPU.set(self.0.take());
+            }
+        }
+        self.charged_ns.store(cpu_time().as_nanos() as u64, Relaxed);
+        let _outer = Outer(CHARGE_CPU.replace(Some(self.charge.clone())));
+        let polled = poll();
+        (self.charge)().map(|()| polled)
+    }
 }
 
 /// Runs the planning of one statement, all of whose constants are folded from one budget.

@@ -15,6 +15,7 @@ use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Connection;
@@ -75,7 +76,7 @@ impl Connection {
         let batches = stream::try_unfold(start, async |(mut rows, quota, turns)| {
             let mut turn = turns.clone().acquire_owned().await.map_err(Error::internal)?;
             let Some(batch) = rows.next(u64::MAX).await? else { return Ok(None) };
-            let charge = charge_copies(&batch, &quota)?;
+            let charge = quota.patiently(|| charge_copies(&batch, &quota)).await?;
             // One that needs a charge of its own is sent before the next is taken.
             if charge.bytes() > 0 {
                 let others = turns.clone().acquire_many_owned(BATCHES_AT_ONCE as u32 - 1);
@@ -91,22 +92,32 @@ impl Connection {
             async move { AbortOnDropHandle::new(encoding).await.map_err(Error::internal)? }
         };
         let (mut messages, mut sent) = (pin!(batches.map_ok(encode).try_buffered(BATCHES_AT_ONCE)), 0);
-        while let Some((message, rows, charge, _turn)) = self.wire.watch(messages.try_next()).await? {
+        while let Some((mut message, rows, charge, _turn)) = self.wire.watch(messages.try_next()).await? {
             drop(charge);
             sent += rows;
-            self.wire.send_framed(message)?;
+            self.wire.patiently(&Interrupt::default(), |wire| wire.send_framed(&mut message)).await?;
             self.flush().await?;
         }
         writer.finish().map_err(Error::internal)?;
         self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut())).map(|()| sent)
     }
 
-    pub async fn copy_in(&mut self, mut load: CopyIn) -> Result<u64> {
+    pub async fn copy_in(&mut self, load: CopyIn) -> Result<u64> {
+        let cancelled = self.session.copy_cancelled();
+        tokio::select! {
+            biased;
+            error = cancelled => Err(error),
+            rows = self.receive_rows(load) => rows,
+        }
+    }
+
+    async fn receive_rows(&mut self, mut load: CopyIn) -> Result<u64> {
         let code = format_code(load.form);
         self.wire.send(CopyInResponse::new(code as i8, load.columns as i16, vec![code; load.columns]));
         self.flush().await?;
         loop {
-            match self.receive_in_time().await? {
+            let received = timeout(self.session.settings.idle_timeout(), self.wire.receive()).await;
+            match received.map_err(|_| self.idled())?? {
                 Received::CopyData(data) => self.wire.watch(load.push(&mut self.session, &data.data)).await?,
                 Received::CopyDone(_) => return self.wire.watch(load.finish(&mut self.session)).await,
                 Received::CopyFail(fail) => {

@@ -98,12 +98,13 @@ impl Connection {
         self.confirm_checked(self.must_check_keys_before(statement)).await?;
         let (prepared, name) = (prepared?, parse.name.unwrap_or_default());
         self.check_allowed(&prepared)?;
+        let interrupt = self.interrupt();
         // Drivers take the name of a statement that they could not describe for free.
         if !name.is_empty() {
-            let interrupt = self.interrupt();
             self.wire.watch(interrupt.guard(prepared.check(&self.session))).await?;
         }
-        self.statements.insert(name.clone(), prepared, &self.session.quota)?;
+        let inserting = self.statements.insert(name.clone(), prepared, &self.session.quota);
+        self.wire.watch(interrupt.guard(inserting)).await?;
         self.gathered.iter_mut().for_each(|gathered| gathered.note_parsed(&name));
         self.wire.send(ParseComplete::new());
         Ok(())
@@ -128,19 +129,19 @@ impl Connection {
         }
         let formats = Formats(bind.parameter_format_codes);
         formats.check(types.len())?;
-        let mut charge = self
-            .session
-            .quota
-            .charge(size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]))?;
-        let zone = self.session.settings.time_zone();
-        let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
-            let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
-            value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
-        });
-        let (parameters, formats) = (
-            prepared.with_values(parameters.collect::<Result<_>>()?),
-            Formats(bind.result_column_format_codes),
-        );
+        let (quota, zone) = (&self.session.quota, self.session.settings.time_zone());
+        let read = || {
+            let mut charge = quota.charge(
+                size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]),
+            )?;
+            let values = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
+                let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
+                value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
+            });
+            Ok((values.collect::<Result<_>>()?, charge))
+        };
+        let (values, charge) = self.wire.watch(interrupt.guard(quota.patiently(read))).await?;
+        let (parameters, formats) = (prepared.with_values(values), Formats(bind.result_column_format_codes));
         let mut state = State::Bound(parameters);
         // Other statements may come before a named portal's Execute, and its rows are those of now. A query on system
         // tables is left for later, since it may have effects.

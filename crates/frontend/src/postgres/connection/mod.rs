@@ -120,22 +120,33 @@ impl Connection {
     /// A coordinator that is stopping ends a session only between transactions.
     async fn receive(&mut self, stopping: &CancellationToken) -> Result<Received> {
         if std::mem::take(&mut self.at_rest) {
-            let received = stopping.run_until_cancelled(self.wire.receive()).await;
+            let received = stopping.run_until_cancelled(self.receive_request()).await;
             let received = self.session.check_open().and(received.ok_or_else(crate::stopping));
             self.wire.broken |= received.is_err();
             received?
         } else if self.session.holds_resources() || self.portals.any_running() {
-            self.receive_in_time().await
+            let received = timeout(self.session.settings.idle_timeout(), self.receive_request()).await;
+            received.map_err(|_| self.idled())?
         } else {
-            self.wire.receive().await
+            self.receive_request().await
         }
     }
 
-    async fn receive_in_time(&mut self) -> Result<Received> {
-        timeout(self.session.settings.idle_timeout(), self.wire.receive()).await.unwrap_or_else(|_| {
-            let message = "terminating connection due to idle-in-transaction timeout: nothing was committed";
-            Err(self.wire.fatal(Code::IdleInTransaction, message))
-        })
+    async fn receive_request(&mut self) -> Result<Received> {
+        let interrupt = || {
+            if std::mem::take(&mut self.is_answered) {
+                self.registration.begins_request();
+            }
+            let interrupt = self.session.interrupt();
+            self.registration.now_running(&interrupt.cancel);
+            interrupt
+        };
+        self.wire.receive_unless(interrupt).await
+    }
+
+    fn idled(&mut self) -> Error {
+        let message = "terminating connection due to idle-in-transaction timeout: nothing was committed";
+        self.wire.fatal(Code::IdleInTransaction, message)
     }
 
     /// Fails only if the connection is broken.
@@ -154,7 +165,7 @@ impl Connection {
             // The Sync sends all, and the last tag only once the commit has succeeded.
             Received::Flush(_) if self.wire.has_sync_next() => return Ok(()),
             // It confirms once it knows its statement.
-            Received::Parse(_) if self.wire.encoding.is_ok() => {}
+            Received::Parse(_) if self.wire.acceptance.is_ok() => {}
             _ => {
                 if let failed @ Err(_) = self.confirm_checked(self.ends_inserts(&message)).await {
                     return self.conclude(failed, ends_request).await;
@@ -162,8 +173,8 @@ impl Connection {
             }
         }
         let mut result = match message {
-            Received::Query(_) | Received::Parse(_) if self.wire.encoding.is_err() => {
-                self.wire.encoding.clone()
+            Received::Query(_) | Received::Parse(_) if self.wire.acceptance.is_err() => {
+                self.wire.acceptance.clone()
             }
             Received::Query(query) => self.simple_query(&query.query).await,
             Received::Sync(_) => self.sync().await,

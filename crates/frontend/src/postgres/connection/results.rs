@@ -153,9 +153,11 @@ impl Connection {
             while !encoding.is_empty() {
                 self.send_first(&mut encoding, interrupt).await?;
             }
-            self.wire.make_room(bytes / count)?;
+            self.wire.patiently(interrupt, |wire| wire.make_room(bytes / count)).await?;
             for row in 0..count {
-                self.wire.send_with(kind, |out| body(&columns, row, out))?;
+                self.wire
+                    .patiently(interrupt, |wire| wire.send_with(kind, |out| body(&columns, row, out)))
+                    .await?;
                 if self.wire.is_full() {
                     interrupt.guard(self.flush()).await?;
                     // A client that reads fast would otherwise keep this thread from all others.
@@ -170,9 +172,9 @@ impl Connection {
     }
 
     async fn send_first(&mut self, encoding: &mut VecDeque<Encoding>, interrupt: &Interrupt) -> Result<()> {
-        let messages =
+        let mut messages =
             encoding.pop_front().expect("some rows are being encoded").await.map_err(Error::internal)??;
-        self.wire.send_framed(messages)?;
+        self.wire.patiently(interrupt, |wire| wire.send_framed(&mut messages)).await?;
         if self.wire.is_full() { interrupt.guard(self.flush()).await } else { Ok(()) }
     }
 }

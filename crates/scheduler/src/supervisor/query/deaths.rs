@@ -6,6 +6,9 @@
 //!
 //! - into another zone, while the first worker is still away, so that a killer takes no third;
 //! - again and again, though the workers come back in between.
+//!
+//! A worker that answers again may **acquit** the query. If it never died, its death is forgotten. If it was killed from
+//! outside, its death counts only toward a far higher bound.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,8 +19,10 @@ use berth_types::{AttemptId, Code, Error, FragmentId, Partition, Result, WorkerI
 use super::outage::is_only_zone;
 use crate::placement::Work;
 use crate::supervisor::attempts::State;
-use crate::supervisor::{Cluster, Role, Supervisor, Task};
-use crate::tuning::recovery::{DEATHS_OF_ONE_PARTITION_MAX, RETURN_NOTICED_WITHIN};
+use crate::supervisor::{Acquittal, Cluster, Role, Supervisor, Task};
+use crate::tuning::recovery::{
+    DEATHS_OF_ONE_PARTITION_MAX, KILLS_OF_ONE_PARTITION_MAX, RETURN_NOTICED_WITHIN, WAIT_FOR_WORKERS_MAX,
+};
 
 #[derive(Default)]
 pub(super) struct Deaths {
@@ -30,6 +35,9 @@ pub(super) struct Deaths {
 
 struct Death {
     workers: Vec<WorkerId>,
+    /// The attempts that met it, and that have not been acquitted.
+    accused: Vec<AttemptId>,
+    has_a_kill: bool,
     zone: Zone,
     at: Duration,
     /// What was running there, and has not succeeded since. A fragment that runs once may have no partition.
@@ -52,6 +60,15 @@ impl Deaths {
         }
     }
 
+    pub fn acquit(&mut self, id: AttemptId, acquittal: Acquittal) {
+        let Some(death) = self.met.iter_mut().find(|death| death.accused.contains(&id)) else { return };
+        death.accused.retain(|other| *other != id);
+        death.has_a_kill |= acquittal == Acquittal::KilledFromOutside;
+        if death.accused.is_empty() && !death.has_a_kill {
+            death.work.clear();
+        }
+    }
+
     /// Where some of this fragment has met a death.
     pub fn zones(&self, fragment: FragmentId) -> impl Iterator<Item = Zone> {
         let met = self.met.iter().filter(move |death| death.work.iter().any(|(of, _)| *of == fragment));
@@ -65,21 +82,25 @@ impl Supervisor {
         // An attempt that was sent afterwards, as a retry is, met a death of its own.
         let is_same = |death: &Death| death.zone == zone && attempt.started < death.at;
         let index = met.iter().position(is_same).unwrap_or_else(|| {
-            met.push(Death { workers: Vec::new(), zone, at: self.now, work: BTreeSet::new() });
+            let (workers, accused, work) = Default::default();
+            met.push(Death { workers, accused, has_a_kill: false, zone, at: self.now, work });
             met.len() - 1
         });
         let partitions = attempt.task.assignment.partitions();
         let work = partitions.iter().copied().map(Some).chain(partitions.is_empty().then_some(None));
         met[index].work.extend(work.map(|partition| (attempt.task.fragment, partition)));
         met[index].workers.push(attempt.worker);
+        met[index].accused.push(id);
         held.push((id, index));
         *last_at = self.now;
-        let deaths_of = |work| met.iter().filter(|death| death.work.contains(work)).count();
-        if met[index].work.iter().any(|work| deaths_of(work) >= DEATHS_OF_ONE_PARTITION_MAX) {
-            let what = format!(
-                "{DEATHS_OF_ONE_PARTITION_MAX} workers died in turn while they ran one part of this query"
-            );
-            return Err(self.blame_query(id, &what));
+        for work in &met[index].work {
+            let deaths = met.iter().filter(|death| death.work.contains(work));
+            let (all, unexplained) =
+                (deaths.clone().count(), deaths.filter(|it| !it.accused.is_empty()).count());
+            if unexplained >= DEATHS_OF_ONE_PARTITION_MAX || all >= KILLS_OF_ONE_PARTITION_MAX {
+                let what = format!("{all} workers died in turn while they ran one part of this query");
+                return Err(self.blame_query(id, &what));
+            }
         }
         self.judge_deaths(cluster).map(drop)
     }
@@ -92,16 +113,21 @@ impl Supervisor {
             let death = &met[index];
             let is_away =
                 |worker: &WorkerId| !death.workers.contains(worker) && cluster.is_suspected(*worker);
-            let is_open = |other: &&Death| !other.work.is_empty() && other.workers.iter().any(is_away);
+            let is_open = |other: &&Death| {
+                !other.accused.is_empty() && !other.work.is_empty() && other.workers.iter().any(is_away)
+            };
             for other in met
                 .iter()
                 .filter(is_open)
                 .filter(|other| other.zone != death.zone || is_only_zone(death.zone, cluster))
             {
-                if self.now - *last_at < RETURN_NOTICED_WITHIN {
+                let is_followed = !death.accused.is_empty() && !other.work.is_disjoint(&death.work);
+                // Either worker may yet answer, and acquit the query.
+                let wait = if is_followed { WAIT_FOR_WORKERS_MAX } else { RETURN_NOTICED_WITHIN };
+                if self.now - *last_at < wait {
                     return Ok(false);
                 }
-                if !other.work.is_disjoint(&death.work) {
+                if is_followed {
                     return Err(
                         self.blame_query(id, "two workers died while they ran one part of this query")
                     );

@@ -92,7 +92,7 @@ impl Supervisor {
             return Ok(());
         }
         let producer = self.attempts[id].worker;
-        self.recovery.note_restarts(self.now, producer, cluster);
+        self.recovery.note_cause(self.now, &self.attempts[id], cluster);
         self.recovery.losses += 1;
         if self.recovery.losses > LOSSES_MAX {
             let fragment = self.attempts[id].task.fragment;
@@ -196,6 +196,25 @@ impl Supervisor {
             stale.push(id);
         }
         Ok(())
+    }
+
+    /// Whether the loss of some worker would have an input of the result made again, and it might then differ.
+    pub(super) fn may_lose_an_unrepeatable_input(&self) -> bool {
+        let fragments = &self.graph.fragments;
+        let is_on_workers = |id: &FragmentId| matches!(&self.stages[id.index()].phase, Phase::Complete(sources) if !sources.materialized.is_empty());
+        let mut may_be_lost = vec![false; fragments.len()];
+        for (index, fragment) in fragments.iter().enumerate().rev() {
+            if may_be_lost[index] || index + 1 == fragments.len() {
+                fragment.sources().filter(is_on_workers).for_each(|id| may_be_lost[id.index()] = true);
+            }
+        }
+        // Their readers start again too, but for complete samples.
+        let (mut may_run_again, samplers) = (may_be_lost, self.graph.samplers());
+        fragments[..fragments.len() - 1].iter().enumerate().any(|(index, fragment)| {
+            may_run_again[index] |=
+                !samplers[index] && fragment.sources().any(|id| may_run_again[id.index()]);
+            may_run_again[index] && !fragment.is_repeatable
+        })
     }
 
     /// Gives up all that a stage has made, and leaves it waiting.

@@ -73,6 +73,7 @@ impl Supervisor {
             return Vec::new();
         }
         self.now = now;
+        self.recovery.note_returns(now, cluster);
         let outcome = match event {
             Event::Tick => self.tick(cluster),
             Event::Done(id, _) | Event::Failed(id, _) | Event::Died(id, _)
@@ -83,6 +84,11 @@ impl Supervisor {
             Event::Done(id, output_stats) => self.accept(id, output_stats, cluster),
             Event::Failed(id, failure) => self.recover(id, failure, cluster),
             Event::Died(id, zone) => self.count_death(id, zone, cluster),
+            Event::Acquitted(id, acquittal) => {
+                self.recovery.deaths.acquit(id, acquittal);
+                self.recovery.note_progress(now);
+                Ok(())
+            }
             Event::Delivered => self.note_delivered(cluster),
             Event::Undelivered { attempt, is_partly_read } => {
                 self.read_again(attempt, is_partly_read, cluster)

@@ -15,9 +15,10 @@
 //! none is forgotten. Every wait and every chain of retries has a bound in `tuning::recovery`, after which the query
 //! fails with 58000, or with 53100 if it is for want of room to spill. The bounds count from the last
 //! delivery of new rows, of which a result has only so many, or from the last restart of a worker that had failed the
-//! query. That explains the failure, and `deaths` ends a query that is itself the cause of restarts.
+//! query. That explains the failure, and `deaths` ends a query that is itself the cause of restarts. So does the return of
+//! a worker that was silent while the other zones answered: it was paused or cut off, whereas starved workers are late together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use berth_protocol::query::Failure;
@@ -61,6 +62,8 @@ pub(super) struct RecoveryState {
     progressed_at: Duration,
     /// The workers that have failed it, each with its last restart that has been noted.
     restarts: BTreeMap<WorkerId, Option<Version>>,
+    /// Those that failed it by being silent while the other zones answered, until they answer again.
+    absent: BTreeSet<WorkerId>,
 }
 
 impl RecoveryState {
@@ -70,9 +73,21 @@ impl RecoveryState {
         self.outage.note_progress();
     }
 
-    /// Comes before a failure of `worker` is counted.
-    pub fn note_restarts(&mut self, now: Duration, worker: WorkerId, cluster: &dyn Cluster) {
-        self.restarts.entry(worker).or_default();
+    pub fn note_returns(&mut self, now: Duration, cluster: &dyn Cluster) {
+        if self.absent.extract_if(.., |worker| !is_absent(*worker, cluster)).count() > 0 {
+            self.note_progress(now);
+        }
+    }
+
+    /// Comes before the failure of an attempt, or the loss of its output, is counted.
+    pub fn note_cause(&mut self, now: Duration, failed: &Attempt, cluster: &dyn Cluster) {
+        self.restarts.entry(failed.worker).or_default();
+        if is_absent(failed.worker, cluster) && !self.absent.contains(&failed.worker) {
+            let zone = cluster.zone(failed.worker);
+            let answers =
+                |(worker, its_zone): &(WorkerId, _)| *its_zone == zone || !cluster.is_suspected(*worker);
+            self.absent.extend(cluster.reachable().iter().all(answers).then_some(failed.worker));
+        }
         let mut is_any_back = false;
         for (worker, noted) in &mut self.restarts {
             let restart = cluster.restarted_at(*worker);
@@ -82,6 +97,11 @@ impl RecoveryState {
             self.note_progress(now);
         }
     }
+}
+
+/// A shorter silence does not count. Where connections keep breaking, workers would return for ever.
+fn is_absent(worker: WorkerId, cluster: &dyn Cluster) -> bool {
+    cluster.may_have_lapsed(worker, Duration::ZERO)
 }
 
 /// A stretch of time over which the same problem kept recurring.
@@ -131,7 +151,7 @@ impl Supervisor {
         failure: Failure,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
-        self.recovery.note_restarts(self.now, self.attempts[id].worker, cluster);
+        self.recovery.note_cause(self.now, &self.attempts[id], cluster);
         self.recovery.failing.take_if(|failing| self.now - failing.last_seen > FAILURE_FREE_MIN);
         let failing = self.recovery.failing.get_or_insert(Streak { since: self.now, last_seen: self.now });
         failing.last_seen = self.now;

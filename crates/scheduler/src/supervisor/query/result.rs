@@ -15,7 +15,8 @@
 //! Invariant: each partition's rows reach the client once, and all of them come from inputs that no reader could tell
 //! apart. An input that is *repeatable* is simply made again. After any other, the delivered waves are *replayed*: they
 //! are made again too, and the coordinator goes on only if they give the rows that the client has. Since that may fail,
-//! nothing of such a result is offered until it is whole, or too large to hold back.
+//! nothing of such a result is offered until it is whole, or too large to hold back. A larger one the coordinator may
+//! *withhold* on its disk. While it does, the result can simply start again.
 
 use std::ops::Range;
 
@@ -45,6 +46,8 @@ pub(super) struct Waves {
     resumed: Option<Range<usize>>,
     is_being_read: bool,
     has_reached_client: bool,
+    /// The coordinator has passed none of the deliveries on.
+    is_withheld: bool,
     delivered_rows: u64,
     delivered_bytes: f64,
     /// How often waves and deliveries have grown by their first size.
@@ -58,6 +61,15 @@ impl Supervisor {
     /// Whether the workers have nothing left to do but hand out rows, unless one is lost.
     pub fn is_result_made(&self) -> bool {
         self.is_last_wave_open() && self.undelivered().all(|stage| self.is_complete(stage))
+    }
+
+    /// Whether the delivery that is being read is the first, and a loss could spoil it and those after it.
+    pub fn should_withhold(&self) -> bool {
+        !self.waves.has_reached_client && self.may_lose_an_unrepeatable_input()
+    }
+
+    pub fn set_withheld(&mut self, is_withheld: bool) {
+        self.waves.is_withheld = is_withheld;
     }
 
     /// Some, if the result has gone on for so long that its waves should [`grow`](Self::grow). The coordinator would then
@@ -118,7 +130,7 @@ impl Supervisor {
             self.waves.next += 1;
         }
         self.waves.has_reached_client = true;
-        if self.waves.resumed.is_none() {
+        if self.waves.resumed.is_none() && !self.waves.is_withheld {
             self.recovery.note_progress(self.now);
         }
         self.waves.resume();
@@ -147,9 +159,14 @@ impl Supervisor {
 
     /// Some input is being made again. What was made from the old one stays only if the new one will be as good.
     pub(super) fn reset_result(&mut self, is_repeatable: bool) -> Result<()> {
-        let has_begun = self.waves.has_reached_client || self.waves.is_being_read;
+        let mut has_begun = self.waves.has_reached_client || self.waves.is_being_read;
         if has_begun && !is_repeatable {
-            return self.replay();
+            if !self.waves.is_withheld {
+                return self.replay();
+            }
+            self.recovery.unread.clear();
+            self.actions.push(Action::Restart);
+            has_begun = false;
         }
         for stage in self.undelivered() {
             match has_begun && self.is_complete(stage) {
@@ -167,7 +184,8 @@ impl Supervisor {
     /// Where two makings may sort by different values, only the ranges keep the rows of both in one order.
     pub(super) fn lose_ranges(&self) -> Result<()> {
         let has_begun = self.waves.has_reached_client || self.waves.is_being_read;
-        if has_begun && self.graph.is_sorted_inexactly() { Err(cannot_go_on()) } else { Ok(()) }
+        let is_spoiled = has_begun && !self.waves.is_withheld && self.graph.is_sorted_inexactly();
+        if is_spoiled { Err(cannot_go_on()) } else { Ok(()) }
     }
 
     fn replay(&mut self) -> Result<()> {

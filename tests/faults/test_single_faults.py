@@ -1,4 +1,4 @@
-"""Single faults that still fail a statement, or keep its resources."""
+"""A single fault fails no statement, hides none from a cancel, and keeps no resources."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -32,7 +32,6 @@ def test_a_cancel_reaches_a_coordinator_by_way_of_the_workers(start_cluster):
     expect(told is None, told)
 
 
-@known_bug("a cut that resets connections is taken for a worker's death")
 def test_a_query_outlives_cuts_that_reset_connections(start_cluster):
     cluster = start_cluster(workers=3, flags=settings(worker="threads=1"))
     cluster.sql(TEXTS)
@@ -49,11 +48,9 @@ def test_a_query_outlives_cuts_that_reset_connections(start_cluster):
             with machines.dropping(both_ways, "reject with tcp reset"):
                 time.sleep(2)
         db.cancel()
-    assert answer.result() in ("57014", "58000")
-    expect(answer.result() == "57014")
+    assert answer.result() == "57014"
 
 
-@known_bug("one kill fails a large result that one worker makes, as that of a UNION ALL")
 def test_a_large_union_outlives_its_holder(start_cluster):
     cluster = start_cluster()
     for table, buckets in ("inbound", 30), ("outbound", 20):
@@ -63,10 +60,9 @@ def test_a_large_union_outlives_its_holder(start_cluster):
         wait_until(lambda: next_holder(cluster), "the rest of the result").restart()
         rest = ask(db, "MOVE ALL IN c")
         db.execute("ROLLBACK")
-    expect(rest is None, rest)
+    assert rest is None
 
 
-@known_bug("an instance that spills to a hung disk keeps its memory after its query has ended")
 def test_an_instance_that_spills_to_a_hung_disk_is_freed(tmp_path):
     disk = tmp_path / "data/w0"
     with machines.flaky_disk(disk), Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
@@ -77,4 +73,17 @@ def test_an_instance_that_spills_to_a_hung_disk_is_freed(tmp_path):
         with machines.hung_disk(disk):
             ask(db, f"SELECT max(place) FROM ({numbered}) q")
             is_freed = comes_true(lambda: not cluster.workers[0].instances(), 10)
-    expect(is_freed)
+    assert is_freed
+
+
+def test_a_coordinators_hung_disk_only_delays_its_results(tmp_path):
+    disk = tmp_path / "data/c0"
+    with machines.flaky_disk(disk), Cluster(tmp_path, workers=3, coordinators=2) as cluster:
+        cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT md5(n::text) AS s FROM generate_series(1, 300000) n")
+        with cluster.connect() as db, ThreadPoolExecutor() as pool, machines.hung_disk(disk):
+            moved = lambda sql: pool.submit(db.execute, sql).result(60).rowcount
+            db.execute("BEGIN; DECLARE idle CURSOR FOR SELECT repeat(s, 5) FROM t; FETCH 10 FROM idle")
+            # After 10 s it is moved to disk.
+            time.sleep(13)
+            assert moved("MOVE ALL IN idle") == 299_990
+            assert moved("SELECT repeat(s, 5), random() FROM t") == 300_000

@@ -1,0 +1,19 @@
+# One kill failed a large result that could come out otherwise
+
+**How it showed.** A result of over 16 MiB got `58000` if a worker was lost after its first rows, and it depended on ties, a `LIMIT` of groups, sums of floats or `random()`.
+It was a known issue, and an outside test of the scheduler showed it in four results of four.
+
+**Cause.** The rest was made again, and the rows that had been sent were not those of the new making.
+
+**Fix.** Such rows are withheld: they wait on the coordinator's disk until no loss can spoil them. After a loss they are thrown away, and the result starts again.
+All of a result is withheld if an input that may differ lies on workers. If only the last fragment may differ, one large wave at a time is.
+A write is not withheld, since it is run again. With a full, failed or hung disk, rows are passed on as before.
+
+**Not chosen.** Sums that ignore the order of their terms would not mend ties. Reading ahead to disk after the first rows would only shorten the time in which a kill does harm.
+A second copy of each such input would double the traffic of its shuffle.
+
+**Left.** Results beyond the limit. Without one, a cursor over a huge result would make all of it for the first row.
+
+**Test.** `faults/test_withheld_results.py`; the simulation's `--stress withheld`. `faults/test_results.py` turns withholding off, to test what happens beyond its limit.
+
+**Cost.** The first row of such a result comes only when all of it is made, or 1 GiB. Each byte is written to the coordinator's disk and read back. `berth.withheld_bytes` changes the limit.
