@@ -58,8 +58,8 @@ def test_a_load_that_a_restore_has_undone_is_stored_again_once(db, tmp_path, sou
         assert ([t.load(number) for number in (1, 2, 2)], t.rows()) == ([None] * 3, [1, 2])
 
 
-@pytest.mark.parametrize(("how", "outcome"), [("label", None), ("resume", "42000")])
-def test_a_restore_that_is_undone_doubles_nothing(db, tmp_path, how, outcome):
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_a_restore_that_is_undone_doubles_nothing(db, tmp_path, how):
     t = Loads(db, tmp_path, how)
     t.save("snapshot", "a")
     t.load(1)
@@ -67,7 +67,7 @@ def test_a_restore_that_is_undone_doubles_nothing(db, tmp_path, how, outcome):
     t.restore("snapshot", "a")
     t.load(1)
     t.restore("snapshot", "b")
-    assert (t.load(1), t.rows()) == (outcome, [1])
+    assert (t.load(1), t.rows()) == (None, [1])
 
 
 @pytest.mark.parametrize(("labelled", "other"), ["tu", "ut"])
@@ -141,7 +141,7 @@ def test_another_cluster_learns_only_of_the_loads_that_its_backup_has(start_clus
         t.db = other
         assert (t.load(1), t.load(2), t.rows()) == (None, None, [1, 2])
         t.restore("backup", "b")
-        assert (t.load(1), t.load(2), t.rows()) == (None, "42710", [1])
+        assert (t.load(1), t.load(2), t.rows()) == (None, None, [1, 2])
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@
 
 **Cause.** Labels and lists of files outlived their rows.
 
-**Fix.** A restore commits `Edit::Rewind`, by which the catalog knows which versions a table lacks (`catalog/src/labels/rewinds.rs`). A label whose commits all lie among those is committed again, once. Each part of a `RESUME` has a label too, so its files are loaded again. A load is refused if only some of its tables were restored, or if the backup is another cluster's.
+**Fix.** A restore commits `Edit::Rewind`, by which the catalog knows [which commits a table lacks](../lineage-of-restored-tables.md). A label whose commits all lie among those is committed again, once. Each part of a `RESUME` has a label too, so its files are loaded again. A load is refused if only some of its tables were restored, or if nothing tells.
 
 **What else was weighed.** Forgetting the labels at the restore would double a load after that restore was undone, or if it had two tables. A version in the list of files cannot be exact, since a commit does not know its own.
 

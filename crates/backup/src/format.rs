@@ -65,6 +65,9 @@ pub(crate) struct SavedTable {
     /// What its columns were once called, each with its position.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_names: Vec<(usize, String)>,
+    /// The manifest's labels whose loads it may lack, since it had been restored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<berth_catalog::Gap>,
     pub folder: String,
     /// For each bucket that has ever had a row.
     pub listings: Vec<(Bucket, String)>,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{
-    Access, AccessEdit, Acl, BucketDelta, Catalog, EVERYONE, Edit, Object, SchemaEdit, Snapshot,
+    Access, AccessEdit, Acl, BucketDelta, Catalog, EVERYONE, Edit, Object, Origin, SchemaEdit, Snapshot,
 };
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
@@ -64,38 +64,47 @@ pub async fn restore(
                 .into_iter()
                 .for_each(|edit| transaction.edit(edit));
         }
+        let labels = present.beside_labels(&manifest.labels, selection.table.is_none());
+        if !labels.new.is_empty() {
+            transaction.edit(Edit::Labels(labels.new.clone()));
+        }
         let mut then = Access::default();
         then.roles = std::mem::take(&mut manifest.roles);
-        let own_version = (manifest.cluster == present.cluster.to_string()).then_some(manifest.version);
+        let own =
+            (manifest.cluster == present.cluster.to_string()).then(|| present.origins_at(manifest.version));
         let mut tables = selected(manifest, selection, &present)?;
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
-        restoration.restore(transaction, tables, own_version, &mut report).await
+        let origin = |saved: &SavedTable| match &own {
+            Some(origin) => origin(saved.definition.id),
+            None => labels.origin(&saved.gaps),
+        };
+        let origins = tables.iter().map(origin).collect();
+        restoration.restore(transaction, tables, origins, &mut report).await
     };
     restored.await.map_err(|error| error.at(format!("cannot restore backup {backup}")))?;
     Ok(Report { backup, ..report })
 }
 
 impl Restoration<'_> {
-    /// `own_version` is the backup's, if that is of this cluster.
     async fn restore(
         &self,
         transaction: &mut Transaction,
         tables: Vec<SavedTable>,
-        own_version: Option<berth_types::Version>,
+        origins: Vec<Origin>,
         report: &mut Report,
     ) -> Result<()> {
         // All of them first, so that a name that is taken costs no copying.
         let (mut drafts, mut views) = (Vec::new(), Vec::new());
-        for SavedTable { definition, colocate_with, replicas, .. } in &tables {
+        for (SavedTable { definition, colocate_with, replicas, .. }, origin) in tables.iter().zip(origins) {
             let (draft, notices) =
                 transaction.draft_like(definition, colocate_with.clone(), *replicas).await?;
             report.notices.extend(notices);
             match draft.kind() {
                 RelationKind::Table => {
                     transaction.edit(Edit::Publish(draft.id));
-                    transaction.note_restored(draft.id, own_version.map(|version| (definition.id, version)));
+                    transaction.note_restored(draft.id, origin);
                 }
                 _ => views.push(draft.id),
             }
@@ -158,7 +167,7 @@ impl Restoration<'_> {
     }
 }
 
-/// The edits that make the backup's roles, resource groups, schemas and labels. One that is `present` already stays as it is, except that
+/// The edits that make the backup's roles, resource groups and schemas. One that is `present` already stays as it is, except that
 /// `public` and the database get the backup's grants if they have none of their own.
 fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<String>) -> Vec<Edit> {
     let (kept, new): (Vec<_>, Vec<_>) =
@@ -219,9 +228,6 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
     edits.extend(
         acls.into_iter().map(|(object, acl)| Edit::Access(AccessEdit::Restore { object, acl: acl.clone() })),
     );
-    if !manifest.labels.is_empty() {
-        edits.push(Edit::Labels(manifest.labels.clone()));
-    }
     edits
 }
 

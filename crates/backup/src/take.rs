@@ -114,7 +114,7 @@ async fn copy(
     Ok(Report { backup: name, ..report })
 }
 
-fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
+fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>) -> Manifest {
     let lasting = snapshot.schemas.iter().filter(|(_, schema)| schema.temporary_of.is_none());
     let schemas =
         lasting.map(|(name, schema)| (name.as_str(), schema.comment.clone())).chain([(PUBLIC, None)]);
@@ -125,6 +125,8 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
     };
     let has_limits = tables.iter().any(|saved| saved.acl.row_security.is_some())
         || snapshot.access.roles.values().any(|role| role.has_later_options());
+    let gaps_of = snapshot.gaps_for_backup();
+    tables.iter_mut().for_each(|saved| saved.gaps = gaps_of(saved.definition.id));
     Manifest {
         format: if has_limits { FORMAT_MAX } else { FORMAT },
         places: snapshot.access.places.clone(),
@@ -180,6 +182,7 @@ fn described(snapshot: &Snapshot, state: &TableState) -> SavedTable {
         replicas: group.replicas_wanted as u32,
         acl: snapshot.access.table(table.id).clone(),
         former_names: snapshot.former_names(table.id).to_vec(),
+        gaps: Vec::new(),
         folder: format!("tables/{}-{}", snapshot.cluster, table.id.0),
         listings: Vec::new(),
         rows: 0,

@@ -102,8 +102,10 @@ impl Snapshot {
         require(self.may_still_win(commit.id), "the commit was aborted")?;
         if let Some(label) = commit.label {
             require(self.committed_as(label).is_none(), "a commit with this label was made before")?;
-            self.add_label(label);
         }
+        // It must follow the commit's own restores and renames. Earlier builds put it before the labels that it restores.
+        let is_label_last = self.count_of_labels().is_some();
+        commit.label.filter(|_| !is_label_last).into_iter().for_each(|label| self.add_label(label));
         let tables: Vec<TableId> = commit.tables.iter().map(|delta| delta.table).collect();
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
         self.check_unchanged(&commit.edits)?;
@@ -113,7 +115,9 @@ impl Snapshot {
             self.note_copies(&commit.edits);
             self.check_schemas()?;
             self.settle_views()?;
+            self.follow_renames_of_restored();
         }
+        commit.label.filter(|_| is_label_last).into_iter().for_each(|label| self.add_label(label));
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
         writer.lowest_open = writer.lowest_open.max(commit.lowest_open);
         self.release_lock(commit.id.into(), &tables);

@@ -162,11 +162,10 @@ pub enum Edit {
         cause: crate::Cause,
         unix_us: i64,
     },
-    /// Says that a restore has filled this table with the rows that `source` had at a version, or else with another
-    /// cluster's.
+    /// Says that a restore has filled this table from there.
     Rewind {
         table: TableId,
-        source: Option<(TableId, Version)>,
+        origin: crate::Origin,
     },
     /// Says what the columns of a restored table were once called, each with its position.
     FormerNames {

@@ -177,8 +177,8 @@ impl Snapshot {
                 self.restore_labels(labels);
                 Ok(())
             }
-            Edit::Rewind { table, source } => {
-                self.rewind(table, source);
+            Edit::Rewind { table, ref origin } => {
+                self.rewind(table, origin);
                 Ok(())
             }
             Edit::FormerNames { table, ref names } => {

@@ -1,9 +1,9 @@
 //! Which commits had which [labels](crate::labels): strong ones, or the weak ones that old logs and backups have.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use berth_types::{Code, Result, TableId, Version};
+use berth_types::{Code, Result, Version};
 
 use crate::labels::digest_of_tables;
 use crate::{LABELS_MAX, Label, Snapshot};
@@ -16,50 +16,6 @@ impl Snapshot {
         let last =
             self.labels.find(label).map(|(version, _)| version).or_else(|| self.weak_labels.find(label));
         last.filter(|_| last > label.4)
-    }
-
-    /// The label of a load into `table`, as a [reload](Label::is_reload) if restores have undone all its commits there.
-    pub fn label_after_restores(&self, mut label: Label, table: TableId) -> Result<Label> {
-        label.4 = None;
-        if !self.labels.rewinds.has(table) {
-            return Ok(label);
-        }
-        let commits = self.labels.commits(label);
-        let undone = Vec::from_iter(commits.iter().map(|it| self.labels.rewinds.have_undone(table, *it)));
-        if undone.contains(&Some(false)) {
-            return Ok(label);
-        }
-        if undone.contains(&None) {
-            return Err(Code::DuplicateObject.error(
-                "this load was committed before its table was restored, and the restored rows may or may not include \
-                 it: if they do not, load under a new label or RESUME table",
-            ));
-        }
-        label.4 = commits.last().copied();
-        Ok(label)
-    }
-
-    pub fn is_restore(&self, commit: Version) -> bool {
-        self.labels.rewinds.is_restore(commit)
-    }
-
-    /// Whether a restore has given the table back rows that an earlier one had taken away.
-    pub fn has_undone_a_restore(&self, table: TableId) -> bool {
-        self.labels.rewinds.have_gone_forward(table)
-    }
-
-    pub(crate) fn rewind(&mut self, table: TableId, source: Option<(TableId, Version)>) {
-        let rewinds = &mut Arc::make_mut(&mut self.labels).rewinds;
-        rewinds.add(table, source, self.version);
-        rewinds.trim(self.retained.len(), |table| self.retained.contains_key(table));
-    }
-
-    pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
-        if self.labels.rewinds.has(old) {
-            let rewinds = &mut Arc::make_mut(&mut self.labels).rewinds;
-            rewinds.pass_on(old, new);
-            rewinds.trim(self.retained.len(), |table| self.retained.contains_key(table));
-        }
     }
 
     /// The label of a commit that loads the tables of these names, as far as every coordinator can read it.
@@ -77,16 +33,9 @@ impl Snapshot {
         }
     }
 
-    /// For a backup, oldest first. It lacks those of the loads of one table that a restore has undone.
+    /// For a backup, oldest first.
     pub fn labels(&self) -> Vec<Label> {
-        let restored = self.tables.values().map(|it| &it.table).filter(|it| self.labels.rewinds.has(it.id));
-        let restored: HashMap<u64, TableId> =
-            restored.map(|it| (digest_of_tables(std::slice::from_ref(&it.name)), it.id)).collect();
-        let is_undone = |label: Label| {
-            let table = label.3.and_then(|tables| restored.get(&tables));
-            table.is_some_and(|table| self.label_after_restores(label, *table).is_ok_and(Label::is_reload))
-        };
-        self.weak_labels.all().chain(self.labels.all().filter(|label| !is_undone(*label))).collect()
+        self.weak_labels.all().chain(self.labels.all().into_iter().map(|(_, label)| label)).collect()
     }
 
     pub(crate) fn add_label(&mut self, label: Label) {
@@ -95,9 +44,19 @@ impl Snapshot {
 
     /// There is room for them beside the cluster's own.
     pub(crate) fn restore_labels(&mut self, labels: &[Label]) {
-        let known = HashSet::<Label>::from_iter(self.weak_labels.all().chain(self.labels.all()));
-        let new = labels.iter().filter(|label| !known.contains(label));
-        new.for_each(|&label| self.push_label(label, 2 * LABELS_MAX));
+        let (known, first) = (HashSet::<Label>::from_iter(self.labels()), self.count_of_labels());
+        for (place, label) in labels.iter().enumerate() {
+            if !known.contains(label) {
+                self.push_label(*label, 2 * LABELS_MAX);
+            }
+            // Each takes a position, since the restored tables' gaps go by those.
+            if let Some(first) = first {
+                Arc::make_mut(&mut self.labels).ever = first + place + 1;
+            }
+        }
+        if let Some(first) = first {
+            Arc::make_mut(&mut self.labels).lineages.note_brought(first..first + labels.len());
+        }
     }
 
     fn push_label(&mut self, label: Label, most: usize) {

@@ -6,13 +6,13 @@
 //! Up to feature version 2 all roles' labels lay in one queue, by a *weak* digest that can be forged. That queue is
 //! still searched, but only a restore adds to it.
 
-mod rewinds;
+pub(crate) mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use berth_types::Version;
 use berth_types::hash::mix;
+use berth_types::{TableId, Version};
 use serde::{Deserialize, Serialize};
 
 /// How many the catalog remembers of one role, in about 30 bytes each.
@@ -46,9 +46,9 @@ pub(crate) struct Labels {
     by_role: BTreeMap<RoleDigest, Arc<VecDeque<Entry>>>,
     count: usize,
     /// Those that are forgotten too.
-    ever: usize,
-    #[serde(default, skip_serializing_if = "rewinds::Rewinds::is_empty")]
-    pub rewinds: rewinds::Rewinds,
+    pub ever: usize,
+    #[serde(default, skip_serializing_if = "lineage::Lineages::is_empty")]
+    pub lineages: lineage::Lineages,
 }
 
 /// With its commit, how many labels there had been before it, and its tables.
@@ -118,19 +118,34 @@ impl Labels {
         self.by_role.get(&role)?.iter().rfind(|entry| entry.0 == digest).map(|entry| (entry.1, entry.3))
     }
 
-    /// All that had it, oldest first.
-    pub fn commits(&self, label: Label) -> Vec<Version> {
-        let Some((role, digest)) = label.2 else { return Vec::new() };
-        let entries = self.by_role.get(&role).into_iter().flat_map(|own| own.iter());
-        entries.filter(|entry| entry.0 == digest).map(|entry| entry.1).collect()
+    /// All that had it, oldest first, each with whether the table [holds](lineage::Lineages::holds) it.
+    pub fn commits_in(
+        &self,
+        table: TableId,
+        label: Label,
+        is_named: bool,
+    ) -> impl Iterator<Item = (Version, Option<bool>)> {
+        let entries =
+            label.2.and_then(|(role, _)| self.by_role.get(&role)).into_iter().flat_map(|own| own.iter());
+        entries
+            .filter(move |entry| label.2.is_some_and(|(_, digest)| digest == entry.0))
+            .map(move |entry| (entry.1, self.lineages.holds(table, entry.2, entry.3, is_named)))
     }
 
-    /// Oldest first, and without their weak digests.
-    pub fn all(&self) -> impl Iterator<Item = Label> {
+    /// How many there had been at a version. It may count later ones that are forgotten.
+    pub fn count_at(&self, version: Version) -> usize {
+        let later = self.by_role.values().filter_map(|own| own.iter().find(|entry| entry.1 > version));
+        later.map(|entry| entry.2).min().unwrap_or(self.ever)
+    }
+
+    /// Oldest first, with their positions, and without their weak digests.
+    pub fn all(&self) -> Vec<(usize, Label)> {
+        let placed = |role, entry: &Entry| (entry.2, Label(0, 0, Some((role, entry.0)), entry.3, None));
         let by_role = self.by_role.iter();
-        let mut all = Vec::from_iter(by_role.flat_map(|(&role, own)| own.iter().map(move |it| (role, it))));
-        all.sort_unstable_by_key(|(_, entry)| entry.2);
-        all.into_iter().map(|(role, entry)| Label(0, 0, Some((role, entry.0)), entry.3, None))
+        let mut all =
+            Vec::from_iter(by_role.flat_map(|(&role, own)| own.iter().map(move |it| placed(role, it))));
+        all.sort_unstable_by_key(|(position, _)| *position);
+        all
     }
 
     pub fn push(

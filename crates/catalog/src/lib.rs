@@ -61,6 +61,7 @@ mod publisher;
 mod purges;
 mod recycle_bin;
 mod resource_groups;
+mod restored_labels;
 mod rights;
 mod room;
 mod sample;
@@ -95,6 +96,7 @@ pub use change::{
 };
 pub use cipher::OuterKey;
 pub use features::FEATURE_VERSION_MIN;
+pub use labels::lineage::{Gap, Origin};
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use lost_and_found::widen_kinds;

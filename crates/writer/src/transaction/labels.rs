@@ -1,7 +1,7 @@
 //! A transaction's label. It makes a repeat do nothing, unless restores have undone the first try in all its tables.
 
-use berth_catalog::{Edit, Label};
-use berth_types::{Code, Error, Result, Table, TableId, Version};
+use berth_catalog::{Edit, Label, Origin};
+use berth_types::{Code, Error, Result, Table, TableId};
 
 use super::Transaction;
 
@@ -23,7 +23,7 @@ impl Transaction {
         // A job may drop its table, and make it anew.
         let committed =
             now.visible_table(self.committed_id(table.id)).or_else(|| now.tables.get(&table.name));
-        let label = now.label_after_restores(label, committed.map_or(table.id, |it| it.table.id))?;
+        let label = now.label_after_restores(label, committed.map_or(table.id, |it| it.table.id), true)?;
         if self.label.get_or_insert(label).is_reload() != label.is_reload() {
             return Err(partly_restored());
         }
@@ -36,11 +36,11 @@ impl Transaction {
         Ok(self.repeats.is_some())
     }
 
-    /// It fills the draft `table` with the rows that `source` had at a version, or else with those of another cluster.
-    pub fn note_restored(&mut self, table: TableId, source: Option<(TableId, Version)>) {
+    /// It fills the draft `table` from there.
+    pub fn note_restored(&mut self, table: TableId, origin: Origin) {
         if self.context().catalog.cached().check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok()
         {
-            self.edits.push(Edit::Rewind { table, source });
+            self.edits.push(Edit::Rewind { table, origin });
         }
     }
 
@@ -74,16 +74,18 @@ impl Transaction {
         if label.is_reload() && now.committed_as(label).is_some() {
             return Ok(());
         }
-        // The first try may have swapped its rows in for one of these.
-        let dropped = self.edits.iter().filter_map(|edit| match edit {
-            Edit::Drop(table) if self.is_repeat() => Some(table),
+        // The first try may have swapped its rows in for one that it drops.
+        let edited = self.edits.iter().filter_map(|edit| match edit {
+            Edit::Drop(table) => Some(table),
+            Edit::Expire { table, .. } if label.is_reload() => Some(table),
+            Edit::Alter { before, .. } if label.is_reload() => Some(&before.id),
             _ => None,
         });
-        for table in
-            self.written.keys().chain(&self.skipped).chain(dropped).map(|own| self.committed_id(*own))
-        {
-            let is_lasting = now.visible_table(table).is_some_and(|it| !it.table.is_temporary());
-            if is_lasting && now.label_after_restores(label, table)?.is_reload() != label.is_reload() {
+        let tables = self.written.keys().chain(&self.skipped).chain(edited);
+        let tables = tables.filter_map(|own| Some(&now.visible_table(self.committed_id(*own))?.table));
+        for table in tables.filter(|table| !table.is_temporary()) {
+            let there = now.label_after_restores(label, table.id, self.labelled.contains(&table.name))?;
+            if there.is_reload() != label.is_reload() {
                 return Err(partly_restored());
             }
         }

@@ -2,7 +2,7 @@
 //! file, so whatever fails or runs twice, no file is loaded twice.
 //!
 //! Each part's commit also has a label, which its rows in the ledger tell. By that the catalog knows whether a restore
-//! has undone the part.
+//! has undone the part. The rows of such a part stay, under other keys, since a later restore may bring it back.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -26,6 +26,8 @@ const COLUMNS: &str = "table_name TEXT, file TEXT, version TEXT NOT NULL, place 
 /// Follows the version of a file whose part had no rows.
 const EMPTY: &str = " (no rows)";
 const EMPTY_SINCE_FEATURE_VERSION: u32 = 7;
+/// Follows the address of a file whose part was once undone, and precedes that part's time.
+const UNDONE: &str = " -- undone, loaded at ";
 
 /// A row of a ledger.
 struct Listed {
@@ -34,6 +36,7 @@ struct Listed {
     version: String,
     place: String,
     loaded_at_us: Option<i64>,
+    was_undone: bool,
 }
 
 impl Session {
@@ -59,7 +62,10 @@ impl Session {
         if !undone.is_empty() {
             let times = Vec::from_iter(undone.iter().map(|time| time_literal(*time))).join(", ");
             let (ledger, name) = (quote_table(ledger), literal(name));
-            let sql = format!("DELETE FROM {ledger} WHERE table_name = {name} AND loaded_at IN ({times})");
+            let sql = format!(
+                "UPDATE {ledger} SET file = file || '{UNDONE}' || loaded_at::text \
+                 WHERE table_name = {name} AND loaded_at IN ({times}) AND strpos(file, '{UNDONE}') = 0"
+            );
             self.run_unlisted(&sql, loading).await?;
             listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
         }
@@ -101,7 +107,9 @@ impl Session {
                     batch.column(at).as_string_view_opt().map_or("", |it| it.value(row)).to_owned()
                 });
                 let loaded_at_us = times.filter(|it| it.is_valid(row)).map(|it| it.value(row));
-                listed.push(Listed { table, file, version, place, loaded_at_us });
+                let address = file.rsplit_once(UNDONE).map(|(address, _)| address.to_owned());
+                let (was_undone, file) = (address.is_some(), address.unwrap_or(file));
+                listed.push(Listed { table, file, version, place, loaded_at_us, was_undone });
             }
         }
         Ok((listed, charge))
@@ -177,20 +185,12 @@ fn label_of_part(loaded_at_us: i64, place: &str) -> Label {
 /// The times of the listed parts whose rows a restore has taken from the table.
 fn undone_parts(listed: &[Listed], table: &Table, now: &Snapshot) -> Result<BTreeSet<i64>> {
     let mut undone = BTreeSet::new();
-    for (time, place) in
-        BTreeSet::from_iter(listed.iter().filter_map(|it| Some((it.loaded_at_us?, &it.place))))
-    {
-        if now.label_after_restores(label_of_part(time, place), table.id)?.is_reload() {
+    let parts = listed.iter().filter_map(|it| Some((it.loaded_at_us?, &it.place, it.was_undone)));
+    for (time, place, was_undone) in BTreeSet::from_iter(parts) {
+        let label = now.label_after_restores(label_of_part(time, place), table.id, true)?;
+        if label.is_reload() || was_undone && now.committed_as(label).is_none() {
             undone.insert(time);
         }
-    }
-    // The ledger has forgotten the first load of any file that was loaded again between the two.
-    if !undone.is_empty() && now.has_undone_a_restore(table.id) {
-        return Err(Code::InvalidStatement.error(format!(
-            "\"{}\" was restored to an earlier time and then to a later one, so RESUME cannot tell which files it has: \
-             load those that it lacks with a new RESUME table",
-            table.name
-        )));
     }
     Ok(undone)
 }

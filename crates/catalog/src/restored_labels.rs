@@ -1,0 +1,134 @@
+//! What labels mean for tables that have been restored, and how that goes into a backup and comes out of one.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use berth_types::{Code, Result, TableId, Version};
+
+use crate::labels::lineage::GapKind;
+use crate::{Gap, Label, Origin, SavedVersion, Snapshot};
+
+/// The labels of another cluster's backup, beside this cluster's.
+pub struct BackupLabels {
+    /// Those that this cluster lacks, oldest first.
+    pub new: Vec<Label>,
+    /// Where the backup has each of those.
+    places_of_new: Vec<usize>,
+    /// The position of each of this cluster's labels, with the places where the backup has it.
+    places_of_known: Vec<(usize, Vec<usize>)>,
+    known: usize,
+}
+
+impl Snapshot {
+    /// The label of a load into `table`, as a [reload](Label::is_reload) if restores have undone all its commits there.
+    /// The table `is_named` if a statement with this label loads it.
+    pub fn label_after_restores(&self, mut label: Label, table: TableId, is_named: bool) -> Result<Label> {
+        label.4 = None;
+        if !self.labels.lineages.has(table) {
+            return Ok(label);
+        }
+        let commits = Vec::from_iter(self.labels.commits_in(table, label, is_named));
+        if commits.iter().any(|(_, is_held)| *is_held == Some(true)) {
+            return Ok(label);
+        }
+        if commits.iter().any(|(_, is_held)| is_held.is_none()) {
+            return Err(Code::DuplicateObject.error(
+                "this load was committed before its table was restored, and the restored rows may or may not include \
+                 it: if they do not, load under a new label or RESUME table",
+            ));
+        }
+        label.4 = commits.last().map(|(version, _)| *version);
+        Ok(label)
+    }
+
+    pub fn is_restore(&self, commit: Version) -> bool {
+        self.labels.lineages.is_restore(commit)
+    }
+
+    pub fn origin_in_snapshot(&self, table: TableId, saved: &SavedVersion) -> Origin {
+        Origin::Own { table, labels: saved.labels.unwrap_or_else(|| self.labels.count_at(saved.version)) }
+    }
+
+    /// For the tables of this cluster's backup of a version.
+    pub fn origins_at(&self, version: Version) -> impl Fn(TableId) -> Origin + use<> {
+        let labels = self.labels.count_at(version);
+        move |table| Origin::Own { table, labels }
+    }
+
+    /// Gives each table's, by their places among [`Snapshot::labels`].
+    pub fn gaps_for_backup(&self) -> impl Fn(TableId) -> Vec<Gap> {
+        let (weak, strong) = (self.weak_labels.all().count(), self.labels.all());
+        move |table| {
+            let place = |position| weak + strong.partition_point(|(other, _)| *other < position);
+            let gaps = self.labels.lineages.gaps(table, self.labels.ever);
+            gaps.iter().filter_map(|gap| gap.moved(place)).collect()
+        }
+    }
+
+    /// Only a restore of a whole backup `adds` its labels.
+    pub fn beside_labels(&self, backup: &[Label], adds: bool) -> BackupLabels {
+        let mut places = HashMap::<Label, Vec<usize>>::new();
+        backup.iter().enumerate().for_each(|(place, label)| places.entry(*label).or_default().push(place));
+        let own = HashSet::<Label>::from_iter(self.labels());
+        let new = backup.iter().copied().enumerate().filter(|(_, label)| adds && !own.contains(label));
+        let (places_of_new, new) = new.unzip();
+        let with_places = |(position, label)| (position, places.get(&label).cloned().unwrap_or_default());
+        let places_of_known = self.labels.all().into_iter().map(with_places).collect();
+        BackupLabels { new, places_of_new, places_of_known, known: self.labels.ever }
+    }
+
+    /// For a snapshot that is being saved. None while earlier builds may run.
+    pub(crate) fn count_of_labels(&self) -> Option<usize> {
+        (self.feature_version >= Label::REWINDS_SINCE_FEATURE_VERSION).then_some(self.labels.ever)
+    }
+
+    pub(crate) fn rewind(&mut self, table: TableId, origin: &Origin) {
+        let Some(name) = self.table(table).map(|state| state.table.name.clone()) else { return };
+        let labels = Arc::make_mut(&mut self.labels);
+        labels.lineages.add((table, name), origin, labels.ever, self.version);
+        labels.lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+    }
+
+    pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
+        if self.labels.lineages.has(old) {
+            let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
+            lineages.pass_on(old, new);
+            lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+        }
+    }
+
+    /// A restored table lacks what was loaded into the one whose name it takes.
+    pub(crate) fn follow_renames_of_restored(&mut self) {
+        for (table, name) in self.labels.lineages.renamed(|table| Some(&self.table(table)?.table.name)) {
+            let labels = Arc::make_mut(&mut self.labels);
+            labels.lineages.rename(table, name, labels.ever);
+        }
+    }
+}
+
+impl BackupLabels {
+    /// That of a table which the backup has with these gaps.
+    pub fn origin(&self, saved: &[Gap]) -> Origin {
+        let mut gaps = Vec::<Gap>::new();
+        let mut before = None;
+        for (position, places) in &self.places_of_known {
+            let kinds: Option<Vec<_>> = places.iter().map(|place| Gap::at(saved, *place)).collect();
+            // A label has several places if it was loaded again. Any of those will do.
+            let kind = kinds.map(|kinds| {
+                match Vec::from_iter(kinds.iter().filter(|kind| **kind != GapKind::Lacked))[..] {
+                    [] if !kinds.is_empty() => GapKind::Lacked,
+                    [only] => *only,
+                    _ => GapKind::Unknown,
+                }
+            });
+            match gaps.last_mut() {
+                Some(last) if kind.is_some() && kind == before => last.positions.end = position + 1,
+                _ => gaps.extend(kind.map(|kind| Gap { positions: *position..position + 1, kind })),
+            }
+            before = kind;
+        }
+        let among_new = |place| self.places_of_new.partition_point(|other| *other < place);
+        let brought_gaps = saved.iter().filter_map(|gap| gap.moved(among_new)).collect();
+        Origin::Foreign { gaps, known: self.known, brought_gaps, brought: self.new.len() }
+    }
+}

@@ -1,0 +1,116 @@
+"""Whatever restores have been made, repeating every load leaves each in its tables once."""
+
+import random
+
+import pytest
+
+from cluster import ask
+from test_ddl_layout import connect, db  # noqa: F401
+from test_repeated_loads import Loads
+
+# ruff: noqa: F811
+
+STEPS = ["load"] * 3 + ["repeat", "save", "save", "restore", "restore aside", "swap", "lay out"]
+
+
+def wander(t, rng):
+    """Takes random steps, and gives the number of loads."""
+    loads, saved, has_aside = 0, [], False
+    for step in rng.choices(STEPS, k=30):
+        if step == "load" or (step == "repeat" and loads):
+            loads += step == "load"
+            assert t.load(loads if step == "load" else rng.randint(1, loads)) is None
+        elif step == "save":
+            saved.append((rng.choice(["snapshot", "backup"]), f"s{len(saved)}"))
+            t.save(*saved[-1])
+        elif step == "restore" and saved:
+            source, name = rng.choice(saved)
+            t.db.execute(f"{aside(t, source, name, 'now')}; DROP TABLE t; ALTER TABLE now RENAME TO t")
+        elif step == "restore aside" and saved and not has_aside:
+            has_aside = t.db.execute(aside(t, *rng.choice(saved), "aside"))
+        elif step == "swap" and has_aside:
+            t.db.execute("DROP TABLE t; ALTER TABLE aside RENAME TO t")
+            has_aside = False
+        elif step == "lay out":
+            t.db.execute(f"ALTER TABLE t SET (buckets = {rng.randint(1, 4)})")
+        assert len(set(t.rows())) == len(t.rows())
+    return loads
+
+
+def aside(t, source, name, table):
+    origin = f"'{t.folder / name}'" if source == "backup" else f"SNAPSHOT {t.schema}_{name}"
+    return f"RESTORE TABLE {t.schema}.t AS {table} FROM {origin}"
+
+
+def check_repeats(t, loads):
+    numbers = list(range(1, loads + 1))
+    assert ([t.load(number) for number in numbers], t.rows()) == ([None] * loads, numbers)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("seed", range(5))
+def test_after_random_restores(db, tmp_path, how, seed):
+    t = Loads(db, tmp_path, how)
+    check_repeats(t, wander(t, random.Random(seed)))
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_in_a_cluster_that_is_restored_from_one_that_was_restored(start_cluster, tmp_path, how):
+    t = Loads(start_cluster(workers=1).connect(), tmp_path, how)
+    loads = wander(t, random.Random(0))
+    t.save("backup", "last")
+    t.load(loads + 1)
+    t.restore("backup", "last")
+    for place in "first", "second":
+        with t.db:
+            t.db.execute(f"BACKUP TO '{tmp_path / place}'")
+        t.db = start_cluster(workers=1).connect()
+        t.db.execute(f"RESTORE FROM '{tmp_path / place}'")
+    with t.db:
+        check_repeats(t, loads + 1)
+
+
+def test_another_clusters_tables_are_loaded_together_or_refused(start_cluster, tmp_path):
+    def load_both():
+        t.db.execute("BEGIN")
+        return t.load(1), t.load(1, "u"), ask(t.db, "COMMIT")
+
+    with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
+        t = Loads(old, tmp_path, "label")
+        old.execute("CREATE TABLE u (n INT)")
+        old.execute(f"BACKUP TO '{tmp_path}/early'")
+        load_both()
+        old.execute(f"DROP TABLE t, u; RESTORE FROM '{tmp_path}/early'")
+        old.execute(f"BACKUP TO '{tmp_path}/late'")
+        new.execute(f"RESTORE FROM '{tmp_path}/late'")
+        t.db = new
+        assert (load_both(), t.rows(), ask(new, "TABLE u")) == ((None,) * 3, [1], [(1,)])
+        t.restore("backup", "early")
+        assert load_both()[0] == "42710"
+
+
+@pytest.mark.parametrize(
+    "edit", ["TRUNCATE u", "DROP TABLE u PURGE; CREATE TABLE u (n INT)", "ALTER TABLE u DROP n, ADD n INT"]
+)
+def test_a_reload_takes_no_rows_from_a_table_that_was_not_restored(db, tmp_path, edit):
+    t = Loads(db, tmp_path, "label")
+    db.execute("CREATE TABLE u (id INT, n INT) WITH (bucket_by = 'id')")
+    t.save("snapshot", "a")
+    for outcome in None, "42710":
+        db.execute("BEGIN")
+        assert (t.load(1), ask(db, f"{edit}; COMMIT")) == (None, outcome)
+        db.execute("INSERT INTO u (n) VALUES (7)")
+        t.restore("snapshot", "a")
+    assert ask(db, "SELECT n FROM u") == [(7,), (7,)]
+
+
+def test_a_snapshot_lacks_the_load_of_the_commit_that_saves_it(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    db.execute("CREATE TABLE dated (day DATE) WITH (partition_by = 'day')")
+    db.execute("BEGIN; ALTER TABLE dated SET (retention = '5 years')")
+    t.load(1)
+    db.execute("COMMIT")
+    [(name,)] = ask(db, "SELECT name FROM system.snapshots WHERE kind = 'retention' ORDER BY version DESC LIMIT 1")
+    db.execute(f"RESTORE TABLE t FROM SNAPSHOT {name}")
+    assert t.rows() == []
+    check_repeats(t, 1)
