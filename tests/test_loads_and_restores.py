@@ -5,6 +5,8 @@ import random
 import pytest
 
 from cluster import ask
+from keepers import first_rows, start
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_repeated_loads import Loads
 
@@ -114,3 +116,52 @@ def test_a_snapshot_lacks_the_load_of_the_commit_that_saves_it(db, tmp_path):
     db.execute(f"RESTORE TABLE t FROM SNAPSHOT {name}")
     assert t.rows() == []
     check_repeats(t, 1)
+
+
+def test_every_job_that_made_its_table_anew_is_repeated(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("backup", "a")
+    for _ in range(2):
+        for day in 1, 2:
+            db.execute("BEGIN; DROP TABLE t; CREATE TABLE t (n INT)")
+            assert (t.load(day), ask(db, "COMMIT"), t.rows()) == (None, None, [day])
+        t.restore("backup", "a")
+
+
+def test_a_backup_from_before_a_cluster_was_put_back_is_not_taken_for_its_past(start_cluster, tmp_path):
+    def with_all_stopped(act):
+        t.db.close()
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            act(node, tmp_path / f"disk-{node.name}")
+        start(cluster.nodes)
+        first_rows(cluster, "SELECT count(*) FROM t")
+        t.db = cluster.connect()
+
+    def pass_versions(count):
+        for n in range(count):
+            t.db.execute(f"COMMENT ON TABLE t IS '{n}'")
+
+    cluster = start_cluster(workers=1)
+    t = Loads(cluster.connect(), tmp_path, "label")
+    with_all_stopped(lambda node, copy: node.copy_disk(copy))
+    t.load(1), pass_versions(50), t.db.execute(f"BACKUP TO '{tmp_path}/whole'")
+    with_all_stopped(lambda node, copy: node.restore_disk(copy))
+    t.load(2), pass_versions(100), t.load(1)
+    t.restore("backup", "whole")
+    with t.db:
+        assert (t.load(1), t.load(2), t.rows()) == (None, "42710", [1])
+
+
+@known_bug("a load through a table that its transaction makes is refused after a restore")
+def test_a_staged_load_is_stored_again(db, tmp_path):
+    def job():
+        db.execute("BEGIN; CREATE TABLE stage (n INT)")
+        return t.load(1, "stage") or ask(db, "INSERT INTO t TABLE stage; DROP TABLE stage; COMMIT")
+
+    t = Loads(db, tmp_path, "label")
+    t.save("snapshot", "a")
+    assert (job(), job(), t.rows()) == (None, None, [1])
+    t.restore("snapshot", "a")
+    expect((job(), t.rows()) == (None, [1]))

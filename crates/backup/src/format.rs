@@ -45,6 +45,8 @@ pub(crate) struct Manifest {
     /// Oldest first.
     #[serde(default)]
     pub labels: Vec<Label>,
+    #[serde(default)]
+    pub label_mark: Option<berth_catalog::LabelMark>,
 }
 
 #[derive(Serialize, Deserialize)]

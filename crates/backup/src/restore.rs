@@ -70,14 +70,14 @@ pub async fn restore(
         }
         let mut then = Access::default();
         then.roles = std::mem::take(&mut manifest.roles);
-        let own =
-            (manifest.cluster == present.cluster.to_string()).then(|| present.origins_at(manifest.version));
+        let is_own = manifest.cluster == present.cluster.to_string();
+        let own_labels = present.labels_at_backup(manifest.version, manifest.label_mark).filter(|_| is_own);
         let mut tables = selected(manifest, selection, &present)?;
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
-        let origin = |saved: &SavedTable| match &own {
-            Some(origin) => origin(saved.definition.id),
+        let origin = |saved: &SavedTable| match own_labels {
+            Some(labels) => Origin::Own { table: saved.definition.id, labels },
             None => labels.origin(&saved.gaps),
         };
         let origins = tables.iter().map(origin).collect();

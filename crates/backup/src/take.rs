@@ -141,6 +141,7 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>) -> Manifest {
         role_settings: snapshot.access.settings.clone(),
         database_acl: snapshot.access.acl(&Object::Database).clone(),
         labels: snapshot.labels(),
+        label_mark: Some(snapshot.label_mark()),
     }
 }
 
@@ -159,6 +160,7 @@ fn partial(
     Manifest {
         format: FORMAT_MAX,
         is_partial: true,
+        label_mark: Some(snapshot.label_mark()),
         sources,
         cluster,
         version,

@@ -116,6 +116,9 @@ impl Snapshot {
             self.check_schemas()?;
             self.settle_views()?;
             self.follow_renames_of_restored();
+            if commit.label.is_some_and(crate::Label::is_reload) {
+                self.pass_rewinds_to_namesakes(&commit.edits);
+            }
         }
         commit.label.filter(|_| is_label_last).into_iter().for_each(|label| self.add_label(label));
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");

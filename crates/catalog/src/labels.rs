@@ -132,6 +132,12 @@ impl Labels {
             .map(move |entry| (entry.1, self.lineages.holds(table, entry.2, entry.3, is_named)))
     }
 
+    /// Of the label at a position, and of its commit. None if that is forgotten, or yet to come.
+    pub fn fingerprint(&self, position: usize) -> Option<u64> {
+        let entry = self.by_role.values().find_map(|own| own.iter().rfind(|entry| entry.2 == position))?;
+        Some(mix(entry.0.0 ^ mix(entry.1.0)))
+    }
+
     /// How many there had been at a version. It may count later ones that are forgotten.
     pub fn count_at(&self, version: Version) -> usize {
         let later = self.by_role.values().filter_map(|own| own.iter().find(|entry| entry.1 > version));

@@ -106,6 +106,7 @@ pub use policies::Subject;
 pub use premises::{Fate, Premise};
 pub use publisher::CasOutcome;
 pub use resource_groups::RESOURCE_GROUP;
+pub use restored_labels::LabelMark;
 pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
 pub use saved::{Cause, Image, SNAPSHOTS_SINCE_FEATURE_VERSION, SavedChange, SavedVersion};

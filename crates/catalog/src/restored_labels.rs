@@ -4,9 +4,17 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use berth_types::{Code, Result, TableId, Version};
+use serde::{Deserialize, Serialize};
 
 use crate::labels::lineage::GapKind;
-use crate::{Gap, Label, Origin, SavedVersion, Snapshot};
+use crate::{Edit, Gap, Label, Origin, SavedVersion, Snapshot};
+
+/// How far a cluster's labels had come.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LabelMark {
+    count: usize,
+    last: Option<u64>,
+}
 
 /// The labels of another cluster's backup, beside this cluster's.
 pub struct BackupLabels {
@@ -49,10 +57,20 @@ impl Snapshot {
         Origin::Own { table, labels: saved.labels.unwrap_or_else(|| self.labels.count_at(saved.version)) }
     }
 
-    /// For the tables of this cluster's backup of a version.
-    pub fn origins_at(&self, version: Version) -> impl Fn(TableId) -> Origin + use<> {
-        let labels = self.labels.count_at(version);
-        move |table| Origin::Own { table, labels }
+    pub fn label_mark(&self) -> LabelMark {
+        let count = self.labels.ever;
+        LabelMark { count, last: count.checked_sub(1).and_then(|last| self.labels.fingerprint(last)) }
+    }
+
+    /// How many labels there had been at a backup of this cluster. None if the cluster has been put back since, so that
+    /// its labels are others. Earlier builds left no `mark`.
+    pub fn labels_at_backup(&self, version: Version, mark: Option<LabelMark>) -> Option<usize> {
+        let Some(LabelMark { count, last }) = mark else {
+            let is_lost = self.losses.iter().any(|loss| loss.kept < version && version <= loss.seen);
+            return (version <= self.version && !is_lost).then(|| self.labels.count_at(version));
+        };
+        let own = count.checked_sub(1).and_then(|last| self.labels.fingerprint(last));
+        (count <= self.labels.ever && (own.is_none() || own == last)).then_some(count)
     }
 
     /// Gives each table's, by their places among [`Snapshot::labels`].
@@ -94,6 +112,18 @@ impl Snapshot {
             let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
             lineages.pass_on(old, new);
             lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+        }
+    }
+
+    /// After a reload that has made a restored table anew, the later loads are still to be repeated.
+    pub(crate) fn pass_rewinds_to_namesakes(&mut self, edits: &[Edit]) {
+        for edit in edits {
+            if let Edit::Drop(old) = edit
+                && let Some(new) = self.labels.lineages.name_of(*old).and_then(|name| self.tables.get(name))
+                && !self.labels.lineages.has(new.table.id)
+            {
+                self.pass_rewinds_on(*old, new.table.id);
+            }
         }
     }
 

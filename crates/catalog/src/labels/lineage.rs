@@ -87,6 +87,10 @@ impl Lineages {
         self.by_table.contains_key(&table)
     }
 
+    pub fn name_of(&self, table: TableId) -> Option<&String> {
+        Some(&self.by_table.get(&table)?.name)
+    }
+
     pub fn is_restore(&self, commit: Version) -> bool {
         self.by_table.values().any(|lineage| lineage.restored_at == commit)
     }
