@@ -1,7 +1,7 @@
 # Which loads a restored table holds
 
 **Problem.** A label outlives its rows when a table is restored. The [first fix](bugs/o7_repeated_load_after_a_restore_stores_nothing.md) noted two versions for each restore, and took the commits between them for undone.
-Two outside tests found six holes in it: four that lost a load, one that doubled one, and one that truncated another table.
+Two outside tests found nine holes in it, which lost or doubled loads, or truncated another table.
 
 **Choice.** A restored table has a *lineage*: its gaps among the cluster's labels, which are numbered in the order of their commits (`catalog/src/labels/lineage.rs`).
 A gap says that the table lacks those loads, that nothing tells, or what the table was called then. A restore takes the gaps of its source up to the snapshot or backup, and adds one from there to the present.
@@ -11,11 +11,11 @@ A rename closes a stretch under the old name. A backup has each table's gaps by 
 
 | Option | Why not |
 |---|---|
-| Versions, with a batch ending at each snapshot | A restore or a rename also shares its version with other commits, and with its own label |
+| Versions in place of labels' numbers | A rename shares its version with other commits, and with its own label. Another cluster's versions mean nothing |
 | Tables' ids in each label | A load of no rows has none, and ids differ in another cluster |
 | Labels as a part of each table | A job that drops its table and makes it anew would run twice |
 | Reloading a part of `RESUME` under its old label | Its files are often mended before they are loaded again |
 
-**Cost.** Feature version 7: a count in each snapshot, and a few gaps for each restore in the catalog and in backups. Each commit of DDL compares the names of the restored tables. A load into a table that was never restored does one lookup, as before.
+**Cost.** Feature version 7: a few gaps for each restore in the catalog and in backups. Each commit of DDL compares the names of the restored tables. A load into a table that was never restored does one lookup, as before.
 
 **Test.** `tests/test_loads_and_restores.py` takes random loads, snapshots, backups, restores, swaps and changes of layout, and then repeats every load. Seven of its ten walks failed before.

@@ -173,9 +173,8 @@ impl Snapshot {
     fn save(&mut self, name: Option<&str>, cause: Cause, unix_us: i64) {
         let number = self.saved.next_number.max(self.version.0);
         let name = name.map_or_else(|| format!("{AUTOMATIC}{number}"), str::to_owned);
-        let labels = self.count_of_labels();
         let versions = Arc::make_mut(&mut self.saved.versions);
-        versions.push(SavedVersion { number, name, cause, unix_us, version: self.version, labels });
+        versions.push(SavedVersion { number, name, cause, unix_us, version: self.version });
         self.saved.next_number = number + 1;
         if let Some(oldest) = versions.iter().rev().filter(|it| it.cause == cause).nth(VERSIONS_MAX) {
             let number = oldest.number;

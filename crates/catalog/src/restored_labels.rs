@@ -7,7 +7,7 @@ use berth_types::{Code, Result, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::labels::lineage::GapKind;
-use crate::{Edit, Gap, Label, Origin, SavedVersion, Snapshot};
+use crate::{Edit, Gap, Label, Origin, Snapshot};
 
 /// How far a cluster's labels had come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -53,8 +53,8 @@ impl Snapshot {
         self.labels.lineages.is_restore(commit)
     }
 
-    pub fn origin_in_snapshot(&self, table: TableId, saved: &SavedVersion) -> Origin {
-        Origin::Own { table, labels: saved.labels.unwrap_or_else(|| self.labels.count_at(saved.version)) }
+    pub fn origin_at(&self, table: TableId, version: Version) -> Origin {
+        Origin::Own { table, labels: self.labels.count_at(version) }
     }
 
     pub fn label_mark(&self) -> LabelMark {
@@ -95,7 +95,7 @@ impl Snapshot {
         BackupLabels { new, places_of_new, places_of_known, known: self.labels.ever }
     }
 
-    /// For a snapshot that is being saved. None while earlier builds may run.
+    /// None while earlier builds may run.
     pub(crate) fn count_of_labels(&self) -> Option<usize> {
         (self.feature_version >= Label::REWINDS_SINCE_FEATURE_VERSION).then_some(self.labels.ever)
     }

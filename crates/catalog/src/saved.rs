@@ -31,9 +31,6 @@ pub struct SavedVersion {
     pub cause: Cause,
     pub unix_us: i64,
     pub version: Version,
-    /// How many labels there had been. Later commits may have its version too.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) labels: Option<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Which labelled commits a restored table holds. Labels outlive their rows, and must not make a repeated load do nothing.
 //!
 //! Time here is a label's *position* among all that the cluster has had. Versions would be too coarse, since several
-//! commits and a snapshot may share one.
+//! commits and a rename may share one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -37,9 +37,8 @@ impl Session {
             Some(now) => self.empty_in_place(&then, now.clone()).await?,
             None => self.create_like(&then, new_name.unwrap_or(name), (&saved, &present)).await?,
         };
-        let origin =
-            committed.origin_in_snapshot(then.id, as_of.find(&committed, self.settings.time_zone())?);
-        self.writes().note_restored(into.id, origin);
+        let version = as_of.find(&committed, self.settings.time_zone())?.last_version();
+        self.writes().note_restored(into.id, committed.origin_at(then.id, version));
         // Again, so that it has the new table.
         let from = Arc::new(Table { columns: into.columns.clone(), ..Table::clone(&then) });
         let saved = Arc::new(self.pin_as_of(&as_of)?.redefining(&from));

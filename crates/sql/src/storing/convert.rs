@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use crate::functions::text::print::printed;
 use crate::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
-use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
+use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text, unpacked_texts};
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, MAX_INLINE_VIEW_LEN, Scalar,
     StringViewArray,
 };
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::numeric::add;
-use arrow::compute::{CastOptions, cast, cast_with_options, take};
+use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
 };
@@ -136,12 +136,8 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
                 .collect::<Result<Decimal128Array, _>>()?;
             Ok(Arc::new(decimals.with_data_type(to)))
         }
-        // Views share the dictionary's bytes. Arrow's own cast to them overlooks a NULL among its values.
         (Dictionary(_, plain), _) if plain.is_string() => {
-            let dictionary = values.as_any_dictionary();
-            let texts =
-                cast(dictionary.values(), &Utf8View).and_then(|texts| take(&texts, dictionary.keys(), None));
-            to_type(&texts.map_err(whole_column)?, kind, zone)
+            to_type(&unpacked_texts(values).map_err(whole_column)?, kind, zone)
         }
         (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind, zone),
         (Utf8 | LargeUtf8 | Utf8View, Utf8View) => strictly(&to),

@@ -39,8 +39,9 @@ impl Encoder {
     /// For one of the types that share an Arrow type, as `oid` and `bigint` do.
     pub fn of_type(column: &ArrayRef, pg: &Type, form: Form, zone: &Zone) -> Result<Encoder> {
         let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let column = super::unpacked_texts(column).map_err(unsendable)?;
         let column =
-            cast_with_options(column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
+            cast_with_options(&column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
         let write = match form {
             Form::Text => text_form(&column, zone)?,
             Form::Binary if *pg == Type::OID => each::<Int64Type>(&column, |id, out| out.put_u32(id as u32)),

@@ -1,5 +1,6 @@
 //! PostgreSQL's text and binary forms of values, to and from Arrow.
 
+mod dictionaries;
 mod encode;
 mod numeric;
 mod parameter;
@@ -10,6 +11,7 @@ mod types;
 
 use berth_types::{Code, Result};
 
+pub(crate) use dictionaries::unpacked_texts;
 pub use encode::Encoder;
 pub use parameter::{from_binary, list, parameter, reading_bytes};
 pub use portable::{portable, portable_type};
