@@ -1,43 +1,46 @@
-# One reading for all files
+# Reading files together
 
 ## The problem
 
 Each file, and in Parquet each batch, settled its own order of dates and decimal mark, and six places matched names. So how rows were cut into files changed what was stored:
 eight bugs had that cause, such as [1.234 in two ways](bugs/l27_one_number_in_two_ways.md).
 
-## Who settles
+## Dates and numbers
 
-These were weighed, and only the last was built.
+| Design | Outcome |
+|---|---|
+| Workers report what they chose, and the coordinator compares | Not built. A query has sent rows by then, and `RESUME` has committed parts |
+| The coordinator reads everything first | Not built. One node would read all that the workers were to share |
+| The coordinator pools what the starts of the files show, and gives each column one reading | Built, and wrong. It [forced one file's mark on another](bugs/one_files_mark_rewrites_another.md), and [refused late evidence](bugs/late_fraction_beside_another_file.md) |
+| It pools only among files that look alike | Not built. A British and an American file can look the same |
+| Each file is read by its own evidence, and others can only cause a refusal | Chosen |
 
-- Workers report what they chose, and the coordinator compares. A query has sent rows by then, and `RESUME` has committed parts.
-- The coordinator reads everything first. That is exact, but one node would read all that the workers were to share.
-- The coordinator looks at the starts of the files, and workers refuse what disagrees. What was not seen can fail a statement, but cannot change a value. `berth load` calls the same code.
+The wrong guess was that a statement's files have one writer. Now a file that loads among others gives the values that it gives alone.
+JSON and Parquet search themselves for an order, as CSV does, so their evidence need not come first.
 
-A column is then in one of three states.
+Two presumptions are left.
 
-| The files showed | A value with two readings | A value of another convention |
-|---|---|---|
-| One convention | Is read by it | Is a bad row |
-| Several, or none | Fails the statement | Is read, if its own file keeps to it |
-| No mark, and no reason to doubt a point | `1.234` is a fraction, and `1,234` fails | `2,5` is a bad row |
-
-Refusing all files that differ would have been simpler, but a German and an American file with only `2,5` and `2.5` leave no doubt, and loaded before.
-Sorted dates begin with twelve days that show no order, so the search goes on past the starts while a value is in doubt. A lone file of CSV still searches itself.
-
-What is settled is a part of a scan's orders. It was first sent after them, where 0.2.0 would pass over it. That was needless: a query keeps to workers of one build.
+- `1.234` is a fraction in a file that shows no mark. Refusing it would refuse ordinary measurements. It is withdrawn if a file with the same delimiter has decimal commas,
+  for which up to 256 MiB are searched. A comma that was still missed makes its own file refuse `1.234`, so that text is not read in two ways by default.
+- The folders of one table share an order of dates. Each has only one value, so by themselves twelve days of each month would be refused.
 
 ## Names
 
-`Names` tries a name as it is, trimmed, folded by Unicode, and without its spacing. The closest wins, so `a` and `A` in one file stay two columns.
-Headers used to drop every `_`. For all formats that was too wide: `IGNORE '_id'` would have dropped `id`, and `q1_1` would have joined `q11`.
-Likewise `IGNORE 'ID'` spares `id` in all files, once one of those that were looked at has both.
+`Names` tries a name as it is, trimmed, folded by Unicode, and with other spacing. The closest wins, and a tie is refused.
 
-## What the random test found
+| Question | Answer | What failed |
+|---|---|---|
+| Is `user_name` in one file `username` in another? | In a load yes, since the table has only that column for it. In a query no, with a notice | Merging them in queries changed answers of 0.2.0 |
+| Is `T` on one line `t` on another? | Yes, unless they stand together anywhere | Deciding line by line made types depend on the order |
+| Does `IGNORE 'user_name'` mean `username`? | Not if the table or the files show two columns. If it would else mean nothing, that is refused | Always yes lost a column. Always no loaded `CARD_NUMBER` |
+| Is `eventDate` the `event_date` of a list of columns? | Refused for Parquet and JSON, unless a folder has the exact name | A list says that the files have other columns too |
 
-`tests/test_files_agree.py` cuts the same rows into files and folders at random. Its first run found that `read_csv` asked whether `2,5` is a list although `types` had said it is a number,
-and that `berth load` did not name a folder's column as the cause when a file had no header.
+## What the random tests found
+
+`tests/test_files_agree.py` cuts one writer's rows into files and folders. Its first run found that `read_csv` asked whether `2,5` is a list although `types` had said it is a number.
+It could not find the faults of pooling, since it shared the wrong guess. `tests/test_mixed_files.py` has two writers and similar names, and asks 0.2.0 about each refusal.
 
 ## What it costs
 
-Before it runs, a statement over CSV opens up to 1,024 files, 16 at a time, and parses up to 64 MiB of them. JSON and Parquet need that only for dates that may be text, or with `IGNORE`.
+Before it runs, a statement over CSV opens up to 1,024 files, 16 at a time, and parses each up to its first decimal mark, and at most 64 MiB of all. With `IGNORE`, as many files of any format are opened for their names.
 What was seen is kept by the file's version, so a repeat opens nothing. The time has not been measured.

@@ -1,6 +1,7 @@
 """However rows are cut into files and folders, COPY, the read_ functions and `berth load` agree, or name the cause."""
 
 import datetime
+import functools
 import json
 import random
 from decimal import Decimal
@@ -17,35 +18,42 @@ APRIL_3, APRIL_25 = datetime.date(2024, 4, 3), datetime.date(2024, 4, 25)
 
 @pytest.fixture
 def read(cluster, db, tmp_path):
+    return functools.partial(read_into, cluster, db, tmp_path)
+
+
+def read_into(cluster, db, folder, way, columns, files, **options):
     """Reads files into a table in one of the `WAYS`. Gives its rows in order, or the error's message."""
+    for name, content in files.items():
+        (text if isinstance(content, str) else parquet)(folder / name, content)
+    kind = name.rpartition(".")[2]
+    db.execute(f"DROP TABLE IF EXISTS t; CREATE TABLE t ({columns}) WITH (buckets = 1)")
+    error = None
+    try:
+        if way == "COPY":
+            given = "".join(f", {name} '{value}'" for name, value in options.items())
+            db.execute(f"COPY t FROM '{folder}' (FORMAT {kind}{given})")
+        elif way == "query":
+            given = "".join(f", {name} => '{value}'" for name, value in (options | {"types": columns}).items())
+            found = db.execute(f"SELECT * FROM read_{kind}('{folder}'{given})")
+            names = [column.name.lower().replace(" ", "_") for column in found.description]
+            return sorted(
+                tuple(only_value(row, names, column.split()[0]) for column in columns.split(", ")) for row in found
+            )
+        else:
+            flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+            done = berth("load", "--url", cluster.url, "--table", "t", *flags, folder, check=False)
+            error = done.stderr if done.returncode else None
+    except psycopg.Error as refusal:
+        error = refusal.diag.message_primary
+    rows = db.execute("SELECT * FROM t ORDER BY 1", prepare=False).fetchall()
+    assert not (error and rows)
+    return error.replace(str(folder), "") if error else rows
 
-    def read(way, columns, files, **options):
-        for name, content in files.items():
-            (text if isinstance(content, str) else parquet)(tmp_path / name, content)
-        kind = name.rpartition(".")[2]
-        db.execute(f"DROP TABLE IF EXISTS t; CREATE TABLE t ({columns}) WITH (buckets = 1)")
-        error = None
-        try:
-            if way == "COPY":
-                given = "".join(f", {name} '{value}'" for name, value in options.items())
-                db.execute(f"COPY t FROM '{tmp_path}' (FORMAT {kind}{given})")
-            elif way == "query":
-                given = "".join(f", {name} => '{value}'" for name, value in (options | {"types": columns}).items())
-                found = db.execute(f"SELECT * FROM read_{kind}('{tmp_path}'{given})")
-                names = [column.name.lower().replace(" ", "_") for column in found.description]
-                order = [names.index(column.split()[0]) for column in columns.split(", ")]
-                return sorted(tuple(row[at] for at in order) for row in found)
-            else:
-                flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-                done = berth("load", "--url", cluster.url, "--table", "t", *flags, tmp_path, check=False)
-                error = done.stderr if done.returncode else None
-        except psycopg.Error as refusal:
-            error = refusal.diag.message_primary
-        rows = db.execute("SELECT * FROM t ORDER BY 1", prepare=False).fetchall()
-        assert not (error and rows)
-        return error.replace(str(tmp_path), "") if error else rows
 
-    return read
+def only_value(row, names, name):
+    """A query has a column for each spacing of a name."""
+    [value] = [value for own, value in zip(names, row) if own == name and value is not None] or [None]
+    return value
 
 
 def lines(*objects):
@@ -53,7 +61,7 @@ def lines(*objects):
 
 
 def cut_at_random(draw):
-    """Rows, files that have them, and the words of the refusal if those can be read in two ways."""
+    """Rows, files that have them, the words of the refusal if those cannot be read, and the options that they need."""
     kind, order = draw.choice(["csv", "csv", "json", "parquet"]), draw.choice(["%d-%m-%Y", "%m-%d-%Y", "%Y-%m-%d"])
     delimiter, mark = draw.choice([",.", "\t.", "\t,", ";,"]) if kind == "csv" else ",."
     days = [datetime.date(2024, 4, day) for day in (1, 2, 3, 5, 25)]
@@ -81,54 +89,75 @@ def cut_at_random(draw):
             objects = [dict(zip(spelt, values)) for values in part]
             files[path] = lines(*objects) if kind == "json" else dict(zip(spelt, map(list, zip(*part))))
     doubts = {way: [] for way in WAYS}
+    cut = [[rows[values[0]] for values in part] for part in parts.values()]
+    options = {}
+    if order != "%Y-%m-%d" and any(all(row[3].day < 13 for row in it) for it in ([rows] if 3 in of_folders else cut)):
+        options["dates"] = order.lower().replace("%", "").replace("-", "")
+    if mark == "," and any({3} < {3, *(row[2] for row in it)} <= set(amounts[:3]) for it in cut):
+        options["decimal_mark"] = "comma"
     for way in WAYS:
-        doubts[way] += ["may be 2024"] * (order != "%Y-%m-%d" and all(row[3].day < 13 for row in rows))
         doubts[way] += ["header"] * ("none" in headers and ("reversed" in headers or way == "query"))
     doubts["berth load"] += ["only in the name of its folder"] * bool(of_folders)
-    return rows, files, doubts, "none" in headers and mark == ","
+    return rows, files, doubts, options, "none" in headers and mark == ","
 
 
 @pytest.mark.parametrize("seed", [*range(60), 149, 206])
 def test_rows_that_are_cut_at_random(read, seed):
-    rows, files, doubts, may_have_two_delimiters = cut_at_random(random.Random(seed))
+    rows, files, doubts, options, may_have_two_delimiters = cut_at_random(random.Random(seed))
     for way in WAYS:
-        got = read(way, "id INT, port_name TEXT, beløp NUMERIC, day DATE", files)
+        columns = "id INT, port_name TEXT, beløp NUMERIC, day DATE"
+        got = read(way, columns, files, **options)
         if may_have_two_delimiters and "may divide its fields" in got:
             continue
         if doubts[way]:
             assert isinstance(got, str) and any(words in got.lower() for words in doubts[way]), (way, files)
         else:
             assert got == rows, (way, files)
+            assert not options or " may be " in read(way, columns, files), (way, files)
+
+
+def each(*names):
+    return dict.fromkeys(names, "n,x\n1,5\n")
 
 
 FILLER = "0\t7\n" * 30_000
 MANY = {f"z{at}.csv": "n\tx\n" for at in range(200)}
 AGREED = {
-    "a mark that another file shows": (
+    "a mark that only another file shows": (
         "NUMERIC",
         {"1.csv": "n\tx\n1\t1.234\n", "2.csv": "n\tx\n2\t2,5\n"},
-        [1234, Decimal("2.5")],
+        "only some of the files show decimal commas",
     ),
     "files that differ in their marks, but leave no doubt": (
         "FLOAT8",
         {"1.csv": "n;x\n1;1,5\n", "2.csv": "n,x\n2,2.5\n"},
         [1.5, 2.5],
     ),
-    "files that differ in their marks": ("FLOAT8", {"1.csv": "n;x\n1;1,5\n", "2.csv": "n,x\n2,1.234\n"}, "may be"),
+    "files that differ in their marks": ("FLOAT8", {"1.csv": "n;x\n1;1,5\n", "2.csv": "n,x\n2,1.234\n"}, [1.5, 1.234]),
+    "a comma past what is looked at, beside a fraction": (
+        "FLOAT8",
+        MANY | {"1.csv": "n\tx\n1\t1.234\n", "2.csv": f"n\tx\n{FILLER}2\t2,5\n"},
+        "only some of the files show decimal commas",
+    ),
     "a comma past what is looked at": (
         "FLOAT8",
         MANY | {"1.csv": f"n\tx\n{FILLER}1\t1.234\n", "2.csv": f"n\tx\n{FILLER}2\t2,5\n3\t1.234\n"},
-        "2,5 is not written as",
+        "only some of the files show decimal commas",
     ),
     "files that differ in their orders": (
         "DATE",
         {"1.csv": "n,x\n1,25/04/2024\n2,03/04/2024\n", "2.csv": "n,x\n3,04/25/2024\n4,03/04/2024\n"},
-        "read apart any files that differ",
+        [APRIL_25, APRIL_3, APRIL_25, datetime.date(2024, 3, 4)],
     ),
-    "an order that another folder shows": (
+    "an order that only another folder shows": (
         "DATE",
         {"x=25-04-2024/1.csv": "n,x\n2,2024-04-25\n", "x=03-04-2024/1.csv": "n,x\n1,03/04/2024\n"},
-        [APRIL_3, APRIL_25],
+        "may be 2024-04-03 or 2024-03-04",
+    ),
+    "an order that a later batch shows": (
+        "DATE",
+        {"1.parquet": {"n": range(40_001), "x": ["03/04/2024"] * 40_000 + ["25/04/2024"]}},
+        [APRIL_3] * 40_000 + [APRIL_25],
     ),
     "an order over many batches": (
         "DATE",
@@ -163,9 +192,14 @@ AGREED = {
     "codes in an unnamed field": ("INT", {"1.csv": ",n,x\n0150,1,2\n"}, "has no name"),
     "folders and files that were set aside": (
         "INT",
-        {name: "n,x\n1,5\n" for name in ["y=1/a.csv", "_old_y=1/a.csv", "y=1/_v=1.csv", "y=2/_old_m=1/a.csv"]},
+        {name: "n,x\n1,5\n" for name in ["y=1/m=1/a.csv", "_old_y=1/a.csv", "y=1/_v=1.csv", "y=2/_old_m=1/a.csv"]},
         [5],
     ),
+    "a folder that may have been set aside": ("INT", each("y=1/a.csv", "y=2/_old_m=1/a.csv"), "or have been set aside"),
+    "a file beside hidden folders": ("INT", each("_y=1/a.csv", "a.csv"), "or have been set aside"),
+    "hidden folders of two columns": ("INT", each("_y=1/a.csv", "_copy=1/a.csv"), "or have been set aside"),
+    "a hidden folder that was set aside": ("INT", each("_y=1/a.csv", "_old_y=1/a.csv", "__y=1/a.csv"), [5]),
+    "hidden folders that became finer": ("INT", each("_y=1/a.csv", "_y=2/_m=1/a.csv"), [5, 5]),
     "folders of a column that begins with _": ("INT", {"_y=1/a.csv": "n,x\n1,5\n", "_y=2/a.csv": "n,x\n2,6\n"}, [5, 6]),
 }
 
@@ -183,7 +217,7 @@ def test_all_ways_agree(read, name, way):
 
 @pytest.mark.parametrize("way", WAYS)
 def test_an_order_is_searched_for_past_the_starts_of_the_files(read, way):
-    files = MANY | {"1.csv": "n\tx\n1\t03/04/2024\n", "2.csv": "n\tx\n" + "1\t03/04/2024\n" * 9000 + "2\t25/04/2024\n"}
+    files = MANY | {"2.csv": "n\tx\n" + "1\t03/04/2024\n" * 9000 + "2\t25/04/2024\n"}
     assert set(read(way, "n INT, x DATE", files)) == {(1, APRIL_3), (2, APRIL_25)}
 
 

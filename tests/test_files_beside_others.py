@@ -5,7 +5,6 @@ from decimal import Decimal
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from lakes import text
 
 
@@ -20,26 +19,22 @@ def load(db, tmp_path):
     return loaded
 
 
-@known_bug("one file's decimal mark is forced on a file whose other columns show the other mark")
 def test_a_file_with_points_keeps_them_beside_one_with_commas(load):
     most = load({"a.csv": 'k,tax,fee\na,"0,5","0,5"\n', "b.csv": "k,tax,fee\nb,0.5,3.125\n"})
-    expect(most in ("22P04", [(Decimal("3.125"),)]), most)
+    assert most == [(Decimal("3.125"),)]
 
 
-@known_bug("the files' decimal comma is applied to a folder's value")
 def test_a_folders_number_has_a_point(load):
     most = load({"fee=3.125/a.csv": "k;tax\na;0,5\n"}, ", DECIMAL_MARK comma")
-    expect(most == [(Decimal("3.125"),)], most)
+    assert most == [(Decimal("3.125"),)]
 
 
-@known_bug("folders of a column that begins with an underscore are left out beside any other file")
 def test_an_empty_marker_hides_no_partition(load):
     most = load({"_day=1/a.csv": "k,tax,fee\na,1,3\n", "ready": ""})
-    expect(most == [(3,)], most)
+    assert most == [(3,)]
 
 
-@known_bug("a file whose first fraction comes late is refused beside another")
 def test_a_late_fraction_is_read_beside_another_file(load):
     header = "k\ttax\tfee\n"
     most = load({"a.csv": header + "a\t0\t\n", "b.csv": header + f"{'b' * 200}\t0\t0\n" * 110_000 + "b\t0\t0,5\n"})
-    expect(most == [(Decimal("0.5"),)], most)
+    assert most == [(Decimal("0.5"),)]

@@ -5,8 +5,8 @@ An outside test of the lake found it at c10d57bf.
 
 **Cause.** Each batch began with a fresh `Speller`.
 
-**Fix.** The order is settled before any row is read. See [One reading for all files](../one-reading.md).
+**Fix.** The order is that of the file's first date that shows one. See [Reading files together](../one-reading.md).
 
 **Test.** `tests/test_files_agree.py`.
 
-**Cost.** Footers of up to 1,024 files are read first, if the table has dates and no `DATES` is given.
+**Cost.** The column is read up to that date once more for each piece of the file.

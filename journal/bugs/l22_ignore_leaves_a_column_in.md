@@ -5,7 +5,7 @@ An outside test of the lake found it at c10d57bf.
 
 **Cause.** It alone compared names exactly.
 
-**Fix.** It matches as columns do. See [One reading for all files](../one-reading.md).
+**Fix.** It matches as columns do. See [Reading files together](../one-reading.md).
 
 **Test.** `tests/test_files_agree.py`.
 

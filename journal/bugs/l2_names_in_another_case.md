@@ -5,8 +5,8 @@ An outside test of the lake found it at c10d57bf.
 
 **Cause.** Six places matched names, each in its own way, and most folded only ASCII.
 
-**Fix.** `Names` in `formats/names.rs` does it for all of them. See [One reading for all files](../one-reading.md).
+**Fix.** `Names` in `formats/names.rs` does it for all of them. See [Reading files together](../one-reading.md).
 
 **Test.** `tests/test_files_agree.py`.
 
-**Cost.** A query has one column for `Port Code` in one file and `port_code` in another.
+**Cost.** None.

@@ -5,7 +5,7 @@ An outside test of the lake found it at c10d57bf.
 
 **Cause.** Only the file that sorts first was looked at.
 
-**Fix.** A load either takes files by position or takes headers in another order, and workers refuse the other kind. See [One reading for all files](../one-reading.md).
+**Fix.** A load either takes files by position or takes headers in another order, and workers refuse the other kind. See [Reading files together](../one-reading.md).
 
 **Test.** `tests/test_files_agree.py`.
 

@@ -1,10 +1,12 @@
 # A file with a late fraction is refused beside another
 
-**How it showed.** A column has 0 for 20 MB, and then `1,5`. Beside a second file the load gets `22P04`. 0.2.0 was right.
-An outside test of the fixes found it.
+**How it showed.** A column had 0 for 20 MB, and then `1,5`. Beside a second file the load got `22P04`.
+An outside test of the fixes found it. 0.2.0 was right.
 
-**Cause.** By reading: with no evidence in the files' starts, `settle` fixes the column as plain.
+**Cause.** With no evidence in the files' starts, the column was fixed as having no decimal commas.
 
-**Fix.** None yet.
+**Fix.** Each file searches itself when a value is in doubt. See [Reading files together](../one-reading.md).
 
-**Test.** `tests/test_files_beside_others.py`, where it is expected to fail.
+**Test.** `tests/test_files_beside_others.py` and `tests/test_mixed_files.py`.
+
+**Cost.** A worker may read such a file twice.

@@ -1,10 +1,12 @@
 # Similar keys of JSON are mixed up
 
 **How it showed.** Numbers under `t` became text because of a key `T`, so `max(t)` was 9 and not 10. The key `A-` was read as `A`.
-It was found by an outside test of the fixes. 0.2.0 is right.
+An outside test of the fixes found it. 0.2.0 was right.
 
-**Cause,** read but not confirmed. The guess of types in `json_lines.rs` gives a value to the similar key until a line has both. `joined` in `names.rs` drops a last `-` or `_`.
+**Cause.** Types were merged as names came, before a later line showed them to be two columns. A last `-` counted as spacing.
 
-**Fix.** None yet.
+**Fix.** `Spellings` keeps a type for each exact name, and merges at the end. That serves lines, files, folders and `--create`. A key that was taken for a column and later stands beside it is an error. See [Reading files together](../one-reading.md).
 
-**Test.** `tests/test_similar_names_and_old_rights.py`, marked `known_bug`.
+**Test.** `tests/test_similar_names.py`.
+
+**Cost.** None.

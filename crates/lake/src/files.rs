@@ -1,6 +1,6 @@
 //! The files of one call or one load, as a coordinator holds them for the statement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use berth_sql::suffix::NAME_SUFFIX;
 use berth_types::{
     Code, Column, ColumnRange, ColumnType, DealtFiles, FileCall, FileFormat, FileTable, Result,
 };
+use postgres_types::Type;
 use tokio::sync::Semaphore;
 
 use crate::deal;
@@ -101,16 +102,21 @@ impl Files {
     }
 
     fn listed(reach: &Reach, mut reading: Reading) -> Result<Files> {
-        let options = Options::of_sql(&reading.options)?;
+        reading.parsed_options()?;
         if reading.format == FileFormat::Iceberg {
-            return Files::of_snapshot(iceberg::snapshot(reach)?, reading, &options);
+            let Snapshot { fields, pieces } = iceberg::snapshot(reach)?;
+            reading.fields = fields;
+            reading.settled.kept = kept_names(&reading, &[])?;
+            return Files::of_snapshot(pieces, reading);
         }
-        let ((files, notices), mut counted) = (list_data(reach)?, Vec::new());
-        if let Purpose::Query { .. } = reading.purpose {
-            let Survey { columns, guessed, of_folders, rows } =
+        let ((files, mut notices), mut counted) = (list_data(reach)?, Vec::new());
+        reading.settled.kept = kept_names(&reading, &Vec::from_iter(files.iter().map(|it| (reach, it))))?;
+        if reading.is_query() {
+            let Survey { columns, guessed, of_folders, rows, notices: more } =
                 survey(reach, &reading, &files, &reading.columns)?;
             (reading.columns, reading.purpose, counted) =
                 (columns, Purpose::Query { guessed, of_folders }, rows);
+            notices.extend(more);
         }
         let piece = |(at, file): (usize, File)| {
             let is_plain =
@@ -126,12 +132,7 @@ impl Files {
     fn settled(mut self, reach: &Reach) -> Result<Files> {
         let reading = &self.reading;
         let (columns, options) = (reading.names_and_types(), reading.parsed_options()?);
-        let mut subject = Subject::of_load(&columns, &options);
-        (subject.format, subject.fields) = (Some(reading.format), &reading.fields);
-        subject.written_options = Some(&reading.options);
-        if let Purpose::Query { guessed, .. } = &reading.purpose {
-            subject.guessed = Some(guessed);
-        }
+        let subject = subject(reading, &columns, &options);
         let Findings { settled, needs_header, notices } =
             subject.settle(&Vec::from_iter(self.files().map(|file| (reach, file))))?;
         self.reading.settled = settled;
@@ -147,13 +148,10 @@ impl Files {
         &self.notices
     }
 
-    fn of_snapshot(
-        Snapshot { fields, pieces }: Snapshot,
-        mut reading: Reading,
-        options: &Options,
-    ) -> Result<Files> {
-        let columns = options
-            .wanted(&fields, |field| &field.name)
+    fn of_snapshot(pieces: Vec<(Piece, u64)>, mut reading: Reading) -> Result<Files> {
+        let columns = reading
+            .parsed_options()?
+            .wanted(&reading.fields, |field| &field.name)
             .into_iter()
             .map(|field| field.column())
             .collect::<Result<Vec<_>>>()?;
@@ -165,7 +163,7 @@ impl Files {
             reading.columns = columns;
         }
         let pieces = pieces.into_iter().map(|(piece, rows)| (piece, rows.min(u32::MAX.into()))).collect();
-        Ok(Files { reading: Reading { fields, ..reading }, pieces, notices: Vec::new() })
+        Ok(Files { reading, pieces, notices: Vec::new() })
     }
 
     /// What the planner is told of them, for this `call`.
@@ -229,4 +227,16 @@ impl Files {
             })
         })
     }
+}
+
+fn subject<'a>(reading: &'a Reading, columns: &'a [(String, Type)], options: &'a Options) -> Subject<'a> {
+    let mut subject = Subject::of_load(columns, options);
+    (subject.format, subject.fields) = (Some(reading.format), &reading.fields);
+    (subject.written_options, subject.is_query) = (Some(&reading.options), reading.is_query());
+    subject
+}
+
+fn kept_names(reading: &Reading, files: &[(&Reach, &File)]) -> Result<BTreeSet<String>> {
+    let table = if reading.is_query() { Vec::new() } else { reading.names_and_types() };
+    subject(reading, &table, &reading.parsed_options()?).kept_names(files)
 }

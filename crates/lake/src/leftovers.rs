@@ -1,6 +1,6 @@
 //! Files that lie among a place's data but are no part of it, which only their neighbours or a log can tell.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 
@@ -10,7 +10,6 @@ use glob::Pattern;
 use serde::Deserialize;
 
 use crate::file::{File, Reach};
-use crate::folders;
 use crate::formats::Readable;
 use crate::listing::{list, list_all};
 use crate::logged::if_permitted;
@@ -28,8 +27,8 @@ struct Logged {
 /// The files of a place, in the order of their names, and notices of those that are left out.
 pub fn list_data(reach: &Reach) -> Result<(Vec<File>, Vec<String>)> {
     let (mut files, place) = (list(reach)?, &reach.place.address);
-    drop_hidden(&mut files, place);
-    let notices = drop_uncommitted(&mut files, reach)?;
+    let mut notices = drop_hidden(&mut files, place)?;
+    notices.extend(drop_uncommitted(&mut files, reach)?);
     if files.is_empty() {
         let why = notices.first().map_or("names that begin with _ are left out", String::as_str);
         return Err(Code::UndefinedFile.error(format!("there are no files in {place}: {why}")));
@@ -37,8 +36,8 @@ pub fn list_data(reach: &Reach) -> Result<(Vec<File>, Vec<String>)> {
     Ok((files, notices))
 }
 
-/// `_day=1/` gives a column if all files have that. `_old_year=2025/` beside `year=2025/` has been set aside.
-fn drop_hidden(files: &mut Vec<File>, place: &str) {
+/// `_day=1/` gives a column, and `_old_year=2025/` beside `year=2025/` has been set aside. Fails if a folder may be either.
+fn drop_hidden(files: &mut Vec<File>, place: &str) -> Result<Vec<String>> {
     let written = Vec::from_iter(
         place.split('/').filter(|name| name.starts_with('_')).map(|it| (it, Pattern::new(it))),
     );
@@ -49,13 +48,70 @@ fn drop_hidden(files: &mut Vec<File>, place: &str) {
         name.starts_with('_') && name.contains('=') && !is_written()
     };
     files.retain(|file| !is_hidden(name_of(&file.address)));
-    let columns = |file: &File| {
-        let names = folders::pairs(&file.address).filter(|(name, _)| name.starts_with('_'));
-        BTreeSet::from_iter(names.map(|(name, _)| name.to_owned()))
+    if !files.iter().any(|file| file.address.split('/').any(is_hidden)) {
+        return Ok(Vec::new());
+    }
+    let set_aside = set_aside(files, &is_hidden);
+    files.retain(|file| steps(&file.address).all(|(above, _)| !set_aside.contains(above)));
+    check_all_are_columns(files, &is_hidden)?;
+    let others = if set_aside.len() > 1 { ", and others like it," } else { "" };
+    let notice =
+        |folder| format!("{folder}{others} is taken for a folder that was set aside, and is left out");
+    Ok(set_aside.first().map(notice).into_iter().collect())
+}
+
+/// Each name in an address, after all that stands before it.
+fn steps(address: &str) -> impl Iterator<Item = (&str, &str)> {
+    let starts = [0].into_iter().chain(address.match_indices('/').map(|(at, _)| at + 1));
+    starts.zip(address.split('/')).map(|(start, name)| (&address[..start], name))
+}
+
+fn column_of(folder: &str) -> Option<&str> {
+    folder.split_once('=').map(|(column, _)| column).filter(|column| !column.is_empty())
+}
+
+/// An empty file is a marker, and tells nothing of where the data is.
+fn with_data(files: &[File]) -> impl Iterator<Item = &str> {
+    files.iter().filter(|file| file.bytes > 0).map(|file| &*file.address)
+}
+
+/// Hidden folders that have a prefix before the column of a folder beside them. Each ends with a slash.
+fn set_aside(files: &[File], is_hidden: &dyn Fn(&str) -> bool) -> BTreeSet<String> {
+    let mut columns = HashMap::<_, HashSet<_>>::new();
+    let depth = |above: &str| above.matches('/').count();
+    let folders = HashSet::<_>::from_iter(with_data(files).flat_map(|it| steps(folder_of(it))));
+    for (above, name) in &folders {
+        columns.entry(depth(above)).or_default().extend(column_of(name));
+    }
+    let is_set_aside = |(above, name): &(&str, &str)| {
+        let own = column_of(name).unwrap_or_default();
+        let mut ends = own.match_indices(['_', '.', '-']).flat_map(|(at, _)| [&own[at..], &own[at + 1..]]);
+        is_hidden(name) && ends.any(|end| end != own && columns[&depth(above)].contains(end))
     };
-    let shared = files.iter().map(columns).reduce(|all, own| &all & &own).unwrap_or_default();
-    let is_column = |folder: &str| folder.split_once('=').is_some_and(|(name, _)| shared.contains(name));
-    files.retain(|file| file.address.split('/').all(|name| !is_hidden(name) || is_column(name)));
+    folders.into_iter().filter(is_set_aside).map(|(above, name)| format!("{above}{name}/")).collect()
+}
+
+/// They are if all data lies in such folders, and each stands only beside folders of its own column.
+fn check_all_are_columns(files: &[File], is_hidden: &dyn Fn(&str) -> bool) -> Result<()> {
+    let hidden = BTreeMap::from_iter(with_data(files).flat_map(steps).filter(|(_, name)| is_hidden(name)));
+    for address in with_data(files) {
+        let beside = steps(address).find_map(|(above, name)| {
+            hidden.get_key_value(above).filter(|it| column_of(it.1) != column_of(name))
+        });
+        let elsewhere = || hidden.first_key_value().filter(|_| !address.split('/').any(is_hidden));
+        if let Some((above, name)) = beside.or_else(elsewhere) {
+            let column = column_of(name).unwrap_or_default();
+            return Err(Code::FileError.error(format!(
+                "{above}{name} may be a part of the data, or have been set aside from {address}: name the folders to \
+                 read in the place, by {column}=* or [!_]*"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn folder_of(address: &str) -> &str {
+    address.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
 /// A batch that failed is run again, and its first files stay.

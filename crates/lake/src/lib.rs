@@ -13,7 +13,6 @@ pub mod export;
 mod fields;
 mod file;
 mod files;
-pub mod folders;
 pub mod formats;
 mod iceberg;
 mod leftovers;

@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::fields::{Field, in_json};
 use crate::file::File;
-use crate::folders;
+use crate::formats::folders;
 use crate::formats::names::Names;
 use crate::formats::options::{Options, Settled};
-use crate::formats::spelling::{Class, Doubt};
+use crate::formats::spelling::{Class, Doubt, Speller};
 use crate::place::Place;
 
 /// The columns of a bad row that is set aside.
@@ -132,7 +132,12 @@ impl Reading {
     }
 
     pub fn names(&self) -> Names {
-        self.columns.iter().map(|column| &column.name).collect()
+        let names = self.columns.iter().map(|column| &column.name);
+        if self.is_query() { Names::minding_spacing(names) } else { names.collect() }
+    }
+
+    pub fn is_query(&self) -> bool {
+        matches!(self.purpose, Purpose::Query { .. })
     }
 
     pub fn names_and_types(&self) -> Vec<(String, Type)> {
@@ -161,11 +166,15 @@ impl Reading {
             FileFormat::Iceberg => self.fields.iter().map(value).collect(),
             _ => folders::values(&piece.file.address),
         };
-        let respelt = |column: &Column, text: String| {
-            let class = Class::of(&pg_type(&column.data_type()));
-            let mut speller = options.speller(&column.name, class, false);
+        let respelt = |at: usize, text: String| {
+            let class = Class::of(&pg_type(&self.columns[at].data_type()));
+            let mut speller = Speller::new(class);
             Ok(match class {
-                _ if class.has_dates() => speller.dates(&text)?.into_owned(),
+                _ if class.has_dates() => {
+                    let root = folders::root(&piece.file.address).to_owned();
+                    speller.order = options.dates.or_else(|| *self.settled.folder_orders.get(&(root, at))?);
+                    speller.dates(&text)?.into_owned()
+                }
                 // Programs name folders with a point, whatever mark the files have.
                 _ if class.is_number()
                     && self.format != FileFormat::Iceberg
@@ -179,7 +188,7 @@ impl Reading {
         let values = folders::by_column(values, names, options).into_iter().map(|(at, text)| {
             (at, text.filter(|text| !text.is_empty() || self.columns[at].kind == ColumnType::Text))
         });
-        values.map(|(at, text)| (at, text.map(|text| respelt(&self.columns[at], text)).transpose())).collect()
+        values.map(|(at, text)| (at, text.map(|text| respelt(at, text)).transpose())).collect()
     }
 
     /// One of those, as a row of its column.

@@ -26,10 +26,11 @@ impl Columns {
             Format::Csv => {
                 of_csv(file, options, &Names::default(), usize::MAX)?.into_iter().map(typed).collect()
             }
-            Format::JsonLines => of_json(json_lines::objects(file, options)?.map(|it| Ok(it?.1)))?
-                .into_iter()
-                .map(typed)
-                .collect(),
+            Format::JsonLines => {
+                let keys = of_json(json_lines::objects(file, options)?.map(|it| Ok(it?.1)))?;
+                let widest = |kinds: Vec<Option<Kind>>| kinds.into_iter().flatten().reduce(Kind::with);
+                keys.into_columns().into_iter().map(|(name, kinds)| typed((name, widest(kinds)))).collect()
+            }
         };
         ensure!(!columns.is_empty(), "it has no columns");
         Ok(Columns(columns))

@@ -15,7 +15,6 @@ use super::{Destination, Session, column_list, quote_identifier, quote_literal, 
 /// A column that is sent.
 struct Given {
     name: String,
-    values: Values,
     /// For the lines that lack it, in turn.
     defaults: Box<dyn Iterator<Item = Option<String>> + Send>,
 }
@@ -73,28 +72,31 @@ pub async fn copy(
     // Those that no line has are left out, and COPY fills them in.
     let (mut given, expressions) = (Vec::new(), default_expressions(session, destination.table, keys).await?);
     for (name, count) in &keys.counts {
-        let column = description.columns().iter().find(|column| column.name() == name);
         let values = match expressions.get(name).filter(|_| *count < keys.lines) {
             Some(expression) => evaluate(session, expression, keys.lines - count).await?,
             None => Vec::new(),
         };
         given.push(Given {
             name: name.clone(),
-            values: Values::new(name, column.map_or(Type::TEXT, |column| column.type_().clone()), options),
             defaults: Box::new(
                 values.into_iter().flat_map(|(value, times)| std::iter::repeat_n(value, times)),
             ),
         });
     }
+    let kind = |name: &String| {
+        let column = description.columns().iter().find(|column| column.name() == name);
+        column.map_or(Type::TEXT, |column| column.type_().clone())
+    };
+    let mut values = Values::new(file, (keys.columns, keys.columns.iter().map(kind)), options);
     let (mut lines, mut matcher) = (objects(file, options)?, KeyMatcher::new(keys.columns));
     let next_row = |row: &mut Vec<u8>| {
         let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
         let found = matcher.columns_of(line, &object)?.into_iter().zip(&object);
         let object =
-            BTreeMap::from_iter(found.filter_map(|(at, (_, json))| Some((&keys.columns[at?], json))));
+            BTreeMap::from_iter(found.filter_map(|(at, (_, json))| Some((&keys.columns[at?], (at?, json)))));
         for column in &mut given {
             let value = match object.get(&column.name) {
-                Some(json) => column.values.read(json.get(), line, &column.name)?,
+                Some((at, json)) => values.read(*at, json.get(), line)?,
                 None => column.defaults.next().flatten(),
             };
             text::push_field(row, value.as_deref());

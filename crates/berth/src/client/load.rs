@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use berth_lake::formats::csv::Layout;
+use berth_lake::formats::folders;
 use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::spelling::Class;
@@ -44,7 +45,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
-    let inputs = sources::list(&args.files, &args.options).await?;
+    let inputs = sources::list(&args.files).await?;
     let session = Session::open(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
@@ -112,19 +113,14 @@ async fn stage(
         let file = input.plain().await.with_context(|| format!("cannot read {}", input.name))?;
         let cannot_load = || format!("cannot load {}", input.name);
         if let (0, true, Some(options)) = (position, creates, &args.create) {
-            let columns = Columns::of(&file, &args.options)
+            let settled = sources::settled(inputs, &[], None, &args.options).await?;
+            let columns = Columns::of(&file, &settled)
                 .with_context(|| format!("cannot make a table from {}", input.name))?;
             let options = if options.is_empty() { String::new() } else { format!(" WITH ({options})") };
             let definition = made.insert(columns).definition();
             session
                 .execute(&format!("CREATE TABLE IF NOT EXISTS {} ({definition}){options}", args.table))
                 .await?;
-        }
-        if let Some(columns) = &made {
-            input.check_partitions(&input.partitioned_by, &columns.names()).with_context(cannot_load)?;
-            if position > 0 {
-                columns.check(&file, &args.options).with_context(cannot_load)?;
-            }
         }
         let (columns, names, key, options) = match &known {
             Some(known) => known,
@@ -136,6 +132,13 @@ async fn stage(
                 &*known.insert((columns, names, key, options))
             }
         };
+        if let Some(columns) = &made {
+            let wanted = input.partitioned_by(options);
+            input.check_partitions(&wanted, &columns.names(), options).with_context(cannot_load)?;
+            if position > 0 {
+                columns.check(&file, options).with_context(cannot_load)?;
+            }
+        }
         if file.format != Format::Csv {
             parts = csv::Parts::default();
         }
@@ -170,15 +173,16 @@ async fn stage(
                 Format::Parquet => Ok(0),
                 Format::Csv => {
                     let mut layout = Layout::of(file, options, Some(names))?;
+                    layout.mind_folders(&input.name, names);
                     for notice in layout.notices.iter().filter(|_| !keeps_order) {
                         progress.suspend(|| eprintln!("notice: {}: {notice}", input.name));
                     }
                     let given = layout.names.clone().or(key.clone()).unwrap_or_else(|| {
-                        let of_folders = names.matched(&input.partitioned_by);
+                        let of_folders = names.matched(&input.partitioned_by(options));
                         let own = layout.go_by_position(names.len(), |at| of_folders.contains(&Some(at)));
                         own.into_iter().map(|at| names[at].clone()).collect()
                     });
-                    input.check_partitions(key.as_deref().unwrap_or(names), &given)?;
+                    input.check_partitions(key.as_deref().unwrap_or(names), &given, options)?;
                     layout
                         .check_labels(options.wanted(key.as_deref().unwrap_or(names), |it| it).into_iter())?;
                     parts.add(input, &layout, names, key.as_deref())?;
@@ -186,8 +190,9 @@ async fn stage(
                     csv::copy(session, destination, file, &layout, &fields, progress).await
                 }
                 Format::JsonLines => {
-                    let keys = json_lines::Keys::of(file, names, options)?;
-                    input.check_partitions(names, &keys.on_every_line())?;
+                    let own = folders::columns_for(&input.name, names, options);
+                    let keys = json_lines::Keys::of(file, &own, options)?;
+                    input.check_partitions(names, &keys.on_every_line(), options)?;
                     json_lines::copy(session, destination, file, &keys, options, progress).await
                 }
             }

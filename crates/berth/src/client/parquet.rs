@@ -4,9 +4,10 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ::arrow::array::RecordBatch;
+use ::arrow::array::{ArrayRef, RecordBatch};
 use ::arrow::datatypes::{DataType, Schema, SchemaRef};
 use anyhow::{Context, Result, ensure};
+use berth_lake::formats::folders;
 use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::parquet::{Conversion, Footer};
@@ -89,18 +90,29 @@ impl Source {
         options: &Options,
     ) -> Result<Source> {
         let names = Names::from_iter(columns.iter().map(|(name, _)| name));
+        let names = folders::columns_for(&input.name, &names, options);
         let conversions: Arc<[_]> = Conversion::all(&footer, Some(columns), options)?.into();
         ensure!(!conversions.is_empty(), "it has no column to load");
         let own = Vec::from_iter(conversions.iter().map(|it| it.field.name()));
+        names.check_one_column_each(&own)?;
         // The coordinator refuses one that is left over.
         let meant = |(found, name): (Option<usize>, &&String)| {
             found.map(|at| &names[at]).or_else(|| names.closest(name)).unwrap_or(name).clone()
         };
         let given = Vec::from_iter(names.matched(&own).into_iter().zip(&own).map(meant));
-        input.check_partitions(&names, &given)?;
+        input.check_partitions(&names, &given, options)?;
         let fields = conversions.iter().zip(given).map(|(it, name)| it.field.clone().with_name(name));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         Ok(Source { name: input.name.clone(), path: path.into(), footer: footer.reader, conversions, schema })
+    }
+
+    fn all_values(&self, position: usize) -> Result<impl Iterator<Item = Result<ArrayRef>>> {
+        let wanted = ProjectionMask::roots(self.footer.parquet_schema(), [position]);
+        Ok(self.reader()?.with_projection(wanted).build()?.map(|batch| Ok(batch?.column(0).clone())))
+    }
+
+    fn reader(&self) -> Result<ParquetRecordBatchReaderBuilder<File>> {
+        Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, self.footer.clone()))
     }
 
     fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {
@@ -109,20 +121,21 @@ impl Source {
             self.footer.parquet_schema(),
             self.conversions.iter().map(|it| it.position),
         );
-        let batches =
-            ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, self.footer.clone())
-                .with_row_groups(vec![group])
-                .with_projection(wanted)
-                .with_batch_size(BATCH_ROWS)
-                .build()
-                .with_context(damaged)?;
+        let batches = self
+            .reader()?
+            .with_row_groups(vec![group])
+            .with_projection(wanted)
+            .with_batch_size(BATCH_ROWS)
+            .build()
+            .with_context(damaged)?;
         let (promised, mut rows) = (self.footer.metadata().row_group(group), 0);
         for batch in batches {
             let batch = batch.with_context(damaged)?;
             rows += batch.num_rows() as i64;
             let columns = self.conversions.iter().zip(batch.columns()).map(|(conversion, values)| {
                 conversion
-                    .apply(values)
+                    .settle_dates(values, || self.all_values(conversion.position))
+                    .and_then(|()| conversion.apply(values))
                     .with_context(|| format!("{}, column {}", self.name, conversion.field.name()))
             });
             emit(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?)?;

@@ -6,11 +6,11 @@ use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use berth_lake::formats::Readable;
 use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
+use berth_lake::formats::{Readable, folders};
 use berth_lake::settle::{Subject, format_of};
-use berth_lake::{Io, Place, apart, folders};
+use berth_lake::{Io, Place, apart};
 use berth_types::FileFormat;
 use tempfile::NamedTempFile;
 use tokio_postgres::types::Type;
@@ -19,8 +19,6 @@ pub struct Source {
     /// As the user would write it.
     pub name: String,
     pub bytes: u64,
-    /// The names of the `name=value` folders by which Spark and Hive keep a column out of the files.
-    pub partitioned_by: Vec<String>,
     place: Place,
     file: berth_lake::File,
 }
@@ -39,7 +37,7 @@ pub struct Plain {
 }
 
 /// Each address is a file, a folder or a glob, here or in S3. Files are in the order of their names.
-pub async fn list(addresses: &[String], options: &Options) -> Result<Vec<Source>> {
+pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
     let mut all = Vec::new();
     for address in addresses {
         let place = Place::of_client(address)?;
@@ -49,8 +47,6 @@ pub async fn list(addresses: &[String], options: &Options) -> Result<Vec<Source>
         let source = |file: berth_lake::File| Source {
             name: file.address.clone(),
             bytes: file.bytes,
-            partitioned_by: options
-                .wanted(folders::values(&file.address).into_iter().map(|(name, _)| name), |it| it),
             place: place.clone(),
             file,
         };
@@ -59,7 +55,8 @@ pub async fn list(addresses: &[String], options: &Options) -> Result<Vec<Source>
     Ok(all)
 }
 
-/// `options`, with what holds for all the files. `key` is that of a load that only deletes.
+/// `options`, with what holds for all the files. `columns` are none if the table is yet to be made.
+/// `key` is that of a load that only deletes.
 pub async fn settled(
     inputs: &[Source],
     columns: &[(String, Type)],
@@ -74,19 +71,32 @@ pub async fn settled(
     let settle = move |io: Io| {
         let reached = Vec::from_iter(files.iter().map(|(place, files)| (io.reach(place), files)));
         let files = reached.iter().flat_map(|(reach, files)| files.iter().map(move |file| (reach, file)));
-        let mut subject = Subject::of_load(&columns, &options);
-        subject.key = key.as_deref();
-        options.settled = subject.settle(&Vec::from_iter(files))?.settled;
+        let files = Vec::from_iter(files);
+        options.settled.kept = Subject::of_load(&columns, &options).kept_names(&files)?;
+        if !columns.is_empty() {
+            let mut subject = Subject::of_load(&columns, &options);
+            subject.key = key.as_deref();
+            options.settled = subject.settle(&files)?.settled;
+        }
         Ok(options)
     };
     Ok(apart(settle).await?)
 }
 
 impl Source {
+    /// The names of the `name=value` folders by which Spark and Hive keep a column out of the files.
+    pub fn partitioned_by(&self, options: &Options) -> Vec<String> {
+        options.wanted(folders::names(&self.name), |it| it)
+    }
+
     /// Fails if only the name of a folder has the values of one of the `wanted` columns, which the file does not give.
-    pub fn check_partitions(&self, wanted: &[String], given: &[String]) -> Result<()> {
+    pub fn check_partitions(&self, wanted: &[String], given: &[String], options: &Options) -> Result<()> {
         let is_among = |name: &str, names: &[String]| Names::from_iter(names).closest(name).is_some();
-        match self.partitioned_by.iter().find(|name| is_among(name, wanted) && !is_among(name, given)) {
+        match self
+            .partitioned_by(options)
+            .iter()
+            .find(|name| is_among(name, wanted) && !is_among(name, given))
+        {
             Some(name) => bail!(
                 "column {name} is only in the name of its folder, which is not read: write it into the files, load them with COPY, or give --ignore {name}"
             ),

@@ -1,16 +1,16 @@
 //! The columns of a file of text, as its values show them.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use arrow::datatypes::DataType;
 use berth_sql::literals::excerpt;
 use berth_sql::values::{pg_type, type_modifier, type_name};
-use serde_json::value::RawValue;
 
 use super::guess::{Guesser, Kind};
-use super::names::Names;
+use super::json_lines::Object;
+use super::names::{Names, Spellings};
 use super::options::Options;
 use super::spelling::{DecimalMark, number};
-use super::{COLUMNS_MAX, Readable, csv};
+use super::{Readable, csv};
 
 /// Each with no kind if it has only NULLs.
 pub type Guesses = Vec<(String, Option<Kind>)>;
@@ -81,22 +81,18 @@ fn may_be_pair(text: &str) -> bool {
         && number(text, DecimalMark::Point).is_none()
 }
 
-/// Keys that are akin are one column, unless a line has both.
-pub fn of_json(objects: impl Iterator<Item = Result<Vec<(String, Box<RawValue>)>>>) -> Result<Guesses> {
-    let (mut guesses, mut names) = (Guesses::new(), Names::default());
+pub fn of_json(objects: impl Iterator<Item = Result<Object>>) -> Result<Spellings<Option<Kind>>> {
+    let mut keys = Spellings::default();
     for object in objects {
         let object = object?;
-        let found = names.matched(&Vec::from_iter(object.iter().map(|(name, _)| name)));
-        for (found, (name, value)) in found.into_iter().zip(object) {
-            let position = found.unwrap_or_else(|| names.push(&name));
-            guesses.extend((position == guesses.len()).then_some((name, None)));
-            ensure!(guesses.len() <= COLUMNS_MAX, "its objects have over {COLUMNS_MAX} different keys");
-            if value.get() != "null" {
-                widen(&mut guesses[position].1, || Kind::of_json(value.get()));
+        keys.add(&Vec::from_iter(object.iter().map(|(name, _)| name)), |at, guess| {
+            let value = object[at].1.get();
+            if value != "null" {
+                widen(guess, || Kind::of_json(value));
             }
-        }
+        })?;
     }
-    Ok(guesses)
+    Ok(keys)
 }
 
 fn widen(guess: &mut Option<Kind>, kind: impl FnOnce() -> Kind) {

@@ -1,6 +1,6 @@
 //! A file with one JSON object on each line. Its values become text, so that they are read as literals are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, ensure};
@@ -10,16 +10,18 @@ use serde_json::value::RawValue;
 use super::names::Names;
 use super::options::Options;
 use super::spelling::{Class, Speller};
-use super::{BadRow, Readable, text};
+use super::{BadRow, COLUMNS_MAX, Readable, text};
 
 /// Keys and values, in their written order. Numbers keep all their digits.
 pub type Object<V = Box<RawValue>> = Vec<(String, V)>;
 
-/// For the values of one column.
-pub struct Values {
-    kind: Type,
-    /// If it is a column of dates.
-    speller: Option<Speller>,
+/// Reads the values of a file's lines as literals of their columns' types.
+pub struct Values<'a> {
+    file: &'a (dyn Readable + Sync),
+    names: &'a Names,
+    options: &'a Options,
+    /// Each with a speller if it is a column of dates.
+    columns: Vec<(Type, Option<Speller>)>,
 }
 
 /// Those that are not blank, each with its number.
@@ -58,6 +60,11 @@ pub fn object<'a>(number: u64, line: &'a str, options: &Options) -> Result<Objec
     Ok(pairs)
 }
 
+/// All that it has, if it is an object.
+pub fn keys(line: &str) -> Vec<String> {
+    serde_json::from_str::<BTreeMap<String, &RawValue>>(line).unwrap_or_default().into_keys().collect()
+}
+
 pub fn owned(object: Object<&RawValue>) -> Object {
     object.into_iter().map(|(key, value)| (key, value.to_owned())).collect()
 }
@@ -67,23 +74,33 @@ pub struct KeyMatcher<'a> {
     columns: &'a Names,
     keys: Vec<String>,
     found: Vec<Option<usize>>,
+    /// Keys that are akin to a column's name, each with whether it was taken for that column.
+    akin: HashMap<String, bool>,
 }
 
 impl<'a> KeyMatcher<'a> {
     pub fn new(columns: &'a Names) -> KeyMatcher<'a> {
-        KeyMatcher { columns, keys: Vec::new(), found: Vec::new() }
+        KeyMatcher { columns, keys: Vec::new(), found: Vec::new(), akin: HashMap::new() }
     }
 
     /// For each key, its position among the columns.
     pub fn columns_of<V>(&mut self, number: u64, object: &Object<V>) -> Result<Vec<Option<usize>>> {
         if !object.iter().map(|(key, _)| key).eq(&self.keys) {
             let keys = Vec::from_iter(object.iter().map(|(key, _)| key.clone()));
-            self.found = self
-                .columns
-                .matched_once(&keys)
-                .with_context(|| format!("line {number}"))
-                .map_err(BadRow::of)?;
-            self.keys = keys;
+            let found = self.columns.matched_once(&keys).with_context(|| format!("line {number}"));
+            let mut found = found.map_err(BadRow::of)?;
+            for (key, found) in keys.iter().zip(&mut found) {
+                let Some(column) = self.columns.closest(key).filter(|it| *it != key) else { continue };
+                let was_taken = *self.akin.entry(key.clone()).or_insert(found.is_some());
+                ensure!(self.akin.len() <= COLUMNS_MAX, "its objects have over {COLUMNS_MAX} different keys");
+                ensure!(
+                    found.is_some() || !was_taken,
+                    "line {number} has both {key} and {column}, and earlier lines only {key}: give --ignore {key}, or \
+                     a column of that name"
+                );
+                *found = found.filter(|_| was_taken);
+            }
+            (self.keys, self.found) = (keys, found);
         }
         Ok(self.found.clone())
     }
@@ -100,22 +117,56 @@ pub fn objects(
     }))
 }
 
-impl Values {
-    pub fn new(column: &str, kind: Type, options: &Options) -> Values {
-        let class = Class::of(&kind);
-        Values { speller: class.has_dates().then(|| options.speller(column, class, false)), kind }
+impl<'a> Values<'a> {
+    pub fn new(
+        file: &'a (dyn Readable + Sync),
+        (names, kinds): (&'a Names, impl IntoIterator<Item = Type>),
+        options: &'a Options,
+    ) -> Values<'a> {
+        let with_speller = |kind: Type| {
+            let class = Class::of(&kind);
+            (kind, class.has_dates().then(|| options.speller(class)))
+        };
+        Values { file, names, options, columns: kinds.into_iter().map(with_speller).collect() }
     }
 
-    /// None is NULL. `line` and `column` are for errors.
-    pub fn read(&mut self, json: &str, line: u64, column: &str) -> Result<Option<String>> {
-        let value = value(json, &self.kind).with_context(|| format!("line {line}, column {column}"));
-        Ok(match (value.map_err(BadRow::of)?, &mut self.speller) {
-            (Some(text), Some(speller)) => {
-                Some(speller.dates(&text).map_err(|doubt| doubt.at(line, column))?.into_owned())
-            }
-            (value, _) => value,
-        })
+    /// None is NULL. `line` is for errors.
+    pub fn read(&mut self, column: usize, json: &str, line: u64) -> Result<Option<String>> {
+        let ((kind, speller), name) = (&mut self.columns[column], &self.names[column]);
+        let text = value(json, kind).with_context(|| format!("line {line}, column {name}"));
+        let (text, speller) = match (text.map_err(BadRow::of)?, speller) {
+            (Some(text), Some(speller)) => (text, speller),
+            (text, _) => return Ok(text),
+        };
+        let mut dates = speller.dates(&text);
+        if dates.as_ref().is_err_and(|doubt| doubt.is_open) {
+            settle(speller, (self.file, self.options), (self.names, column, kind))?;
+            dates = speller.dates(&text);
+        }
+        Ok(Some(dates.map_err(|doubt| doubt.at(line, name))?.into_owned()))
     }
+}
+
+/// Shows `speller` its column, up to a value that has only one reading.
+fn settle(
+    speller: &mut Speller,
+    (file, options): (&dyn Readable, &Options),
+    (names, column, kind): (&Names, usize, &Type),
+) -> Result<()> {
+    let (mut lines, mut matcher) = (lines(file, options)?, KeyMatcher::new(names));
+    while !speller.is_settled()
+        && let Some((number, line)) = lines.next().transpose()?
+    {
+        // What is wrong with a line is told when it is loaded.
+        let object = object(number, &line, options).unwrap_or_default();
+        let found = matcher.columns_of(number, &object).unwrap_or_default();
+        if let Some(at) = found.iter().position(|it| *it == Some(column))
+            && let Ok(Some(text)) = value(object[at].1.get(), kind)
+        {
+            speller.see(&text);
+        }
+    }
+    Ok(())
 }
 
 /// As a literal of that type. None is NULL.

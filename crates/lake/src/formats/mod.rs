@@ -2,6 +2,7 @@
 
 pub mod columns;
 pub mod csv;
+pub mod folders;
 pub mod guess;
 pub mod json_lines;
 pub mod names;

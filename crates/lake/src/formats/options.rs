@@ -9,8 +9,8 @@ use clap::{Args, Command, FromArgMatches};
 use encoding_rs::Encoding;
 use serde::{Deserialize, Serialize};
 
-use super::names::Names;
-use super::spelling::{Class, DateOrder, DecimalMark, Speller, Spelling};
+use super::names::{Names, kinship};
+use super::spelling::{Class, DateOrder, DecimalMark, Neighbours, Speller};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reading files")]
@@ -61,9 +61,11 @@ pub struct Options {
 /// What holds for all the files of a statement. See [`settle`](crate::settle).
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Settled {
-    /// By column. A lone file of CSV has none, and settles its own as it is read.
-    pub spellings: BTreeMap<String, Spelling>,
-    /// Names that are not ignored, though they are akin to one that is: some file has both.
+    /// By a file's delimiter.
+    pub neighbours: BTreeMap<u8, Neighbours>,
+    /// By the [root](crate::formats::folders::root) of some folders, and their column. None if they differ.
+    pub folder_orders: BTreeMap<(String, usize), Option<DateOrder>>,
+    /// Names that are akin to one that is ignored, but are other columns.
     pub kept: BTreeSet<String>,
     /// A file has no header, so no header may have another order than the table.
     pub goes_by_position: bool,
@@ -112,13 +114,20 @@ impl Options {
         Options::augment_args(Command::new("options").no_binary_name(true))
     }
 
+    /// As they are written.
+    pub fn ignored_names(&self) -> &Names {
+        self.ignored.get_or_init(|| Box::new(self.ignore.iter().map(|it| it.trim()).collect()))
+    }
+
     /// For each of the names that stand together in a file or a line, whether it is left out.
     pub fn ignored(&self, names: &[impl AsRef<str>]) -> Vec<bool> {
-        let ignored = self.ignored.get_or_init(|| Box::new(self.ignore.iter().map(|it| it.trim()).collect()));
         let names = || names.iter().map(|name| name.as_ref().trim());
         let is_ignored = |name: &str| {
-            ignored.closest(name).is_some_and(|written| {
-                written == name || !self.settled.kept.contains(name) && names().all(|other| other != written)
+            self.ignored_names().closest(name).is_some_and(|written| {
+                let is_as_close =
+                    |kept: &String| kinship(name, kept).is_some_and(|it| Some(it) <= kinship(name, written));
+                written == name
+                    || !self.settled.kept.iter().any(is_as_close) && names().all(|other| other != written)
             })
         };
         names().map(is_ignored).collect()
@@ -134,15 +143,8 @@ impl Options {
         all
     }
 
-    /// `doubts_points` is what one file shows, which counts only if it is alone.
-    pub fn speller(&self, column: &str, class: Class, doubts_points: bool) -> Speller {
-        let shared = self.settled.spellings.get(column);
-        let Spelling { order, mark, is_plain } = shared.copied().unwrap_or_default();
-        let spelling = Spelling { order: self.dates.or(order), mark: self.decimal_mark.or(mark), is_plain };
-        match shared {
-            Some(_) => Speller::bound_to(class, spelling),
-            None => Speller::new(class, spelling, doubts_points),
-        }
+    pub fn speller(&self, class: Class) -> Speller {
+        Speller { order: self.dates, mark: self.decimal_mark, ..Speller::new(class) }
     }
 }
 

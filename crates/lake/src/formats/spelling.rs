@@ -1,7 +1,7 @@
 //! Dates and numbers as people write them, respelt as SQL reads them.
 //!
-//! `03/04/2024` and `1,234` each have two readings. A column keeps to one convention, which is settled by an option, or
-//! by a value that has only one reading, such as `25/04/2024`. Nothing is ever settled by a default.
+//! `03/04/2024` and `1,234` each have two readings. A column of a file keeps to one convention, which is settled by an
+//! option, or by a value that has only one reading, such as `25/04/2024`.
 
 use std::borrow::Cow;
 
@@ -59,24 +59,24 @@ pub enum Class {
     Other,
 }
 
-/// A column's conventions, as far as they are known.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spelling {
-    pub order: Option<DateOrder>,
-    pub mark: Option<DecimalMark>,
-    /// No mark was seen, nor a reason to doubt `1.234`. Any file may take that for a fraction, so none may have `2,5`.
-    pub is_plain: bool,
+/// What the other files of a statement mean for `1.234` in this one.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Neighbours {
+    /// It is a fraction only if this file shows a decimal point.
+    HaveCommas,
+    /// They may take it for a fraction, since this file's decimal commas were not seen in time.
+    MayPresume,
 }
 
-/// For the values of one column.
+/// For the values of one column of one file.
 #[derive(Clone)]
 pub struct Speller {
     pub class: Class,
-    pub spelling: Spelling,
+    pub order: Option<DateOrder>,
+    pub mark: Option<DecimalMark>,
     /// The file is likely to be from where `1.234` is over a thousand.
-    doubts_points: bool,
-    /// The statement has no convention, so what this file shows must not decide between two readings.
-    stays_open: bool,
+    pub doubts_points: bool,
+    pub neighbours: Option<Neighbours>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -132,24 +132,19 @@ pub fn is_null_word(text: &str) -> bool {
 }
 
 impl Speller {
-    pub fn new(class: Class, spelling: Spelling, doubts_points: bool) -> Speller {
-        Speller { class, spelling, doubts_points, stays_open: false }
-    }
-
-    /// One that gives a value with two readings that of the statement's `spelling`, or none.
-    pub fn bound_to(class: Class, spelling: Spelling) -> Speller {
-        let stays_open = !Speller::new(class, spelling, true).is_settled();
-        let mark = spelling.mark.or(spelling.is_plain.then_some(DecimalMark::Point));
-        Speller {
-            class,
-            spelling: Spelling { mark, ..spelling },
-            doubts_points: !spelling.is_plain,
-            stays_open,
-        }
+    pub fn new(class: Class) -> Speller {
+        Speller { class, order: None, mark: None, doubts_points: false, neighbours: None }
     }
 
     pub fn is_settled(&self) -> bool {
-        if self.class.has_dates() { self.spelling.order.is_some() } else { self.spelling.mark.is_some() }
+        if self.class.has_dates() { self.order.is_some() } else { self.mark.is_some() }
+    }
+
+    /// Learns what it can from a value. Its doubts are told when the value is read.
+    pub fn see(&mut self, text: &str) {
+        if !self.is_settled() {
+            _ = self.respell(text);
+        }
     }
 
     /// None is NULL. What has no reading at all is left for the coordinator to judge.
@@ -196,34 +191,32 @@ impl Speller {
     fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
         let Some(date) = NumericDate::of(text.trim()) else { return Ok(without_dash(text.into())) };
         let read = |order| date.in_order(order).map(Cow::from);
-        choose(
-            (&mut self.spelling.order, self.stays_open),
-            &DATE_ORDERS,
-            read,
-            text,
-            "--dates dmy, mdy or ymd",
-        )
-        .map(without_dash)
+        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").map(without_dash)
     }
 
     fn number<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
         if text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') {
             return Ok(text.into());
         }
-        let is_plain = (self.spelling.mark.is_none() || self.stays_open)
-            && self.class == Class::Fraction
-            && !self.doubts_points
-            && text.contains('.')
-            && text.parse::<f64>().is_ok();
+        let may_be_plain =
+            || self.class == Class::Fraction && text.contains('.') && text.parse::<f64>().is_ok();
+        let is_plain = self.mark.is_none() && !self.doubts_points && may_be_plain();
+        let is_contested = match self.neighbours {
+            Some(Neighbours::HaveCommas) => is_plain,
+            Some(Neighbours::MayPresume) => self.mark == Some(DecimalMark::Comma) && may_be_plain(),
+            None => false,
+        };
+        if is_contested && is_presumed_fraction(text) {
+            let message = format!(
+                "{text} may be a fraction or {}, since only some of the files show decimal commas: give --decimal-mark \
+                 point or comma, and read apart any files that differ in that",
+                text.replace('.', "")
+            );
+            return Err(Doubt { message, is_open: true });
+        }
         let marks = if is_plain { &DECIMAL_MARKS[..1] } else { &DECIMAL_MARKS };
         let read = |mark| number(text, mark);
-        let number = choose(
-            (&mut self.spelling.mark, self.stays_open),
-            marks,
-            read,
-            text,
-            "--decimal-mark point or comma",
-        )?;
+        let number = choose(&mut self.mark, marks, read, text, "--decimal-mark point or comma")?;
         // As pandas writes whole numbers in a column with gaps.
         Ok(match number.split_once('.') {
             Some((whole, places))
@@ -238,34 +231,41 @@ impl Speller {
 
 /// The reading of `text` by the `settled` convention. It settles that if only one of `all` can read it.
 fn choose<'a, C: Copy>(
-    (settled, stays_open): (&mut Option<C>, bool),
+    settled: &mut Option<C>,
     all: &[C],
     read: impl Fn(C) -> Option<Cow<'a, str>>,
     text: &'a str,
     option: &str,
 ) -> Result<Cow<'a, str>, Doubt> {
-    let fits = match settled.and_then(&read) {
-        Some(value) if !stays_open => return Ok(value),
-        value => value.is_some(),
-    };
+    if let Some(value) = settled.and_then(&read) {
+        return Ok(value);
+    }
     let doubt = |why: String, is_open| Doubt { message: format!("{} {why}", excerpt(text)), is_open };
     let mut readings = all.iter().filter_map(|&convention| Some((convention, read(convention)?))).peekable();
     let Some((convention, value)) = readings.next() else { return Ok(text.into()) };
-    if settled.is_some() && !fits {
+    if settled.is_some() {
         let why = format!("is not written as the column's other values are, or as {option} says: correct it");
         return Err(doubt(why, false));
     }
-    *settled = settled.or(readings.peek().is_none().then_some(convention));
+    *settled = readings.peek().is_none().then_some(convention);
     match readings.find(|(_, other)| *other != value) {
         Some((_, other)) => {
-            let apart = if stays_open { ", and read apart any files that differ in that" } else { "" };
-            Err(doubt(
-                format!("may be {} or {}: give {option}{apart}", excerpt(&value), excerpt(&other)),
-                true,
-            ))
+            Err(doubt(format!("may be {} or {}: give {option}", excerpt(&value), excerpt(&other)), true))
         }
         None => Ok(value),
     }
+}
+
+/// The one mark with which it is a number, as for `2,5` or `0.125`.
+pub fn mark_shown(text: &str) -> Option<DecimalMark> {
+    let mut marks =
+        DECIMAL_MARKS.into_iter().filter(|it| text.contains(['.', ',']) && number(text, *it).is_some());
+    marks.next().filter(|_| marks.next().is_none())
+}
+
+/// Whether it is like `1.234`, which is over a thousand where the comma is the decimal mark.
+pub fn is_presumed_fraction(text: &str) -> bool {
+    text.contains('.') && DECIMAL_MARKS.iter().all(|mark| number(text, *mark).is_some())
 }
 
 /// SQL would take the time in `2024-04-25 - 10:30` or `2024-04-25 - 10 PM` for the offset of a zone.
@@ -393,7 +393,7 @@ mod tests {
 
     /// `?` is a doubt that is open, and `!` one that is not.
     fn respelt(class: Class, values: &str) -> String {
-        let mut speller = Speller::new(class, Spelling::default(), false);
+        let mut speller = Speller::new(class);
         let each = values.split('|').map(|text| match speller.respell(text) {
             Ok(value) => value.map_or("NULL".into(), Cow::into_owned),
             Err(doubt) => if doubt.is_open { "?" } else { "!" }.into(),

@@ -6,12 +6,15 @@ mod output;
 mod parquet;
 mod text;
 
+use std::borrow::Cow;
+
 use arrow::array::RecordBatch;
 use berth_types::{DealtFiles, Error, FileFormat, FileScan, Result};
 
 use self::output::Output;
-pub use self::parquet::{batches_of, footer_of, named_columns};
+pub use self::parquet::footer_of;
 pub use self::text::check_text;
+use crate::formats::folders;
 use crate::reading::{Piece, Reading};
 use crate::threads::Io;
 
@@ -45,6 +48,12 @@ pub fn scan(io: &Io, scan: &FileScan, files: &DealtFiles, consumer: &mut dyn Con
             reach.open_all(pieces.iter().map(|piece| piece.file.clone()), !reading.format.is_text())?;
         for (piece, file) in pieces.iter().zip(opened) {
             let deleted = deletes::deleted_rows(&reach, &reading, piece, consumer)?;
+            let names = match reading.format {
+                FileFormat::Parquet | FileFormat::Json if !reading.is_query() => {
+                    folders::columns_for(&piece.file.address, &names, &options)
+                }
+                _ => Cow::Borrowed(&names),
+            };
             let mut output = Output::new((&reading, &names, &options), scan, piece, consumer);
             let outcome = match reading.format {
                 FileFormat::Parquet | FileFormat::Iceberg => {

@@ -17,7 +17,7 @@ use berth_sql::values::{column_for, foreign, items_of};
 use berth_types::{Code, Column, ColumnType, Error, FileScan, Result, Textual};
 
 use super::Consumer;
-use crate::formats::names::{Names, check_distinct};
+use crate::formats::names::{Kinship, Names, check_distinct, kinship};
 use crate::formats::options::Options;
 use crate::formats::parquet::as_json;
 use crate::formats::spelling::Doubt;
@@ -84,8 +84,22 @@ impl<'a> Output<'a> {
                 bail!(self.nowhere_to_go(name.as_ref()));
             }
             ensure!(found.iter().any(Option::is_some), "it has none of the columns to load");
+            for (name, column) in names.iter().zip(&found) {
+                column.map_or(Ok(()), |column| self.check_meant(name.as_ref(), column))?;
+            }
         }
         Ok(found.into_iter().map(|column| column.filter(|column| self.needs(*column))).collect())
+    }
+
+    /// A list of columns says that the files have others too, so a name that is only similar may be one of those.
+    pub fn check_meant(&self, name: &str, column: usize) -> anyhow::Result<()> {
+        let column = &self.names[column];
+        ensure!(
+            !matches!(self.reading.purpose, Purpose::Load { are_listed: true, .. })
+                || kinship(name, column) != Some(Kinship::Spacing),
+            "{name} may be the column {column}, or one that is not listed: list no columns, or give --ignore {name}"
+        );
+        Ok(())
     }
 
     pub fn nowhere_to_go(&self, name: &str) -> Error {

@@ -10,9 +10,10 @@ use arrow::datatypes::DataType;
 use berth_sql::storing::convert_foreign;
 use berth_sql::values::{column_for, items_of};
 use berth_types::{Code, ColumnRange};
+use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 use parquet::basic::Type as Physical;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use postgres_types::Type;
@@ -39,10 +40,10 @@ struct Source<'a> {
 }
 
 /// A column of a file, or of its table of Iceberg.
-pub struct Named<'a> {
-    pub name: String,
+struct Named<'a> {
+    name: String,
     /// In the file.
-    pub position: Option<usize>,
+    position: Option<usize>,
     field: Option<&'a Field>,
 }
 
@@ -165,6 +166,9 @@ pub fn read(
                         &Vec::from_iter(numbers.map(|row| is_live(&row))).into(),
                     )?;
                 }
+                for (Source { conversion, .. }, values) in sources.iter().zip(batch.columns()) {
+                    conversion.settle_dates(values, || all_values(file, &footer, conversion.position))?;
+                }
                 give(&sources, (&batch, &lines), held_bytes, output)?;
             }
             ensure!(
@@ -214,25 +218,31 @@ fn give(
     })
 }
 
-/// The columns at these `positions` of one row group.
-pub fn batches_of(
+/// Of the column at that `position`, in all row groups.
+fn all_values(
     file: &Opened,
     footer: &Footer,
-    group: usize,
-    positions: impl Iterator<Item = usize>,
-) -> Result<ParquetRecordBatchReader> {
+    position: usize,
+) -> Result<impl Iterator<Item = Result<ArrayRef>>> {
     let reader = footer.reader_of_views()?;
-    let (wanted, own) =
-        (ProjectionMask::roots(reader.parquet_schema(), positions), reader.metadata().row_group(group));
-    check_inside(own, file.file().bytes)?;
-    let chunks = own.columns().iter().enumerate().filter(|(leaf, _)| wanted.leaf_included(*leaf));
-    let chunks = Chunks::new(file, chunks.map(|(_, chunk)| bytes_in(chunk)).collect());
-    let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, reader);
-    Ok(batches.with_row_groups(vec![group]).with_projection(wanted).build()?)
+    let wanted = ProjectionMask::roots(reader.parquet_schema(), [position]);
+    let groups = 0..reader.metadata().num_row_groups();
+    let batches_of = move |group: usize| {
+        let all = reader.metadata().row_group(group).columns().iter().enumerate();
+        let chunks = all.filter(|(leaf, _)| wanted.leaf_included(*leaf)).map(|(_, chunk)| bytes_in(chunk));
+        ParquetRecordBatchReaderBuilder::new_with_metadata(
+            Chunks::new(file, chunks.collect()),
+            reader.clone(),
+        )
+        .with_row_groups(vec![group])
+        .with_projection(wanted.clone())
+        .build()
+    };
+    Ok(groups.map(batches_of).flatten_ok().map(|batch| Ok(batch??.column(0).clone())))
 }
 
 /// Those that are not ignored. `fields` are empty unless it is of Iceberg, and `table` is that of a load.
-pub fn named_columns<'a>(
+fn named_columns<'a>(
     footer: &Footer,
     fields: &'a [Field],
     table: Option<&[(String, Type)]>,

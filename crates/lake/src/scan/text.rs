@@ -82,6 +82,7 @@ fn layout_of(file: &Opened, options: &Options, output: &Output) -> Result<(Layou
         return output.columns_of(&layout.names_or_numbers()).map(|columns| (layout, columns));
     };
     let mut layout = Layout::of(file, options, Some(table))?;
+    layout.mind_folders(&file.file().address, table);
     let is_of_folder = |at: usize| output.folders.contains_key(&at);
     let ignored = options.ignored(table);
     let mut expected = (0..table.len()).filter(|at| !is_of_folder(*at) && !ignored[*at]).map(|at| &table[at]);
@@ -119,9 +120,8 @@ fn layout_of(file: &Opened, options: &Options, output: &Output) -> Result<(Layou
 pub fn read_json(file: &Opened, options: &Options, output: &mut Output) -> Result<()> {
     check_text(file)?;
     let reading = output.reading;
-    let mut values = Vec::from_iter(
-        reading.columns.iter().map(|it| json_lines::Values::new(&it.name, pg_type(&it.data_type()), options)),
-    );
+    let kinds = reading.columns.iter().map(|it| pg_type(&it.data_type()));
+    let mut values = json_lines::Values::new(file, (output.names, kinds), options);
     let mut gathered =
         Gathered::new(output.needed.clone().into_iter().filter(|at| !reading.is_of_folders(*at)), output)?;
     let mut matcher = json_lines::KeyMatcher::new(output.names);
@@ -135,10 +135,11 @@ pub fn read_json(file: &Opened, options: &Options, output: &mut Output) -> Resul
                         "line {number} has the key {key}, which the first lines leave to a folder's name"
                     ),
                     Some(column) if output.needs(column) => {
+                        output.check_meant(key, column)?;
                         if json != "null" && needs_check(reading, column) {
                             check_guess(reading, column, (json, Kind::of_json(json)), number)?;
                         }
-                        gathered.set(column, values[column].read(json, number, key)?.as_deref());
+                        gathered.set(column, values.read(column, json, number)?.as_deref());
                     }
                     Some(_) => {}
                     None => check_unwanted(output, key, number)?,

@@ -1,40 +1,38 @@
-//! Settles once, for all the files of a statement or of `berth load`, what each would else decide by itself: the order of
-//! dates, the decimal mark, and whether fields go by position.
+//! What the files of a statement, or of `berth load`, must know of each other before they are read.
 //!
-//! It goes by the starts of the files. Readers then refuse whatever disagrees, so what it has not seen can fail a
-//! statement, but no text is ever read in two ways.
+//! A file's values are read by what that file shows, so no other file can change one. Others can only give a reason
+//! to refuse what the file would presume by itself: that `1.234` is a fraction, or that its fields are in the table's order.
 
-mod evidence;
+mod csv;
+mod ignored;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use berth_types::{Code, FileFormat, Result};
 use postgres_types::Type;
 
-use self::evidence::{Evidence, Fields, Shown, Witness};
+use self::csv::{Evidence, Fields};
 use crate::fields::Field;
 use crate::file::{File, Opened, Reach};
-use crate::folders;
+use crate::formats::folders;
 use crate::formats::names::Names;
 use crate::formats::options::{Options, Settled};
-use crate::formats::spelling::{Class, Spelling};
+use crate::formats::spelling::{Class, DateOrder, DecimalMark, Neighbours};
 use crate::formats::start_of;
-use crate::looking::{Looks, sample_bytes};
+use crate::looking::{Looked, Looks, sample_bytes};
 use crate::threads::side_by_side;
 
 /// Of more files than this, so many are looked at, evenly spread.
 const FILES_MAX: usize = 1024;
-/// So much more is searched if only values with two readings were seen. A query may not even need their column.
-const SEARCH_BYTES_OF_LOAD: usize = 4 << 30;
-const SEARCH_BYTES_OF_QUERY: usize = 256 << 20;
-/// What opening a file counts for in that.
-const OPENING_BYTES: usize = 1 << 20;
+/// So much more is searched for a decimal comma, if a file would presume that there is none.
+const SEARCH_BYTES: usize = 256 << 20;
 
 static LOOKS: LazyLock<Looks<Evidence>> = LazyLock::new(|| Looks::new(Evidence::memory_bytes));
 
 /// What the files are read for.
 pub struct Subject<'a> {
+    /// Empty while the files are yet to give them.
     columns: &'a [(String, Type)],
     names: Names,
     options: &'a Options,
@@ -43,8 +41,7 @@ pub struct Subject<'a> {
     /// None if each file tells its own.
     pub(crate) format: Option<FileFormat>,
     pub(crate) fields: &'a [Field],
-    /// Those of a query whose types are the files' own. None for a load.
-    pub(crate) guessed: Option<&'a [usize]>,
+    pub(crate) is_query: bool,
     /// What `options` were made from.
     pub(crate) written_options: Option<&'a BTreeMap<String, String>>,
 }
@@ -67,117 +64,103 @@ impl<'a> Subject<'a> {
             key: None,
             format: None,
             fields: &[],
-            guessed: None,
+            is_query: false,
             written_options: None,
         }
     }
 
+    /// Its options must have the [kept names](Self::kept_names) already.
     pub fn settle(&self, files: &[(&Reach, &File)]) -> Result<Findings> {
-        let may_be_csv = self.format.is_none_or(|format| format == FileFormat::Csv);
-        let is_alone = match files {
-            [(reach, file)] if self.format.is_none() => {
-                format_of(&reach.open((*file).clone())?).is_ok_and(|format| format == FileFormat::Csv)
-            }
-            _ => may_be_csv && files.len() == 1,
-        };
-        let open =
-            Vec::from_iter((0..self.columns.len()).filter(|at| !is_alone && self.is_open(*at, may_be_csv)));
-        if !may_be_csv && open.is_empty() && self.options.ignore.is_empty() {
-            return Ok(Findings::default());
+        let mut settled =
+            Settled { folder_orders: self.folder_orders(files), ..self.options.settled.clone() };
+        if self.format.is_some_and(|format| format != FileFormat::Csv) {
+            return Ok(Findings { settled, ..Findings::default() });
         }
-        let step = files.len().div_ceil(FILES_MAX).max(1);
-        let sampled = Vec::from_iter(files.iter().copied().step_by(step));
-        let look = self.look_for(&open);
-        let mut seen = side_by_side(&sampled, |file| look(*file, sample_bytes(sampled.len())))?;
-        let notices = notices(sampled.iter().zip(&seen).map(|((_, file), seen)| (*file, &**seen)));
-        let is_read = Vec::from_iter(seen.iter().map(|it| !it.has_more));
-        seen.push(self.of_folders(files, &open).into());
+        let look = self.look_with(&LOOKS, |file, format, bytes| match format {
+            FileFormat::Csv => Evidence::of(file, self, bytes),
+            _ => Ok(Evidence::default()),
+        });
+        let sampled = sampled(files);
+        let bytes = if files.len() > 1 { sample_bytes(sampled.len()) } else { 0 };
+        let mut seen = side_by_side(&sampled, |file| look(*file, bytes))?;
 
-        let lacks_evidence = |at: &usize| {
-            let mut shown = seen.iter().filter_map(|it| it.columns.get(at)).peekable();
-            shown.peek().is_some() && shown.all(|it| it.spelling == Spelling::default())
-        };
-        let mut doubted = Vec::from_iter(open.iter().copied().filter(lacks_evidence));
-        let mut bytes_left =
-            if self.guessed.is_some() { SEARCH_BYTES_OF_QUERY } else { SEARCH_BYTES_OF_LOAD };
-        for (_, file) in files.iter().enumerate().filter(|(at, _)| at % step > 0 || !is_read[at / step]) {
-            if doubted.is_empty() || bytes_left == 0 {
-                break;
+        let mut presumed = BTreeSet::from_iter(seen.iter().filter(|it| it.presumes).map(|it| it.delimiter));
+        let mut bytes_left = SEARCH_BYTES;
+        for (file, seen) in sampled.iter().zip(&mut seen) {
+            // A file that has presumed a point refuses a later comma by itself.
+            if seen.is_undecided && !seen.presumes && presumed.contains(&seen.delimiter) && bytes_left > 0 {
+                *seen = look(*file, bytes_left)?;
+                bytes_left = bytes_left.saturating_sub(seen.bytes);
             }
-            let more = self.look_for(&doubted)(*file, bytes_left)?;
-            doubted.retain(|at| more.columns.get(at).is_none_or(|it| it.spelling == Spelling::default()));
-            bytes_left = bytes_left.saturating_sub(more.bytes + OPENING_BYTES);
-            seen.push(more);
+            if seen.mark == Some(DecimalMark::Comma) {
+                presumed.remove(&seen.delimiter);
+            }
         }
 
+        let has_unseen = sampled.len() < files.len();
         let has = |fields| seen.iter().any(|it| it.fields == fields);
-        let needs_header = has(Fields::InAnotherOrder) || step > 1 && !has(Fields::ByPosition);
-        let seen = Vec::from_iter(seen.iter().map(|it| &**it));
-        let settled = Settled {
-            spellings: open.iter().map(|&at| (self.names[at].clone(), self.spelling(at, &seen))).collect(),
-            kept: seen.iter().flat_map(|it| it.kept.iter().cloned()).collect(),
-            goes_by_position: has(Fields::ByPosition) && !needs_header,
-            header_must_match: self.options.settled.header_must_match,
-        };
+        let needs_header = has(Fields::InAnotherOrder) || has_unseen && !has(Fields::ByPosition);
+        settled.goes_by_position = has(Fields::ByPosition) && !needs_header;
+        settled.neighbours = neighbours(&seen, has_unseen);
+        let notices = notices(sampled.iter().zip(&seen).map(|((_, file), seen)| (*file, &**seen)));
         Ok(Findings { settled, needs_header, notices })
     }
 
-    fn class(&self, column: usize) -> Class {
-        Class::of(&self.columns[column].1)
-    }
-
-    /// Whether a value of it may have two readings. Outside CSV, a date is guessed only if it begins with its year.
-    fn is_open(&self, column: usize, may_be_csv: bool) -> bool {
-        let (class, is_guessed) = (self.class(column), self.guessed.is_some_and(|it| it.contains(&column)));
-        class.has_dates() && self.options.dates.is_none() && (may_be_csv || !is_guessed)
-            || class.is_number() && self.options.decimal_mark.is_none() && may_be_csv
-    }
-
-    fn look_for(
+    /// Looks at so many bytes of a file, unless `looks` has done so before.
+    fn look_with<T: Default>(
         &self,
-        columns: &[usize],
-    ) -> impl Fn((&Reach, &File), usize) -> Result<std::sync::Arc<Evidence>> {
-        let way = (self.columns, self.key, self.format, self.guessed, self.written_options, columns);
-        let digest = LOOKS.digest((way, Vec::from_iter(self.fields.iter().map(|it| (it.id, &it.name)))));
+        looks: &Looks<T>,
+        look: impl Fn(&Looked, FileFormat, usize) -> anyhow::Result<T>,
+    ) -> impl Fn((&Reach, &File), usize) -> Result<Arc<T>> {
+        let kept = &self.options.settled.kept;
+        let digest =
+            looks.digest((self.columns, self.key, self.format, self.is_query, self.written_options, kept));
         let from_end = self.format.is_some_and(|format| !format.is_text());
         move |file, bytes| {
-            match LOOKS.at(file, digest, (bytes, from_end), |file| Evidence::of(file, self, columns, bytes)) {
+            let look = |it: &Looked| look(it, self.format.map_or_else(|| format_of(&it.file), Ok)?, bytes);
+            match looks.at(file, digest, (bytes, from_end), look) {
                 // What is wrong with it is told when it is read.
-                Err(error) if error.code == Code::BadCopyFormat => Ok(Default::default()),
+                Err(error) if error.code == Code::BadCopyFormat => Ok(Arc::default()),
                 seen => seen,
             }
         }
     }
 
-    fn of_folders(&self, files: &[(&Reach, &File)], open: &[usize]) -> Evidence {
-        let dated = Vec::from_iter(open.iter().copied().filter(|at| self.class(*at).has_dates()));
-        let mut witness = Witness::new(self, &dated, false, usize::MAX);
-        for (_, file) in files.iter().filter(|_| !dated.is_empty()) {
-            for (at, text) in folders::by_column(folders::values(&file.address), &self.names, self.options) {
-                witness.see(at, &text.unwrap_or_default());
+    /// One writer names the folders of a table, so each shows the order of all.
+    fn folder_orders(&self, files: &[(&Reach, &File)]) -> BTreeMap<(String, usize), Option<DateOrder>> {
+        let class = |at: usize| Class::of(&self.columns[at].1);
+        let is_open = self.options.dates.is_none() && (0..self.columns.len()).any(|at| class(at).has_dates());
+        let mut orders = BTreeMap::new();
+        for (_, File { address, .. }) in files.iter().filter(|_| is_open) {
+            let values = folders::by_column(folders::values(address), &self.names, self.options);
+            for (at, text) in values.into_iter().filter(|(at, _)| class(*at).has_dates()) {
+                let mut speller = self.options.speller(class(at));
+                speller.see(&text.unwrap_or_default());
+                if let shown @ Some(_) = speller.order {
+                    let order = orders.entry((folders::root(address).to_owned(), at)).or_insert(shown);
+                    *order = order.filter(|_| *order == shown);
+                }
             }
         }
-        witness.finish()
-    }
-
-    fn spelling(&self, column: usize, seen: &[&Evidence]) -> Spelling {
-        // Files with one delimiter are likely to be of one writer, so a doubt about `1.234` in one holds for all.
-        let delimiters = BTreeSet::from_iter(seen.iter().filter_map(|it| it.delimiter));
-        let doubts_points = seen.iter().any(|it| it.doubts_points);
-        let counts = |it: &&Shown| !(it.is_presumed && doubts_points && delimiters.len() == 1);
-        let shown =
-            || seen.iter().filter_map(|it| it.columns.get(&column)).filter(counts).map(|it| it.spelling);
-        let has_no_mark = shown().all(|it| it.mark.is_none());
-        Spelling {
-            order: agreed(shown().filter_map(|it| it.order)),
-            mark: agreed(shown().filter_map(|it| it.mark)),
-            is_plain: has_no_mark && self.class(column) == Class::Fraction && !doubts_points,
-        }
+        orders
     }
 }
 
-fn agreed<T: PartialEq>(mut all: impl Iterator<Item = T>) -> Option<T> {
-    all.next().filter(|first| all.all(|other| other == *first))
+fn sampled<T: Copy>(files: &[T]) -> Vec<T> {
+    files.iter().copied().step_by(files.len().div_ceil(FILES_MAX).max(1)).collect()
+}
+
+/// Files with one delimiter are likely to be of one writer.
+fn neighbours(seen: &[Arc<Evidence>], has_unseen: bool) -> BTreeMap<u8, Neighbours> {
+    let with = |delimiter: u8| {
+        let alike = || seen.iter().filter(|it| it.delimiter == Some(delimiter));
+        let presuming = alike().filter(|it| it.presumes || it.is_undecided).count();
+        match alike().any(|it| it.mark == Some(DecimalMark::Comma)) {
+            true => Some((delimiter, Neighbours::HaveCommas)),
+            false => (presuming + usize::from(has_unseen) > 1).then_some((delimiter, Neighbours::MayPresume)),
+        }
+    };
+    BTreeSet::from_iter(seen.iter().filter_map(|it| it.delimiter)).into_iter().filter_map(with).collect()
 }
 
 /// Each once, with the first file that it is about.

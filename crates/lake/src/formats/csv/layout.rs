@@ -1,13 +1,14 @@
 //! Where a CSV file's rows begin, and which column each field is for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, bail, ensure};
 use berth_sql::literals::excerpt;
 
 use super::records::{Dialect, Record, Records};
 use super::sample::Sample;
-use crate::formats::names::Names;
+use crate::formats::folders;
+use crate::formats::names::{Kinship, Names, kinship};
 use crate::formats::options::{Options, RowAction};
 use crate::formats::{BadRow, COLUMNS_MAX, Readable};
 
@@ -25,6 +26,8 @@ pub struct Layout {
     pub notices: Vec<String>,
     /// The file is likely to be from where `1.234` is over a thousand.
     pub doubts_points: bool,
+    /// By position, fields whose column a folder names more closely. Each has its own name, and the folder's value.
+    pub(super) rivals: BTreeMap<usize, (String, Option<String>)>,
     uses: Vec<Use>,
     /// Of the first rows, each with whether its last field is empty.
     widths: Vec<(usize, bool)>,
@@ -88,6 +91,9 @@ impl Layout {
                 }
             }
             ensure!(!names.is_empty(), "--ignore leaves no column to load");
+            if let Some(columns) = columns {
+                columns.check_one_column_each(&options.wanted(header.texts(), |field| field))?;
+            }
         }
         ensure!(
             names.is_some() || first.is_none() || options.ignore.is_empty(),
@@ -119,9 +125,24 @@ impl Layout {
             names,
             notices,
             doubts_points,
+            rivals: BTreeMap::new(),
             uses,
             options: options.clone(),
         })
+    }
+
+    /// For a load of the file at `address`. A field that is only spaced like a column must then agree with a folder that
+    /// has the column's own name.
+    pub fn mind_folders(&mut self, address: &str, columns: &Names) {
+        let (Some(header), Some(names)) = (&self.header, &self.names) else { return };
+        let fields = Vec::from_iter(header.texts().zip(&self.uses).filter(|it| *it.1 == Use::Loaded));
+        for (at, value) in folders::spelt_as_columns(address, columns, &self.options) {
+            if let Some(position) = names.iter().position(|name| *name == columns[at])
+                && kinship(fields[position].0, &columns[at]) == Some(Kinship::Spacing)
+            {
+                self.rivals.insert(position, (fields[position].0.trim().to_owned(), value));
+            }
+        }
     }
 
     /// Of the fields that are loaded. Without a header they are `column1`, `column2` and so on.

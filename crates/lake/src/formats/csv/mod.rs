@@ -4,10 +4,14 @@ mod layout;
 mod records;
 mod sample;
 
+use std::borrow::Cow;
+
 use anyhow::{Result, bail};
 
 pub use self::layout::{Layout, Rows};
-use super::spelling::{Class, Speller};
+use super::names::Names;
+use super::options::Options;
+use super::spelling::{Class, DecimalMark, Doubt, Neighbours, Speller, mark_shown};
 use super::{BadRow, Readable};
 
 /// Respells the fields of a file's rows as SQL reads them.
@@ -20,39 +24,75 @@ pub struct Values<'a> {
 impl<'a> Values<'a> {
     /// `columns` are those of the fields, in their order.
     pub fn new(file: &'a dyn Readable, layout: &'a Layout, columns: &[(&'a str, Class)]) -> Values<'a> {
-        let Layout { options, doubts_points, .. } = layout;
+        let Layout { options, doubts_points, dialect, .. } = layout;
+        let neighbours = options.settled.neighbours.get(&dialect.delimiter).copied();
+        let speller = |class| Speller { doubts_points: *doubts_points, neighbours, ..options.speller(class) };
         Values {
             file,
             layout,
-            columns: columns
-                .iter()
-                .map(|&(name, class)| (name, options.speller(name, class, *doubts_points)))
-                .collect(),
+            columns: columns.iter().map(|&(name, class)| (name, speller(class))).collect(),
         }
     }
 
     /// Gives `take` each of the present row, with its position. None is NULL.
     pub fn each(&mut self, rows: &Rows, mut take: impl FnMut(usize, Option<&str>)) -> Result<()> {
-        for (position, value) in rows.values().enumerate() {
-            let value = match (value, self.columns.get_mut(position)) {
-                (Some(text), Some((name, speller)))
-                    if speller.class == Class::Text || text != self.layout.options.null =>
-                {
-                    let mut respelt = speller.respell(text);
-                    if respelt.as_ref().is_err_and(|doubt| doubt.is_open) {
-                        settle(speller, self.file, self.layout, position)?;
-                        respelt = speller.respell(text);
-                    }
-                    respelt.map_err(|doubt| doubt.at(rows.line(), name))?
-                }
-                // Also in quotes, since it could be nothing else.
-                (_, Some(_)) => None,
-                (_, None) => bail!("line {} has more fields than the table has columns", rows.line()),
+        for (position, text) in rows.values().enumerate() {
+            let Some(&(name, Speller { class, .. })) = self.columns.get(position) else {
+                bail!("line {} has more fields than the table has columns", rows.line())
             };
+            // Also in quotes it is NULL, if it could be nothing else.
+            let value = match text.filter(|text| class == Class::Text || *text != self.layout.options.null) {
+                Some(text) => self.respell(position, text)?.map_err(|doubt| doubt.at(rows.line(), name))?,
+                None => None,
+            };
+            if let Some((field, of_folder)) = self.layout.rivals.get(&position)
+                && ![text, value.as_deref()].contains(&of_folder.as_deref())
+            {
+                bail!(
+                    "line {}: the field {field} and the folder differ, and either may be the column {name}: give \
+                     --ignore with the name of the other",
+                    rows.line()
+                );
+            }
             take(position, value.as_deref());
         }
         Ok(())
     }
+
+    fn respell<'t>(&mut self, position: usize, text: &'t str) -> Result<Result<Option<Cow<'t, str>>, Doubt>> {
+        let respelt = self.columns[position].1.respell(text);
+        if !respelt.as_ref().is_err_and(|doubt| doubt.is_open) {
+            return Ok(respelt);
+        }
+        self.settle(position)?;
+        Ok(self.columns[position].1.respell(text))
+    }
+
+    /// Shows a field's speller its values, up to one that has only one reading.
+    fn settle(&mut self, field: usize) -> Result<()> {
+        let (columns, mut marks) = (&mut self.columns, Vec::new());
+        each_value(self.file, self.layout, |_, position, text| {
+            match columns.get_mut(position) {
+                Some((_, speller)) if position == field => speller.see(text),
+                Some((_, speller)) if speller.class.is_number() => {
+                    marks.extend(mark_shown(text.trim()).filter(|mark| !marks.contains(mark)))
+                }
+                _ => {}
+            }
+            Ok(!columns[field].1.is_settled())
+        })?;
+        // Its other numbers show that it is not written as its neighbours are.
+        if marks == [DecimalMark::Point] {
+            columns[field].1.neighbours.take_if(|it| *it == Neighbours::HaveCommas);
+        }
+        Ok(())
+    }
+}
+
+/// The fields of its first line below any titles. `columns` are the table's.
+pub fn header_of(file: &dyn Readable, options: &Options, columns: Option<&Names>) -> Result<Vec<String>> {
+    let sample = sample::Sample::of(file, options, columns)?;
+    Ok(sample.records.iter().take(1).flat_map(|it| it.texts()).map(str::to_owned).collect())
 }
 
 /// Gives `see` each that is not NULL, with its line and its position there, for as long as it returns true.
@@ -77,15 +117,4 @@ pub fn each_value(
             }
         }
     }
-}
-
-/// Shows `speller` its column, up to a value that has only one reading.
-fn settle(speller: &mut Speller, file: &dyn Readable, layout: &Layout, column: usize) -> Result<()> {
-    each_value(file, layout, |_, position, text| {
-        if position == column {
-            // Its doubts are told when its line is loaded.
-            let _ = speller.respell(text);
-        }
-        Ok(!speller.is_settled())
-    })
 }

@@ -1,6 +1,6 @@
 //! What becomes of each column of a Parquet file on its way to a table or a query, which knows nothing of the file's footer.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray};
@@ -9,7 +9,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Field, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     IntervalUnit, TimeUnit,
 };
-use berth_sql::values::{column_for, foreign};
+use berth_sql::values::{column_for, foreign, items_of};
 use berth_types::{Textual, UTC};
 use chrono::NaiveDate;
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
@@ -44,8 +44,8 @@ enum Step {
     SoManyMonths,
     /// From pandas' periods of so many months, counted from 1970, to their first days.
     Months(i64),
-    /// Text for a column of dates.
-    Dates(Speller),
+    /// Text for a column of dates. The second has been shown the file's values.
+    Dates(Speller, OnceLock<Speller>),
 }
 
 impl Conversion {
@@ -152,9 +152,9 @@ impl Conversion {
                 (Step::Cast, DataType::Binary)
             }
             _ if *item == DataType::Utf8
-                && let Some(((name, _), class)) = column.zip(class.filter(|it| it.has_dates())) =>
+                && let Some(class) = class.filter(|it| it.has_dates()) =>
             {
-                (Step::Dates(options.speller(name, class, false)), kind.clone())
+                (Step::Dates(options.speller(class), OnceLock::new()), kind.clone())
             }
             _ => (Step::Keep, kind.clone()),
         };
@@ -195,8 +195,29 @@ impl Conversion {
         }
     }
 
-    pub fn spells_dates(&self) -> bool {
-        matches!(self.step, Step::Dates(_))
+    /// Call it before `values` are applied. If the order of their dates matters, it is taken from the first of `all` the
+    /// file's values that shows one, so that it is the same whichever rows are read.
+    pub fn settle_dates<I>(&self, values: &ArrayRef, all: impl FnOnce() -> Result<I>) -> Result<()>
+    where
+        I: Iterator<Item = Result<ArrayRef>>,
+    {
+        let Step::Dates(told, settled) = &self.step else { return Ok(()) };
+        if told.is_settled() || settled.get().is_some() {
+            return Ok(());
+        }
+        let texts = |values: &ArrayRef| cast(&items_of(values), &DataType::Utf8View);
+        let mut speller = told.clone();
+        let needs_order = |text| speller.dates(text).is_err() || speller.is_settled();
+        if texts(values)?.as_string_view().iter().flatten().any(needs_order) {
+            let (mut speller, mut all) = (told.clone(), all()?);
+            while !speller.is_settled()
+                && let Some(values) = all.next()
+            {
+                texts(&values?)?.as_string_view().iter().flatten().for_each(|text| speller.see(text));
+            }
+            settled.get_or_init(|| speller);
+        }
+        Ok(())
     }
 
     /// Whether the file's statistics speak of the values that it gives.
@@ -237,7 +258,8 @@ impl Conversion {
                     .context("a period is out of range")
                     .map_err(BadRow::of)
             })?),
-            Step::Dates(speller) => map_leaves(values, &mut |texts| {
+            Step::Dates(told, settled) => map_leaves(values, &mut |texts| {
+                let speller = settled.get().unwrap_or(told);
                 let texts = cast(texts, &DataType::Utf8)?;
                 // Each by itself, so that it does not matter how the rows are cut into batches.
                 let date = |text| speller.clone().dates(text).map_err(Doubt::into_error);

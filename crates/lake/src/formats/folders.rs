@@ -1,16 +1,17 @@
 //! The `name=value` folders by which Hive and Spark keep a column out of their files.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use percent_encoding::percent_decode_str;
 
-use crate::formats::names::Names;
+use crate::formats::names::{Kinship, Names, kinship};
 use crate::formats::options::Options;
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// As they are written in a file's address, innermost first.
-pub(crate) fn pairs(address: &str) -> impl Iterator<Item = (&str, &str)> {
+fn pairs(address: &str) -> impl Iterator<Item = (&str, &str)> {
     address
         .rsplit('/')
         .skip(1)
@@ -29,6 +30,37 @@ pub fn values(address: &str) -> Vec<(String, Option<String>)> {
         }
     }
     values
+}
+
+/// Outermost first.
+pub fn names(address: &str) -> Vec<String> {
+    values(address).into_iter().map(|(name, _)| name).collect()
+}
+
+/// What an address has before the innermost run of such folders.
+pub(crate) fn root(address: &str) -> &str {
+    let above = address.split_inclusive('/').rev().skip(1).skip_while(|name| !name.contains('='));
+    &address[..above.skip_while(|name| name.contains('=')).map(str::len).sum()]
+}
+
+/// The table's `columns` for the file at `address`. One that a folder names is not meant by a name of another spacing.
+pub fn columns_for<'a>(address: &str, columns: &'a Names, options: &Options) -> Cow<'a, Names> {
+    let mut own = Cow::Borrowed(columns);
+    spelt_as_columns(address, columns, options).into_keys().for_each(|at| own.to_mut().mind_spacing(at));
+    own
+}
+
+/// By column, the values of the folders whose names differ from the column's in case at most.
+pub(crate) fn spelt_as_columns(
+    address: &str,
+    columns: &Names,
+    options: &Options,
+) -> BTreeMap<usize, Option<String>> {
+    let mut values = values(address);
+    values.retain(|(name, _)| {
+        columns.closest(name).is_some_and(|it| kinship(name, it) < Some(Kinship::Spacing))
+    });
+    by_column(values, columns, options)
 }
 
 /// Those of `values` that are for one of the `columns`, by its position.

@@ -1,0 +1,97 @@
+"""Names in files that are nearly the same: the exact one wins, and one that may mean either is refused."""
+
+import itertools
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from cluster import ask, berth
+from lakes import failure, parquet, text
+from test_files_agree import lines, read  # noqa: F401
+
+# ruff: noqa: F811
+
+LOADS = ["COPY", "berth load"]
+
+
+def test_ignore_spares_a_column_that_the_table_spells_exactly(db, tmp_path):
+    (tmp_path / "old.csv").write_text("n,zip_code\n1,north\n")
+    (tmp_path / "new.csv").write_text("n,zipcode\n2,south\n")
+    db.execute("CREATE TABLE towns (n INT, zipcode TEXT)")
+    db.execute(f"COPY towns FROM '{tmp_path}' (FORMAT csv, IGNORE 'zip_code')")
+    stored = db.execute("SELECT zipcode FROM towns ORDER BY n").fetchall()
+    assert stored == [(None,), ("south",)]
+
+
+def test_a_folders_exact_name_wins_over_a_similar_one(db, tmp_path):
+    (folder := tmp_path / "shop_name=corner").mkdir()
+    pq.write_table(pa.table({"n": [1], "shopName": ["other"]}), folder / "part.parquet")
+    db.execute("CREATE TABLE shops (n INT, shop_name TEXT)")
+    db.execute(f"COPY shops (n, shop_name) FROM '{tmp_path}' (FORMAT parquet)")
+    stored = db.execute("TABLE shops").fetchall()
+    assert stored == [(1, "corner")]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [['{"v":7}', '{"V":"a"}', '{"v":30,"V":"b"}'], ['{"v":30}', '{"v-":40}', '{"v+":50}']],
+    ids=["case", "sign"],
+)
+def test_similar_keys_of_json_stay_apart(db, tmp_path, lines):
+    (tmp_path / "lines.json").write_text("\n".join(lines))
+    greatest = db.execute(f"SELECT max(v) FROM read_json('{tmp_path}')").fetchall()
+    assert greatest == [(30,)]
+
+
+def test_the_order_of_lines_does_not_matter(cluster, db, tmp_path):
+    for at, objects in enumerate(itertools.permutations([{"t": 1}, {"T": 2.5}, {"t": 3, "T": 4}])):
+        path = text(tmp_path / f"{at}.json", lines(*objects))
+        [text(tmp_path / f"{at}/{n}.json", lines(it)) for n, it in enumerate(objects)]
+        berth("load", "--url", cluster.url, "--table", f"made{at}", "--create", path)
+        for source in f"read_json('{path}')", f"read_json('{tmp_path}/{at}')", f"made{at}":
+            assert ask(db, f'SELECT sum(t), sum("T") FROM {source}') == [(4, 6.5)]
+
+
+def test_a_query_has_a_column_for_each_spacing_and_says_so(db, tmp_path):
+    text(tmp_path / "a.csv", "n,user_name\n1,a\n"), text(tmp_path / "b.csv", "n,UserName\n2,b\n")
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    assert ask(db, f"SELECT * FROM read_csv('{tmp_path}') ORDER BY n") == [(1, "a", None), (2, None, "b")]
+    assert '"user_name" and "UserName" are two columns' in notices[0]
+    query = f"SELECT * FROM read_csv('{tmp_path}', ignore => 'user_name') ORDER BY n"
+    assert ask(db, query) == [(1, None), (2, "b")]
+
+
+@pytest.mark.parametrize("way", LOADS)
+@pytest.mark.parametrize("name, ignored", [("card_number", "CARD_NUMBER"), ("CardNumber", "Card Number")])
+def test_a_name_that_may_be_ignored_or_loaded_is_refused(read, way, name, ignored):
+    got = read(way, "n INT, card_number TEXT", {"a.csv": f"n,{name}\n1,x\n"}, ignore=ignored)
+    assert f"may be the column card_number, or the {ignored} that is to be ignored" in got
+
+
+@pytest.mark.parametrize("way", LOADS)
+@pytest.mark.parametrize("files", [{"a.csv": "n,Ab\n1,x\n"}, {"a.json": '{"Ab": "x"}'}, {"a.parquet": {"Ab": ["x"]}}])
+def test_a_name_that_is_as_close_to_two_columns_is_refused(read, way, files):
+    assert "Ab may be the column ab or AB" in read(way, 'n INT, ab TEXT, "AB" TEXT', files)
+
+
+@pytest.mark.parametrize("way", LOADS)
+def test_a_header_in_words_must_agree_with_its_folder(read, way):
+    columns, path = "n INT, shop_name TEXT", "shop_name=corner/a.csv"
+    assert read(way, columns, {path: "n,Shop Name\n1,corner\n"}) == [(1, "corner")]
+    differing = {path: "n,Shop Name\n1,other\n"}
+    assert "either may be the column shop_name" in read(way, columns, differing)
+    assert read(way, columns, differing, ignore="shop_name") == [(1, "other")]
+    assert read("COPY", columns, differing, ignore="Shop Name") == [(1, "corner")]
+
+
+def test_a_list_of_columns_takes_no_similar_name_on_trust(db, tmp_path):
+    db.execute("CREATE TEMP TABLE listed (n INT, username TEXT)")
+    load = "COPY listed (n, username) FROM '{}' (FORMAT {})".format
+    path = parquet(tmp_path / "a.parquet", {"n": [1], "user_name": ["a"]})
+    assert "may be the column username, or one that is not listed" in failure(db, load(path, "parquet"))
+    objects = [{"n": 1, "USERNAME": "a"}, {"n": 2, "username": "b", "USERNAME": "c"}]
+    assert "has both USERNAME and username" in failure(db, load(text(tmp_path / "a.json", lines(*objects)), "json"))
+    db.execute(load(text(tmp_path / "b.json", lines(*objects[::-1])), "json"))
+    assert ask(db, "SELECT username FROM listed ORDER BY n") == [(None,), ("b",)]
