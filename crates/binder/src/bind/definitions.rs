@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use crate::parse::{with_expression, with_statement};
+use crate::parse::{with_asof_as_a_name, with_expression, with_statement};
 use berth_types::{
     Code, Column, Error, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, TableState, View,
     ViewSource,
@@ -130,8 +130,12 @@ impl Binder<'_> {
         }
         let (form, sources) = (StoredSql::of(&view.sql).0, view.sources.clone());
         let outer = self.rights.through.replace(table.id);
-        let query = with_statement(&view.sql, |statement| {
-            self.stored_query(&statement, form, sources, &table.columns)
+        let mut bind = |sql: &str| {
+            with_statement(sql, |statement| self.stored_query(&statement, form, sources.clone(), &table.columns))
+        };
+        let query = bind(&view.sql).or_else(|error| match with_asof_as_a_name(&view.sql) {
+            Ok(sql) if form == StoredSql::Written && sql != view.sql => bind(&sql).or(Err(error)),
+            _ => Err(error),
         });
         self.rights.through = outer;
         query

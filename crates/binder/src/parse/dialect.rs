@@ -9,7 +9,7 @@ use std::any::TypeId;
 use std::cell::Cell;
 use std::panic::resume_unwind;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, Interval, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -149,6 +149,27 @@ impl Dialect for Postgres {
                         .map(|expr| Expr::UnaryOp { op: UnaryOperator::Minus, expr }),
                 )
             }
+            // It takes NOT EXISTS for one operand, and so reads `NOT EXISTS (..) IS NULL` as `(NOT EXISTS (..)) IS NULL`.
+            word if is_word(word, "not") && is_word(&parser.peek_nth_token_ref(1).token, "exists") => {
+                parser.advance_token();
+                Some(operand(parser, Precedence::UnaryNot).map(|expr| match *expr {
+                    Expr::Exists { subquery, negated } => Expr::Exists { subquery, negated: !negated },
+                    _ => Expr::UnaryOp { op: UnaryOperator::Not, expr },
+                }))
+            }
+            // It takes the alias in `interval '36 hours' days` for a unit.
+            word if is_word(word, "interval") && has_plural_alias(parser) => {
+                parser.advance_token();
+                Some(parser.parse_value().map(|text| {
+                    Expr::Interval(Interval {
+                        value: Box::new(Expr::Value(text)),
+                        leading_field: None,
+                        leading_precision: None,
+                        last_field: None,
+                        fractional_seconds_precision: None,
+                    })
+                }))
+            }
             Token::AtSign => Some(prefixed(parser, UnaryOperator::PGAbs)),
             Token::PGSquareRoot => Some(prefixed(parser, UnaryOperator::PGSquareRoot)),
             Token::PGCubeRoot => Some(prefixed(parser, UnaryOperator::PGCubeRoot)),
@@ -256,6 +277,13 @@ fn operand(parser: &mut Parser, tighter_than: Precedence) -> Result<Box<Expr>, P
 fn prefixed(parser: &mut Parser, op: UnaryOperator) -> Parsed {
     parser.advance_token();
     operand(parser, Precedence::PgOther).map(|expr| Expr::UnaryOp { op, expr })
+}
+
+/// At `interval`. PostgreSQL has no plural units, but whoever writes one after a bare number means it as one.
+fn has_plural_alias(parser: &Parser) -> bool {
+    let [text, next] = [1, 2].map(|ahead| &parser.peek_nth_token_ref(ahead).token);
+    matches!(text, Token::SingleQuotedString(text) if text.trim().parse::<f64>().is_err())
+        && ["years", "months", "weeks", "days", "hours", "minutes", "seconds"].iter().any(|it| is_word(next, it))
 }
 
 fn constant_of_unknown_type(parser: &mut Parser) -> Parsed {

@@ -46,6 +46,13 @@ pub fn with_tokens_replaced(
     Ok(out + &sql[copied..])
 }
 
+/// `sql` as 0.1.0 read it, which had no ASOF JOIN.
+pub fn with_asof_as_a_name(sql: &str) -> Result<String> {
+    let words = raw_tokens(sql)?.into_iter().filter(|each| tokens::is_word(&each.token, "asof"));
+    let starts = std::collections::BTreeSet::from_iter(words.map(|word| word.span.start));
+    with_tokens_replaced(sql, |start| starts.contains(&start).then(|| Ok("\"asof\"".to_owned())))
+}
+
 fn as_parsed(tokens: Vec<TokenWithSpan>) -> Vec<Token> {
     tokens::repaired(tokens).into_iter().map(|each| without_bare_dollar(each.token)).collect()
 }

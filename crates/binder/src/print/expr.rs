@@ -91,6 +91,7 @@ impl Printer {
                 (format!("{}::{}", self.operand(value, Hold::Cast)?, expr.of.sql()), Hold::Cast)
             }
             Kind::And(terms) => (self.terms(terms, " AND ", Hold::Not)?, Hold::And),
+            Kind::Or(_) if let Some(rows) = self.rows_with_a_draw(expr)? => (rows, Hold::Comparison),
             Kind::Or(terms) => (self.terms(terms, " OR ", Hold::Not)?, Hold::Or),
             Kind::Not(value) => (format!("NOT {}", self.operand(value, Hold::Cast)?), Hold::Not),
             Kind::Is(value, test) => {
@@ -152,6 +153,26 @@ impl Printer {
             Kind::Window(window) => atom(self.window(window)?),
             Kind::Grouping(keys) => atom(format!("GROUPING({})", self.list(keys, Self::expr)?)),
         })
+    }
+
+    /// `(a, b) < (c, d)` is bound as `a < c OR a = c AND b < d`, whose text would make two draws of one in `a`.
+    fn rows_with_a_draw(&mut self, mut rest: &Expr) -> Result<Option<String>> {
+        let is_drawn = |part: &Expr| matches!(part.kind, Kind::Call(function, _) if *function == DRAWN_ONCE);
+        let mut pairs = Vec::new();
+        while let Kind::Or(either) = &rest.kind
+            && let [Expr { kind: Kind::Call(order, pair), .. }, Expr { kind: Kind::And(both), .. }] = &either[..]
+            && let [Expr { kind: Kind::Call(equality, copy), .. }, next] = &both[..]
+            && matches!((order.name, equality.name), ("<" | ">", "="))
+            // Each draw has a number, so only copies are equal.
+            && (!pairs.is_empty() || pair == copy && pair.iter().any(|field| field.any(&is_drawn)))
+        {
+            pairs.push(pair);
+            rest = next;
+        }
+        let (Kind::Call(operator, last), false) = (&rest.kind, pairs.is_empty()) else { return Ok(None) };
+        pairs.push(last);
+        let mut side = |at: usize| self.list(pairs.iter().map(|pair| &pair[at]), Self::expr);
+        Ok(Some(format!("({}) {} ({})", side(0)?, operator.name, side(1)?)))
     }
 
     fn terms(&mut self, terms: &[Expr], between: &str, least: Hold) -> Result<String> {

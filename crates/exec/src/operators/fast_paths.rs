@@ -1,12 +1,14 @@
-//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. One differs:
-//! Arrow knows nothing of intervals with over 292 years of hours.
+//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. Two differ:
+//! Arrow knows nothing of intervals with over 292 years of hours, and DataFusion lets the right side of AND or OR fail
+//! for a row that the left has decided.
 
 use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{concat, prep_null_mask_filter, take};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{and_kleene, concat, or_kleene, prep_null_mask_filter, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, FieldRef, Float64Type, Int16Type, Int32Type, Int64Type,
     IntervalUnit, Schema,
@@ -48,6 +50,8 @@ enum Method {
     FindWords,
     /// An interval is added to a time or another interval, or subtracted from it.
     AddInterval,
+    /// If the right side of AND or OR fails, it is computed again for the rows that the left leaves open.
+    ShortCircuit,
 }
 
 pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
@@ -65,6 +69,7 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
             _ if can_widen(&expr, schema) => Transformed::yes(fast_path(expr, Method::Widen)),
             _ if adds_decimals(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddSmall)),
             _ if adds_interval(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddInterval)),
+            _ if has_guarded_side(&expr) => Transformed::yes(fast_path(expr, Method::ShortCircuit)),
             _ if Words::of(&expr).is_some_and(|(_, words)| words.would_need_regex()) => {
                 Transformed::yes(fast_path(expr, Method::FindWords))
             }
@@ -84,6 +89,15 @@ pub(super) fn bare(expr: &Expr) -> &Expr {
     match expr.downcast_ref::<FastPath>() {
         Some(FastPath([inner], _)) => bare(inner),
         None => Some(uncharged(expr)).filter(|inner| !Arc::ptr_eq(inner, expr)).map_or(expr, bare),
+    }
+}
+
+/// The terms that AND joins in a condition with fast paths.
+pub(super) fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+    match bare(condition).downcast_ref::<BinaryExpr>().filter(|both| *both.op() == Operator::And) {
+        Some(both) => [conjuncts(both.left()), conjuncts(both.right())].concat(),
+        None if let Some(FastPath([either], Method::ShortCircuit)) = condition.downcast_ref() => vec![either],
+        None => vec![condition],
     }
 }
 
@@ -266,6 +280,41 @@ fn add_interval(sum: &BinaryExpr, rows: &RecordBatch) -> Result<ArrayRef> {
     evaluate(&sum, &operands)
 }
 
+fn has_guarded_side(expr: &Expr) -> bool {
+    let may_fail = |part: &Expr| {
+        let computes = part.downcast_ref::<BinaryExpr>().is_some_and(|it| it.op().is_numerical_operators());
+        Ok(computes || part.is::<ScalarFunctionExpr>() || part.is::<CastExpr>() || part.is::<LikeExpr>())
+    };
+    expr.downcast_ref::<BinaryExpr>()
+        .is_some_and(|both| both.op().is_logic_operator() && both.right().exists(may_fail).unwrap_or(true))
+}
+
+/// How many short circuits stand inside one another in it.
+fn nesting(expr: &Expr) -> usize {
+    let own = matches!(expr.downcast_ref(), Some(FastPath(_, Method::ShortCircuit)));
+    usize::from(own) + expr.children().into_iter().map(nesting).max().unwrap_or(0)
+}
+
+fn short_circuit(both: &BinaryExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+    /// If fewer than one in so many rows are open, it pays to take those apart at once.
+    const SPARSE: usize = 5;
+    const NESTING_MAX: usize = 2;
+    let (is_and, left) = (*both.op() == Operator::And, evaluate(both.left(), rows)?);
+    let known = as_boolean_array(&left)?;
+    let open = distinct(known, &BooleanArray::new_scalar(!is_and))?;
+    let for_open_rows = || both.right().evaluate_selection(rows, &open);
+    let right = match open.true_count() {
+        0 => return Ok(left),
+        count if count == open.len() => both.right().evaluate(rows),
+        // Second tries within one another would double the work at each level.
+        count if count * SPARSE < open.len() || nesting(both.right()) > NESTING_MAX => for_open_rows(),
+        _ => both.right().evaluate(rows).or_else(|_| for_open_rows()),
+    };
+    let right = right?.into_array(open.len())?;
+    let join = if is_and { and_kleene } else { or_kleene };
+    Ok(Arc::new(join(known, as_boolean_array(&right)?)?))
+}
+
 fn find_words(like: &Expr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
     let Some((text, words)) = Words::of(like) else { return Ok(None) };
     let texts = evaluate(text, rows)?;
@@ -289,6 +338,7 @@ impl PhysicalExpr for FastPath {
             Method::Widen => expr.downcast_ref().map(|cast| widen(cast, rows)).transpose()?,
             Method::AddSmall => expr.downcast_ref().map_or(Ok(None), |sum| add(sum, rows))?,
             Method::AddInterval => expr.downcast_ref().map(|sum| add_interval(sum, rows)).transpose()?,
+            Method::ShortCircuit => expr.downcast_ref().map(|both| short_circuit(both, rows)).transpose()?,
             Method::FindWords => find_words(expr, rows)?,
         };
         values.map_or_else(|| expr.evaluate(rows), |values| Ok(values.into()))

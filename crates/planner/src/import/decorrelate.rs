@@ -398,7 +398,7 @@ fn provided(inputs: &[Tree]) -> ColSet {
 }
 
 /// The columns in an operator's expressions, which are the only place where an outer one can be.
-fn uses(op: &Op) -> ColSet {
+pub fn uses(op: &Op) -> ColSet {
     match op {
         Op::Filter(conditions) => Col::used_by(conditions),
         Op::Join(join) => join.uses(),

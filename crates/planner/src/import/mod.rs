@@ -2,6 +2,7 @@
 
 mod decorrelate;
 mod domain;
+mod items;
 mod once;
 mod repeated;
 mod subquery;
@@ -15,11 +16,11 @@ use berth_binder::files::FileSource;
 use berth_binder::plan::Bound;
 use berth_sql::Tables;
 use berth_sql::failure::Failure;
-use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
+use berth_sql::rewrite::{CorrelatedWith, Draw, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, takes_rows_in_order};
 use berth_sql::source::Source;
 use berth_types::View;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
     DFSchema, DataFusionError, JoinType, NullEquality, Result, TableReference, internal_err, not_impl_err,
 };
@@ -345,12 +346,7 @@ impl Importer<'_> {
             } else if !has_call(condition) {
                 conditions.push(self.expr(condition, &mut scope)?);
             } else {
-                // A subquery's value is joined to the side that it refers to, where the condition can read it.
-                let side = if refers_to(condition, join.right.schema())? { &mut right } else { &mut left };
-                scope.tree = side.tree.clone();
-                scope.subqueries.retain(|call, _| call.is_volatile());
-                conditions.push(self.expr(condition, &mut scope)?);
-                side.tree = scope.tree.clone();
+                conditions.push(self.over_sides(condition, &mut scope, [&mut left, &mut right])?);
             }
         }
         let mark = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
@@ -365,6 +361,22 @@ impl Importer<'_> {
         scope.is_for_pairs = false;
         self.filter(above, &mut scope)?;
         Ok(Relation { tree: scope.tree, columns })
+    }
+
+    /// A part of an outer join's condition. Each subquery's value is joined to the side that it refers to.
+    fn over_sides<'p>(&mut self, part: &Expr, pairs: &mut Scope, sides: [&mut Scope<'p>; 2]) -> Result<Expr> {
+        let [left, right] = sides;
+        let is_right = refers_to(part, right.schema)?;
+        if is_right && refers_to(part, left.schema)? && SubqueryCall::of(part).is_none() && Draw::of(part).is_none() {
+            let each = |child| self.over_sides(&child, pairs, [left, right]).map(Transformed::yes);
+            return Ok(part.clone().map_children(each)?.data.unalias());
+        }
+        let side = if is_right { right } else { left };
+        pairs.tree = side.tree.clone();
+        pairs.subqueries.retain(|call, _| call.is_volatile());
+        let imported = self.expr(part, pairs)?;
+        side.tree = pairs.tree.clone();
+        Ok(imported)
     }
 
     /// A subquery beside sorted rows has become a join, which must not lose their order. Only a sort that something

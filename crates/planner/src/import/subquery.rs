@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDFImpl, lit};
 
 use super::decorrelate::{self, Correlated, Decorrelated};
 use super::domain::{Outer, is_large, may_fail};
+use super::items::expand_in_place;
 use super::{Importer, Relation, Scope};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
@@ -69,7 +70,7 @@ impl Importer<'_> {
         {
             let arguments =
                 arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-            let (inner, _) = self.rows(call, &arguments, scope)?;
+            let inner = self.rows(call, &arguments, scope)?;
             self.attach(scope, kind, None, inner);
         } else {
             let condition = self.expr(condition, scope)?;
@@ -85,8 +86,13 @@ impl Importer<'_> {
         };
         let arguments =
             arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-        let (inner, columns) = self.rows(call, &arguments, scope)?;
-        self.attach(scope, lateral.kind, None, inner);
+        let (Relation { tree, columns }, outer) = self.inner(Body::of(call), &arguments, scope)?;
+        if let Some(items) = expand_in_place(&tree, lateral.kind, &scope.tree, &scope.columns) {
+            scope.tree = items;
+        } else {
+            let inner = self.decorrelated(&tree, outer, scope)?;
+            self.attach(scope, lateral.kind, None, inner);
+        }
         Ok(columns)
     }
 
@@ -94,7 +100,7 @@ impl Importer<'_> {
     fn subquery(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Option<Expr>> {
         Ok(Some(match (SubqueryCall::of(expr), expr) {
             (Some((call, arguments)), _) if call.is_exists => {
-                let (inner, _) = self.rows(call, arguments, scope)?;
+                let inner = self.rows(call, arguments, scope)?;
                 let mark = self.columns.add("matched", &DataType::Boolean);
                 self.attach(scope, JoinType::LeftMark, Some(mark), inner);
                 mark.expr()
@@ -110,17 +116,16 @@ impl Importer<'_> {
         }))
     }
 
-    /// All the subquery's rows, ready to be joined to the scope, and its columns.
-    fn rows(
-        &mut self,
-        call: &SubqueryCall,
-        arguments: &[Expr],
-        scope: &mut Scope,
-    ) -> Result<(Decorrelated, Vec<Col>)> {
-        let (Relation { tree, columns }, outer) = self.inner(Body::of(call), arguments, scope)?;
-        match decorrelate::pull_up(&tree, &mut self.correlated(), self.columns) {
-            Some(pulled) => Ok((pulled, columns)),
-            None => Ok((self.for_each_value(&tree, outer, scope)?, columns)),
+    /// All the subquery's rows, ready to be joined to the scope.
+    fn rows(&mut self, call: &SubqueryCall, arguments: &[Expr], scope: &mut Scope) -> Result<Decorrelated> {
+        let (relation, outer) = self.inner(Body::of(call), arguments, scope)?;
+        self.decorrelated(&relation.tree, outer, scope)
+    }
+
+    fn decorrelated(&mut self, tree: &Tree, outer: Outer, scope: &mut Scope) -> Result<Decorrelated> {
+        match decorrelate::pull_up(tree, &mut self.correlated(), self.columns) {
+            Some(pulled) => Ok(pulled),
+            None => self.for_each_value(tree, outer, scope),
         }
     }
 

@@ -203,6 +203,10 @@ impl ScalarUDFImpl for Checked {
                     *arrays = without_hidden_items(arrays)?;
                 }
             }
+            ("array_position", [arrays, _, starts]) => {
+                let column = |value: &ColumnarValue| value.to_array(call.number_rows);
+                *starts = within_arrays(&column(starts)?, &column(arrays)?).into();
+            }
             ("split_part", [_, _, ColumnarValue::Scalar(ScalarValue::Int64(None | Some(0..)))]) => {}
             ("split_part", [text, delimiter, position]) => {
                 let column = |value: &ColumnarValue| value.to_array(call.number_rows);
@@ -312,6 +316,16 @@ fn from_the_left(texts: &ArrayRef, delimiters: &ArrayRef, positions: &ArrayRef) 
         (_, position) => position,
     });
     Ok(Arc::new(counted.collect::<Int64Array>()))
+}
+
+/// DataFusion starts a search nowhere before an array's first item, nor further than just after its last.
+fn within_arrays(starts: &ArrayRef, arrays: &ArrayRef) -> ArrayRef {
+    let Some(arrays) = arrays.as_list_opt::<i32>() else { return starts.clone() };
+    let within = starts.as_primitive::<Int64Type>().iter().enumerate().map(|(row, start)| match start {
+        _ if arrays.is_null(row) => Some(1),
+        _ => Some(start?.clamp(1, i64::from(arrays.value_length(row)) + 1)),
+    });
+    Arc::new(within.collect::<Int64Array>())
 }
 
 /// DataFusion counts years as astronomers do.

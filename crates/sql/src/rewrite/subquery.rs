@@ -89,7 +89,7 @@ impl<'a> Hider<'a> {
                 }
                 _ => self.call(part, &place, &schema),
             })?;
-            let guarded = unreached::guarded(hidden.data, matches!(place, LogicalPlan::Filter(_)))?;
+            let guarded = unreached::guarded(hidden.data, &place)?;
             Ok(Transformed::yes(name.restore(guarded)))
         })?;
         Ok(Transformed::yes(hidden.data))

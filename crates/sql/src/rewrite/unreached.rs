@@ -5,9 +5,11 @@
 //! some values, it is given NULLs for the rows that have chosen otherwise. One that names no outer column gets an
 //! argument for that, on which those operations depend.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
@@ -17,16 +19,59 @@ use crate::failure::Failure;
 use crate::once::{Draw, SubqueryCall, has_call};
 use crate::search::{any_expression, any_operator};
 
-/// For an expression whose subqueries are calls. The planner tests the conjuncts of a filter one after another.
-pub(super) fn guarded(expr: Expr, is_filter: bool) -> Result<Expr> {
+/// For an expression of `place` whose subqueries are calls. The planner tests the conjuncts of a filter one after another.
+pub(super) fn guarded(expr: Expr, place: &LogicalPlan) -> Result<Expr> {
     if !expr.exists(needs_guard)? {
         return Ok(expr);
     }
-    match expr {
-        Expr::BinaryExpr(ref both) if is_filter && both.op == Operator::And => {
-            expr.map_children(|term| guarded(term, true).map(Transformed::yes)).data()
+    match (&expr, place) {
+        (Expr::BinaryExpr(both), LogicalPlan::Filter(_)) if both.op == Operator::And => {
+            expr.map_children(|term| guarded(term, place).map(Transformed::yes)).data()
         }
-        other => under(other, &[]),
+        (_, LogicalPlan::Join(join)) if join.join_type != JoinType::Inner => {
+            under(expr, &Reached { tests: Vec::new(), right_side: Some(join.right.schema()) })
+        }
+        _ => under(expr, &Reached::default()),
+    }
+}
+
+/// What is known of the rows that come to a part of an expression.
+#[derive(Clone, Default)]
+struct Reached<'a> {
+    /// They pass all of these.
+    tests: Vec<Expr>,
+    /// In an outer join's condition, where a subquery is joined to one side and cannot read the other.
+    right_side: Option<&'a DFSchema>,
+}
+
+impl Reached<'_> {
+    /// A test is left out unless a copy of it gives the same. One with a subquery has copies of all before it, and so doubles them.
+    fn and(&self, test: Expr) -> Self {
+        const TESTS_MAX: usize = 16;
+        const TESTS_WITH_CALLS_MAX: usize = 3;
+        let with_calls = self.tests.iter().filter(|test| has_call(test));
+        let has_room =
+            self.tests.len() < TESTS_MAX && (!has_call(&test) || with_calls.count() < TESTS_WITH_CALLS_MAX);
+        let mut further = self.clone();
+        further.tests.extend((has_room && !test.is_volatile()).then_some(test));
+        further
+    }
+
+    /// The tests that can be made where a subquery with these `arguments` is joined.
+    fn tests_for(&self, arguments: &[Expr]) -> Vec<&Expr> {
+        let sides_of = |value: &Expr| -> HashSet<bool> {
+            let is_right = |column| self.right_side.is_some_and(|side| side.has_column(column));
+            value.column_refs().into_iter().map(is_right).collect()
+        };
+        let (mut sides, mut tests) = (HashSet::from_iter(arguments.iter().flat_map(sides_of)), Vec::new());
+        for test in &self.tests {
+            let with_test = &sides | &sides_of(test);
+            if with_test.len() < 2 {
+                sides = with_test;
+                tests.push(test);
+            }
+        }
+        tests
     }
 }
 
@@ -87,7 +132,7 @@ fn only_if_asked(operator: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let name = names.save(&expr);
         let asked = expr.transform_down(|part| match may_refuse(&part, &schema) {
             true => Ok(Transformed::new(
-                under(when(is_asked.clone(), part).end()?, &[])?,
+                under(when(is_asked.clone(), part).end()?, &Reached::default())?,
                 true,
                 TreeNodeRecursion::Jump,
             )),
@@ -98,12 +143,12 @@ fn only_if_asked(operator: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 /// The rows that come to `expr` pass all the tests of `reached`.
-fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
+fn under(mut expr: Expr, reached: &Reached) -> Result<Expr> {
     // Its copies must stay alike.
     if Draw::of(&expr).is_some() {
         return Ok(expr);
     }
-    let mut reached = reached.to_vec();
+    let mut reached = reached.clone();
     let is_guarded = needs_guard(&expr)?;
     match &mut expr {
         Expr::Case(case) => {
@@ -116,8 +161,8 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
                     .expr
                     .clone()
                     .map_or(test.as_ref().clone(), |operand| Expr::eq(*operand, test.as_ref().clone()));
-                in_arm(result, &with(&reached, test.clone()))?;
-                reached = with(&reached, test.is_not_true());
+                in_arm(result, &reached.and(test.clone()))?;
+                reached = reached.and(test.is_not_true());
             }
             case.else_expr.iter_mut().try_for_each(|otherwise| in_arm(otherwise, &reached))?;
         }
@@ -125,21 +170,22 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
             in_place(&mut both.left, &reached)?;
             for term in datafusion::logical_expr::utils::split_binary(&both.left, both.op) {
                 let is_open = if both.op == Operator::And { Expr::is_not_false } else { Expr::is_not_true };
-                reached = with(&reached, is_open(term.clone()));
+                reached = reached.and(is_open(term.clone()));
             }
             in_place(&mut both.right, &reached)?;
         }
         Expr::ScalarFunction(call) if call.name() == "coalesce" => {
             for value in &mut call.args {
                 in_arm(value, &reached)?;
-                reached = with(&reached, value.clone().is_null());
+                reached = reached.and(value.clone().is_null());
             }
         }
         Expr::ScalarFunction(call) if is_guarded => {
+            call.args.iter_mut().try_for_each(|argument| in_place(argument, &reached))?;
+            let tests = reached.tests_for(&call.args);
             for argument in &mut call.args {
-                in_place(argument, &reached)?;
                 // A later test may itself need the earlier ones.
-                for test in reached.iter().rev() {
+                for &test in tests.iter().rev() {
                     *argument = when(test.clone(), std::mem::take(argument)).end()?;
                 }
             }
@@ -150,25 +196,16 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
 }
 
 /// Only a choice promises to leave out what names no column. AND and OR do not.
-fn in_arm(arm: &mut Expr, reached: &[Expr]) -> Result<()> {
-    if !reached.is_empty() {
+fn in_arm(arm: &mut Expr, reached: &Reached) -> Result<()> {
+    if !reached.tests.is_empty() {
         *arm = with_switches(std::mem::take(arm))?;
     }
     in_place(arm, reached)
 }
 
-fn in_place(expr: &mut Expr, reached: &[Expr]) -> Result<()> {
+fn in_place(expr: &mut Expr, reached: &Reached) -> Result<()> {
     if expr.exists(needs_guard)? {
         *expr = under(std::mem::take(expr), reached)?;
     }
     Ok(())
-}
-
-/// A test is left out unless a copy of it gives the same. One with a subquery has copies of all before it, and so doubles them.
-fn with(reached: &[Expr], test: Expr) -> Vec<Expr> {
-    const TESTS_MAX: usize = 16;
-    const TESTS_WITH_CALLS_MAX: usize = 3;
-    let has_room = reached.len() < TESTS_MAX
-        && (!has_call(&test) || reached.iter().filter(|test| has_call(test)).count() < TESTS_WITH_CALLS_MAX);
-    reached.iter().cloned().chain((has_room && !test.is_volatile()).then_some(test)).collect()
 }

@@ -86,11 +86,13 @@ impl Rewriter<'_, '_> {
     }
 
     /// A whole row: `old` after a SET list. If that [has a row's subquery](has_row_subquery), `rows` must be nested.
+    /// `is_updated` tells the rows that it is for, unless all are.
     pub(super) fn updated(
         &mut self,
         old: Vec<Option<Expr>>,
         assignments: &[Assignment],
         rows: &mut Rows,
+        is_updated: Option<&Expr>,
     ) -> Result<Vec<Expr>> {
         let kept = old.into_iter().enumerate().filter_map(|(position, value)| Some((position, value?)));
         let mut given =
@@ -105,7 +107,7 @@ impl Rewriter<'_, '_> {
                 }
                 (_, ast::Expr::Subquery(subquery)) => {
                     for (&position, value) in
-                        positions.iter().zip(self.only_row(subquery, positions.len(), rows)?)
+                        positions.iter().zip(self.only_row(subquery, positions.len(), rows, is_updated)?)
                     {
                         given.push((position, self.stored(position, value.into())?));
                     }
@@ -122,11 +124,14 @@ impl Rewriter<'_, '_> {
     }
 
     /// The values of a subquery's one row, or NULLs. It is joined to `rows`, so that all are of one evaluation.
-    fn only_row(&mut self, subquery: &ast::Query, width: usize, rows: &mut Rows) -> Result<Vec<Expr>> {
-        let found = self.binder.within(&mut rows.scope, |binder| binder.query(subquery))?;
+    fn only_row(&mut self, subquery: &ast::Query, width: usize, rows: &mut Rows, is_updated: Option<&Expr>) -> Result<Vec<Expr>> {
+        let mut found = self.binder.within(&mut rows.scope, |binder| binder.query(subquery))?;
         self.note_used(&rows.scope, &found.used_columns());
         if found.columns.len() != width {
             return Err(other_width());
+        }
+        if let Some(is_updated) = is_updated {
+            rows.hide_unless(self.binder, is_updated, &mut found);
         }
         let inputs = self.binder.copies(&found.columns);
         let total = |function, arguments, of| Expr {

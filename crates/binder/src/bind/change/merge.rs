@@ -47,7 +47,8 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
     rows.filter = Some(is(rows.value(chosen), Test::NotNull));
     let mut arms = Vec::new();
     for (clause, number) in merge.clauses.iter().zip(0..).filter(|(clause, _)| !does_nothing(clause)) {
-        let (action, new_row) = rewriter.effect(&clause.action, &mut rows, &target)?;
+        let is_chosen = rewriter.compare(rows.value(chosen), "=", whole(number))?;
+        let (action, new_row) = rewriter.effect(&clause.action, &is_chosen, &mut rows, &target)?;
         match action {
             Action::Add => rewriter.needs.insert = true,
             Action::Replace => rewriter.needs.update = true,
@@ -55,7 +56,7 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
             _ => unreachable!("no clause asks for it"),
         }
         arms.push(Arm {
-            is_chosen: rewriter.compare(rows.value(chosen), "=", whole(number))?,
+            is_chosen,
             action,
             new_row,
         });
@@ -157,6 +158,7 @@ impl Rewriter<'_, '_> {
     fn effect(
         &mut self,
         action: &MergeAction,
+        is_chosen: &Expr,
         rows: &mut Rows,
         target: &Target,
     ) -> Result<(Action, Option<Vec<Expr>>)> {
@@ -168,7 +170,7 @@ impl Rewriter<'_, '_> {
                 update_predicate: None,
                 delete_predicate: None,
                 ..
-            }) => Ok((Action::Replace, Some(self.updated(target.values(rows), assignments, rows)?))),
+            }) => Ok((Action::Replace, Some(self.updated(target.values(rows), assignments, rows, Some(is_chosen))?))),
             MergeAction::Insert(insert) if is_marked(insert, DEFAULT_VALUES) => {
                 Ok((Action::Add, Some(self.with_defaults([].into_iter())?)))
             }

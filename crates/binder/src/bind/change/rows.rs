@@ -1,6 +1,6 @@
 //! A query that is built from the inside out.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::take;
 
 use berth_types::Result;
@@ -124,6 +124,27 @@ impl Rows {
             Some(own) => own.join(JoinKind::Inner, other, None),
             None => other,
         });
+    }
+
+    /// Has a `subquery` read NULLs for the rows that are not `shown`, so that it cannot fail for their values.
+    pub fn hide_unless(&mut self, binder: &mut Binder, shown: &Expr, subquery: &mut Query) {
+        let named = self.scope.relations.iter().flat_map(|it| &it.columns).chain(&self.scope.columns);
+        let own: HashSet<ColumnId> = named.filter_map(|(_, value)| value.column()).collect();
+        let mut copies = BTreeMap::new();
+        subquery.each_expr_mut(&mut |part| {
+            if let Some(id) = part.column().filter(|id| own.contains(id)) {
+                let copy = || (binder.new_column("shown", part.of), part.clone());
+                *part = copies.entry(id).or_insert_with(copy).0.value();
+            }
+        });
+        let if_shown = |(copy, value): (Column, Expr)| {
+            let null = constant(ScalarValue::try_from(value.of.form()).unwrap_or(ScalarValue::Null), value.of);
+            ((copy.name.clone(), case(vec![(shown.clone(), value)], null)), copy)
+        };
+        let (outputs, columns): (Vec<_>, Vec<_>) = copies.into_values().map(if_shown).unzip();
+        if !columns.is_empty() {
+            self.cross_join(derived(Rows::default().select(binder, outputs), "shown", columns, true));
+        }
     }
 
     /// Every row of `source` is kept if `is_outer`.

@@ -62,7 +62,6 @@ use berth_types::{RuntimeFilter, Test};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
-use datafusion::physical_expr::split_conjunction;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::bitmaps::Bitmaps;
@@ -427,7 +426,7 @@ impl Join {
             };
             Some(RuntimeFilter { column, test: Test::Between(range) })
         };
-        split_conjunction(condition).into_iter().filter_map(bound).collect()
+        crate::operators::fast_paths::conjuncts(condition).into_iter().filter_map(bound).collect()
     }
 
     /// The runtime filters from above that `side` may apply. None if the other side is preserved, since dropping

@@ -25,7 +25,6 @@ use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq, Or};
 use datafusion::physical_expr::expressions::{BinaryExpr, IsNullExpr};
-use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 
@@ -78,7 +77,7 @@ impl Bound {
     pub fn all(condition: &Option<(Expr, Columns)>) -> Vec<Bound> {
         let Some((condition, columns)) = condition else { return Vec::new() };
         let mut all =
-            Vec::from_iter(split_conjunction(condition).into_iter().filter_map(|it| Bound::of(it, columns)));
+            Vec::from_iter(crate::operators::fast_paths::conjuncts(condition).into_iter().filter_map(|it| Bound::of(it, columns)));
         let merit = |&(a, b): &(usize, usize)| {
             let (a, b) = (&all[a], &all[b]);
             let shares_operand = a.operands.iter().zip(&b.operands).any(|(a, b)| a == b);

@@ -93,7 +93,7 @@ impl Estimate {
             Op::Sort { .. } | Op::Limit { .. } | Op::Exchange { .. } => input(),
             Op::Union => Estimate::of_union(inputs),
             Op::Unnest { .. } => {
-                Estimate { uneven: Vec::new(), rows: inputs[0].rows() * 4.0, columns: vec![] }
+                Estimate { uneven: Vec::new(), rows: inputs[0].rows() * 4.0, ..input() }
             }
             Op::Opaque { plan, .. } => {
                 let rows = match plan {

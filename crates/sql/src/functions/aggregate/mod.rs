@@ -6,6 +6,7 @@ pub mod counts_by_value;
 pub mod distinct_numerics;
 pub mod distributions;
 mod finishing;
+mod float_means;
 mod frames;
 pub mod in_order;
 mod interval_totals;
@@ -40,6 +41,7 @@ use super::datetime::interval_order::Extreme;
 use super::datetime::intervals::INTERVAL;
 use super::number::arithmetic::decimal::{QUOTIENT_SCALE, holding};
 use finishing::Finished;
+use float_means::{FloatMean, FloatMeans};
 use frames::{FloatTotal, Recomputed};
 use interval_totals::{IntervalTotal, IntervalTotals};
 use numerics::Formula;
@@ -137,6 +139,10 @@ impl Aggregate {
         matches!(self.kind, Kind::Sum) && *call.return_field.data_type() == DataType::Float64
     }
 
+    fn averages_floats(&self, call: &AccumulatorArgs) -> bool {
+        self.kind == Kind::Avg && !call.is_distinct && *call.return_field.data_type() == DataType::Float64
+    }
+
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
         matches!(self.kind, Kind::Min | Kind::Max) && *call.return_field.data_type() == INTERVAL
     }
@@ -218,6 +224,7 @@ impl AggregateUDFImpl for Aggregate {
                     Box::new(DistinctSum::<Float64Type>::new(kind.clone(), self.builtin.accumulator(call)?))
                 }
                 true => Box::new(FloatSum::default()),
+                false if self.averages_floats(&call) => Box::new(FloatMean::default()),
                 false => self.builtin.accumulator(call)?,
             };
             return Ok(Box::new(Finished { sums, kind }));
@@ -280,6 +287,7 @@ impl AggregateUDFImpl for Aggregate {
         if let Some(kind) = self.to_finish(&call) {
             let sums: Box<dyn GroupsAccumulator> = match self.adds_floats(&call) {
                 true => Box::new(GroupSums::<Float64Type>::new(kind.clone())),
+                false if self.averages_floats(&call) => Box::new(FloatMeans::default()),
                 false => self.builtin.create_groups_accumulator(call)?,
             };
             return Ok(Box::new(Finished { sums, kind }));

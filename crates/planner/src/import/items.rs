@@ -1,0 +1,56 @@
+//! A set beside the rows that it is of, as in `FROM trips, unnest(calls)`. It is expanded where the rows are, so each
+//! row's items come in their order, as in PostgreSQL. A join with the items of each distinct array would mix them.
+
+use datafusion::common::{JoinType, NullHandling};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+
+use crate::tree::{Col, ColSet, Node, Op, Tree};
+
+/// The join of `rows` with `subquery`, if that only expands values of each row. It has the `kept` columns of `rows`.
+pub fn expand_in_place(subquery: &Tree, kind: JoinType, rows: &Tree, kept: &[Col]) -> Option<Tree> {
+    let steps = Vec::from_iter(std::iter::successors(Some(subquery), |step| step.inputs.first()));
+    let (start, steps) = steps.split_last()?;
+    let is_one_row = matches!(&start.op, Op::Opaque { plan: LogicalPlan::EmptyRelation(it), columns }
+        if it.produce_one_row && columns.is_empty());
+    let at = steps.iter().position(|step| matches!(step.op, Op::Unnest { .. }))?;
+    let may_follow = |step: &&Tree| match &step.op {
+        Op::Compute(values) => kind == JoinType::Inner || values.iter().all(|(_, it)| is_item(it, rows)),
+        Op::Filter(_) => kind == JoinType::Inner,
+        _ => false,
+    };
+    let may_precede = |step: &&Tree| matches!(step.op, Op::Compute(_));
+    let Op::Unnest { plan, from, to } = &steps[at].op else { return None };
+    let is_plain = is_one_row && steps[..at].iter().all(may_follow) && steps[at + 1..].iter().all(may_precede);
+    // A row without items must have NULL in all of the subquery's columns.
+    if !is_plain || kind == JoinType::Left && to.iter().any(|column| from.contains(column)) {
+        return None;
+    }
+
+    let order = rows.order();
+    let mut repeated = ColSet::from_iter(kept.iter().copied().chain(order.iter().map(|key| key.column)));
+    repeated.extend(steps[..at].iter().flat_map(|step| super::decorrelate::uses(&step.op)));
+    repeated.retain(|column| rows.output.contains(column));
+    let [from, to] = [from, to].map(|own| Vec::from_iter(own.iter().chain(&repeated).copied()));
+    let mut plan = plan.clone();
+    if kind == JoinType::Left {
+        plan.options.null_handling = NullHandling::PreserveAndExpandEmpty;
+    }
+    let then = |input: Tree, step: &&Tree| Node::new(step.op.clone(), vec![input]);
+    let lists = steps[at + 1..].iter().rfold(rows.unsorted(), then).keep(&from.iter().copied().collect());
+    let items = steps[..at].iter().rfold(Node::new(Op::Unnest { plan, from, to }, vec![lists]), then);
+    Some(match order.is_empty() {
+        true => items,
+        false => Node::new(Op::Sort { order, fetch: None, early: false }, vec![items]),
+    })
+}
+
+/// Whether `value` is one of the subquery's own columns, perhaps in another type.
+fn is_item(value: &Expr, rows: &Tree) -> bool {
+    match value {
+        Expr::Cast(cast) => is_item(&cast.expr, rows),
+        Expr::ScalarFunction(call) if ["cast_number", "labelled"].contains(&call.name()) => {
+            is_item(&call.args[0], rows)
+        }
+        _ => Col::of(value).is_some_and(|column| !rows.output.contains(&column)),
+    }
+}
