@@ -31,16 +31,14 @@ def test_a_numeric_key_keeps_its_scale(db):
     expect(ask(db, "SELECT fee::text FROM fees") == [("7.10",)])
 
 
-@known_bug("an unnest beside a table does not keep the order of its items")
 def test_items_that_are_gathered_again_keep_their_order(db):
     db.execute("CREATE TEMP TABLE trips AS SELECT n, ARRAY[n % 7, 8, n % 4] AS calls FROM generate_series(1, 100000) n")
     gathered = "SELECT calls, array_agg(c) AS again FROM trips, unnest(calls) c GROUP BY n, calls"
     db.execute("SET berth.always_split = on; SET berth.join = shuffle")
-    expect(db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again").fetchone() == (0,))
+    assert db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again").fetchone() == (0,)
 
 
-@known_bug("a subquery in an outer join's ON is refused if it repeats an expression of the join's key")
 def test_a_subquery_in_an_outer_join_may_repeat_its_key(db):
     db.execute("CREATE TEMP TABLE legs AS SELECT generate_series(1, 2) AS n")
     condition = "a.n = b.n + 1 AND EXISTS (SELECT FROM legs c WHERE c.n = b.n + 1)"
-    expect(ask(db, f"SELECT b.n FROM legs a LEFT JOIN legs b ON {condition} ORDER BY a.n") == [(None,), (1,)])
+    assert ask(db, f"SELECT b.n FROM legs a LEFT JOIN legs b ON {condition} ORDER BY a.n") == [(None,), (1,)]

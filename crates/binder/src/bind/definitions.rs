@@ -131,7 +131,9 @@ impl Binder<'_> {
         let (form, sources) = (StoredSql::of(&view.sql).0, view.sources.clone());
         let outer = self.rights.through.replace(table.id);
         let mut bind = |sql: &str| {
-            with_statement(sql, |statement| self.stored_query(&statement, form, sources.clone(), &table.columns))
+            with_statement(sql, |statement| {
+                self.stored_query(&statement, form, sources.clone(), &table.columns)
+            })
         };
         let query = bind(&view.sql).or_else(|error| match with_asof_as_a_name(&view.sql) {
             Ok(sql) if form == StoredSql::Written && sql != view.sql => bind(&sql).or(Err(error)),

@@ -283,7 +283,9 @@ fn prefixed(parser: &mut Parser, op: UnaryOperator) -> Parsed {
 fn has_plural_alias(parser: &Parser) -> bool {
     let [text, next] = [1, 2].map(|ahead| &parser.peek_nth_token_ref(ahead).token);
     matches!(text, Token::SingleQuotedString(text) if text.trim().parse::<f64>().is_err())
-        && ["years", "months", "weeks", "days", "hours", "minutes", "seconds"].iter().any(|it| is_word(next, it))
+        && ["years", "months", "weeks", "days", "hours", "minutes", "seconds"]
+            .iter()
+            .any(|it| is_word(next, it))
 }
 
 fn constant_of_unknown_type(parser: &mut Parser) -> Parsed {

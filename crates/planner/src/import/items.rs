@@ -20,7 +20,8 @@ pub fn expand_in_place(subquery: &Tree, kind: JoinType, rows: &Tree, kept: &[Col
     };
     let may_precede = |step: &&Tree| matches!(step.op, Op::Compute(_));
     let Op::Unnest { plan, from, to } = &steps[at].op else { return None };
-    let is_plain = is_one_row && steps[..at].iter().all(may_follow) && steps[at + 1..].iter().all(may_precede);
+    let is_plain =
+        is_one_row && steps[..at].iter().all(may_follow) && steps[at + 1..].iter().all(may_precede);
     // A row without items must have NULL in all of the subquery's columns.
     if !is_plain || kind == JoinType::Left && to.iter().any(|column| from.contains(column)) {
         return None;

@@ -367,7 +367,11 @@ impl Importer<'_> {
     fn over_sides<'p>(&mut self, part: &Expr, pairs: &mut Scope, sides: [&mut Scope<'p>; 2]) -> Result<Expr> {
         let [left, right] = sides;
         let is_right = refers_to(part, right.schema)?;
-        if is_right && refers_to(part, left.schema)? && SubqueryCall::of(part).is_none() && Draw::of(part).is_none() {
+        if is_right
+            && refers_to(part, left.schema)?
+            && SubqueryCall::of(part).is_none()
+            && Draw::of(part).is_none()
+        {
             let each = |child| self.over_sides(&child, pairs, [left, right]).map(Transformed::yes);
             return Ok(part.clone().map_children(each)?.data.unalias());
         }

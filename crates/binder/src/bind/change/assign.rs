@@ -86,8 +86,17 @@ impl Rewriter<'_, '_> {
     }
 
     /// A whole row: `old` after a SET list. If that [has a row's subquery](has_row_subquery), `rows` must be nested.
-    /// `is_updated` tells the rows that it is for, unless all are.
     pub(super) fn updated(
+        &mut self,
+        old: Vec<Option<Expr>>,
+        assignments: &[Assignment],
+        rows: &mut Rows,
+    ) -> Result<Vec<Expr>> {
+        self.updated_if(old, assignments, rows, None)
+    }
+
+    /// The same. `is_updated` tells the rows that it is for, unless all are.
+    pub(super) fn updated_if(
         &mut self,
         old: Vec<Option<Expr>>,
         assignments: &[Assignment],
@@ -124,7 +133,13 @@ impl Rewriter<'_, '_> {
     }
 
     /// The values of a subquery's one row, or NULLs. It is joined to `rows`, so that all are of one evaluation.
-    fn only_row(&mut self, subquery: &ast::Query, width: usize, rows: &mut Rows, is_updated: Option<&Expr>) -> Result<Vec<Expr>> {
+    fn only_row(
+        &mut self,
+        subquery: &ast::Query,
+        width: usize,
+        rows: &mut Rows,
+        is_updated: Option<&Expr>,
+    ) -> Result<Vec<Expr>> {
         let mut found = self.binder.within(&mut rows.scope, |binder| binder.query(subquery))?;
         self.note_used(&rows.scope, &found.used_columns());
         if found.columns.len() != width {

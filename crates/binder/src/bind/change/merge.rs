@@ -55,11 +55,7 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
             Action::Delete => rewriter.needs.delete = true,
             _ => unreachable!("no clause asks for it"),
         }
-        arms.push(Arm {
-            is_chosen,
-            action,
-            new_row,
-        });
+        arms.push(Arm { is_chosen, action, new_row });
     }
     let mut new_row = Vec::new();
     for position in 0..rewriter.table.columns.len() {
@@ -170,7 +166,10 @@ impl Rewriter<'_, '_> {
                 update_predicate: None,
                 delete_predicate: None,
                 ..
-            }) => Ok((Action::Replace, Some(self.updated(target.values(rows), assignments, rows, Some(is_chosen))?))),
+            }) => Ok((
+                Action::Replace,
+                Some(self.updated_if(target.values(rows), assignments, rows, Some(is_chosen))?),
+            )),
             MergeAction::Insert(insert) if is_marked(insert, DEFAULT_VALUES) => {
                 Ok((Action::Add, Some(self.with_defaults([].into_iter())?)))
             }

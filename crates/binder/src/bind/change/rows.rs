@@ -138,7 +138,8 @@ impl Rows {
             }
         });
         let if_shown = |(copy, value): (Column, Expr)| {
-            let null = constant(ScalarValue::try_from(value.of.form()).unwrap_or(ScalarValue::Null), value.of);
+            let null =
+                constant(ScalarValue::try_from(value.of.form()).unwrap_or(ScalarValue::Null), value.of);
             ((copy.name.clone(), case(vec![(shown.clone(), value)], null)), copy)
         };
         let (outputs, columns): (Vec<_>, Vec<_>) = copies.into_values().map(if_shown).unzip();

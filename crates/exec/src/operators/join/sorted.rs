@@ -76,8 +76,11 @@ impl Bound {
     /// At most two, and best the two ends of one interval.
     pub fn all(condition: &Option<(Expr, Columns)>) -> Vec<Bound> {
         let Some((condition, columns)) = condition else { return Vec::new() };
-        let mut all =
-            Vec::from_iter(crate::operators::fast_paths::conjuncts(condition).into_iter().filter_map(|it| Bound::of(it, columns)));
+        let mut all = Vec::from_iter(
+            crate::operators::fast_paths::conjuncts(condition)
+                .into_iter()
+                .filter_map(|it| Bound::of(it, columns)),
+        );
         let merit = |&(a, b): &(usize, usize)| {
             let (a, b) = (&all[a], &all[b]);
             let shares_operand = a.operands.iter().zip(&b.operands).any(|(a, b)| a == b);

@@ -92,9 +92,7 @@ impl Estimate {
             Op::Window(window) => inputs[0].estimate.windowed(window),
             Op::Sort { .. } | Op::Limit { .. } | Op::Exchange { .. } => input(),
             Op::Union => Estimate::of_union(inputs),
-            Op::Unnest { .. } => {
-                Estimate { uneven: Vec::new(), rows: inputs[0].rows() * 4.0, ..input() }
-            }
+            Op::Unnest { .. } => Estimate { uneven: Vec::new(), rows: inputs[0].rows() * 4.0, ..input() },
             Op::Opaque { plan, .. } => {
                 let rows = match plan {
                     LogicalPlan::Values(values) => values.values.len() as f64,

@@ -32,6 +32,8 @@ pub struct FloatTotal {
 struct Total {
     sum: f64,
     count: usize,
+    /// Whether all its values are.
+    is_finite: bool,
 }
 
 /// Any other aggregate, computed anew for each frame.
@@ -47,13 +49,17 @@ const RUNS_MAX: usize = 8;
 impl Default for Total {
     /// Only -0 leaves every float as it is.
     fn default() -> Total {
-        Total { sum: -0.0, count: 0 }
+        Total { sum: -0.0, count: 0, is_finite: true }
     }
 }
 
 impl Total {
     fn with(self, value: Option<f64>) -> Total {
-        value.map_or(self, |value| Total { sum: self.sum + value, count: self.count + 1 })
+        value.map_or(self, |value| Total {
+            sum: self.sum + value,
+            count: self.count + 1,
+            is_finite: self.is_finite && value.is_finite(),
+        })
     }
 }
 
@@ -94,6 +100,9 @@ impl Accumulator for FloatTotal {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let older = self.leaving.last().copied().unwrap_or_default();
         let (sum, count) = (older.sum + self.arrived_total.sum, older.count + self.arrived_total.count);
+        if !sum.is_finite() && older.is_finite && self.arrived_total.is_finite {
+            return Err(arrow::error::ArrowError::ArithmeticOverflow("overflow".into()).into());
+        }
         let value = if self.is_average { (sum + 0.0) / count as f64 } else { sum };
         Ok(one_nan((count > 0).then_some(value).into()))
     }
