@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from cluster import ask, memory_limit, settings, wait_until
+from known_bugs import expect, known_bug
 
 # A coordinator's memory, and the room that it has beyond that.
 MOST_MIB = 256 + 256
@@ -128,6 +129,14 @@ def test_lookups_in_a_wide_table_leave_little_behind(small):
 
     warm = size_after(range(200))
     assert size_after(range(200, 1400)) - warm < 60
+
+
+@known_bug("each replica takes up to 4 kB beyond a worker's limits")
+def test_replicas_count_against_a_workers_memory(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(worker="memory=64MiB cache=16MiB"))
+    for n in range(16):
+        cluster.sql(f"CREATE TABLE t{n} WITH (buckets = 8192) AS SELECT generate_series(1, 30000) AS id")
+    expect((mib := cluster.workers[0].anonymous_mib()) < 64 + 16 + 256, mib)
 
 
 def test_tables_of_many_buckets_leave_queries_their_memory(start_cluster):

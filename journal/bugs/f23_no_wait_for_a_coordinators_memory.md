@@ -10,7 +10,7 @@
 - A request of PostgreSQL's protocol is charged whole, by its header, before it is read. If it is refused it is skipped, and the connection stays.
 - Users who wait may together hold no more than one user may, so they never wait for each other. One more is refused at once.
 
-**Left.** What a large transaction keeps, a load's list of files, rows that a change converts, Flight SQL's batches and queries of system tables are still refused at once.
+**Left.** What a transaction keeps, a list of files, Flight SQL's parameters and the input of a query of system tables are still refused at once.
 
 **Test.** `faults/test_hostile_clients.py`.
 

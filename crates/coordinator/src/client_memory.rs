@@ -195,6 +195,10 @@ impl Charge {
         self.grow_beside(self.bytes(), bytes)
     }
 
+    pub async fn wait_to_grow(&mut self, bytes: usize) -> Result<()> {
+        self.quota.clone().patiently(|| self.grow(bytes)).await
+    }
+
     pub fn absorb(&mut self, other: Charge) {
         self.reservation.absorb(other.reservation);
     }

@@ -100,6 +100,13 @@ impl Listing {
 }
 
 impl Listed {
+    /// Whether another query is running here.
+    pub fn has_rivals(&self) -> bool {
+        let State { entries, .. } = &*self.listing.state.lock();
+        let own = entries[&self.key].query;
+        entries.values().any(|other| other.query != own && matches!(other.kind, Kind::Instance { .. }))
+    }
+
     pub fn show_time_of(&self, account: &Arc<CpuAccount>) {
         self.listing.state.lock().accounts.insert(self.key, Arc::downgrade(account));
     }

@@ -1,18 +1,19 @@
 //! A node's log: one event a line, as JSON unless a person is watching.
 
+mod sink;
+
 use std::io::IsTerminal;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use berth_frontend::AUDIT_TARGET;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, fmt};
 
+use self::sink::Sink;
 use crate::files;
 
 #[derive(clap::Args)]
@@ -45,8 +46,8 @@ impl Args {
         let filter: Targets = self.log.parse().with_context(|| format!("cannot read --log {}", self.log))?;
         let is_watched = self.log_file.is_none() && std::io::stderr().is_terminal();
         let writer = match &self.log_file {
-            Some(path) => BoxMakeWriter::new(Arc::new(files::open_log(path)?)),
-            None => BoxMakeWriter::new(std::io::stderr),
+            Some(path) => Sink::start(files::open_log(path)?)?,
+            None => Sink::start(std::io::stderr())?,
         };
         // A full disk must not turn into a panic over a line that could not be written.
         let lines = fmt::layer().with_writer(writer).with_ansi(is_watched).log_internal_errors(false);
@@ -54,12 +55,11 @@ impl Args {
             Format::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
             Format::Text => lines.boxed(),
         };
-        let audit = self.audit_file.as_deref().map(files::open_log).transpose()?.map(|file| {
+        let audit = self.audit_file.as_deref().map(files::open_log).transpose()?;
+        let audit = audit.map(Sink::start).transpose()?.map(|sink| {
             let lines =
                 fmt::layer().json().flatten_event(true).with_span_list(false).log_internal_errors(false);
-            lines
-                .with_writer(Arc::new(file))
-                .with_filter(Targets::new().with_target(AUDIT_TARGET, Level::INFO))
+            lines.with_writer(sink).with_filter(Targets::new().with_target(AUDIT_TARGET, Level::INFO))
         });
         let both = filter.clone().with_target(AUDIT_TARGET, Level::INFO);
         tracing_subscriber::registry()

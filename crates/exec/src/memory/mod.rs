@@ -193,6 +193,13 @@ impl QueryMemory {
         self.pool.peak_bytes.load(Relaxed)
     }
 
+    /// For a query that is stopped beside others, because the process has grown too large. It has been crowded out unless
+    /// it holds most of what is reserved.
+    pub fn note_stop_beside_others(&self) {
+        let holds_most = 2 * self.used_bytes() >= self.pool.worker.used_bytes.load(Relaxed);
+        self.pool.is_crowded_out.store(!holds_most, Relaxed);
+    }
+
     /// A query that ran out of memory only because other queries had it is not at fault: the node is busy.
     pub fn busy_if_crowded_out(&self, error: Error) -> Error {
         match error.code == Code::OutOfMemory && self.pool.is_crowded_out.swap(false, Relaxed) {
@@ -440,6 +447,19 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [192, 128, 48, 20]);
         drop(held);
         assert_eq!((users[0].used_bytes(), memory.used_bytes()), (0, 0));
+    }
+
+    #[test]
+    fn only_the_query_that_holds_most_is_blamed_for_an_overgrown_node() {
+        let memory = Memory::without_disk(1000);
+        let queries = [memory.query(500), memory.query(500)];
+        let mut held = queries.each_ref().map(QueryMemory::reserve);
+        held.iter_mut().zip([100, 300]).for_each(|(held, bytes)| held.try_grow(bytes).unwrap());
+        let codes = queries.map(|query| {
+            query.note_stop_beside_others();
+            query.busy_if_crowded_out(Code::OutOfMemory.error("stopped")).code
+        });
+        assert_eq!(codes, [Code::Busy, Code::OutOfMemory]);
     }
 
     #[test]

@@ -87,7 +87,7 @@ fn send(rows: Rows, quota: Quota) -> Replies<FlightData> {
         stream::try_unfold((rows, schema, quota, None), async |(mut rows, schema, quota, last_charge)| {
             drop(last_charge);
             let Some(batch) = rows.next(u64::MAX).await? else { return Ok(None) };
-            let charge = charge_copies(&batch, &quota)?;
+            let charge = quota.patiently(|| charge_copies(&batch, &quota)).await?;
             Ok(Some((portable(&batch, &schema)?, (rows, schema, quota, Some(charge)))))
         });
     encoder.build(batches.map_err(|error| status(error).into())).map_err(Status::from).boxed()

@@ -151,7 +151,7 @@ impl Introspection {
     ) -> Result<(Rows, Vec<Effect>)> {
         let (input, mut charge) = self.input(sql, &asker).await?;
         let rows = self.coordinator.introspect(&asker.login.name, sql, parameters, input).await?;
-        charge.grow(rows.len().saturating_sub(charge.bytes()))?;
+        charge.wait_to_grow(rows.len().saturating_sub(charge.bytes())).await?;
         let (effects, rows) = postcard::take_from_bytes(&rows).map_err(Error::internal)?;
         let (schema, batches) = run::decode(rows)?;
         Ok((Rows::held(schema, batches, charge), effects))

@@ -208,14 +208,16 @@ impl Session {
                 if returns {
                     written
                         .charge
-                        .grow(batch_bytes(written.returned.push_mut(change.returned_rows(&batch)?)))?;
+                        .wait_to_grow(batch_bytes(written.returned.push_mut(change.returned_rows(&batch)?)))
+                        .await?;
                 }
                 // Such a lock would end as it is taken.
                 if change.only_locks && self.transaction.is_one_statement {
                     continue;
                 }
             }
-            let changes = target.changes(&batch, |bytes| self.quota.charge(bytes))?;
+            let changes =
+                self.quota.patiently(|| target.changes(&batch, |bytes| self.quota.charge(bytes))).await?;
             written.note_first_key(effects, &changes)?;
             self.writes().change(effects, changes, view).await?;
         }
@@ -227,7 +229,7 @@ impl Session {
         let (mut receipt, mut changes, mut charge) =
             (Receipt::default(), Vec::new(), self.quota.empty_charge());
         while let Some(batch) = rows.next(u64::MAX).await? {
-            charge.grow(batch_bytes(&batch))?;
+            charge.wait_to_grow(batch_bytes(&batch)).await?;
             changes.push(relayed.read(&batch, &mut receipt)?);
         }
         Ok(Handed { receipt, changes, _charge: charge })

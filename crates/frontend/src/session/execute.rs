@@ -77,7 +77,7 @@ impl Session {
         let filled = filled(sql, |at| (arguments[at].clone(), kind(at).cloned()))?;
         let mut charge = self.quota.wait_for(COPIES_OF_A_REQUEST * filled.len()).await?;
         let statement = sql::parse_off_thread(&filled).await?;
-        self.quota.patiently(|| charge.grow(statement.cells_bytes())).await.map(|()| (statement, charge))
+        charge.wait_to_grow(statement.cells_bytes()).await.map(|()| (statement, charge))
     }
 
     async fn inferred<'a>(&self, kept: &'a Kept) -> Result<&'a [Option<String>]> {

@@ -328,6 +328,9 @@ impl Attempt {
             && !self.memory.holds_little()
             && (self.worker.is_overgrown)())
         .then(|| {
+            if self.listed.has_rivals() {
+                self.memory.note_stop_beside_others();
+            }
             let name = &self.worker.name;
             Code::OutOfMemory
                 .error(format!("{name} is out of memory: filter earlier, or select fewer columns"))
