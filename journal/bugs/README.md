@@ -588,7 +588,6 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A file with a late fraction is refused beside another](late_fraction_beside_another_file.md)
 - [An empty file hides every `_day=` partition](marker_hides_partitions.md)
 - [One file's decimal mark rewrites another's numbers](one_files_mark_rewrites_another.md)
-- [A restore is refused after a column that a policy reads has changed](restore_is_refused_for_a_policy.md)
 - [Similar keys of JSON are mixed up](similar_json_keys_are_mixed_up.md)
 - [A similar name drops or overrides the exact one in a load](similar_name_drops_an_exact_one.md)
 - [A subquery that repeats an outer join's key is refused](subquery_repeats_an_outer_joins_key.md)
@@ -598,3 +597,48 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [After BEGIN, INSERTs of keys kept a stale table](ways-1_keyed_inserts_keep_a_stale_table.md)
 - [An owner who was no admin still purged a table from a named snapshot](ways-2_an_owner_purges_a_named_snapshot.md)
 - [A deleted row outlasted VACUUM and DROP SNAPSHOT](ways-5_automatic_snapshots_outlast_a_vacuum.md)
+
+## Found by later outside tests, or mended after them
+
+- [Under overload, a small worker failed queries with `53200`](K29_overload_gives_out_of_memory.md)
+- [A log that hung stopped whatever logged](a_hung_log_stops_its_node.md)
+- [New backups kept purged and revived rows](backup_reuses_a_listing_from_before_a_purge.md)
+- [A cancelled `COPY FROM STDIN` ran until its client sent more](cancelled_copy_waits_for_its_client.md)
+- [A late upsert brought a deleted key back in a copy (K11)](copy_forgets_a_feeds_deletes.md)
+- [Under overload, a costly write waited for its timeout](costly_write_is_never_told_busy.md)
+- [dbt's incremental models fail with grants, or a wider first column: still open](dbt_grants_and_wider_keys.md)
+- [Deleted equal rows returned on a worker that went back to 0.2.0](equal_rows_return_on_the_way_back.md)
+- [One kill failed a large result that could come out otherwise](f20_results_that_come_out_otherwise.md)
+- [Later rows and long requests did not wait for a coordinator's memory](f23_no_wait_for_a_coordinators_memory.md)
+- [One kill failed a large result that was made as one wave](f2_one_kill_fails_a_result_of_one_wave.md)
+- [Resets and kills from outside were blamed on the query](f4_resets_and_kills_are_blamed_on_a_query.md)
+- [Flight SQL stored a NULL as an empty text](flight_dictionary_null.md)
+- [Over Flight SQL, nobody was told what a snapshot keeps or loses](flight_hears_nothing_of_snapshots.md)
+- [An HTTP/2 reply that got no window was held for ever](http2_reply_without_a_window.md)
+- [A role under a policy was shown 0 rows](i10_zero_rows_under_a_policy.md)
+- [A write that succeeded was also listed as failed](i1_a_write_listed_as_failed.md)
+- [A lost table was shown as catching up](i2_a_lost_table_catching_up.md)
+- [Links to queries died with their coordinator](i4_links_after_a_restart.md)
+- [A cancelled fragment had waited for the worker that finished](i5_the_wrong_worker_waited_for.md)
+- [The console announced a repair long after it was due](i6_a_repair_that_never_begins.md)
+- [A timeout was listed as the client's cancel](i7_a_timeout_as_a_cancel.md)
+- [The page of statements miscounted failures](i9_statements_miscounted.md)
+- [A restored cluster skipped loads that it lacked](labels_in_a_restored_cluster.md)
+- [Loads were doubled or skipped in a cluster that had been put back](labels_of_a_cluster_put_back.md)
+- [`cpu_time` did not bind a merge, nor `concurrency` a slow query of no table](limits_of_a_group_that_did_not_bind.md)
+- [A load between a restore and its swap was never stored again](load_before_a_swap.md)
+- [A view of an earlier build was neither read nor dumped (K13)](old_view_with_a_hint.md)
+- [Pauses of one worker after another ended a query](pauses_in_turn_end_a_query.md)
+- [A worker waited 30 s for a peer whose disk hung](pull_waits_for_a_hung_peer.md)
+- [No purge erased a dropped column (K19)](purge_leaves_dropped_columns.md)
+- [No purge erased a pack that was put back](purge_misses_a_pack_put_back.md)
+- [Only the first repeat of a job that remakes its table was stored](rebuilding_job_after_a_restore.md)
+- [A repeated label truncated another table a second time](reload_truncates_another_table.md)
+- [A restore refused sound tables for a policy's sake](restore_refused_for_a_policy.md)
+- [RESUME loaded a file twice after a restore was taken back](resume_after_an_undone_restore.md)
+- [After a restore from a snapshot, a repeated load stored nothing](snapshot_claims_a_load_that_it_lacks.md)
+- [A spill to a hung disk outlived its query](spills_on_a_hung_disk.md)
+- [A staged load is refused after a restore: still open](staged_load_after_a_restore.md)
+- [A star join computed a role's expressions on hidden rows](star_join_on_hidden_rows.md)
+- [The test of hedged writes failed by chance](test_of_hedged_writes.md)
+- [Beside a feed, a transaction takes room by the square of its length (K27): still open](transaction_beside_a_feed_takes_room_by_the_square.md)
