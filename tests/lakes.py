@@ -28,7 +28,7 @@ class Proxy(http.server.ThreadingHTTPServer):
 
     def __init__(self, store):
         super().__init__(("127.0.0.1", 0), _Forwarder)
-        self.store = store
+        self.store, self.tags = store, {}
         self.environment = store.environment | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}"}
         self.reset()
 
@@ -59,8 +59,12 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
             headers, body = {}, f"<Error><Code>{code}</Code><Message>Refused</Message></Error>".encode()
         elif isinstance(fault, bytes):
             status, headers, body = 200, {}, fault
+        elif self.command == "DELETE" and not self.has_tag(self.headers.get("If-Match")):
+            status, headers, body = 412, {}, b"<Error><Code>PreconditionFailed</Code></Error>"
         else:
             status, headers, body = ask_store()
+            if self.command in ("HEAD", "PUT") and status == 200:
+                self.server.tags[self.path] = headers.get("etag")
         self.server.requests.append((self.command, self.path, len(body)))
         if fault == "lost":
             return self.connection.shutdown(socket.SHUT_RDWR)
@@ -72,6 +76,10 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
         self.wfile.write(b"" if self.command == "HEAD" else body[: len(body) // 2] if fault == "cut" else body)
         if fault == "cut":
             self.connection.shutdown(socket.SHUT_RDWR)
+
+    def has_tag(self, tag):
+        """S3 checks the condition of a delete, and this store does not."""
+        return tag in (None, self.server.tags.get(self.path))
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
 

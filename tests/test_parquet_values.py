@@ -98,3 +98,19 @@ def test_a_first_row_of_another_width_is_set_aside(db, tmp_path, first):
     db.execute("DROP TABLE IF EXISTS bad; CREATE TEMP TABLE t (a INT, b INT)")
     db.execute(f"COPY t FROM '{tmp_path}' (FORMAT csv, DELIMITER ',', REJECTS bad, REJECT_LIMIT 9)")
     assert (ask(db, "TABLE t"), ask(db, "SELECT line FROM bad")) == ([(4, 5)], [(1,)])
+
+
+def test_the_last_nanosecond_of_a_day_before_1970_stays_in_that_day(cluster, db, tmp_path):
+    times = pa.array([-1], pa.timestamp("ns"))
+    path = parquet(tmp_path / "a.parquet", {"at": times, "ats": pa.ListArray.from_arrays([0, 1], times)})
+    berth("load", "--url", cluster.url, "--table", "ends", "--create", path)
+    end = datetime.datetime(1969, 12, 31, 23, 59, 59, 999_999)
+    for source in "ends", f"read_parquet('{path}')":
+        assert ask(db, f"SELECT * FROM {source} WHERE at < '1970-01-01'") == [(end, [end])]
+
+
+def test_lists_of_durations_in_two_units_are_not_one_column(db, tmp_path):
+    for name, unit in ("a1", "ms"), ("a2", "ms"), ("b", "s"):
+        parquet(tmp_path / f"{name}.parquet", {"laps": pa.array([[5]], pa.list_(pa.duration(unit)))})
+    assert ask(db, f"SELECT * FROM read_parquet('{tmp_path}/a*')") == [([5],)] * 2
+    assert "in another unit" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")

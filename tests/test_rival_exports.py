@@ -65,3 +65,40 @@ def test_an_export_that_is_cancelled_as_it_begins_takes_its_marker_away(cluster)
             released.set()
     wait_until(lambda: any(is_marker(*request) for request in cluster.proxy.requests), "the marker")
     wait_until(lambda: not cluster.store.path("cancelled/UNFINISHED.parquet").exists(), "the marker to go", 30)
+
+
+@pytest.mark.parametrize("step", ["marker", "success"])
+def test_an_export_that_wakes_at_its_end_does_not_finish_a_later_one(cluster, step):
+    name, folder = f"late_{step}", cluster.store.path(f"late_{step}")
+    reached, released = [[threading.Event() for _ in range(2)] for _ in range(2)]
+
+    def is_last_step(method, path):
+        has_looked = any(it[0] == "GET" and f"{name}/UNFINISHED" in it[1] for it in cluster.proxy.requests)
+        return has_looked and ("_SUCCESS" in path if step == "success" else method in ("DELETE", "POST"))
+
+    def hold(method, path):
+        export = int(reached[0].is_set())
+        if "/part-00000" in path if export else is_last_step(method, path):
+            reached[export].set(), released[export].wait()
+
+    cluster.proxy.fault = hold
+    with ThreadPoolExecutor() as pool:
+        try:
+            first = pool.submit(export, cluster, "first", name)
+            assert reached[0].wait(60)
+            shutil.rmtree(folder)
+            second = pool.submit(export, cluster, "second", name)
+            assert reached[1].wait(60)
+            released[0].set()
+            assert first.result() == "58P01"
+            assert [it.name for it in folder.iterdir() if it.is_file()] == ["UNFINISHED.parquet"]
+        finally:
+            [it.set() for it in released]
+        assert second.result() is None
+    assert sorted(it.name for it in folder.rglob("*") if it.is_file()) == ["_SUCCESS", "part-00000.parquet"]
+    assert cluster.sql(f"SELECT who FROM read_parquet('{cluster.store.url(name)}')") == [("second",)]
+
+
+def test_a_folder_may_be_named_as_a_file_is_while_it_is_written(cluster, tmp_path):
+    cluster.sql(f"COPY (SELECT 1 AS n) TO '{tmp_path}/run#1' (FORMAT parquet)")
+    assert sorted(it.name for it in (tmp_path / "run#1").iterdir()) == ["_SUCCESS", "part-00000.parquet"]

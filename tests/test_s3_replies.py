@@ -50,6 +50,13 @@ def test_a_listing_goes_on_past_a_page_that_is_none(cluster, db, place, body):
         ("out", "PUT", "UNFINISHED", "lost"),
         ("one.parquet", "PUT", "one.parquet", PROLOGUE),
         ("one.parquet", "POST", "one.parquet?uploadId", "lost"),
+        ("one.parquet", "POST", "one.parquet?uploadId", PROLOGUE),
+        ("one.parquet", "POST", "one.parquet?uploadId", "cut"),
+        ("one.parquet", "POST", "one.parquet?uploads", "cut"),
+        ("one.parquet", "POST", "one.parquet?uploads", PROLOGUE),
+        ("out", "DELETE", "UNFINISHED", "lost"),
+        ("out", "DELETE", "UNFINISHED", "throttle"),
+        ("out", "PUT", "_SUCCESS", "lost"),
     ],
 )
 def test_an_export_is_whole_though_one_reply_is_not(cluster, db, place, name, method, part_of_path, fault):
@@ -57,6 +64,14 @@ def test_an_export_is_whole_though_one_reply_is_not(cluster, db, place, name, me
     left = spoil_once(cluster, method, part_of_path, fault)
     assert (ask(db, f"COPY (SELECT 7 AS n) TO '{address}' (FORMAT parquet)"), left) == (None, [])
     assert ask(db, f"SELECT n FROM read_parquet('{address}')") == [(7,)]
+
+
+def test_an_export_is_whole_though_the_end_of_a_large_upload_gets_no_reply(cluster, db, place):
+    left = spoil_once(cluster, "POST", "?uploadId", "lost")
+    rows = "SELECT md5(n::text) AS word FROM generate_series(1, 300000) n"
+    address = f"{place[1]}/one.parquet"
+    assert (ask(db, f"COPY ({rows}) TO '{address}' (FORMAT parquet, COMPRESSION none)"), left) == (None, [])
+    assert ask(db, f"SELECT count(word) FROM read_parquet('{address}')") == [(300_000,)]
 
 
 @pytest.mark.parametrize("fault", ["cut", ERROR], ids=["cut", "error"])

@@ -95,3 +95,23 @@ def test_a_list_of_columns_takes_no_similar_name_on_trust(db, tmp_path):
     assert "has both USERNAME and username" in failure(db, load(text(tmp_path / "a.json", lines(*objects)), "json"))
     db.execute(load(text(tmp_path / "b.json", lines(*objects[::-1])), "json"))
     assert ask(db, "SELECT username FROM listed ORDER BY n") == [(None,), ("b",)]
+
+
+@pytest.mark.parametrize("way", LOADS)
+def test_a_field_and_its_folder_may_spell_one_value_differently(read, way):
+    files = {"ship_month=01/is_paid=true/a.csv": "Ship Month,Is Paid\n1,TRUE\n"}
+    assert read(way, "ship_month INT, is_paid BOOLEAN", files) == [(1, True)]
+
+
+def test_a_header_matches_without_the_column_whose_field_is_ignored(read):
+    assert read("COPY", "a INT, b INT", {"a.csv": "a,B\n1,2\n"}, ignore="B", header="match") == [(1, None)]
+
+
+@pytest.mark.parametrize("way", ["COPY", "query"])
+def test_a_folder_gives_the_column_whose_field_is_ignored(read, way):
+    assert read(way, "a INT, b INT", {"b=4/a.csv": "a,B\n1,2\n"}, ignore="B") == [(1, 4)]
+
+
+def test_a_folder_is_not_set_aside_by_another_tables_column(read):
+    files = dict.fromkeys(["x/_load_day=1/a.csv", "y/day=2/a.csv"], "a\n1\n")
+    assert "may be a part of the data" in read("COPY", "a INT", files)

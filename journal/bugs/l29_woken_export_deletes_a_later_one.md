@@ -10,8 +10,7 @@ An export that finds its marker gone fails, where it used to report the other's 
 
 **Rejected.** The id in the parts' names would break programs that read `part-00000.parquet`. Looking at the marker before deleting parts leaves a gap for a pause.
 
-**What is left.** That gap remains for the marker itself, since the library has no conditional delete. A coordinator that pauses just there, and wakes during a later export to the removed folder,
-takes that one's marker and writes `_SUCCESS` early. The later export then fails, and no confirmed file is lost. This was reasoned, not run.
+**Elsewhere.** The marker and `_SUCCESS` had [the same gap](woken_export_finishes_a_later_one.md).
 
 **Test.** `tests/test_rival_exports.py`.
 

@@ -21,7 +21,7 @@ use crate::place::Place;
 use crate::reading::{BadRows, Piece, Purpose, REJECTS, Reading};
 use crate::settle::{Findings, Subject};
 use crate::survey::{Survey, survey};
-use crate::threads::apart;
+use crate::threads::{Memory, apart};
 
 /// Guesses at what a value takes in a file, where its rows have not been counted.
 const PACKED_VALUE_BYTES: u64 = 3;
@@ -47,9 +47,10 @@ impl Files {
         options: BTreeMap<String, String>,
         declared: Vec<Column>,
         zone: Zone,
+        memory: impl Memory,
     ) -> Result<Files> {
         let (purpose, settled) = (Purpose::QUERY, Settled::default());
-        Files::new(Reading {
+        let reading = Reading {
             place,
             format,
             options,
@@ -59,8 +60,8 @@ impl Files {
             purpose,
             bad_rows: BadRows::Fail,
             settled,
-        })
-        .await
+        };
+        Files::new(reading, memory).await
     }
 
     /// For these `columns` of a table, which are all that it has unless they `are_listed`.
@@ -70,13 +71,14 @@ impl Files {
         mut options: BTreeMap<String, String>,
         (columns, are_listed): (Vec<Column>, bool),
         zone: Zone,
+        memory: impl Memory,
     ) -> Result<Files> {
         let purpose = Purpose::Load { are_listed, needs_header: false };
         let mut settled = Settled::default();
         if let Some(header) = options.get_mut("header").filter(|it| it.eq_ignore_ascii_case("match")) {
             (*header, settled.header_must_match) = ("true".into(), true);
         }
-        Files::new(Reading {
+        let reading = Reading {
             place,
             format,
             options,
@@ -86,15 +88,16 @@ impl Files {
             purpose,
             bad_rows: BadRows::Fail,
             settled,
-        })
-        .await
+        };
+        Files::new(reading, memory).await
     }
 
-    async fn new(reading: Reading) -> Result<Files> {
+    async fn new(reading: Reading, memory: impl Memory) -> Result<Files> {
         let busy = |_| Code::Busy.error("too many statements are listing files: try again");
         let turn = tokio::time::timeout(LISTING_WAIT_MAX, LISTINGS.acquire()).await.map_err(busy)?;
-        apart(move |io| {
+        apart(move |mut io| {
             let _turn = turn;
+            io.memory = Some(Arc::new(parking_lot::Mutex::new(memory)));
             let reach = io.reach(&reading.place);
             Files::listed(&reach, reading)?.settled(&reach)
         })

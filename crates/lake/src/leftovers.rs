@@ -75,18 +75,17 @@ fn with_data(files: &[File]) -> impl Iterator<Item = &str> {
     files.iter().filter(|file| file.bytes > 0).map(|file| &*file.address)
 }
 
-/// Hidden folders that have a prefix before the column of a folder beside them. Each ends with a slash.
+/// Hidden folders that have a prefix before the column of another folder of their level. Each ends with a slash.
 fn set_aside(files: &[File], is_hidden: &dyn Fn(&str) -> bool) -> BTreeSet<String> {
     let mut columns = HashMap::<_, HashSet<_>>::new();
-    let depth = |above: &str| above.matches('/').count();
     let folders = HashSet::<_>::from_iter(with_data(files).flat_map(|it| steps(folder_of(it))));
     for (above, name) in &folders {
-        columns.entry(depth(above)).or_default().extend(column_of(name));
+        columns.entry(level(above)).or_default().extend(column_of(name));
     }
     let is_set_aside = |(above, name): &(&str, &str)| {
         let own = column_of(name).unwrap_or_default();
         let mut ends = own.match_indices(['_', '.', '-']).flat_map(|(at, _)| [&own[at..], &own[at + 1..]]);
-        is_hidden(name) && ends.any(|end| end != own && columns[&depth(above)].contains(end))
+        is_hidden(name) && ends.any(|end| end != own && columns[&level(above)].contains(end))
     };
     folders.into_iter().filter(is_set_aside).map(|(above, name)| format!("{above}{name}/")).collect()
 }
@@ -108,6 +107,12 @@ fn check_all_are_columns(files: &[File], is_hidden: &dyn Fn(&str) -> bool) -> Re
         }
     }
     Ok(())
+}
+
+/// Of a folder that has this path `above` it: its table, and how deep it lies in that.
+fn level(above: &str) -> (&str, usize) {
+    let names = above.split_inclusive('/').rev().skip_while(|name| name.contains('='));
+    (&above[..names.map(str::len).sum()], above.matches('/').count())
 }
 
 fn folder_of(address: &str) -> &str {
@@ -167,6 +172,5 @@ fn is_of_spark(file: &File) -> bool {
 
 /// The folder above those of its partition, with a last slash.
 fn table_of(file: &File) -> &str {
-    let names = file.address.split_inclusive('/').rev().skip(1).skip_while(|name| name.contains('='));
-    &file.address[..names.map(str::len).sum()]
+    level(file.address.trim_end_matches(|it| it != '/')).0
 }

@@ -34,7 +34,7 @@ pub use own_files::declare_own_files;
 pub use place::{Bounds, Place};
 pub use reading::{BadRows, REJECTS};
 pub use scan::{Consumer, scan};
-pub use threads::{Io, apart};
+pub use threads::{Io, Memory, apart};
 
 /// It is in an export's folder until all the rest is. It is no Parquet, so readers that know nothing of it fail on it.
 const UNFINISHED: &str = "UNFINISHED.parquet";

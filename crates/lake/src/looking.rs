@@ -1,4 +1,4 @@
-//! A look at the start of a file, before its statement runs. No quota is charged for it, so it is bounded here.
+//! A look at the start of a file, before its statement runs. Only its long rows are charged to a quota.
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::io::Read;
@@ -20,6 +20,8 @@ const KEPT_BYTES: u64 = 32 << 20;
 pub const FILES_AT_ONCE: usize = 256;
 /// A row may have 64 MiB, and takes several times that to parse. So only one look at a time goes on with a long one.
 static LONG_ROWS: Mutex<()> = Mutex::const_new(());
+/// As it is written, as it is parsed, and in a sample for each delimiter.
+const COPIES_OF_ROW: usize = 6;
 
 /// What was seen, by a version of a file and a digest of how it was read. Drivers describe a statement before each run.
 pub struct Looks<T> {
@@ -31,7 +33,19 @@ pub struct Looks<T> {
 pub struct Looked {
     pub file: Opened,
     io: Io,
-    turn: Arc<OnceLock<MutexGuard<'static, ()>>>,
+    turn: Arc<OnceLock<Turn>>,
+}
+
+/// With long rows.
+struct Turn {
+    io: Io,
+    _guard: MutexGuard<'static, ()>,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.io.memory.iter().for_each(|memory| memory.lock().release());
+    }
 }
 
 struct ByBytes<T>(fn(&T) -> usize);
@@ -80,11 +94,12 @@ impl Readable for Looked {
 
     fn long_row_gate(&self) -> Gate {
         let (io, turn) = (self.io.clone(), self.turn.clone());
-        Box::new(move || {
+        Box::new(move |row_bytes| {
             if turn.get().is_none() {
-                _ = turn.set(io.wait(LONG_ROWS.lock())?);
+                _ = turn.set(Turn { _guard: io.wait(LONG_ROWS.lock())?, io: io.clone() });
             }
-            Ok(())
+            let held = io.memory.iter().try_for_each(|it| it.lock().grow_to(COPIES_OF_ROW * row_bytes));
+            Ok(held.map_err(|error| error.at("a row is very long, or a quote in it is never closed"))?)
         })
     }
 }

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use berth_backup::s3;
 use berth_types::{Code, Error, Result};
+use object_store::aws::AmazonS3;
 use object_store::path::Path as Key;
-use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, HeaderMap, ObjectStore, ObjectStoreExt, RetryConfig};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
@@ -47,9 +48,10 @@ const STORE_OPTIONS: [&str; 16] = [
 ];
 
 pub type Store = Arc<dyn ObjectStore>;
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Each has its connections, and the keys of the machine's role.
-static STORES: LazyLock<Cache<(String, s3::Options), Store>> = LazyLock::new(|| Cache::new(64));
+static STORES: LazyLock<Cache<(String, s3::Options), Arc<AmazonS3>>> = LazyLock::new(|| Cache::new(64));
 
 /// It has keys, and so no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -173,16 +175,33 @@ impl Place {
     /// None unless `address` is in S3.
     pub(crate) fn object(&self, address: &str) -> Result<Option<(Store, Key)>> {
         let Some((bucket, key)) = split(address) else { return Ok(None) };
-        let unusable = |cause: &dyn std::fmt::Display| {
-            Code::InvalidSetting
-                .error(format!("cannot use {address}: {}", self.without_keys(&cause.to_string())))
-        };
-        let store = STORES.get_or_insert_with(&(bucket.to_owned(), self.options.clone()), || {
+        let key = Key::parse(key).map_err(|cause| self.unusable(address, &cause))?;
+        Ok(Some((self.bucket(bucket).map_err(|cause| self.unusable(address, &cause))?, key)))
+    }
+
+    fn bucket(&self, name: &str) -> Result<Arc<AmazonS3>, AnyError> {
+        STORES.get_or_insert_with(&(name.to_owned(), self.options.clone()), || {
             let client = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE_MAX);
-            let builder = s3::builder(bucket, &self.options, client).map_err(|cause| unusable(&cause))?;
-            Ok::<Store, Error>(Arc::new(builder.with_retry(RETRY).build().map_err(|cause| unusable(&cause))?))
-        })?;
-        Ok(Some((store, Key::parse(key).map_err(|cause| unusable(&cause))?)))
+            Ok(Arc::new(s3::builder(name, &self.options, client)?.with_retry(RETRY).build()?))
+        })
+    }
+
+    /// One try to delete an object of its bucket, if that still has the `tag`. The library sets no condition on a
+    /// delete, so this takes a client that sets it on every request.
+    pub(crate) async fn delete_if_unchanged(&self, key: &Key, tag: &str) -> Result<(), AnyError> {
+        let (bucket, _) = split(&self.address).ok_or("it is not in S3")?;
+        let mut headers = HeaderMap::new();
+        headers.insert("if-match", tag.parse()?);
+        let store = s3::builder(bucket, &self.options, ClientOptions::new().with_default_headers(headers))?
+            .with_credentials(self.bucket(bucket)?.credentials().clone())
+            .with_disable_bulk_delete(true)
+            .with_retry(RetryConfig { max_retries: 0, ..RETRY })
+            .build()?;
+        Ok(store.delete(key).await?)
+    }
+
+    fn unusable(&self, address: &str, cause: &dyn std::fmt::Display) -> Error {
+        Code::InvalidSetting.error(format!("cannot use {address}: {}", self.without_keys(&cause.to_string())))
     }
 
     /// Only [`Code::Unavailable`] is worth another try.

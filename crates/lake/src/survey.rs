@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, anyhow};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use berth_sql::values::column_for;
 use berth_types::{Code, Column, Error, FileFormat, NUMERIC, Result, Textual};
 
@@ -47,6 +47,8 @@ enum Seen {
     Nulls,
     Text(Kind),
     Typed(DataType),
+    /// A list of durations, whose items are read as counts of this unit.
+    Counts(TimeUnit, DataType),
 }
 
 /// `declared` are the columns whose types the statement gives.
@@ -133,7 +135,16 @@ fn look_at(
             } else {
                 it.column_type()?
             };
-            Ok((it.field.name().clone(), if kind.is_null() { Seen::Nulls } else { Seen::Typed(kind) }))
+            let written = footer.written.as_ref().and_then(|schema| schema.fields().get(it.position));
+            let seen =
+                match written.map(|field| field.data_type()) {
+                    Some(
+                        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _),
+                    ) if let DataType::Duration(unit) = item.data_type() => Seen::Counts(*unit, kind),
+                    _ if kind.is_null() => Seen::Nulls,
+                    _ => Seen::Typed(kind),
+                };
+            Ok((it.field.name().clone(), seen))
         };
         let columns =
             Conversion::all(&footer, None, options)?.iter().map(column).collect::<anyhow::Result<_>>()?;
@@ -202,7 +213,12 @@ fn widest(name: &str, types: &[Types]) -> Result<Seen> {
     types.iter().flat_map(|it| &it.0).try_fold(Seen::Nulls, |known, (seen, file)| {
         Ok(match (&known, seen) {
             (Seen::Text(one), Seen::Text(other)) => Seen::Text(one.with(*other)),
-            (Seen::Typed(one), Seen::Typed(other)) => Seen::Typed(wider(one, other).ok_or_else(|| {
+            (Seen::Counts(..), Seen::Counts(..)) if known == *seen => known,
+            (Seen::Counts(..), Seen::Counts(..)) => {
+                let why = anyhow!("column {name} counts durations in another unit than in earlier files: read them apart");
+                return Err(mismatch(file, why));
+            }
+            (Seen::Typed(one) | Seen::Counts(_, one), Seen::Typed(other) | Seen::Counts(_, other)) => Seen::Typed(wider(one, other).ok_or_else(|| {
                 let (one, other) = (sql_name(one), sql_name(other));
                 let why = anyhow!(
                     "column {name} is of type {other}, and of type {one} in earlier files: choose one with TYPES"
@@ -238,7 +254,7 @@ fn columns_of(
         let kind = match widest(name, types)? {
             Seen::Nulls => DataType::Null,
             Seen::Text(kind) => kind.data_type(),
-            Seen::Typed(kind) => kind,
+            Seen::Typed(kind) | Seen::Counts(_, kind) => kind,
         };
         let column = column_for(name, &kind).with_context(|| format!("no column can hold {name}"));
         let column = column.map_err(undefined)?;

@@ -1,11 +1,13 @@
 //! The formats' readers block, so they run on threads of their own, which wait for S3 through the caller's runtime.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use berth_sql::bounds::meter::cancelled;
 use berth_types::{Code, Error, Result};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -20,11 +22,18 @@ const SIDE_BY_SIDE_MAX: usize = 16;
 pub struct Io {
     runtime: Handle,
     cancel: CancellationToken,
+    pub(crate) memory: Option<Arc<Mutex<dyn Memory>>>,
+}
+
+/// What a statement is charged while it looks at its files.
+pub trait Memory: Send + 'static {
+    fn grow_to(&mut self, bytes: usize) -> Result<()>;
+    fn release(&mut self);
 }
 
 /// Runs `work` on a thread, which has the caller's niceness. Once the future is dropped, its next wait or read fails.
 pub async fn apart<T: Send + 'static>(work: impl FnOnce(Io) -> Result<T> + Send + 'static) -> Result<T> {
-    let io = Io { runtime: Handle::current(), cancel: CancellationToken::new() };
+    let io = Io { runtime: Handle::current(), cancel: CancellationToken::new(), memory: None };
     let (_guard, (reply, outcome)) = (io.cancel.clone().drop_guard(), oneshot::channel());
     builder()
         .spawn(move || reply.send(catch_unwind(AssertUnwindSafe(|| work(io)))).is_ok())

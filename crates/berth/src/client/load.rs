@@ -183,8 +183,9 @@ async fn stage(
                         own.into_iter().map(|at| names[at].clone()).collect()
                     });
                     input.check_partitions(key.as_deref().unwrap_or(names), &given, options)?;
-                    layout
-                        .check_labels(options.wanted(key.as_deref().unwrap_or(names), |it| it).into_iter())?;
+                    layout.check_labels(
+                        key.as_deref().unwrap_or(names).iter().filter(|it| !options.may_ignore(it)),
+                    )?;
                     parts.add(input, &layout, names, key.as_deref())?;
                     let fields = fields(&layout, columns, key.as_deref());
                     csv::copy(session, destination, file, &layout, &fields, progress).await

@@ -14,12 +14,16 @@ use berth_lake::formats::parquet::{Conversion, Footer};
 use indicatif::ProgressBar;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use parquet::basic::Type as Physical;
+use parquet::column::page::{Page, PageReader};
+use parquet::file::serialized_reader::SerializedPageReader;
 use tokio_postgres::types::Type;
 
 use super::arrow::{self, Emit};
 use super::{Destination, Session, column_list, sources};
 
-const BATCH_ROWS: usize = 32_768;
+const BATCH_ROWS_MAX: usize = 32_768;
+const BATCH_BYTES_MAX: usize = 32 << 20;
 /// Bounds the footers that are in memory at once.
 pub const FILES_AT_ONCE: usize = 256;
 
@@ -115,17 +119,36 @@ impl Source {
         Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, self.footer.clone()))
     }
 
+    /// A dictionary holds a long value once, and a batch once for each row that has it.
+    fn batch_rows(&self, group: usize, wanted: &ProjectionMask) -> Result<usize> {
+        let (group, file) = (self.footer.metadata().row_group(group), Arc::new(File::open(&self.path)?));
+        let (rows, mut bytes) = (usize::try_from(group.num_rows())?, 0usize);
+        for (_, chunk) in group.columns().iter().enumerate().filter(|(leaf, _)| wanted.leaf_included(*leaf)) {
+            let mut longest = 0;
+            if chunk.column_type() == Physical::BYTE_ARRAY
+                && let Some(Page::DictionaryPage { buf, .. }) =
+                    SerializedPageReader::new(file.clone(), chunk, rows, None)?.get_next_page()?
+            {
+                longest = longest_value(&buf);
+            }
+            let unshared = longest.saturating_mul(chunk.num_values().try_into()?);
+            bytes = bytes.saturating_add(unshared.max(chunk.uncompressed_size().try_into()?));
+        }
+        Ok((BATCH_BYTES_MAX / (bytes / rows.max(1)).max(1)).clamp(1, BATCH_ROWS_MAX))
+    }
+
     fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {
         let damaged = || format!("{} is damaged", self.name);
         let wanted = ProjectionMask::roots(
             self.footer.parquet_schema(),
             self.conversions.iter().map(|it| it.position),
         );
+        let batch_rows = self.batch_rows(group, &wanted).with_context(damaged)?;
         let batches = self
             .reader()?
             .with_row_groups(vec![group])
             .with_projection(wanted)
-            .with_batch_size(BATCH_ROWS)
+            .with_batch_size(batch_rows)
             .build()
             .with_context(damaged)?;
         let (promised, mut rows) = (self.footer.metadata().row_group(group), 0);
@@ -149,4 +172,15 @@ impl Source {
         progress.inc(promised.compressed_size().try_into()?);
         Ok(())
     }
+}
+
+/// In a page of a dictionary, each follows its length.
+fn longest_value(mut page: &[u8]) -> usize {
+    let lengths = std::iter::from_fn(|| {
+        let (length, rest) = page.split_first_chunk()?;
+        let length = u32::from_le_bytes(*length) as usize;
+        page = rest.get(length..)?;
+        Some(length)
+    });
+    lengths.max().unwrap_or(0)
 }

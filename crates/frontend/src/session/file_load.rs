@@ -53,7 +53,8 @@ impl Session {
         }
         let names = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
         let (columns, zone) = ((columns, !load.columns.is_empty()), self.settings.time_zone().clone());
-        let mut files = Files::to_load(place, load.from.format, options, columns, zone).await?;
+        let mut files =
+            Files::to_load(place, load.from.format, options, columns, zone, self.memory_of_looks()).await?;
         self.notices.extend_from_slice(files.notices());
         let _charge = self.quota.charge(files.memory_bytes())?;
         let mut loading =

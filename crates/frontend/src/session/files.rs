@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use berth_binder::files::{calls_in, improper_call};
 use berth_catalog::Privileges;
-use berth_coordinator::StatementFiles;
+use berth_coordinator::{Charge, StatementFiles};
 use berth_lake::export::Export;
-use berth_lake::{Bounds, Files, Place};
+use berth_lake::{Bounds, Files, Memory, Place};
 use berth_types::{Code, FileCall, Result};
 use tokio_util::sync::CancellationToken;
 
@@ -20,7 +20,23 @@ use crate::users::Role;
 const SINCE_FEATURE_VERSION: u32 = 6;
 const CALLS_MAX: usize = 1000;
 
+struct Charged(Charge);
+
+impl Memory for Charged {
+    fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        self.0.grow_to(bytes)
+    }
+
+    fn release(&mut self) {
+        self.0.shrink_to(0)
+    }
+}
+
 impl Session {
+    pub(super) fn memory_of_looks(&self) -> impl Memory + use<> {
+        Charged(self.quota.empty_charge())
+    }
+
     /// None if `sql` names none, and has no secret.
     pub(super) async fn files_of(&self, sql: &str) -> Result<Option<StatementFiles>> {
         let calls = Vec::from_iter(calls_in(sql).take(CALLS_MAX + 1));
@@ -38,9 +54,15 @@ impl Session {
                 let (place, mut options) = self.place(&call, Privileges::SELECT).await?;
                 let declared =
                     options.remove("types").map_or(Ok(Vec::new()), |text| declared_types(&text))?;
-                let files =
-                    Files::to_query(place, call.format, options, declared, self.settings.time_zone().clone())
-                        .await?;
+                let files = Files::to_query(
+                    place,
+                    call.format,
+                    options,
+                    declared,
+                    self.settings.time_zone().clone(),
+                    self.memory_of_looks(),
+                )
+                .await?;
                 all.charge.grow(files.memory_bytes())?;
                 all.read.push((call, files));
             }

@@ -11,7 +11,8 @@
 //! Invariant: whenever only some of the parts have their names, the file that no reader can read is beside them.
 //!
 //! A coordinator may wake after its folder was removed and exported again, with the same names. So it deletes no part
-//! that has a name, and touches the marker only while that has its own id. Its staged files went with the folder.
+//! that has a name, and touches the marker only while that has its own id. Its staged files went with the folder, and
+//! `_SUCCESS` is one of those.
 
 mod columns;
 mod site;
@@ -105,15 +106,16 @@ impl Export {
         let has_made_folder = !site.destination.place.is_remote()
             && !tokio::fs::try_exists(address).await.map_err(|it| unreadable(address, it))?;
         let export = Export { site: Some(site.clone()), has_made_folder, is_naming: false };
+        // Before the claim, so that it goes with the claim if the folder is removed.
+        site.store
+            .put(&site.staging.clone().join(BEGUN), "".into())
+            .await
+            .map_err(|error| site.failure(error))?;
         if !site.is_one_file() {
             site.put_marker().await?;
             // Another may have come and finished since the first look.
             site.check_empty(true).await?;
         }
-        site.store
-            .put(&site.staging.clone().join(BEGUN), "".into())
-            .await
-            .map_err(|error| site.failure(error))?;
         Ok(export)
     }
 
@@ -160,21 +162,13 @@ impl Export {
             true => site.name_the_file(&staged[0]).await?,
             false => site.name_the_parts(&staged).await?,
         }
-        site.sweep(false).await;
         // All the rows are there now, and stay whatever happens.
-        self.site = None;
-        tokio::spawn(site.clone().sweep_later(false));
         if !site.is_one_file() {
-            let unknown = |error| {
-                Code::OutcomeUnknown
-                    .error(format!("all rows were written, but then: {}", site.failure(error)))
-            };
-            if !site.remove_own_marker().await.map_err(unknown)? {
-                let address = &site.destination.place.address;
-                return Err(Code::UndefinedFile.error(format!("{address} was removed during the export")));
-            }
-            site.store.put(&site.target.clone().join("_SUCCESS"), "".into()).await.map_err(unknown)?;
+            site.declare_success().await?;
         }
+        site.sweep(false).await;
+        self.site = None;
+        tokio::spawn(site.sweep_later(false));
         Ok(receipts.iter().map(|receipt| receipt.rows).sum())
     }
 

@@ -11,7 +11,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ObjectStoreExt, PutMode};
 
-use super::{Destination, STAGED, SWEPT_AGAIN_AFTER};
+use super::{BEGUN, Destination, STAGED, SWEPT_AGAIN_AFTER};
 use crate::UNFINISHED;
 use crate::place::{Store, unreadable, whole_reply};
 
@@ -78,14 +78,59 @@ impl Site {
         self.check_created(&self.marker(), put.map(drop)).await
     }
 
-    /// False if there is none, or it is another export's.
+    /// Fails if the folder was removed since the export began.
+    pub async fn check_begun(&self) -> Result<()> {
+        match self.store.head(&self.staging.clone().join(BEGUN)).await {
+            Err(object_store::Error::NotFound { .. }) => Err(self.removed()),
+            head => head.map(drop).map_err(|error| self.failure(error)),
+        }
+    }
+
+    fn removed(&self) -> Error {
+        let address = &self.destination.place.address;
+        Code::UndefinedFile.error(format!(
+            "{address} was removed during the export, or is not the same folder on every node"
+        ))
+    }
+
+    /// False if there is none, or it is another export's. That one is safe however long this pauses after its look.
     pub async fn remove_own_marker(&self) -> object_store::Result<bool> {
-        let marker = self.marker();
-        let is_own = self.is_own(&marker).await?;
-        if is_own {
+        let (marker, place) = (self.marker(), &self.destination.place);
+        let tag = match self.store.head(&marker).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(false),
+            head => head?.e_tag.unwrap_or_default(),
+        };
+        if !self.is_own(&marker).await? {
+            return Ok(false);
+        }
+        let is_removed = match place.is_remote() {
+            true => place.delete_if_unchanged(&marker, &tag).await.is_ok(),
+            // If the place was removed, so was the folder that it is moved to.
+            false => {
+                tokio::fs::rename(format!("/{marker}"), format!("/{}/marker", self.staging)).await.is_ok()
+            }
+        };
+        // The reply was lost, or the store takes no condition.
+        if !is_removed && self.is_own(&marker).await? {
             whole_reply(|| self.store.delete(&marker)).await?;
         }
-        Ok(is_own)
+        Ok(true)
+    }
+
+    /// Once all parts have their names. `_SUCCESS` is a staged file, so that it cannot land in a later export's folder.
+    pub async fn declare_success(&self) -> Result<()> {
+        self.delete_staged(|key| key.filename() != Some(BEGUN)).await;
+        let failure = |error| match error {
+            object_store::Error::NotFound { .. } => self.removed(),
+            error => Code::OutcomeUnknown
+                .error(format!("all rows were written, but then: {}", self.failure(error))),
+        };
+        if !self.remove_own_marker().await.map_err(failure)? {
+            return Err(self.removed());
+        }
+        self.name(&self.staging.clone().join(BEGUN), &self.target.clone().join("_SUCCESS"))
+            .await
+            .map_err(failure)
     }
 
     /// Whether the marker or the Parquet file of that name is there, and has this export's id.
@@ -104,7 +149,7 @@ impl Site {
     }
 
     /// If the reply to a request that creates a file is lost, its repeat fails on that very file.
-    async fn check_created(&self, key: &Key, outcome: object_store::Result<()>) -> Result<()> {
+    pub async fn check_created(&self, key: &Key, outcome: object_store::Result<()>) -> Result<()> {
         let Err(error) = outcome else { return Ok(()) };
         // In a file system no reply is lost, and a file may be there though its sync has failed.
         let is_own = if self.destination.place.is_remote() { self.is_own(key).await } else { Ok(false) };
@@ -117,11 +162,16 @@ impl Site {
 
     /// Only if the name is free, in one step.
     pub async fn name_the_file(&self, staged: &Key) -> Result<()> {
-        let copied = self.store.copy_if_not_exists(staged, &self.target).await;
+        let copy = || self.store.copy_if_not_exists(staged, &self.target);
+        let copied = if self.destination.place.is_remote() { whole_reply(copy).await } else { copy().await };
         self.check_created(&self.target, copied).await
     }
 
     pub async fn name_the_parts(&self, staged: &[Key]) -> Result<()> {
+        // A late worker may have staged its file after the folder was removed.
+        if !self.is_own(&self.marker()).await.map_err(|error| self.failure(error))? {
+            return Err(self.removed());
+        }
         let digits = staged.len().to_string().len().max(5);
         let name = |number: usize| self.target.clone().join(format!("part-{number:0digits$}.parquet"));
         let names = Vec::from_iter((0..staged.len()).map(name));
@@ -150,6 +200,9 @@ impl Site {
             match self.store.head(&self.target).await {
                 Ok(_) => return Err(self.taken()),
                 Err(object_store::Error::NotFound { .. }) => {}
+                // The library takes no file by a name such as `run#1`, which a folder may have.
+                Err(_)
+                    if !self.is_one_file() && self.target.filename().is_some_and(|it| it.contains('#')) => {}
                 Err(error) => return Err(self.failure(error)),
             }
         }
@@ -197,11 +250,18 @@ impl Site {
         found.map_err(|cause| unreadable(&self.destination.place.address, cause))
     }
 
+    async fn delete_staged(&self, goes: fn(&Key) -> bool) {
+        let staged = || {
+            let keys = self.store.list(Some(&self.staging)).map_ok(|object| object.location);
+            keys.try_filter(move |key| future::ready(goes(key))).boxed()
+        };
+        _ = whole_reply(|| self.store.delete_stream(staged()).try_for_each(|_| future::ok(()))).await;
+    }
+
     /// Removes what is staged, as far as it can: no reader looks there. If told to, also the folder, if that is empty.
     pub async fn sweep(&self, removes_folder: bool) {
         if self.destination.place.is_remote() {
-            let staged = || self.store.list(Some(&self.staging)).map_ok(|object| object.location).boxed();
-            _ = whole_reply(|| self.store.delete_stream(staged()).try_for_each(|_| future::ok(()))).await;
+            self.delete_staged(|_| true).await;
         } else {
             _ = tokio::fs::remove_dir_all(format!("/{}", self.staging)).await;
             if removes_folder {

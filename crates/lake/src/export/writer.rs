@@ -5,7 +5,6 @@ use std::sync::Arc;
 use arrow::array::{BinaryArray, RecordBatch};
 use arrow::datatypes::Schema;
 use berth_types::{Code, Error, Result};
-use object_store::ObjectStoreExt;
 use object_store::buffered::BufWriter;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -15,7 +14,7 @@ use parquet::file::properties::WriterProperties;
 use tokio::io::AsyncWriteExt;
 
 use super::columns::Columns;
-use super::{BEGUN, Compression, ID_KEY, Receipt, Site, receipts_schema};
+use super::{Compression, ID_KEY, Receipt, Site, receipts_schema};
 
 const FILE_BYTES: usize = 512 << 20;
 /// S3 renames by a copy, and copies no more at once.
@@ -109,13 +108,7 @@ impl Writer {
 
     async fn begin_file(&mut self) -> Result<Staged> {
         let Site { destination, store, staging, .. } = &self.site;
-        store.head(&staging.clone().join(BEGUN)).await.map_err(|error| match error {
-            object_store::Error::NotFound { .. } => Code::UndefinedFile.error(format!(
-                "{} was removed during the export, or is not the same folder on every node",
-                destination.place.address
-            )),
-            error => self.site.failure(error),
-        })?;
+        self.site.check_begun().await?;
         let properties = WriterProperties::builder().set_compression(match destination.compression {
             Compression::Zstd => basic::Compression::ZSTD(Default::default()),
             Compression::Snappy => basic::Compression::SNAPPY,
@@ -145,14 +138,12 @@ impl Writer {
         file.encoder.finish().map_err(Error::internal)?;
         self.send(&mut file).await?;
         let completed = file.upload.take().expect("it is completed once").shutdown().await;
-        completed.map_err(|cause| {
-            self.site.failure(
-                cause.downcast().unwrap_or_else(|cause| object_store::Error::Generic {
-                    store: "file",
-                    source: cause.into(),
-                }),
-            )
-        })?;
+        let completed = completed.map_err(|cause| {
+            cause
+                .downcast()
+                .unwrap_or_else(|cause| object_store::Error::Generic { store: "file", source: cause.into() })
+        });
+        self.site.check_created(&self.site.staging.clone().join(&*file.name), completed).await?;
         let order = (self.order, self.receipts.len() as u32);
         self.receipts.push(Receipt { order, name: file.name.clone(), rows: file.rows });
         Ok(())

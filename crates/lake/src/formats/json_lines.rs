@@ -34,9 +34,11 @@ pub fn lines(file: &dyn Readable, options: &Options) -> Result<impl Iterator<Ite
         if input.by_ref().take(text::LONG_ROW_BYTES as u64).read_until(b'\n', &mut line)? == 0 {
             return Ok(None);
         }
-        if line.len() == text::LONG_ROW_BYTES && !line.ends_with(b"\n") {
-            gate()?;
-            input.by_ref().take((text::ROW_BYTES_MAX - line.len()) as u64).read_until(b'\n', &mut line)?;
+        let mut room = text::LONG_ROW_BYTES;
+        while line.len() == room && room < text::ROW_BYTES_MAX && !line.ends_with(b"\n") {
+            gate(2 * room)?;
+            input.by_ref().take(room as u64).read_until(b'\n', &mut line)?;
+            room *= 2;
         }
         ensure!(
             line.len() < text::ROW_BYTES_MAX,
@@ -89,8 +91,10 @@ impl<'a> KeyMatcher<'a> {
             let keys = Vec::from_iter(object.iter().map(|(key, _)| key.clone()));
             let found = self.columns.matched_once(&keys).with_context(|| format!("line {number}"));
             let mut found = found.map_err(BadRow::of)?;
-            for (key, found) in keys.iter().zip(&mut found) {
-                let Some(column) = self.columns.closest(key).filter(|it| *it != key) else { continue };
+            for (key, found) in
+                keys.iter().zip(&mut found).filter(|(key, at)| at.is_none_or(|at| self.columns[at] != **key))
+            {
+                let Some(column) = self.columns.closest(key) else { continue };
                 let was_taken = *self.akin.entry(key.clone()).or_insert(found.is_some());
                 ensure!(self.akin.len() <= COLUMNS_MAX, "its objects have over {COLUMNS_MAX} different keys");
                 ensure!(

@@ -35,12 +35,12 @@ pub trait Readable {
     fn stream(&self) -> Result<Box<dyn Read + Send>>;
 
     fn long_row_gate(&self) -> Gate {
-        Box::new(|| Ok(()))
+        Box::new(|_| Ok(()))
     }
 }
 
-/// A reader calls it before a row grows past `LONG_ROW_BYTES`. It may wait for room.
-pub type Gate = Box<dyn Fn() -> Result<()> + Send>;
+/// A reader calls it before a row grows to so many bytes, past `LONG_ROW_BYTES`. It may wait for room, or fail.
+pub type Gate = Box<dyn Fn(usize) -> Result<()> + Send>;
 
 /// What is wrong with one row. Those after it can still be read.
 #[derive(Debug, thiserror::Error)]

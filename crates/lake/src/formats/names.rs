@@ -96,17 +96,22 @@ impl Names {
                 bail!("it has {column} in two spellings");
             }
         }
-        self.check_one_column_each(names)?;
+        self.check_no_tie(names, &found)?;
         Ok(found)
     }
 
     pub fn check_one_column_each(&self, names: &[impl AsRef<str>]) -> Result<()> {
-        let found = self.matched(names);
+        self.check_no_tie(names, &self.matched(names))
+    }
+
+    fn check_no_tie(&self, names: &[impl AsRef<str>], found: &[Option<usize>]) -> Result<()> {
         for (at, name) in found.iter().zip(names).filter_map(|(at, name)| Some(((*at)?, name.as_ref()))) {
             let mut akin =
                 FORMS.iter().zip(&self.by_form).filter_map(|((form, _), all)| all.get(&*form(name)));
             let as_close = akin.find(|columns| columns.contains(&at));
-            if let Some(other) = as_close.into_iter().flatten().find(|it| !found.contains(&Some(**it))) {
+            if let Some(other) =
+                as_close.into_iter().flatten().find(|it| **it != at && !found.contains(&Some(**it)))
+            {
                 bail!("{name} may be the column {} or {}: spell it as one of them", self[at], self[*other]);
             }
         }

@@ -119,6 +119,11 @@ impl Options {
         self.ignored.get_or_init(|| Box::new(self.ignore.iter().map(|it| it.trim()).collect()))
     }
 
+    /// Whether a file may lack this column because its field is left out.
+    pub fn may_ignore(&self, column: &str) -> bool {
+        self.ignored_names().closest(column).is_some()
+    }
+
     /// For each of the names that stand together in a file or a line, whether it is left out.
     pub fn ignored(&self, names: &[impl AsRef<str>]) -> Vec<bool> {
         let names = || names.iter().map(|name| name.as_ref().trim());

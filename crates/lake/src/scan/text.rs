@@ -84,8 +84,9 @@ fn layout_of(file: &Opened, options: &Options, output: &Output) -> Result<(Layou
     let mut layout = Layout::of(file, options, Some(table))?;
     layout.mind_folders(&file.file().address, table);
     let is_of_folder = |at: usize| output.folders.contains_key(&at);
-    let ignored = options.ignored(table);
-    let mut expected = (0..table.len()).filter(|at| !is_of_folder(*at) && !ignored[*at]).map(|at| &table[at]);
+    let mut expected = (0..table.len())
+        .filter(|at| !is_of_folder(*at) && !options.may_ignore(&table[*at]))
+        .map(|at| &table[at]);
     layout.check_labels(expected.clone())?;
     if options.settled.header_must_match && layout.header.is_some() {
         let own = layout.names.as_deref().unwrap_or_default();

@@ -31,7 +31,7 @@ struct Seen {
 }
 
 impl Seen {
-    /// Of a file's `names` and those of its `folders`. A folder may repeat a column of the file in another case.
+    /// Of a file's `names` and those of its `folders`. A file may repeat an ignored folder in another case.
     fn add(&mut self, ignore: &Names, names: &[impl AsRef<str>], folders: &[String]) {
         let all = || {
             let own = names.iter().map(|name| (name.as_ref().trim(), false));
@@ -40,7 +40,7 @@ impl Seen {
         for (name, is_folder) in all() {
             let Some(written) = ignore.closest(name) else { continue };
             let is_spaced = kinship(name, written) == Some(Kinship::Spacing);
-            if name != written && all().any(|it| it.0 == written && (it.1 == is_folder || is_spaced)) {
+            if name != written && all().any(|it| it.0 == written && (!it.1 || is_folder || is_spaced)) {
                 self.others.insert(name.to_owned());
             }
             self.akin.insert(name.to_owned());

@@ -6,14 +6,15 @@ use crate::functions::text::print::printed;
 use crate::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
 use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text, unpacked_texts};
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, MAX_INLINE_VIEW_LEN, Scalar,
-    StringViewArray,
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, ListArray, MAX_INLINE_VIEW_LEN,
+    Scalar, StringViewArray,
 };
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
+    TimestampNanosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
@@ -56,7 +57,7 @@ pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayR
 /// For what a client has sent, which may hold dates that no literal stands for, such as another system's infinity.
 pub fn convert_foreign(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
     let values = cast(values, &foreign(values.data_type())).map_err(whole_column)?;
-    let converted = convert(&values, column, zone)?;
+    let converted = convert(&without_nanoseconds(values), column, zone)?;
     let row = match converted.data_type() {
         DataType::Date32 => {
             let mut dates = converted.as_primitive::<Date32Type>().iter();
@@ -70,6 +71,24 @@ pub fn convert_foreign(values: &ArrayRef, column: &Column, zone: &Zone) -> Resul
     };
     let message = "not supported: a date or a timestamp that is infinite, before 4714 BC or after 262000";
     row.map_or(Ok(converted), |row| Err(Misfit { row, error: Code::Unsupported.error(message) }))
+}
+
+/// Arrow cuts them off towards 1970, which would move the end of an earlier day into the next.
+fn without_nanoseconds(values: ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
+            let times = values.as_primitive::<TimestampNanosecondType>();
+            let times = times.unary::<_, TimestampMicrosecondType>(|ns| ns.div_euclid(1000));
+            Arc::new(times.with_timezone_opt(zone.clone()))
+        }
+        DataType::List(item) if matches!(item.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _)) => {
+            let (item, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            let items = without_nanoseconds(items);
+            let item = item.as_ref().clone().with_data_type(items.data_type().clone());
+            Arc::new(ListArray::new(item.into(), offsets, items, nulls))
+        }
+        _ => values,
+    }
 }
 
 pub fn null_refused() -> Error {

@@ -46,7 +46,9 @@ impl<'a> Values<'a> {
                 None => None,
             };
             if let Some((field, of_folder)) = self.layout.rivals.get(&position)
-                && ![text, value.as_deref()].contains(&of_folder.as_deref())
+                && ![text, value.as_deref()]
+                    .into_iter()
+                    .any(|own| are_equal(class, own, of_folder.as_deref()))
             {
                 bail!(
                     "line {}: the field {field} and the folder differ, and either may be the column {name}: give \
@@ -87,6 +89,13 @@ impl<'a> Values<'a> {
         }
         Ok(())
     }
+}
+
+fn are_equal(class: Class, one: Option<&str>, other: Option<&str>) -> bool {
+    let (one, other) = (one.unwrap_or_default(), other.unwrap_or_default());
+    one == other
+        || class == Class::Boolean && one.eq_ignore_ascii_case(other)
+        || class.is_number() && one.parse::<f64>().is_ok_and(|one| other.parse() == Ok(one))
 }
 
 /// The fields of its first line below any titles. `columns` are the table's.

@@ -154,12 +154,14 @@ impl Records {
             }
             let is_quoted = self.dialect.quote.is_some() && self.peek()? == self.dialect.quote;
             let (end, terminator) = self.parse_field(len, is_quoted)?;
-            match record.fields.len() {
-                ..=COLUMNS_MAX => record.fields.push((len..end, is_quoted)),
-                _ => record.excess += 1,
+            if record.fields.len() <= COLUMNS_MAX {
+                record.fields.push((len..end, is_quoted));
+                self.parsed[end] = b',';
+                len = end + 1;
+            } else {
+                record.excess += 1;
+                ensure!(record.excess < text::ROW_BYTES_MAX, "the row is longer than 64 MiB");
             }
-            self.parsed[end] = b',';
-            len = end + 1;
             if terminator != Some(self.dialect.delimiter) {
                 record.text.push_str(text::checked(&self.parsed[..len], self.dialect.encoding)?);
                 // The decoder puts this in the place of half a character.
@@ -179,7 +181,7 @@ impl Records {
             if len + 1 >= self.parsed.len() {
                 ensure!(len < text::ROW_BYTES_MAX, "the row is longer than 64 MiB: is a quote not closed?");
                 if len >= text::LONG_ROW_BYTES {
-                    (self.gate)()?;
+                    (self.gate)(2 * len)?;
                 }
                 self.parsed.resize(2 * self.parsed.len() + 1, 0);
             }
