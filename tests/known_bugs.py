@@ -13,6 +13,6 @@ def expect(holds, seen=""):
         raise BrokenPromise(seen)
 
 
-def known_bug(what, race=False):
-    """The test must fail by `expect`, unless the bug is a `race` that does not show every time."""
-    return pytest.mark.xfail(reason=what, raises=BrokenPromise, strict=not race)
+def known_bug(what):
+    """The test must fail by `expect`, every time."""
+    return pytest.mark.xfail(reason=what, raises=BrokenPromise, strict=True)

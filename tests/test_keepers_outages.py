@@ -17,16 +17,7 @@ from known_bugs import expect, known_bug
 
 
 @pytest.mark.root
-@pytest.mark.parametrize(
-    "coordinators",
-    [
-        1,
-        pytest.param(
-            2, marks=known_bug("on a full link, another coordinator may repeat a repair, or give up", race=True)
-        ),
-    ],
-    ids=["embedded", "etcd"],
-)
+@pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
 def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_path, coordinators):
     with machines.own_network(), Cluster(tmp_path, 5, coordinators) as cluster:
         columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
@@ -40,13 +31,12 @@ def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_pa
         def is_back(at):
             created = answer(cluster, f"CREATE SCHEMA s{next(numbers)}", at)
             counted = answer(cluster, "SELECT count(*) FROM pg_tables WHERE tablename = 'wide'", at)
-            expect("58000" not in (created, counted), "a statement did not wait")
             assert (created, counted) == (None, [(1,)])
             return restarted.is_healthy() and repairs() > before
 
         with concurrent.futures.ThreadPoolExecutor() as pool:
             list(pool.map(lambda at: wait_until(lambda: is_back(at), "the repair", 200), range(coordinators)))
-        expect(repairs() == before + 1, f"{repairs() - before} repairs")
+        assert repairs() == before + 1
 
 
 @pytest.mark.root

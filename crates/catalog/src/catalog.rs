@@ -16,10 +16,11 @@ use crate::appender::{Appender, Condition};
 use crate::format::{self, decode, encode};
 use crate::log::Log;
 use crate::pins::Pins;
-use crate::publisher::Publisher;
+use crate::publisher::{Progress, Publisher};
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::site::outcome_unknown;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
+use crate::watch::Watch;
 use crate::{
     CasOutcome, Change, EtcdConfig, KeepersConfig, Presence, Reach, SessionId, SessionList, Snapshot,
     VersionGuard,
@@ -79,7 +80,7 @@ impl Catalog {
     }
 
     async fn open(store: Box<dyn Store>, keepers: Option<KeepersConfig>) -> Result<Catalog> {
-        let id = crate::watch::draw_session_id();
+        let id = SessionId::draw();
         let session = Session {
             id,
             renewal: 0,
@@ -90,14 +91,18 @@ impl Catalog {
             reach: Reach::Unknown,
         };
         // Nothing is written until all has been found to be in a known format.
-        read_sessions(&*store).await?;
+        let earlier = read_sessions(&*store).await?;
         let log = Arc::new(Log::open(store).await?);
+        let publisher = Arc::new(Publisher::new(log.clone(), keepers));
         if log.store.is_exclusive() {
+            publisher.site.find_predecessor(earlier.iter().map(|(session, _)| session)).await?;
             // Whoever had the file open before is gone.
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
+        } else if let Some(config) = &publisher.site.config {
+            Watch::end_if_rolled_back(&*log.store, config).await?;
         }
         let shared = Arc::new(Shared {
-            publisher: Arc::new(Publisher::new(log.clone(), keepers)),
+            publisher,
             log,
             id,
             session: Mutex::new(session),
@@ -158,7 +163,7 @@ impl Catalog {
         if ended.is_err() && *self.shared.last_failed.lock() < began {
             ended = timeout(SLOW_READ_WAIT_MAX, &mut read).await;
         }
-        while ended.is_err() && self.shared.publisher.is_making_progress() {
+        while ended.is_err() && self.shared.publisher.site.progress.is_being_made() {
             ended = timeout(READ_WAIT_MAX, &mut read).await;
         }
         let late = match self.shared.last_renewed.lock().elapsed() < STORE_ANSWERED_WITHIN {
@@ -243,7 +248,7 @@ impl Catalog {
         self.shared.session.lock().await.presence = Some(presence);
         let sessions = self.sessions();
         let is_earlier_run = |ObservedSession { session, .. }: &&ObservedSession| {
-            session.id != self.session() && session.presence.as_ref().is_some_and(|it| it.address == address)
+            session.id != self.session() && session.address() == Some(address)
         };
         let announced = async {
             self.shared.end_sessions(sessions.all().filter(is_earlier_run).collect()).await?;
@@ -398,9 +403,12 @@ impl Shared {
         session.unpinned.iter_mut().for_each(|gap| gap.end = gap.end.min(oldest_kept));
         session.unpinned.retain(|gap| !gap.is_empty());
         session.oldest_load = self.loads.oldest(&self.log);
-        let writes = vec![Write::Put(self.id.key(), encode(&*session))];
-        let renewal = Transaction { requires: None, guard: None, writes, reads: vec![sessions::read_all()] };
-        let reply = self.log.store.transact(renewal).await?;
+        let progress = &self.publisher.site.progress;
+        let mut writes = vec![Write::Put(self.id.key(), encode(&*session))];
+        writes.extend(progress.note(&session, &self.log.cached()));
+        let reads = vec![sessions::read_all(), Progress::read()];
+        let mut reply = self.log.store.transact(Transaction { writes, ..Transaction::reading(reads) }).await?;
+        progress.hear(self.id, &reply.remove(1));
         *self.last_renewed.lock() = Instant::now();
         let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));
         self.sessions.store(sessions.clone());

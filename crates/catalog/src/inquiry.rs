@@ -146,7 +146,7 @@ impl Inquiries {
         }
         // The store is read last, so that a sound one has all that the others have seen.
         let Some(inquiry) = self.open(site) else { return Ok(None) };
-        let (watch, sessions) = Watch::read(&*site.log.store).await?;
+        let (watch, sessions, _) = Watch::read(&*site.log.store).await?;
         let stored = site.read().await?.map(|it| it.tip.snapshot.clone());
         let tip = stored.as_ref().map_or(Version(0), |it| it.version);
         let snapshot = stored.filter(|_| tip > cached.version).unwrap_or(cached);

@@ -24,6 +24,9 @@ const MISSED_RENEWALS_SUSPECTED: u32 = 6;
 /// After this many the coordinator's pins and unfinished commits are given up.
 const MISSED_RENEWALS_EXPIRED: u32 = 30;
 const SESSIONS_MAX: usize = 4096;
+/// A session does not say what its build is, so ids begin with these bits since feature version 7.
+const ID_PREFIX: u64 = 0xbe271;
+const ID_DRAWN_BITS: u32 = 44;
 
 /// One opening of the catalog.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,7 +81,21 @@ pub struct SessionList {
     sessions: BTreeMap<SessionId, ObservedSession>,
 }
 
+impl Session {
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.presence.as_ref().map(|it| it.address)
+    }
+}
+
 impl SessionId {
+    pub(crate) fn draw() -> SessionId {
+        SessionId(ID_PREFIX << ID_DRAWN_BITS | rand::random_range(0..1 << ID_DRAWN_BITS))
+    }
+
+    pub(crate) fn is_of_earlier_build(self) -> bool {
+        self.0 >> ID_DRAWN_BITS != ID_PREFIX
+    }
+
     pub(crate) fn key(self) -> String {
         format!("session/{:016x}", self.0)
     }

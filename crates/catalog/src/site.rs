@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
@@ -19,16 +20,19 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::MemberState;
 use crate::cipher::{Key, OuterKey, Place};
-use crate::copies::Copies;
 use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, rewritten};
+use crate::publisher::Progress;
+use crate::sessions::Session;
+use crate::{MemberState, Reach};
 
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For a keeper that answers probes while its disk hangs.
 const CALL_TIME_MAX: Duration = Duration::from_secs(8);
+/// A copy fills its link, where TCP can take seconds to send a lost packet again.
+const COPY_SILENCE_MAX: Duration = Duration::from_secs(10);
 const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(300);
 const CONTROL_BYTES_MAX: usize = 256 << 10;
 pub(crate) const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
@@ -41,6 +45,9 @@ pub struct KeepersConfig {
     pub outer_key: Arc<dyn Fn() -> OuterKey + Send + Sync>,
     /// Names the machine and the port where this coordinator listens, and where no other can run meanwhile.
     pub home: String,
+    /// Where other nodes call it.
+    pub address: SocketAddr,
+    pub data_dir: PathBuf,
     /// The cluster has had workers, so a catalog without any has lost its disk.
     pub is_established: bool,
 }
@@ -56,11 +63,13 @@ pub(crate) struct Site {
     pub failures: Arc<Mutex<BTreeMap<String, String>>>,
     /// By name, what each keeper has last said of its [room](Status::room_bytes).
     pub rooms: Arc<Mutex<BTreeMap<String, Option<u64>>>>,
-    pub copies: Copies,
+    pub progress: Progress,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
     /// The last ballot that was claimed here, and the outer key of that moment.
     last_claim: Mutex<Option<(Ballot, OuterKey)>>,
+    /// The last ballot of an earlier build that served from this embedded store, at this address.
+    predecessor: OnceLock<Ballot>,
 }
 
 impl Site {
@@ -72,10 +81,22 @@ impl Site {
             sought: Mutex::default(),
             failures: Arc::default(),
             rooms: Arc::default(),
-            copies: Copies::default(),
+            progress: Progress::default(),
             borne_out: Mutex::default(),
             last_claim: Mutex::default(),
+            predecessor: OnceLock::new(),
         }
+    }
+
+    /// An earlier build's ballots name no home, but its session says where it ran. If it served, it had a ballot of its own.
+    pub async fn find_predecessor(&self, mut sessions: impl Iterator<Item = &Session>) -> Result<()> {
+        let own = self.config.as_ref().map(|config| config.address);
+        if sessions.any(|it| it.id.is_of_earlier_build() && it.address() == own && it.reach != Reach::Unknown)
+            && let Some(ballot) = self.log.claimed().await?
+        {
+            let _ = self.predecessor.set(ballot);
+        }
+        Ok(())
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -141,10 +162,6 @@ impl Site {
         Code::Unavailable.error(cause + &way_on.unwrap_or_default())
     }
 
-    pub fn has_claimed_after(&self, earlier: Ballot) -> bool {
-        self.last_claim.lock().is_some_and(|(ballot, _)| ballot > earlier)
-    }
-
     pub fn own_outer_key(&self) -> OuterKey {
         self.config.as_ref().map_or_else(|| OuterKey::new(&[], 0), |config| (config.outer_key)())
     }
@@ -173,14 +190,16 @@ impl berth_keepers::Site for Site {
         address: SocketAddr,
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
-        let call = AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone() };
+        let asks_room = self.log.cached().feature_version >= AskKeeper::ROOM_SINCE_FEATURE_VERSION;
+        let call = AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone(), asks_room };
         let sent = self.config.as_ref().map(|config| config.network.peer(address)).map(|peer| {
             if !is_bulky(request) {
                 return Either::Right(timeout(CALL_TIME_MAX, peer.call(&call, SILENCE_MAX)).map(Result::ok));
             }
             // It is sent even if nobody waits for the reply.
-            let copying = self.copies.begin(Some(address));
-            let reply = timeout(BULK_CALL_TIME_MAX, peer.call(&AskKeeperInBulk(call), SILENCE_MAX));
+            let copying = self.progress.copies.begin(Some(address));
+            let silence_max = if matches!(request, Request::Fetch) { SILENCE_MAX } else { COPY_SILENCE_MAX };
+            let reply = timeout(BULK_CALL_TIME_MAX, peer.call(&AskKeeperInBulk(call), silence_max));
             Either::Left(tokio::spawn(reply.inspect(|_| drop(copying))).map(|ended| ended.ok()?.ok()))
         });
         let rooms = self.rooms.clone();
@@ -209,7 +228,7 @@ impl berth_keepers::Site for Site {
     }
 
     async fn wait_for_copy(&self, address: SocketAddr) -> bool {
-        self.copies.wait_for(address).await
+        self.progress.copies.wait_for(address).await
     }
 
     fn workers(&self) -> Vec<(String, SocketAddr)> {
@@ -291,8 +310,16 @@ impl berth_keepers::Site for Site {
         self.log.store.is_exclusive()
     }
 
+    fn was_claimed_here(&self, ballot: Ballot) -> bool {
+        self.predecessor.get().is_some_and(|it| it.owner == ballot.owner)
+    }
+
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
+        if self.progress.is_another_copying() {
+            return Err(under_repair());
+        }
         let ballot = self.log.claim(ballot).await?;
+        self.progress.begin();
         *self.last_claim.lock() = Some((ballot, self.own_outer_key()));
         Ok(ballot)
     }
@@ -324,13 +351,13 @@ impl berth_keepers::Site for Site {
                 .filter(|it| it.tip.snapshot.workers.is_empty())
                 .map(|it| it.tip.position),
         };
-        let _copying = catalog.map(|_| self.copies.begin(None));
+        let _copying = catalog.map(|_| self.progress.copies.begin(None));
         let term = term.map(|term| (term, self.outer_key_for(term)));
         self.log.replace(tip, term, catalog.map(|catalog| &**catalog)).await
     }
 
     async fn checkpoint(&self, term: &Term, catalog: &Arc<Applied>) -> Result<Checkpoint> {
-        let _copying = self.copies.begin(None);
+        let _copying = self.progress.copies.begin(None);
         let (key, outer) = (self.log.key()?, self.outer_key_for(term).key);
         let (place, snapshot) = (Place(term.ballot, catalog.position), catalog.snapshot.clone());
         let sealed = spawn_blocking(move || key.encrypt_checkpoint(&outer, place, encode(&*snapshot)));
@@ -348,7 +375,7 @@ impl berth_keepers::Site for Site {
     }
 
     async fn restore(&self, term: &Term, chain: Chain) -> Result<Arc<Applied>> {
-        let _copying = self.copies.begin(None);
+        let _copying = self.progress.copies.begin(None);
         let (own, outer, ballot) = (self.log.key().ok(), self.own_outer_key().key, term.ballot);
         let restore = move || {
             let Checkpoint { position, sealed } = chain.checkpoint.ok_or_else(unreadable)?;
@@ -376,6 +403,10 @@ impl berth_keepers::Site for Site {
         let position = Position { version: snapshot.version, nonce: rand::random() };
         Ok(Arc::new(Applied::new(position, snapshot)))
     }
+}
+
+pub(crate) fn under_repair() -> Error {
+    Code::Unavailable.error("the catalog's keepers are being repaired; try again")
 }
 
 pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {

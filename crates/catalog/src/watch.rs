@@ -3,38 +3,47 @@
 //! So while the catalog is [shared](crate::sharing), upgraded coordinators keep a *watch* in the store: which such coordinators
 //! run, and etcd's last election. Disks go back only before an election. A watch that is found to have missed one cannot vouch for
 //! the store. Then only those coordinators can, if they still run, or else an operator.
+//!
+//! The key belongs to one upgrade from feature version 5, and ends with it. No earlier build reads it.
 
-use berth_types::Result;
+use std::net::SocketAddr;
+
+use berth_keepers::Position;
+use berth_types::{Result, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::SessionId;
-use crate::format::{Stored, decode, encode};
+use crate::format::{self, Stored, decode, encode};
+use crate::log::TIP;
 use crate::sessions::{self, Session};
-use crate::store::{Read, Store, Transaction, Write, only};
+use crate::store::{Read, Store, Transaction, Write, only, unseal};
+use crate::{KeepersConfig, SessionId, Snapshot};
 
 const KEY: &str = "watch";
-/// A session does not say what its build is, so this build's ids begin with these bits.
-const ID_PREFIX: u64 = 0xbe271;
-const ID_DRAWN_BITS: u32 = 44;
+/// Only a coordinator of feature version 5 writes this snapshot into its folder, once a second.
+const SPARE: &str = "spare-catalog";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Watch {
     election: u64,
     earlier: Vec<SessionId>,
+    /// Where the upgraded coordinators are.
+    watchers: Vec<SocketAddr>,
+    /// The store's tip when they last changed.
+    since: Version,
 }
 
-impl Stored for Watch {}
-
-pub(crate) fn draw_session_id() -> SessionId {
-    SessionId(ID_PREFIX << ID_DRAWN_BITS | rand::random_range(0..1 << ID_DRAWN_BITS))
+impl Stored for Watch {
+    const FORMAT: u8 = format::NAMED;
 }
 
 impl Watch {
-    /// With all sessions, as they are at the same moment.
-    pub async fn read(store: &dyn Store) -> Result<(Option<Watch>, Vec<Session>)> {
-        let reply = store.transact(Transaction::reading(vec![Read::one(KEY), sessions::read_all()])).await?;
+    /// With all sessions and the store's tip, as they are at the same moment.
+    pub async fn read(store: &dyn Store) -> Result<(Option<Watch>, Vec<Session>, Version)> {
+        let reads = vec![Read::one(KEY), sessions::read_all(), Read::one(TIP)];
+        let reply = store.transact(Transaction::reading(reads)).await?;
         let sessions = reply[1].iter().map(|record| decode(record)).collect::<Result<_>>()?;
-        Ok((reply[0].first().map(|watch| decode(watch)).transpose()?, sessions))
+        let tip = reply[2].first().map(|tip| decode::<Position>(tip)).transpose()?.unwrap_or_default();
+        Ok((reply[0].first().map(|watch| decode(watch)).transpose()?, sessions, tip.version))
     }
 
     /// The coordinators whose last commits the store may have lost unseen.
@@ -45,10 +54,12 @@ impl Watch {
     /// `is_sound` says whether the store is known to have lost nothing so far.
     pub async fn renew(store: &dyn Store, is_sound: impl Fn() -> bool) -> Result<()> {
         let Some(election) = store.last_election() else { return Ok(()) };
-        let (last, sessions) = Watch::read(store).await?;
-        let earlier =
-            Vec::from_iter(sessions.iter().map(|it| it.id).filter(|id| id.0 >> ID_DRAWN_BITS != ID_PREFIX));
-        let (last, next) = (last.map(|last| encode(&last)), encode(&Watch { election, earlier }));
+        let (last, sessions, tip) = Watch::read(store).await?;
+        let (earlier, upgraded): (Vec<_>, Vec<_>) = sessions.iter().partition(|it| it.id.is_of_earlier_build());
+        let watchers = Vec::from_iter(upgraded.into_iter().filter_map(Session::address));
+        let since = last.as_ref().filter(|last| last.watchers == watchers).map_or(tip, |last| last.since);
+        let earlier = earlier.into_iter().map(|it| it.id).collect();
+        let (last, next) = (last.map(|last| encode(&last)), encode(&Watch { election, earlier, watchers, since }));
         if last.as_ref() != Some(&next) && is_sound() {
             let put = Transaction::writing(vec![Write::Put(KEY.into(), next)]);
             store.transact(Transaction { guard: Some((KEY.into(), last)), ..put }).await?;
@@ -56,8 +67,24 @@ impl Watch {
         Ok(())
     }
 
-    /// An operator has vouched for the store.
-    pub async fn end(store: &dyn Store) -> Result<()> {
-        store.transact(Transaction::writing(vec![Write::Delete(only(KEY))])).await.map(drop)
+    /// Called at a start. An upgrade is over once an earlier build has taken the place of every watcher.
+    pub async fn end_if_rolled_back(store: &dyn Store, config: &KeepersConfig) -> Result<()> {
+        let (Some(watch), sessions, _) = Watch::read(store).await? else { return Ok(()) };
+        // The session of the last run here may have expired.
+        let spare = tokio::fs::read(config.data_dir.join(SPARE)).await.ok();
+        let spare = spare.and_then(|it| decode::<Snapshot>(&unseal(vec![vec![it]])?[0][0]).ok());
+        let has_gone_back = |&address: &SocketAddr| {
+            sessions.iter().any(|it| it.id.is_of_earlier_build() && it.address() == Some(address) && !watch.earlier.contains(&it.id))
+                || address == config.address && spare.as_ref().is_some_and(|it| it.version > watch.since)
+        };
+        if !watch.watchers.is_empty() && watch.watchers.iter().all(has_gone_back) {
+            let end = Transaction::writing(vec![Watch::end()]);
+            store.transact(Transaction { guard: Some((KEY.into(), Some(encode(&watch)))), ..end }).await?;
+        }
+        Ok(())
+    }
+
+    pub fn end() -> Write {
+        Write::Delete(only(KEY))
     }
 }

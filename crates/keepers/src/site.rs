@@ -38,6 +38,8 @@ pub enum Rule {
     JointLists,
     /// A keeper at a new address is a new keeper, since the old one may still run.
     DistrustMoves,
+    /// A worker that was replaced does not answer for its successor.
+    PassOverPredecessors,
     /// A sole writer at a new home needs every keeper, since the old one may still run.
     TakeOverFromAll,
     /// Only a store that is unbroken is read without the keepers.
@@ -128,6 +130,11 @@ pub trait Site {
 
     /// Whether no other coordinator can use this store. Another may run on a copy of it.
     fn is_store_exclusive(&self) -> bool;
+
+    /// Whether its coordinator is known to have run at this one's home, though the ballot does not say so.
+    fn was_claimed_here(&self, _ballot: Ballot) -> bool {
+        false
+    }
 
     /// Records in the store a ballot that is at least this one, and later than any recorded there.
     async fn claim(&self, ballot: Ballot) -> Result<Ballot>;

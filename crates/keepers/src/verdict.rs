@@ -98,6 +98,7 @@ pub(crate) fn is_takeover(site: &impl Site, own: Ballot, claim: &Claim) -> bool 
     site.is_store_exclusive()
         && last != Ballot::default()
         && last.home() != own.home()
+        && !site.was_claimed_here(last)
         && site.follows(Rule::TakeOverFromAll)
 }
 

@@ -13,8 +13,15 @@ pub struct AskKeeper {
     pub cluster: ClusterId,
     pub name: String,
     pub request: Request,
+    /// Whether the reply may tell of a [full disk](berth_keepers::Status::room_bytes).
+    #[serde(default)]
+    pub asks_room: bool,
 }
 call!(35, Control, AskKeeper => Result<Reply>);
+
+impl AskKeeper {
+    pub const ROOM_SINCE_FEATURE_VERSION: u32 = 7;
+}
 
 /// The same, if it or its reply may be large.
 #[derive(Debug, Clone, Serialize, Deserialize)]

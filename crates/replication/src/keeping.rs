@@ -91,7 +91,7 @@ impl Replicas {
         self.runtime.spawn_blocking(remember).await.map_err(Error::internal)?
     }
 
-    async fn keep(self: Arc<Self>, AskKeeper { cluster, name, request }: AskKeeper) -> Result<Reply> {
+    async fn keep(self: Arc<Self>, AskKeeper { cluster, name, request, asks_room }: AskKeeper) -> Result<Reply> {
         self.check_disk()?;
         let kept_cluster = self.keeping.synced.lock().0;
         if name != self.config.name
@@ -104,7 +104,7 @@ impl Replicas {
             None => self.clone().keep_on_disk(cluster, request).await?,
         };
         reply.status.seen = reply.status.seen.max(self.identity.seen());
-        reply.status.room_bytes = *self.keeping.room_bytes.lock();
+        reply.status.room_bytes = self.keeping.room_bytes.lock().filter(|_| asks_room);
         Ok(reply)
     }
 

@@ -1,7 +1,7 @@
 //! A slice of the keepers' seeds, and proof that each of their rules is needed. `KEEPERS_SEEDS` asks for more.
 
 use berth_keepers::Rule;
-use berth_simulation::keeping::{Tally, forget_a_promise, lose_one_of_two_keepers, run};
+use berth_simulation::keeping::{Tally, forget_a_promise, lose_one_of_two_keepers, miss_one_read, run};
 use rayon::prelude::*;
 
 #[test]
@@ -56,4 +56,9 @@ fn a_repair_must_confirm_its_promises() {
 #[test]
 fn an_old_store_and_one_old_keeper_of_two_lose_nothing() {
     assert_eq!(lose_one_of_two_keepers(), Ok(()));
+}
+
+#[test]
+fn keepers_that_were_only_slow_get_no_new_ballot() {
+    assert_eq!(miss_one_read(), Ok(()));
 }

@@ -2,7 +2,7 @@
 //! `KEEPERS_SEEDS` asks for more seeds.
 
 use berth_keepers::Rule;
-use berth_simulation::keeping::{Hazard, run_with, wake_a_deposed_copy, wake_a_replaced_keeper};
+use berth_simulation::keeping::{Hazard, run_with, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper};
 use rayon::prelude::*;
 
 fn run_seeds(hazard: Hazard, must_happen: &str) {
@@ -48,4 +48,15 @@ fn no_read_without_a_majority_is_stale_though_the_store_goes_back_at_every_fault
     let is_caught =
         |seed| run_with(seed, Some(Rule::ReadOnlyUnbrokenStore), Some(Hazard::ImpatientMembers)).is_err();
     assert!((0..500).any(is_caught));
+}
+
+#[test]
+fn an_upgrade_in_place_is_no_takeover() {
+    assert_eq!(upgrade_without_a_keeper(), Ok(()));
+}
+
+#[test]
+fn a_replaced_worker_that_runs_on_is_no_bad_disk() {
+    let hazard = Hazard::ReplacedWorkersBesideBadDisks;
+    run_seeds(hazard, "workers replaced");
 }

@@ -109,7 +109,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     crate::allocator::keep_within(memory_bytes);
     crate::allocator::pool_large_blocks();
     let home = format!("{} {} {advertise}", host::name(), server.address());
-    let catalog = open_catalog(&args, network.clone(), home).await?;
+    let catalog = open_catalog(&args, network.clone(), home, advertise).await?;
     tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
@@ -140,13 +140,13 @@ fn load_bytes(asked_bytes: Option<usize>, memory_bytes: usize) -> usize {
     }
 }
 
-async fn open_catalog(args: &Args, network: Network, home: String) -> Result<Catalog> {
+async fn open_catalog(args: &Args, network: Network, home: String, address: SocketAddr) -> Result<Catalog> {
     let identity = args.node.credentials().map(|it| it.identity(Holder::Coordinator)).transpose()?;
     let outer_key = Arc::new(move || match identity.as_ref().map(|it| it.get()) {
         Some(own) => OuterKey::new(&own.key, issued_at(&own).unwrap_or_default().as_secs()),
         None => OuterKey::new(&[], 0),
     });
-    let keepers = Some(KeepersConfig { network, outer_key, home, is_established: args.limits.established });
+    let keepers = Some(KeepersConfig { network, outer_key, home, address, data_dir: args.node.data_dir.clone(), is_established: args.limits.established });
     let Some(etcd) = args.etcd.config(&args.node)? else {
         return Ok(Catalog::embedded(&args.node.data_dir.join("catalog"), keepers).await?);
     };

@@ -9,7 +9,7 @@
 //! | `mark/VERSION` | until an upgrade is finished, a [position](crate::marks) that keepers may have been given |
 //! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
 //! | `ballot` | that of the last repair to begin |
-//! | `progress` | changes while a repair copies the catalog |
+//! | `progress` | since feature version 7, a note that changes while a repair copies the catalog |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
 //! | `watch` | until an upgrade is finished, the [coordinators](crate::watch) that know no keepers |
 //!
@@ -48,6 +48,7 @@ use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
 use crate::marks::{Mark, mark_in};
 use crate::store::{Read, Reply, Store, Transaction, Write};
+use crate::watch::Watch;
 use crate::{Change, Snapshot};
 
 pub(crate) const TIP: &str = "tip";
@@ -323,7 +324,7 @@ impl Log {
         if next.snapshot.is_shared() {
             cas.writes.extend(Mark { position, is_own: true }.add(version));
         } else if base.snapshot.is_shared() {
-            cas.writes.push(Mark::delete_all());
+            cas.writes.extend([Mark::delete_all(), Watch::end()]);
         }
         cas.writes
             .push(Write::PutOtherwise(CONTENDER.into(), encode(&Position { nonce: self.id, ..position })));

@@ -11,14 +11,14 @@ use crate::store::{Read, Transaction, Write};
 
 pub(super) const TERM: &str = "term";
 const BALLOT: &str = "ballot";
-const PROGRESS: &str = "progress";
+const OUTER_KEYS_SINCE_FEATURE_VERSION: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct TermRecord {
     pub term: Term,
     key: Key,
     /// That of all checkpoints under this term. None if its repair did not say.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     outer: Option<OuterKey>,
 }
 
@@ -46,17 +46,6 @@ impl Log {
             true => Ok(ballot),
             false => Err(Code::Unavailable.error("another coordinator is repairing the catalog; try again")),
         }
-    }
-
-    /// Tells other coordinators that a repair is still at work.
-    pub async fn note_progress(&self) -> Result<()> {
-        let write = Write::Put(PROGRESS.into(), rand::random::<[u8; 8]>().into());
-        self.store.transact(Transaction::writing(vec![write])).await.map(drop)
-    }
-
-    /// It changes with each note.
-    pub async fn progress(&self) -> Option<Vec<u8>> {
-        self.read_one(PROGRESS).await.ok()
     }
 
     /// Sets the term, unless there is one.
@@ -99,7 +88,8 @@ impl Log {
     }
 
     pub(super) fn term_record(&self, term: &Term, outer: OuterKey) -> Result<Vec<u8>> {
-        Ok(encode(&TermRecord { term: term.clone(), key: self.key()?, outer: Some(outer) }))
+        let outer = self.cached().check_feature_version(OUTER_KEYS_SINCE_FEATURE_VERSION).is_ok().then_some(outer);
+        Ok(encode(&TermRecord { term: term.clone(), key: self.key()?, outer }))
     }
 
     pub(super) fn note_keys(&self, record: &TermRecord) {

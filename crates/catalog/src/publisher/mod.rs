@@ -5,6 +5,7 @@
 
 mod callers;
 mod outage;
+mod progress;
 mod tending;
 
 use std::sync::Arc;
@@ -18,10 +19,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::outage::Expiry;
+pub(crate) use self::progress::Progress;
 use crate::cipher::Key;
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
-use crate::site::{EMPTY, Site, outcome_unknown};
+use crate::site::{EMPTY, Site, outcome_unknown, under_repair};
+use crate::store::Transaction;
 use crate::watch::Watch;
 use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig, Snapshot};
 
@@ -33,7 +36,6 @@ const SWAP_TRIES: usize = 3;
 const RIVAL_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A repair that took longer was paused.
 const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);
-const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 /// Keepers that have taken an entry this lately are not asked before the next.
 const STILL_THERE_FOR: Duration = Duration::from_millis(20);
 const RETRY_AFTER: Duration = Duration::from_millis(15);
@@ -45,6 +47,17 @@ pub enum CasOutcome {
     Won(Version),
     /// Another change took that place in the log.
     Lost,
+}
+
+/// What a repair is for.
+enum Aim {
+    Reading,
+    /// With the ballot under which they were chosen. They count only while that stands.
+    Keepers(Ballot, Vec<Seat>),
+    /// To put the keepers' log under this coordinator's outer key.
+    Key,
+    /// An operator has given up all that follows this version.
+    Loss(Version),
 }
 
 pub(crate) struct Publisher {
@@ -74,10 +87,6 @@ struct State {
     /// Another coordinator's ballot, and when it was first met.
     rival: Option<(Ballot, Instant)>,
     last_repair_took: Duration,
-    /// When a repair, here or elsewhere, was last found to be copying the catalog.
-    progress_at: Option<Instant>,
-    /// The store's last note of that.
-    progress_note: Option<Vec<u8>>,
     /// The obstacle is more than silence.
     has_found_loss: bool,
     /// Until then, no copy of an embedded store can have taken over.
@@ -128,13 +137,8 @@ impl Publisher {
         self.site.log.store.is_exclusive() && self.check().is_ok() && stands(&self.state.lock())
     }
 
-    /// Whether a repair is copying the catalog, or just was. That takes as long as it takes, and statements wait for it.
-    pub fn is_making_progress(&self) -> bool {
-        self.state.lock().progress_at.is_some_and(|at| at.elapsed() < READ_WAIT_MAX)
-    }
-
     fn is_past(&self, deadline: Instant) -> bool {
-        Instant::now() >= deadline && !self.is_making_progress()
+        Instant::now() >= deadline && !self.site.progress.is_being_made()
     }
 
     pub fn obstacle(&self) -> Option<Error> {
@@ -161,7 +165,7 @@ impl Publisher {
 
     /// Afterwards the cached snapshot has every change that was published before the call.
     pub async fn sync(&self) -> Result<()> {
-        let is_held_up = self.obstacle().is_some() || self.is_making_progress();
+        let is_held_up = self.obstacle().is_some() || self.site.progress.is_being_made();
         if self.site.log.store.is_exclusive() && self.renew_standing().await
             || is_held_up && self.read_in_outage().await?
         {
@@ -241,7 +245,7 @@ impl Publisher {
         let deadline = Instant::now() + READ_WAIT_MAX;
         while let Some(silent) = self.silent_half().await {
             // One may have moved, and only a repair finds it.
-            let Err(failure) = self.repair(Ballot::default(), None, None).await else { break };
+            let Err(failure) = self.repair(Ballot::default(), Aim::Reading).await else { break };
             if self.is_past(deadline) {
                 let found = if let Failure::Blocked { found, .. } = failure { found } else { None };
                 return Err(self.site.describe(Obstacle::Silent(silent), found, Version(0)));
@@ -303,7 +307,7 @@ impl Publisher {
             self.refusal().map_or(Ok(()), Err)?;
             let settled = match self.hear_witnesses().await {
                 Ok(finding) => match self.try_reading(to_tip).await? {
-                    Some(promised) => self.repair(promised, None, None).await.map(|()| finding),
+                    Some(promised) => self.repair(promised, Aim::Reading).await.map(|()| finding),
                     None => Ok(finding),
                 },
                 Err(Failure::Failed(error)) => return Err(error),
@@ -411,19 +415,12 @@ impl Publisher {
         state.seen = state.seen.max(version);
     }
 
-    /// It leaves the work to a repair that is under way, here or, for a while, on another coordinator. `wanted` counts
-    /// only while the ballot stands under which it was chosen.
-    async fn repair(
-        &self,
-        promised: Ballot,
-        wanted: Option<(Ballot, Vec<Seat>)>,
-        accepted: Option<Version>,
-    ) -> Result<(), Failure> {
-        let busy =
-            || Err(Code::Unavailable.error("the catalog's keepers are being repaired; try again").into());
+    /// It leaves the work to a repair that is under way, here or, for a while, on another coordinator.
+    async fn repair(&self, promised: Ballot, aim: Aim) -> Result<(), Failure> {
+        let busy = || Err(under_repair().into());
         let mut ballot = match self.repairing.try_lock() {
             Ok(ballot) => ballot,
-            Err(_) if wanted.is_some() || accepted.is_some() => self.repairing.lock().await,
+            Err(_) if matches!(aim, Aim::Keepers(..) | Aim::Loss(_)) => self.repairing.lock().await,
             Err(_) => {
                 drop(self.repairing.lock().await);
                 return busy();
@@ -433,19 +430,15 @@ impl Publisher {
         self.inquiries.look_for_loss(&self.site).await?;
         self.hear_witnesses().await?;
         let (began, is_exclusive) = (Instant::now(), self.site.log.store.is_exclusive());
-        let note = if is_exclusive { None } else { self.site.log.progress().await };
         let mut plan = {
             let state = &mut *self.state.lock();
-            let has_progressed =
-                note.is_some() && std::mem::replace(&mut state.progress_note, note.clone()) != note;
             let known = state.term.as_ref().map(|term| term.ballot).unwrap_or_default();
-            if wanted.as_ref().is_some_and(|(ballot, _)| *ballot != known) {
+            if matches!(aim, Aim::Keepers(ballot, _) if ballot != known) {
                 return busy();
             }
             let promised = state.rival.map_or(promised, |(rival, _)| rival.max(promised));
             if promised > known && promised.owner != ballot.owner && !is_exclusive {
-                state.progress_at = has_progressed.then_some(began).or(state.progress_at);
-                let rival = state.rival.filter(|it| it.0 >= promised && !has_progressed);
+                let rival = state.rival.filter(|it| it.0 >= promised);
                 let (_, since) = *state.rival.insert(rival.unwrap_or((promised, began)));
                 if since.elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took {
                     return busy();
@@ -455,23 +448,20 @@ impl Publisher {
                 ballot: *ballot,
                 published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
                 is_sole_writer: is_exclusive && state.term.is_some(),
-                wanted: wanted.map(|(_, wanted)| wanted),
+                wanted: if let Aim::Keepers(_, wanted) = &aim { Some(wanted.clone()) } else { None },
+                insists: matches!(aim, Aim::Key | Aim::Loss(_)),
+                promised,
                 seen: state.seen,
-                accepted,
+                accepted: if let Aim::Loss(kept) = aim { Some(kept) } else { None },
                 may_found: self.may_found(),
             }
         };
-        let outcome = tokio::select! {
-            outcome = repair(&self.site, &mut plan) => outcome,
-            never = self.keep_noting_progress(*ballot) => match never {},
-        };
-        if outcome.is_err() {
-            self.state.lock().progress_at = None;
-        }
+        let outcome = repair(&self.site, &mut plan).await;
+        self.site.progress.end(outcome.is_ok());
         if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
             self.state.lock().last_repair_took = began.elapsed().min(REPAIR_TIME_BELIEVED_MAX);
             // One that knows that it is behind asks no keeper first, and would outbid its rivals for ever.
-            if matches!(outcome, Err(Failure::Failed(_))) && accepted.is_none() {
+            if matches!(outcome, Err(Failure::Failed(_))) && plan.accepted.is_none() {
                 let rival = self.site.claimed().await.ok().filter(|claimed| *claimed > *ballot);
                 rival.inspect(|rival| self.state.lock().rival = Some((*rival, Instant::now())));
             }
@@ -480,17 +470,6 @@ impl Publisher {
         self.publish(term, &catalog);
         tracing::info!(version = %catalog.position.version, keepers = ?self.keepers(), "the catalog is up to date");
         Ok(())
-    }
-
-    /// `earlier` is the last ballot before this repair's.
-    async fn keep_noting_progress(&self, earlier: Ballot) -> std::convert::Infallible {
-        loop {
-            sleep(NOTE_PROGRESS_EVERY).await;
-            if self.site.has_claimed_after(earlier) && self.site.copies.is_any_under_way() {
-                self.state.lock().progress_at = Some(Instant::now());
-                let _ = self.site.log.note_progress().await;
-            }
-        }
     }
 
     /// For the client and the log.
@@ -521,11 +500,11 @@ impl Publisher {
         };
         let deadline = Instant::now() + APPEND_WAIT_MAX;
         while self.refusal().is_none() && Instant::now() < deadline {
-            match self.repair(Ballot::default(), None, Some(kept)).await {
+            match self.repair(Ballot::default(), Aim::Loss(kept)).await {
                 Ok(()) => {
                     let now = self.site.log.cached();
                     if now.version == kept || now.losses.last().is_some_and(|loss| loss.kept == kept) {
-                        Watch::end(&*self.site.log.store).await?;
+                        self.site.log.store.transact(Transaction::writing(vec![Watch::end()])).await?;
                     }
                     return self.settle(true, deadline).await;
                 }

@@ -6,7 +6,7 @@ use berth_keepers::{Ballot, Failure, Look, Term, Worker};
 use berth_types::WorkerId;
 use tokio::time::{Instant, sleep};
 
-use super::{Publisher, READ_WAIT_MAX, RETRY_AFTER};
+use super::{Aim, Publisher, READ_WAIT_MAX, RETRY_AFTER};
 
 /// Long enough to make and send a large checkpoint.
 const TENDING_PATIENCE: Duration = Duration::from_secs(20);
@@ -54,8 +54,12 @@ impl Publisher {
         let tending = self.tending.lock().clone();
         let probes = tending.probe(&self.site, &look, &published).await;
         let due = self.tending.lock().note(&look, probes);
-        let due = due.or_else(|| self.has_another_key(&term).then_some((None, Ballot::default())));
-        let Some((wanted, promised)) = due else { return true };
+        let (aim, promised) = match due {
+            Some((Some(wanted), promised)) => (Aim::Keepers(term.ballot, wanted), promised),
+            Some((None, promised)) => (Aim::Reading, promised),
+            None if self.has_another_key(&term) => (Aim::Key, Ballot::default()),
+            None => return true,
+        };
         // A repair that cannot write its term to the store would stop every read.
         if self.refusal().is_some() || self.site.log.store.wait_for_room().await.is_err() {
             return true;
@@ -63,7 +67,7 @@ impl Publisher {
         if self.state.lock().term.as_ref() != Some(&term) {
             return false;
         }
-        match self.repair(promised, wanted.map(|wanted| (term.ballot, wanted)), None).await {
+        match self.repair(promised, aim).await {
             Err(Failure::Failed(_)) => return false,
             Err(Failure::Deposed) => _ = self.explain(Failure::Deposed),
             _ => {}

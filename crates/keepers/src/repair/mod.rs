@@ -20,7 +20,7 @@ use itertools::Itertools;
 use crate::messages::is_majority;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
-use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term};
+use crate::{Ballot, Chain, Obstacle, Position, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -38,6 +38,10 @@ pub struct Plan<C> {
     pub is_sole_writer: bool,
     /// The keepers to end with, each with a start that was seen before the repair began. None keeps them as they are.
     pub wanted: Option<Vec<Seat>>,
+    /// To begin a ballot even if nothing is amiss.
+    pub insists: bool,
+    /// The highest ballot that a keeper was found to have promised.
+    pub promised: Ballot,
     /// The highest version that a worker has said it has seen.
     pub seen: Version,
     /// An operator has given up all that follows this version, if it is the best that can be found.
@@ -94,6 +98,9 @@ pub async fn repair<S: Site>(
         }
         judged => judged?,
     };
+    if repair.is_needless(&surveyed) {
+        return Err(interrupted());
+    }
     repair.plan.seen = repair.evidence(&surveyed, |it| it.highest_seen());
     match &best.term {
         // Nothing will be fetched, so the store needs a key of its own.
@@ -132,6 +139,34 @@ impl<S: Site> Repair<'_, S> {
         let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
         self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
         Ok(())
+    }
+
+    /// Whether keepers were only slow, or another repair has done the work. A read then succeeds, and a ballot would stop all others.
+    fn is_needless(&self, surveyed: &Answers) -> bool {
+        let (Some(Stored { term: Some(term), tip, .. }), Some((Some(known), published))) =
+            (&self.stored, &self.plan.published)
+        else {
+            return false;
+        };
+        let (tip, published) = (S::position(tip), S::position(published));
+        let is_stored = |at: Position| at == tip || at.version < tip.version;
+        let is_in_order = |seat: &Seat| {
+            surveyed.get(&seat.name).is_none_or(|(address, status)| {
+                (*address, status.start) == (seat.address, seat.start)
+                    && status.promised <= term.ballot
+                    && status.held_under(term.ballot).is_none_or(|held| is_stored(held.tip))
+            })
+        };
+        let is_seated = |wanted: &Vec<Seat>| wanted.len() == term.seats().count() && term.seats().all(|it| wanted.contains(it));
+        !self.plan.insists
+            && self.shared.is_none()
+            && self.plan.wanted.iter().all(is_seated)
+            && known.ballot.max(self.plan.promised) <= term.ballot
+            && is_stored(published)
+            && self.plan.seen <= published.version
+            && surveyed.values().all(|(_, status)| status.seen <= tip.version)
+            && term.seats().all(is_in_order)
+            && term.has_quorum(|seat| surveyed.contains_key(&seat.name))
     }
 
     fn members(&self) -> &[(String, SocketAddr)] {

@@ -30,6 +30,8 @@ pub(super) struct Coordinator {
     /// An embedded store and its last claim, in the place of the world's.
     own_store: Option<Rc<RefCell<(Store, Ballot)>>>,
     is_deposed: Cell<bool>,
+    /// The owner of ballots that name no home, and were claimed at this one's.
+    predecessor: Option<u64>,
 }
 
 impl Coordinator {
@@ -44,6 +46,7 @@ impl Coordinator {
             ballot: Some(ballot).into(),
             own_store: None,
             is_deposed: false.into(),
+            predecessor: None,
         }
     }
 
@@ -52,6 +55,12 @@ impl Coordinator {
         let owner = Ballot::first(home, world.borrow_mut().dice.random()).owner;
         let own_store = Some(Rc::new(world.borrow_mut().copy_store().into()));
         Coordinator { own_store, ..Coordinator::new(world, owner) }
+    }
+
+    /// The next run on this one's store and in its place, as if this one's build had drawn its ballots' home.
+    pub fn upgraded(self) -> Coordinator {
+        let next = Coordinator::embedded(self.world, u32::MAX);
+        Coordinator { own_store: self.own_store, predecessor: Some(self.id), ..next }
     }
 
     pub async fn keep_serving(self: Rc<Self>) {
@@ -147,7 +156,7 @@ impl Coordinator {
             }
             Reading::Unkept(_) | Reading::NeedsRepair(_) => {
                 self.rest(1000).await;
-                self.repair(None).await?
+                self.repair_if(false, None).await?
             }
         };
         let mut world = self.world.borrow_mut();
@@ -191,11 +200,17 @@ impl Coordinator {
     }
 
     pub async fn repair(&self, wanted: Option<Vec<Seat>>) -> Option<Catalog> {
+        self.repair_if(true, wanted).await
+    }
+
+    async fn repair_if(&self, insists: bool, wanted: Option<Vec<Seat>>) -> Option<Catalog> {
         let mut plan = Plan {
             ballot: self.ballot.take()?,
             published: self.published.borrow().clone().map(|(term, catalog)| (Some(term), catalog)),
             is_sole_writer: self.is_store_exclusive() && self.published.borrow().is_some(),
             wanted,
+            insists,
+            promised: Ballot::default(),
             seen: Version(0),
             accepted: None,
             may_found: |_| true,
@@ -310,6 +325,10 @@ impl Site for Coordinator {
 
     fn is_store_exclusive(&self) -> bool {
         self.own_store.is_some()
+    }
+
+    fn was_claimed_here(&self, ballot: Ballot) -> bool {
+        self.predecessor == Some(ballot.owner)
     }
 
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {

@@ -8,6 +8,7 @@ mod coordinator;
 mod forgotten_promise;
 mod half_of_two;
 mod predecessors;
+mod slow_keepers;
 mod world;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,8 @@ use rand::RngExt;
 use self::coordinator::Coordinator;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
-pub use self::predecessors::{wake_a_deposed_copy, wake_a_replaced_keeper};
+pub use self::predecessors::{upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper};
+pub use self::slow_keepers::miss_one_read;
 use self::world::World;
 
 const STEPS_WITH_FAULTS: usize = 6_000;
@@ -38,6 +40,8 @@ pub enum Hazard {
     ImpatientMembers,
     /// Workers are replaced under their names, and go on running.
     ReplacedWorkers,
+    /// The same, while as many other keepers have bad disks as if none were replaced.
+    ReplacedWorkersBesideBadDisks,
     /// Each coordinator starts on its own copy of an embedded store.
     EmbeddedCopies,
 }

@@ -61,3 +61,13 @@ pub fn wake_a_deposed_copy(without: Option<Rule>) -> Result<(), String> {
     let has_committed = has_committed || drive(&world, commit);
     world.borrow_mut().outcome(has_committed)
 }
+
+/// An embedded store's coordinator is upgraded in its place while keeper 2 is down.
+pub fn upgrade_without_a_keeper() -> Result<(), String> {
+    let world = World::of_three(None);
+    let first = Coordinator::embedded(world.clone(), 1);
+    drive(&world, pin!(first.commit()));
+    world.borrow_mut().take_down_only(&[2]);
+    let has_committed = drive(&world, pin!(first.upgraded().commit()));
+    world.borrow_mut().outcome(has_committed)
+}

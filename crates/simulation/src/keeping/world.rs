@@ -240,7 +240,8 @@ impl World {
             for list in &term.lists {
                 let list = Vec::from_iter(list.iter().map(|seat| seat.name.parse().expect("it is a number")));
                 // Two keepers bear no bad one.
-                self.replaced.retain(|(index, _)| list.len() > 2 || !list.contains(index));
+                let are_bad = self.hazard != Some(Hazard::ReplacedWorkersBesideBadDisks);
+self.replaced.retain(|(index, _)| !are_bad || list.len() > 2 || !list.contains(index));
                 self.lists.extend((!self.lists.contains(&list)).then_some(list));
             }
         }
@@ -293,6 +294,10 @@ impl World {
                 self.take_down(victim);
                 self.replace(victim);
             }
+            4..7 if self.hazard == Some(Hazard::ReplacedWorkersBesideBadDisks) && self.bears_a_bad_disk(victim) => {
+                self.take_down(victim);
+                self.replace(victim);
+            }
             _ => self.restart(victim),
         }
     }
@@ -311,10 +316,10 @@ impl World {
         self.workers[index].down_until = self.now + Duration::from_millis(time_ms);
     }
 
-    /// A replaced worker that still runs is as bad as an old disk.
     fn bears_a_bad_disk(&self, index: usize) -> bool {
+        let counts_replaced = self.hazard == Some(Hazard::ReplacedWorkers);
         let is_bad =
-            |other: usize| self.workers[other].is_bad || self.replaced.iter().any(|it| it.0 == other);
+            |other: usize| self.workers[other].is_bad || counts_replaced && self.replaced.iter().any(|it| it.0 == other);
         self.lists.iter().all(|list| {
             let others = list.iter().filter(|&&other| other != index && is_bad(other)).count();
             !list.contains(&index) || 2 * (others + 1) < list.len()
