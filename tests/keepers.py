@@ -1,6 +1,7 @@
 """What the tests of the catalog's lost disks share."""
 
 import contextlib
+import random
 import re
 
 import psycopg
@@ -95,3 +96,9 @@ def found_tables(cluster, count):
         return names and len(names := names.split(", ")) == count and names
 
     return wait_until(listed, "the tables that the lost changes created")
+
+
+def enlarge_catalog(cluster):
+    """By about a megabyte, in the table `wide`."""
+    columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
+    cluster.sql(f"CREATE TABLE wide ({', '.join(columns)}) WITH (buckets = 1)")

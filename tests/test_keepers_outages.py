@@ -12,7 +12,7 @@ import pytest
 
 from cluster import Cluster, ask, wait_until
 from faults import machines
-from keepers import SCHEMA, answer, commit, cut_power, first_rows, keepers_of, paused, snapshot, start
+from keepers import SCHEMA, answer, commit, cut_power, enlarge_catalog, first_rows, keepers_of, paused, snapshot, start
 from known_bugs import expect, known_bug
 
 
@@ -20,8 +20,7 @@ from known_bugs import expect, known_bug
 @pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
 def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_path, coordinators):
     with machines.own_network(), Cluster(tmp_path, 5, coordinators) as cluster:
-        columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
-        cluster.sql(f"CREATE TABLE wide ({', '.join(columns)}) WITH (buckets = 1)")
+        enlarge_catalog(cluster)
         repairs = lambda: sum(it.log.read_text().count("the catalog is up to date") for it in cluster.coordinators)
         # A copy to all keepers takes about 25 s, from either coordinator.
         machines.throttle(SimpleNamespace(host="127.0.0.0/8"), cluster.workers, "8mbit")

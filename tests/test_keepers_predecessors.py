@@ -4,12 +4,13 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import tomllib
+from ipaddress import ip_address
 from pathlib import Path
 
 import pytest
 
 from cluster import ask, comes_true, free_port, wait_until
-from faults.machines import dropping
+from faults.machines import cut, dropping
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
 from known_bugs import expect, known_bug
 
@@ -19,18 +20,20 @@ def twin(tmp_path):
     """Gives a node like another, on other ports and an empty disk. It is not started."""
     with contextlib.ExitStack() as stack:
 
-        def of(node):
+        def of(node, host=None):
+            host = host or node.host
             folder, port, http_port = tmp_path / f"twin-{node.name}", free_port(), free_port()
             folder.mkdir()
             log = folder.with_suffix(".log")
             flags = ["--data-dir", folder, "--log-file", log, "--node-port", free_port(), "--http-port", http_port]
             made = dataclasses.replace(
-                node, data_dir=folder, log=log, http=f"http://{node.host}:{http_port}", ended_pid=node.pid
+                node, host=host, data_dir=folder, log=log, http=f"http://{host}:{http_port}", ended_pid=node.pid
             )
             if node.url:
                 own_port = tomllib.loads(Path(node.argv[-1]).read_text())["port"]
-                made.url, flags = node.url.replace(f":{own_port}/", f":{port}/"), [*flags, "--port", port]
-            made.argv = [*node.argv, *map(str, flags)]
+                made.url = node.url.replace(f"{node.host}:{own_port}/", f"{host}:{port}/")
+                flags += ["--port", port]
+            made.argv = [*node.argv, "--listen", host, *map(str, flags)]
             stack.callback(made.kill)
             stack.callback(node.kill)
             return made
@@ -67,31 +70,62 @@ def test_a_replaced_keeper_and_a_laggard_are_no_majority(start_cluster, twin, tm
 
 
 @pytest.mark.root
-def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, twin):
-    cluster = start_cluster(workers=3)
-    (first,), (away, emptied, lagging) = cluster.coordinators, cluster.workers
+@pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
+def test_a_replaced_keeper_does_not_answer_for_its_successor_beside_one_old_disk(start_cluster, twin, tmp_path, coordinators):
+    cluster = start_cluster(workers=3, coordinators=coordinators)
+    (old, forgetful, lagging), control = cluster.workers, cluster.catalogs + cluster.coordinators
     commit(cluster, "earlier")
-    cluster.nodes.append(second := twin(first))
+    old.pause()
+    (new := twin(old)).start()
+    restore = snapshot([*control, forgetful], tmp_path)
+    with lagging.cut_off():
+        commit(cluster, "s")
+        cut_power([*control, new, forgetful, lagging])
+    restore()
+    old.resume()
+    start([*control, forgetful, lagging])
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 20), "a stale read"
+    new.start(wait=False)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    commit(cluster, "later")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("missed", ["a commit", "the takeover too"])
+@pytest.mark.parametrize("disk", ["kept", "emptied"])
+def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, twin, missed, disk):
+    cluster = start_cluster(workers=3)
+    (first,), (away, restarted, lagging) = cluster.coordinators, cluster.workers
+    commit(cluster, "earlier")
+    cluster.nodes.append(second := twin(first, str(ip_address(first.host) + 1)))
     first.pause()
     second.restore_disk(first.data_dir)
 
     def confirms(schema, at):
         return comes_true(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}", at) is None, 12)
 
-    # Only new connections, which are the second copy's.
-    with dropping([f"ip daddr {lagging.host} tcp flags == syn"]):
+    if missed == "a commit":
         second.start(wait=False)
+        first_rows(cluster, SCHEMA, 1)
+    with cut([lagging], [second]):
+        if missed != "a commit":
+            second.start(wait=False)
         confirmed = {"of_second"} if confirms("of_second", 1) else set()
-        second.kill()
-    cut_power([away, emptied])
-    emptied.wipe()
-    emptied.start(wait=False)
-    first.resume()
-    confirmed |= {"of_first"} if confirms("of_first", 0) else set()
-    assert len(confirmed) < 2, "there are two histories"
-    start([away, second])
+        assert bool(confirmed) == (missed == "a commit"), "a copy takes over from all keepers, and then needs most"
+        second.pause()
+        away.pause()
+        restarted.kill()
+        if disk == "emptied":
+            restarted.wipe()
+        restarted.start(wait=False)
+        first.resume()
+        confirmed |= {"of_first"} if confirms("of_first", 0) else set()
+        assert len(confirmed) < 2, "there are two histories"
+    second.resume()
+    away.resume()
     assert confirmed <= {name for (name,) in first_rows(cluster, "SELECT nspname FROM pg_namespace", 1)}
-    wait_until(lambda: answer(cluster, SCHEMA) == "58000", "the first copy to stop")
+    assert answer(cluster, SCHEMA) == "58000"
+    assert answer(cluster, "CREATE SCHEMA late") == "58000"
 
 
 @pytest.fixture

@@ -2,16 +2,18 @@
 
 from unittest import mock
 
+import pytest
+
 import cluster as clusters
 import releases
 import upgrade
 from cluster import BERTH, wait_until
 from keepers import SCHEMA, answer, commit, first_rows, offer_of
-from known_bugs import expect, known_bug
+from test_etcd import etcdctl
 
 
-@known_bug("a second upgrade from 0.1.0 asks to accept a loss if etcd and a coordinator restarted after the rollback")
-def test_restarts_between_two_upgrades_need_no_operator(tmp_path):
+@pytest.mark.parametrize("is_slow", [False, True], ids=["at once", "after its session has expired"])
+def test_restarts_between_two_upgrades_need_no_operator(tmp_path, is_slow):
     with mock.patch.object(clusters, "BERTH", releases.V0_1), clusters.Cluster(tmp_path / "cluster", 3, 2) as cluster:
         worker, (first, second) = cluster.workers[0], cluster.coordinators
         commit(cluster, "s")
@@ -22,6 +24,9 @@ def test_restarts_between_two_upgrades_need_no_operator(tmp_path):
             upgrade.replace(cluster, node, releases.V0_1)
         upgrade.replace(cluster, worker, BERTH)
         first.argv[0] = str(BERTH)
-        first.restart(wait=False)
+        first.kill()
+        sessions = lambda: etcdctl(cluster.catalogs[0], "get", "--prefix", "/berth/session/").stdout.count('"key"')
+        wait_until(lambda: not is_slow or sessions() == 1, "its session to expire")
+        first.start(wait=False)
         wait_until(lambda: offer_of(first) or answer(cluster, SCHEMA) == [(1,)], "an answer or a question")
-        expect(clusters.comes_true(lambda: answer(cluster, SCHEMA) == [(1,)], 10))
+        assert clusters.comes_true(lambda: answer(cluster, SCHEMA) == [(1,)], 10)

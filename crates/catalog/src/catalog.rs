@@ -407,7 +407,8 @@ impl Shared {
         let mut writes = vec![Write::Put(self.id.key(), encode(&*session))];
         writes.extend(progress.note(&session, &self.log.cached()));
         let reads = vec![sessions::read_all(), Progress::read()];
-        let mut reply = self.log.store.transact(Transaction { writes, ..Transaction::reading(reads) }).await?;
+        let mut reply =
+            self.log.store.transact(Transaction { writes, ..Transaction::reading(reads) }).await?;
         progress.hear(self.id, &reply.remove(1));
         *self.last_renewed.lock() = Instant::now();
         let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));

@@ -66,6 +66,8 @@ pub(crate) struct Site {
     pub progress: Progress,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
+    /// The last ballot of another coordinator whose repair has had its time.
+    pub awaited: Mutex<Ballot>,
     /// The last ballot that was claimed here, and the outer key of that moment.
     last_claim: Mutex<Option<(Ballot, OuterKey)>>,
     /// The last ballot of an earlier build that served from this embedded store, at this address.
@@ -83,6 +85,7 @@ impl Site {
             rooms: Arc::default(),
             progress: Progress::default(),
             borne_out: Mutex::default(),
+            awaited: Mutex::default(),
             last_claim: Mutex::default(),
             predecessor: OnceLock::new(),
         }
@@ -191,7 +194,8 @@ impl berth_keepers::Site for Site {
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
         let asks_room = self.log.cached().feature_version >= AskKeeper::ROOM_SINCE_FEATURE_VERSION;
-        let call = AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone(), asks_room };
+        let call =
+            AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone(), asks_room };
         let sent = self.config.as_ref().map(|config| config.network.peer(address)).map(|peer| {
             if !is_bulky(request) {
                 return Either::Right(timeout(CALL_TIME_MAX, peer.call(&call, SILENCE_MAX)).map(Result::ok));
@@ -238,6 +242,10 @@ impl berth_keepers::Site for Site {
             .map(|member| (member.name.clone(), member.address))
             .chain(self.callers.lock().clone())
             .collect()
+    }
+
+    fn is_member(&self, catalog: &Arc<Applied>, name: &str, address: SocketAddr) -> bool {
+        catalog.snapshot.member_named(name).is_some_and(|(_, member)| member.address == address)
     }
 
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool {
@@ -318,7 +326,10 @@ impl berth_keepers::Site for Site {
         if self.progress.is_another_copying() {
             return Err(under_repair());
         }
-        let ballot = self.log.claim(ballot).await?;
+        let ballot = self
+            .log
+            .claim(ballot, |rival| self.is_store_exclusive() || rival <= *self.awaited.lock())
+            .await?;
         self.progress.begin();
         *self.last_claim.lock() = Some((ballot, self.own_outer_key()));
         Ok(ballot)

@@ -55,11 +55,13 @@ impl Watch {
     pub async fn renew(store: &dyn Store, is_sound: impl Fn() -> bool) -> Result<()> {
         let Some(election) = store.last_election() else { return Ok(()) };
         let (last, sessions, tip) = Watch::read(store).await?;
-        let (earlier, upgraded): (Vec<_>, Vec<_>) = sessions.iter().partition(|it| it.id.is_of_earlier_build());
+        let (earlier, upgraded): (Vec<_>, Vec<_>) =
+            sessions.iter().partition(|it| it.id.is_of_earlier_build());
         let watchers = Vec::from_iter(upgraded.into_iter().filter_map(Session::address));
         let since = last.as_ref().filter(|last| last.watchers == watchers).map_or(tip, |last| last.since);
         let earlier = earlier.into_iter().map(|it| it.id).collect();
-        let (last, next) = (last.map(|last| encode(&last)), encode(&Watch { election, earlier, watchers, since }));
+        let (last, next) =
+            (last.map(|last| encode(&last)), encode(&Watch { election, earlier, watchers, since }));
         if last.as_ref() != Some(&next) && is_sound() {
             let put = Transaction::writing(vec![Write::Put(KEY.into(), next)]);
             store.transact(Transaction { guard: Some((KEY.into(), last)), ..put }).await?;
@@ -74,8 +76,11 @@ impl Watch {
         let spare = tokio::fs::read(config.data_dir.join(SPARE)).await.ok();
         let spare = spare.and_then(|it| decode::<Snapshot>(&unseal(vec![vec![it]])?[0][0]).ok());
         let has_gone_back = |&address: &SocketAddr| {
-            sessions.iter().any(|it| it.id.is_of_earlier_build() && it.address() == Some(address) && !watch.earlier.contains(&it.id))
-                || address == config.address && spare.as_ref().is_some_and(|it| it.version > watch.since)
+            sessions.iter().any(|it| {
+                it.id.is_of_earlier_build()
+                    && it.address() == Some(address)
+                    && !watch.earlier.contains(&it.id)
+            }) || address == config.address && spare.as_ref().is_some_and(|it| it.version > watch.since)
         };
         if !watch.watchers.is_empty() && watch.watchers.iter().all(has_gone_back) {
             let end = Transaction::writing(vec![Watch::end()]);

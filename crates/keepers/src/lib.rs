@@ -26,6 +26,7 @@ mod choice;
 mod keeper;
 mod messages;
 mod outage;
+mod predecessors;
 mod reading;
 mod repair;
 mod site;

@@ -71,6 +71,9 @@ pub trait Site {
     /// Every worker that is known, at each address where it may be.
     fn workers(&self) -> Vec<(String, SocketAddr)>;
 
+    /// Whether that catalog has a worker of this name at this address.
+    fn is_member(&self, catalog: &Self::Catalog, name: &str, address: SocketAddr) -> bool;
+
     /// Whether `has_answered` holds for most of the cluster's workers.
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool;
 

@@ -7,6 +7,7 @@ use berth_types::Version;
 use itertools::Itertools;
 
 use crate::messages::is_majority;
+use crate::predecessors::Namesakes;
 use crate::{Ballot, Position, Rule, Seat, Site, Status, Term};
 
 /// By the workers' names.
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct Evidence<'a> {
     pub answers: &'a Answers,
+    pub namesakes: &'a Namesakes,
     /// This coordinator's.
     pub ballot: Ballot,
     /// The store's, and what this coordinator has published.
@@ -121,8 +123,25 @@ impl Evidence<'_> {
         let claims = self.answers.values().filter_map(|(_, status)| Claim::of(status));
         let era = self.era_behind_keepers();
         let own = self.own.iter().filter(|claim| Some(claim.tip) != era);
-        let mut best = claims.chain(own.cloned()).max_set_by_key(Claim::rank);
+        let best = claims.chain(own.cloned()).max_set_by_key(Claim::rank);
         let Some(first) = best.first().cloned() else { return (None, Some(Obstacle::FewWorkers)) };
+        match first.term.as_ref().filter(|_| !self.is_own_whole && site.follows(Rule::PassOverPredecessors)) {
+            Some(term) => {
+                let answers = &self.namesakes.pass_over_predecessors(self.answers, term);
+                Evidence { answers, seen: self.highest_seen(), ..*self }.check(site, first, best)
+            }
+            None => self.check(site, first, best),
+        }
+    }
+
+    /// `first` is one of the `best`, which are of one rank.
+    fn check(
+        &self,
+        site: &impl Site,
+        first: Claim,
+        mut best: Vec<Claim>,
+    ) -> (Option<Claim>, Option<Obstacle>) {
+        let era = self.era_behind_keepers();
         let lists = first.term.as_ref().map_or(&[][..], |term| &term.lists);
         let mut obstacle = match self.shared {
             Some(shared) if lists.is_empty() || self.has_lapsed(&first) => self.check_all(shared, &first),

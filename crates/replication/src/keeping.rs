@@ -91,7 +91,10 @@ impl Replicas {
         self.runtime.spawn_blocking(remember).await.map_err(Error::internal)?
     }
 
-    async fn keep(self: Arc<Self>, AskKeeper { cluster, name, request, asks_room }: AskKeeper) -> Result<Reply> {
+    async fn keep(
+        self: Arc<Self>,
+        AskKeeper { cluster, name, request, asks_room }: AskKeeper,
+    ) -> Result<Reply> {
         self.check_disk()?;
         let kept_cluster = self.keeping.synced.lock().0;
         if name != self.config.name

@@ -2,7 +2,10 @@
 //! `KEEPERS_SEEDS` asks for more seeds.
 
 use berth_keepers::Rule;
-use berth_simulation::keeping::{Hazard, run_with, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper};
+use berth_simulation::keeping::{
+    Hazard, run_with, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    wake_a_replaced_keeper_beside_an_old_disk,
+};
 use rayon::prelude::*;
 
 fn run_seeds(hazard: Hazard, must_happen: &str) {
@@ -57,6 +60,8 @@ fn an_upgrade_in_place_is_no_takeover() {
 
 #[test]
 fn a_replaced_worker_that_runs_on_is_no_bad_disk() {
-    let hazard = Hazard::ReplacedWorkersBesideBadDisks;
-    run_seeds(hazard, "workers replaced");
+    assert_eq!(wake_a_replaced_keeper_beside_an_old_disk(None), Ok(()));
+    let without = Some(Rule::PassOverPredecessors);
+    assert_eq!(wake_a_replaced_keeper_beside_an_old_disk(without), Err("a stale read".into()));
+    run_seeds(Hazard::ReplacedWorkersBesideBadDisks, "workers replaced");
 }

@@ -146,7 +146,14 @@ async fn open_catalog(args: &Args, network: Network, home: String, address: Sock
         Some(own) => OuterKey::new(&own.key, issued_at(&own).unwrap_or_default().as_secs()),
         None => OuterKey::new(&[], 0),
     });
-    let keepers = Some(KeepersConfig { network, outer_key, home, address, data_dir: args.node.data_dir.clone(), is_established: args.limits.established });
+    let keepers = Some(KeepersConfig {
+        network,
+        outer_key,
+        home,
+        address,
+        data_dir: args.node.data_dir.clone(),
+        is_established: args.limits.established,
+    });
     let Some(etcd) = args.etcd.config(&args.node)? else {
         return Ok(Catalog::embedded(&args.node.data_dir.join("catalog"), keepers).await?);
     };

@@ -116,8 +116,8 @@ pub(crate) struct Log {
     pub store: Box<dyn Store>,
     /// That of the last term that was read, or of the last chain that was restored.
     pub key: ArcSwapOption<Key>,
-    /// That of the last term that was read.
-    outer_key: Mutex<Option<(Ballot, OuterKey)>>,
+    /// The ballot and the outer key of the last term that was read.
+    last_term: Mutex<(Ballot, Option<OuterKey>)>,
     newest: ArcSwap<Applied>,
     /// Whether `newest` was published here, and not only found in the store at the start.
     is_borne_out: Mutex<bool>,
@@ -190,7 +190,7 @@ impl Log {
         let log = Log {
             store,
             key: ArcSwapOption::empty(),
-            outer_key: None.into(),
+            last_term: Mutex::default(),
             newest: ArcSwap::default(),
             is_borne_out: false.into(),
             last_marked: None.into(),

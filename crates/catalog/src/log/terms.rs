@@ -1,12 +1,13 @@
 //! What the store holds about the keepers: the last ballot, the term, and the keys of what they keep.
 
 use berth_keepers::{Ballot, Term};
-use berth_types::{Code, Result};
+use berth_types::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
+use crate::site::under_repair;
 use crate::store::{Read, Transaction, Write};
 
 pub(super) const TERM: &str = "term";
@@ -34,9 +35,13 @@ impl Log {
         reply[0].first().map(|ballot| decode(ballot)).transpose()
     }
 
-    /// Records this ballot or a later one, unless another claim comes first.
-    pub async fn claim(&self, mut ballot: Ballot) -> Result<Ballot> {
+    /// Records this ballot or a later one, unless another claim comes first. `may_outbid` is asked about an unfinished repair.
+    pub async fn claim(&self, mut ballot: Ballot, may_outbid: impl Fn(Ballot) -> bool) -> Result<Ballot> {
         let last = self.claimed().await?;
+        let finished = self.last_term.lock().0;
+        if last.is_some_and(|last| last > finished && last.owner != ballot.owner && !may_outbid(last)) {
+            return Err(under_repair());
+        }
         ballot.round = ballot.round.max(last.unwrap_or_default().round.saturating_add(1));
         let guard = Some((BALLOT.into(), last.map(|last| encode(&last))));
         let (writes, reads) = (vec![Write::Put(BALLOT.into(), encode(&ballot))], vec![Read::one(BALLOT)]);
@@ -44,7 +49,7 @@ impl Log {
             == [encode(&ballot)]
         {
             true => Ok(ballot),
-            false => Err(Code::Unavailable.error("another coordinator is repairing the catalog; try again")),
+            false => Err(under_repair()),
         }
     }
 
@@ -84,16 +89,18 @@ impl Log {
 
     /// None unless the store's term was last found to have this ballot, and says.
     pub fn outer_key_of(&self, ballot: Ballot) -> Option<OuterKey> {
-        self.outer_key.lock().filter(|(own, _)| *own == ballot).map(|(_, outer)| outer)
+        let (own, outer) = *self.last_term.lock();
+        outer.filter(|_| own == ballot)
     }
 
     pub(super) fn term_record(&self, term: &Term, outer: OuterKey) -> Result<Vec<u8>> {
-        let outer = self.cached().check_feature_version(OUTER_KEYS_SINCE_FEATURE_VERSION).is_ok().then_some(outer);
+        let outer =
+            self.cached().check_feature_version(OUTER_KEYS_SINCE_FEATURE_VERSION).is_ok().then_some(outer);
         Ok(encode(&TermRecord { term: term.clone(), key: self.key()?, outer }))
     }
 
     pub(super) fn note_keys(&self, record: &TermRecord) {
         self.key.store(Some(record.key.into()));
-        *self.outer_key.lock() = record.outer.map(|outer| (record.term.ballot, outer));
+        *self.last_term.lock() = (record.term.ballot, record.outer);
     }
 }

@@ -32,8 +32,8 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(4);
 const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
 /// An in-doubt compare-and-swap is sent again.
 const SWAP_TRIES: usize = 3;
-/// For another coordinator's repair, besides twice as long as the last one here took.
-const RIVAL_WAIT_MAX: Duration = Duration::from_secs(1);
+/// For another coordinator's repair, besides twice as long as the last one here took. A slow one has [said so](progress) by then.
+const RIVAL_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A repair that took longer was paused.
 const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);
 /// Keepers that have taken an entry this lately are not asked before the next.
@@ -444,6 +444,7 @@ impl Publisher {
                     return busy();
                 }
             }
+            *self.site.awaited.lock() = promised.max(known);
             Plan {
                 ballot: *ballot,
                 published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
@@ -457,14 +458,18 @@ impl Publisher {
             }
         };
         let outcome = repair(&self.site, &mut plan).await;
-        self.site.progress.end(outcome.is_ok());
+        let mut rival = None;
         if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
             self.state.lock().last_repair_took = began.elapsed().min(REPAIR_TIME_BELIEVED_MAX);
             // One that knows that it is behind asks no keeper first, and would outbid its rivals for ever.
-            if matches!(outcome, Err(Failure::Failed(_))) && plan.accepted.is_none() {
-                let rival = self.site.claimed().await.ok().filter(|claimed| *claimed > *ballot);
-                rival.inspect(|rival| self.state.lock().rival = Some((*rival, Instant::now())));
+            if matches!(outcome, Err(Failure::Failed(_))) {
+                rival = self.site.claimed().await.ok().filter(|claimed| claimed.owner != ballot.owner);
             }
+        }
+        self.site.progress.end(outcome.is_ok() || rival.is_some());
+        if let Some(rival) = rival {
+            let last = &mut self.state.lock().rival;
+            *last = last.filter(|last| last.0 >= rival).or(Some((rival, Instant::now())));
         }
         let (term, catalog) = outcome?;
         self.publish(term, &catalog);

@@ -56,12 +56,12 @@ impl Progress {
         self.state.lock().repair = Some((Instant::now(), None));
     }
 
-    /// It does nothing for a repair that has claimed no ballot.
-    pub fn end(&self, has_succeeded: bool) {
+    /// It does nothing for a repair that has claimed no ballot. One that was outbid `goes_on` elsewhere.
+    pub fn end(&self, goes_on: bool) {
         let state = &mut *self.state.lock();
         if let Some((began, None)) = state.repair {
-            state.repair = has_succeeded.then(|| (began, Some(Instant::now())));
-            state.own_at = state.own_at.filter(|_| has_succeeded);
+            state.repair = goes_on.then(|| (began, Some(Instant::now())));
+            state.own_at = state.own_at.filter(|_| goes_on);
         }
     }
 
@@ -79,7 +79,8 @@ impl Progress {
     /// To go with this renewal.
     pub fn note(&self, session: &Session, snapshot: &Snapshot) -> Option<Write> {
         let is_due = self.is_copying() && snapshot.feature_version >= NOTES_SINCE_FEATURE_VERSION;
-        is_due.then(|| Write::Put(KEY.into(), encode(&Note { session: session.id, renewal: session.renewal })))
+        is_due
+            .then(|| Write::Put(KEY.into(), encode(&Note { session: session.id, renewal: session.renewal })))
     }
 
     pub fn read() -> Read {

@@ -18,9 +18,12 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 
 use crate::messages::is_majority;
+use crate::predecessors::Namesakes;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
-use crate::{Ballot, Chain, Obstacle, Position, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term};
+use crate::{
+    Ballot, Chain, Obstacle, Position, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term,
+};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -76,6 +79,7 @@ pub async fn repair<S: Site>(
         plan,
         stored: None,
         shared: None,
+        namesakes: Namesakes::default(),
         is_own_whole: false,
         is_loss: false,
         has_heard_most: false,
@@ -87,6 +91,7 @@ pub async fn repair<S: Site>(
     // Appends go on meanwhile, and workers may have seen them.
     repair.read_store().await?;
     repair.has_heard_all = repair.members().iter().all(|(name, _)| surveyed.contains_key(name));
+    repair.find_members(&surveyed).await?;
     let best = match repair.judge(&surveyed) {
         Err(Failure::Blocked { found: Some(found), .. }) if repair.plan.accepted == Some(found) => {
             repair.is_loss = true;
@@ -108,7 +113,13 @@ pub async fn repair<S: Site>(
             site.found(&Term { lists: term.lists.clone(), ..Term::default() }).await?;
             Err(interrupted())
         }
-        Some(term) => repair.begin_ballot(term, &surveyed).await,
+        Some(term) => {
+            // A predecessor gets its seat back only if it is wanted, or needed.
+            let others = repair.namesakes.pass_over_predecessors(&surveyed, term);
+            repair.namesakes.heard.clear();
+            let are_enough = !repair.is_loss && repair.judge(&others).is_ok();
+            repair.begin_ballot(term, if are_enough { &others } else { &surveyed }).await
+        }
         None => repair.go_on_without_keepers(&best, &surveyed).await,
     }
 }
@@ -118,6 +129,7 @@ struct Repair<'a, S: Site> {
     plan: &'a mut Plan<S::Catalog>,
     stored: Option<Stored<S::Catalog>>,
     shared: Option<Shared>,
+    namesakes: Namesakes,
     /// The store, or this coordinator, had all that was published when the store was read.
     is_own_whole: bool,
     /// It goes on with those that answer, as an operator has said.
@@ -157,7 +169,9 @@ impl<S: Site> Repair<'_, S> {
                     && status.held_under(term.ballot).is_none_or(|held| is_stored(held.tip))
             })
         };
-        let is_seated = |wanted: &Vec<Seat>| wanted.len() == term.seats().count() && term.seats().all(|it| wanted.contains(it));
+        let is_seated = |wanted: &Vec<Seat>| {
+            wanted.len() == term.seats().count() && term.seats().all(|it| wanted.contains(it))
+        };
         !self.plan.insists
             && self.shared.is_none()
             && self.plan.wanted.iter().all(is_seated)
@@ -167,6 +181,18 @@ impl<S: Site> Repair<'_, S> {
             && surveyed.values().all(|(_, status)| status.seen <= tip.version)
             && term.seats().all(is_in_order)
             && term.has_quorum(|seat| surveyed.contains_key(&seat.name))
+    }
+
+    /// A worker that looks like a predecessor may have joined again, and not been seated yet.
+    async fn find_members(&mut self, surveyed: &Answers) -> Result<(), Failure> {
+        if let (Some(best), Some(Obstacle::Silent(names))) = self.evidence(surveyed, |it| it.weigh(self.site))
+            && names.iter().any(|name| surveyed.contains_key(name))
+        {
+            let catalog = self.chain_of(&best, surveyed).await?;
+            let heard = self.namesakes.heard.iter().map(|(name, (address, _))| (name.clone(), *address));
+            self.namesakes.members = heard.filter(|it| self.site.is_member(&catalog, &it.0, it.1)).collect();
+        }
+        Ok(())
     }
 
     fn members(&self) -> &[(String, SocketAddr)] {
@@ -196,6 +222,7 @@ impl<S: Site> Repair<'_, S> {
         let (ballot, seen, shared) = (self.plan.ballot, self.plan.seen, self.shared.as_ref());
         weigh(&Evidence {
             answers,
+            namesakes: &self.namesakes,
             ballot,
             own: &own,
             seen,
@@ -222,7 +249,7 @@ impl<S: Site> Repair<'_, S> {
         }
     }
 
-    async fn survey(&self) -> Answers {
+    async fn survey(&mut self) -> Answers {
         let seats = |claim: Claim| claim.term.into_iter().flat_map(|term| term.lists).flatten();
         let mut unasked = self.site.workers();
         unasked.extend(self.members().iter().cloned());
@@ -236,6 +263,7 @@ impl<S: Site> Repair<'_, S> {
             let Some(reply) = replies.next().await else { return answers };
             let Some((name, address, status)) = reply else { continue };
             unasked.extend(Claim::of(&status).into_iter().flat_map(seats).map(|it| (it.name, it.address)));
+            self.namesakes.heard.push((name.clone(), (address, status.clone())));
             // Of two workers with one name, the one that knows more.
             let rank = |status: &Status| Claim::of(status).map(|claim| claim.rank());
             if answers.get(&name).is_none_or(|(_, other)| rank(other) < rank(&status)) {

@@ -236,6 +236,9 @@ impl Coordinator {
         if catalog.len() > world.newest.len() {
             world.newest = catalog.clone();
         }
+        if term.ballot > world.newest_term.ballot {
+            world.newest_term = term.clone();
+        }
         let (last_term, last) = self.published.take().unwrap_or((term.clone(), catalog.clone()));
         let term = std::cmp::max_by_key(last_term, term, |term| term.ballot);
         let catalog = std::cmp::max_by_key(last, catalog, |catalog| catalog.len());
@@ -293,6 +296,11 @@ impl Site for Coordinator {
             .enumerate()
             .map(|(index, it)| (index.to_string(), it.address))
             .collect()
+    }
+
+    /// A replacement counts as having joined at once.
+    fn is_member(&self, _: &Catalog, name: &str, address: SocketAddr) -> bool {
+        self.workers().contains(&(name.into(), address))
     }
 
     /// All, since a store without a term says nothing of which workers are keepers.

@@ -3,10 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use berth_keepers::{Request, Seat};
-
 use super::coordinator::Coordinator;
-use super::world::{ADDRESS, World, drive};
+use super::world::{World, drive};
 
 /// Of three workers, two are the keepers. One of those goes down, and the third comes back. Then the store and the other keeper
 /// are put back, which looks just like a power cut while the third was gone. So that must be served, and must not be stale.
@@ -15,10 +13,7 @@ pub fn lose_one_of_two_keepers() -> Result<(), String> {
     world.borrow_mut().workers.truncate(3);
     world.borrow_mut().heal();
     let (first, later) = (Coordinator::new(world.clone(), 1), Coordinator::new(world.clone(), 2));
-    let seat = |index: usize| {
-        let start = world.borrow().workers[index].keeper.reply(&Request::Tell).status.start;
-        Seat { name: index.to_string(), address: ADDRESS, start }
-    };
+    let seat = |index: usize| world.borrow().seats().swap_remove(index);
     let take_down_only = |down: usize| {
         for (index, worker) in world.borrow_mut().workers.iter_mut().enumerate() {
             worker.down_until = if index == down { Duration::MAX } else { Duration::ZERO };

@@ -22,7 +22,10 @@ use rand::RngExt;
 use self::coordinator::Coordinator;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
-pub use self::predecessors::{upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper};
+pub use self::predecessors::{
+    upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    wake_a_replaced_keeper_beside_an_old_disk,
+};
 pub use self::slow_keepers::miss_one_read;
 use self::world::World;
 

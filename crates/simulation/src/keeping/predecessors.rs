@@ -11,6 +11,15 @@ use super::world::{World, drive};
 /// Keeper 0 hangs and is replaced, and keeper 2 is cut off before or after that. Then the store is put back, while only the
 /// old keeper 0 and keeper 2 answer.
 pub fn wake_a_replaced_keeper(misses_replacement: bool, without: Option<Rule>) -> Result<(), String> {
+    wake_a_keeper(misses_replacement, false, without)
+}
+
+/// The same, but keeper 1 answers too, with a disk from before the commit.
+pub fn wake_a_replaced_keeper_beside_an_old_disk(without: Option<Rule>) -> Result<(), String> {
+    wake_a_keeper(false, true, without)
+}
+
+fn wake_a_keeper(misses_replacement: bool, has_old_disk: bool, without: Option<Rule>) -> Result<(), String> {
     let world = World::of_three(without);
     let (first, later) = (Coordinator::new(world.clone(), 1), Coordinator::new(world.clone(), 2));
     drive(&world, pin!(first.commit()));
@@ -31,7 +40,10 @@ pub fn wake_a_replaced_keeper(misses_replacement: bool, without: Option<Rule>) -
         world.settle();
         (world.store, world.claimed) = copy;
         world.continuity += 1;
-        world.take_down_only(&[0, 1]);
+        world.take_down_only(if has_old_disk { &[0] } else { &[0, 1] });
+        if has_old_disk {
+            world.restart_without(1, 1);
+        }
         world.replaced[0].1.down_until = Duration::ZERO;
     }
     let mut commit = pin!(later.commit());

@@ -17,8 +17,6 @@ use rand::{RngExt, SeedableRng};
 
 use super::{Hazard, Tally};
 
-pub(super) const ADDRESS: SocketAddr =
-    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 /// Many more than any step of a script takes.
 const STEPS_MAX: usize = 1000;
 
@@ -45,6 +43,7 @@ pub(super) struct World {
     pub replaced: Vec<(usize, Worker)>,
     /// The longest catalog that was published.
     pub newest: Catalog,
+    pub newest_term: Term,
     pub tally: Tally,
     pub breach: Option<String>,
     /// Which requests a script holds back.
@@ -78,6 +77,8 @@ pub(super) struct Worker {
     pub down_until: Duration,
     /// Its disk has gone back, and it has not been given the chain since.
     pub is_bad: bool,
+    /// What it has learned as a member. Only one that was replaced tells of it.
+    seen: Version,
 }
 
 pub(super) fn position(catalog: &Catalog) -> Position {
@@ -88,12 +89,13 @@ impl World {
     pub fn new(seed: u64, without: Option<Rule>) -> Shared {
         let mut dice = StdRng::seed_from_u64(seed);
         let count = *[3, 3, 4, 5, 7, 9].choose(&mut dice).expect("there are some");
-        let worker = |start| Worker {
-            address: ADDRESS,
+        let worker = |start: u64| Worker {
+            address: SocketAddr::from(([127, 0, 0, start as u8], 1)),
             keeper: Keeper::new(Incarnation(start)),
             disks: vec![Record::default()],
             down_until: Duration::ZERO,
             is_bad: false,
+            seen: Version(0),
         };
         let forgets_claims = seed % 4 == 3;
         let mut one_of = |rates: [u32; 3]| rates[dice.random_range(0..3)];
@@ -114,6 +116,7 @@ impl World {
             hazard: None,
             replaced: Vec::new(),
             newest: Rc::new(vec![0]),
+            newest_term: Term::default(),
             tally: Tally::new(),
             breach: None,
             parks: |_, _| false,
@@ -240,8 +243,8 @@ impl World {
             for list in &term.lists {
                 let list = Vec::from_iter(list.iter().map(|seat| seat.name.parse().expect("it is a number")));
                 // Two keepers bear no bad one.
-                let are_bad = self.hazard != Some(Hazard::ReplacedWorkersBesideBadDisks);
-self.replaced.retain(|(index, _)| !are_bad || list.len() > 2 || !list.contains(index));
+                let bad = Vec::from_iter(list.iter().copied().filter(|&it| self.is_unsettled(it)));
+                self.replaced.retain(|(index, _)| list.len() > 2 || !bad.contains(index));
                 self.lists.extend((!self.lists.contains(&list)).then_some(list));
             }
         }
@@ -257,7 +260,8 @@ self.replaced.retain(|(index, _)| !are_bad || list.len() > 2 || !list.contains(i
             worker.disks.push(disk.clone().then(record.clone()));
         }
         let chain = if matches!(request, Request::Fetch) { disk.chain } else { Default::default() };
-        let reply = Reply { chain, ..worker.keeper.reply(request) };
+        let mut reply = Reply { chain, ..worker.keeper.reply(request) };
+        reply.status.seen = reply.status.seen.max(worker.seen);
         let may_crash = record.is_some() && self.has_faults && self.newest.len() > 1;
         if may_crash && self.dice.random_ratio(self.crashes, 100) {
             self.restart(index);
@@ -294,7 +298,11 @@ self.replaced.retain(|(index, _)| !are_bad || list.len() > 2 || !list.contains(i
                 self.take_down(victim);
                 self.replace(victim);
             }
-            4..7 if self.hazard == Some(Hazard::ReplacedWorkersBesideBadDisks) && self.bears_a_bad_disk(victim) => {
+            4..7 if self.hazard == Some(Hazard::ReplacedWorkersBesideBadDisks)
+                && self.newest.len() > 2
+                && !self.workers[victim].is_bad
+                && self.bears_a_bad_disk(victim) =>
+            {
                 self.take_down(victim);
                 self.replace(victim);
             }
@@ -316,10 +324,17 @@ self.replaced.retain(|(index, _)| !are_bad || list.len() > 2 || !list.contains(i
         self.workers[index].down_until = self.now + Duration::from_millis(time_ms);
     }
 
+    /// Whether a replacement counts as a bad disk. It is an empty one at least until it has its seat.
+    fn is_unsettled(&self, index: usize) -> bool {
+        self.hazard == Some(Hazard::ReplacedWorkers)
+            || self.newest_term.seats().all(|seat| seat.address != self.workers[index].address)
+    }
+
     fn bears_a_bad_disk(&self, index: usize) -> bool {
-        let counts_replaced = self.hazard == Some(Hazard::ReplacedWorkers);
-        let is_bad =
-            |other: usize| self.workers[other].is_bad || counts_replaced && self.replaced.iter().any(|it| it.0 == other);
+        let is_bad = |other: usize| {
+            self.workers[other].is_bad
+                || self.replaced.iter().any(|it| it.0 == other) && self.is_unsettled(other)
+        };
         self.lists.iter().all(|list| {
             let others = list.iter().filter(|&&other| other != index && is_bad(other)).count();
             !list.contains(&index) || 2 * (others + 1) < list.len()
@@ -328,7 +343,9 @@ self.replaced.retain(|(index, _)| !are_bad || list.len() > 2 || !list.contains(i
 
     /// Starts an empty worker of its name at a new address, and leaves it running.
     pub fn replace(&mut self, index: usize) {
-        self.replaced.push((index, self.workers[index].clone()));
+        // A real successor's join takes a version too.
+        let tells = self.hazard == Some(Hazard::ReplacedWorkersBesideBadDisks);
+        self.replaced.push((index, Worker { seen: Version(tells.into()), ..self.workers[index].clone() }));
         self.restart_without(index, usize::MAX);
         let worker = &mut self.workers[index];
         worker.address.set_port(worker.address.port() + 1);
