@@ -156,6 +156,7 @@ def test_flags_come_before_variables_and_variables_before_the_file(tmp_path):
         with contextlib.suppress(psycopg.OperationalError), psycopg.connect(f"host=127.0.0.1 port={sql_port}") as db:
             return db.execute("SELECT name, zone, cores FROM system.workers").fetchall()
 
+    berth("coordinator", *coordinator, "--vouch", "new")
     with by_hand("worker", "--name", "flag", env=variables), by_hand("coordinator", *coordinator, "--http-port", 0):
         assert wait_until(workers, "the worker to join") == [("flag", "variable", 3)]
 

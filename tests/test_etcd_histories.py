@@ -2,7 +2,7 @@
 
 import pytest
 
-from cluster import berth, comes_true
+from cluster import ask, berth, comes_true
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, paused, snapshot, start
 from known_bugs import expect, known_bug
 
@@ -16,6 +16,27 @@ def start_healthy(members):
     start(members)
     for member in members:
         member.wait_healthy(90)
+
+
+def raise_term(members):
+    for _ in range(3):
+        cut_power(members)
+        start_healthy(members)
+
+
+def found_anew(members):
+    cut_power(members)
+    for member in members:
+        member.wipe()
+        berth(*member.argv[1:], "--vouch", "new")
+    start_healthy(members)
+
+
+def check_it_copies_before_it_votes(odd, stopped):
+    odd.log.write_text("")
+    start_healthy(stopped)
+    log = odd.log.read_text()
+    assert "copied another member's data" in log.partition("tried the database")[0], "it voted with that disk"
 
 
 @known_bug("with one member of etcd down, a restart of another stops the catalog")
@@ -64,23 +85,40 @@ def test_two_members_that_go_on_without_a_commit_lose_nothing_and_the_third_rejo
 
 def test_a_disk_from_before_etcd_was_founded_anew_is_replaced(cluster, tmp_path):
     members, odd = cluster.catalogs, cluster.catalogs[0]
-    # Each raises the term.
-    for _ in range(3):
-        cut_power(members)
-        start_healthy(members)
+    raise_term(members)
     restore = snapshot([odd], tmp_path)
-    cut_power(members)
-    for member in members:
-        member.wipe()
-        berth(*member.argv[1:], "--vouch", "new")
-    start_healthy(members)
+    found_anew(members)
     commit(cluster, "s")
     for number in range(300):
         answer(cluster, f"COMMENT ON SCHEMA s IS '{number}'")
     cut_power(members)
     restore()
-    odd.log.write_text("")
+    check_it_copies_before_it_votes(odd, members)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+def test_a_much_longer_log_of_an_earlier_history_does_not_replace_that_of_running_members(cluster, tmp_path):
+    members, odd = cluster.catalogs, cluster.catalogs[0]
+    for member in members:
+        member.argv[2:2] = ["--entries-between-snapshots", "100"]
+    raise_term(members)
+    commit(cluster, "earlier")
+    with cluster.connect() as db:
+        for number in range(1500):
+            ask(db, f"COMMENT ON SCHEMA earlier IS '{number}'")
+    # The log of a copy begins at its donor's last snapshot.
+    odd.kill()
+    odd.wipe()
+    start_healthy([odd])
+    restore = snapshot([odd], tmp_path)
+    found_anew(members)
+    commit(cluster, "s")
+    odd.kill()
+    restore()
+    check_it_copies_before_it_votes(odd, [odd])
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    # If all start together, nothing shows which is the later. They agree on one, and the keepers do the rest.
+    cut_power(members)
+    restore()
     start_healthy(members)
-    log = odd.log.read_text()
-    assert "copied another member's data" in log.partition("tried the database")[0], "it voted with that disk"
     assert first_rows(cluster, SCHEMA) == [(1,)]

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import random
+import re
 import time
 from types import SimpleNamespace
 
@@ -38,20 +39,37 @@ def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_pa
         assert repairs() == before + 1
 
 
+@contextlib.contextmanager
+def two_keepers_on_own_disks(folder, coordinators):
+    """Yields a cluster with the tables `t` and `spare`, and those disks."""
+    disks = [folder / f"data/w{number}" for number in range(2)]
+    with machines.own_disk(disks[0]), machines.own_disk(disks[1]), Cluster(folder, 3, coordinators) as cluster:
+        cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 'a' AS note; CREATE TABLE spare (x INT)")
+        yield cluster, disks
+
+
 @pytest.mark.root
 def test_full_keepers_refuse_growth_and_go_on_answering(tmp_path):
-    disks = [tmp_path / f"data/w{number}" for number in range(2)]
-    with contextlib.ExitStack() as stack:
-        for disk in disks:
-            stack.enter_context(machines.own_disk(disk))
-        cluster = stack.enter_context(Cluster(tmp_path, 3, 2))
-        cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 'a' AS note; CREATE TABLE spare (x INT)")
+    with two_keepers_on_own_disks(tmp_path, 2) as (cluster, disks):
         view = lambda n: f"CREATE VIEW v{n} AS SELECT * FROM t WHERE note > '{random.Random(n).randbytes(3000).hex()}'"
         with machines.full_disk(disks[0]), machines.full_disk(disks[1]), cluster.connect() as db:
             assert next(filter(None, (ask(db, view(n)) for n in range(1000)))) == "53100"
             assert [answer(cluster, "TABLE t", at) for at in range(2)] == [[("a",)]] * 2
             db.execute("DROP TABLE spare PURGE")
         wait_until(lambda: answer(cluster, view(1000)) is None, "room")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
+def test_a_large_change_that_full_keepers_refuse_holds_up_no_drop_and_no_restart(tmp_path, coordinators):
+    with two_keepers_on_own_disks(tmp_path, coordinators) as (cluster, disks):
+        with machines.full_disk(disks[0]), machines.full_disk(disks[1]):
+            with pytest.raises(psycopg.errors.DiskFull):
+                enlarge_catalog(cluster)
+            cluster.sql("DROP TABLE spare PURGE")
+            cluster.coordinators[0].restart()
+            assert first_rows(cluster, "TABLE t") == [("a",)]
+        enlarge_catalog(cluster)
 
 
 def test_a_store_that_went_back_is_not_read_without_most_keepers(start_cluster, tmp_path):
@@ -77,8 +95,24 @@ def test_an_outage_of_the_keepers_refuses_commits_by_their_names(start_cluster):
             assert "etcd" not in str(refusal.value)
 
 
-def commit_something_large(cluster):
-    return answer(cluster, f"COMMENT ON SCHEMA s IS '{random.Random(0).randbytes(6000).hex()}'")
+@contextlib.contextmanager
+def commit_stuck_at(cluster, keeper):
+    """The keeper answers questions, but a commit does not reach it."""
+    commit(cluster, "s")
+    with machines.dropping([f"ip daddr {keeper.host} meta length > 5000"]):
+        assert answer(cluster, f"COMMENT ON SCHEMA s IS '{random.Random(0).randbytes(6000).hex()}'") == "40003"
+        yield
+
+
+@pytest.mark.root
+def test_a_query_that_is_late_for_the_keepers_does_not_blame_etcd(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=2)
+    with cluster.connect(1) as db, commit_stuck_at(cluster, cluster.workers[1]):
+        for _ in range(5):
+            try:
+                assert db.execute(SCHEMA).fetchall() == [(1,)]
+            except psycopg.errors.SystemError as error:
+                assert re.search("keepers|start w1", str(error)) and "etcd" not in str(error)
 
 
 @known_bug("with etcd, a coordinator that restarts without most keepers answers no query")
@@ -95,9 +129,7 @@ def test_a_coordinator_that_restarts_answers_without_most_keepers(start_cluster)
 @known_bug("with etcd and two workers, the loss of one in a commit stops queries")
 def test_two_workers_answer_without_one_that_died_in_a_commit(start_cluster):
     cluster = start_cluster(workers=2, coordinators=2)
-    commit(cluster, "s")
-    with machines.dropping([f"ip daddr {cluster.workers[1].host} meta length > 5000"]):
-        assert commit_something_large(cluster) == "40003"
+    with commit_stuck_at(cluster, cluster.workers[1]):
         cluster.workers[1].kill()
     expect(answer(cluster, SCHEMA) == [(1,)])
 

@@ -11,7 +11,7 @@ import pytest
 
 from cluster import ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
-from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
+from keepers import SCHEMA, answer, commit, cut_power, first_rows, paused, snapshot, start
 from known_bugs import expect, known_bug
 
 
@@ -154,9 +154,37 @@ def test_a_deposed_copy_that_wakes_hears_the_keepers_before_it_answers(deposed):
         assert answered.result() == "58000"
 
 
-@known_bug("a deposed copy of an embedded catalog that reaches no keeper answers from its own version")
-def test_a_deposed_copy_that_reaches_no_keeper_gives_no_stale_answer(deposed):
+@pytest.mark.parametrize("fault", ["are down", "hang"])
+def test_a_deposed_copy_that_reaches_no_keeper_gives_no_stale_answer(deposed, fault):
     cluster, db = deposed
+    cut_power(cluster.workers if fault == "are down" else [])
+    with paused(cluster.workers if fault == "hang" else []):
+        cluster.coordinators[0].resume()
+        assert [ask(db, SCHEMA) for _ in range(2)] == ["58000"] * 2
+
+
+def test_an_embedded_catalog_answers_with_one_keeper_and_lists_its_workers_with_none(start_cluster):
+    cluster = start_cluster(workers=3)
+    commit(cluster, "s")
+    with paused(cluster.workers[1:]):
+        assert not comes_true(lambda: answer(cluster, SCHEMA) != [(1,)], 8)
     cut_power(cluster.workers)
-    cluster.coordinators[0].resume()
-    expect(ask(db, SCHEMA) != [(0,)])
+    wait_until(lambda: answer(cluster, SCHEMA) == "58000", "the keepers' last word to expire")
+    assert answer(cluster, "SELECT count(*) FROM system.workers") == [(3,)]
+
+
+@pytest.mark.root
+@known_bug("a deposed copy of an embedded catalog believes a replaced keeper, if it reaches no other")
+def test_a_deposed_copy_that_reaches_only_a_replaced_keeper_gives_no_stale_answer(start_cluster, twin):
+    cluster = start_cluster(workers=3)
+    (first,), (old, *others) = cluster.coordinators, cluster.workers
+    commit(cluster, "earlier")
+    cluster.nodes.append(second := twin(first))
+    with paused([first, old]):
+        second.restore_disk(first.data_dir)
+        new = twin(old)
+        new.argv += ["--coordinators", f"{second.host}:{second.argv[second.argv.index('--node-port') + 1]}"]
+        start([second, new])
+        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
+        cut_power([second, new, *others])
+    expect(answer(cluster, SCHEMA) != [(0,)])

@@ -158,7 +158,7 @@ impl Catalog {
             self.readers.send(reader).await.map_err(Error::internal)?;
             outcome.await.map_err(Error::internal)?
         });
-        let began = Instant::now();
+        let (began, continuity) = (Instant::now(), self.shared.log.store.continuity());
         let mut ended = timeout(READ_WAIT_MAX, &mut read).await;
         if ended.is_err() && *self.shared.last_failed.lock() < began {
             ended = timeout(SLOW_READ_WAIT_MAX, &mut read).await;
@@ -166,7 +166,9 @@ impl Catalog {
         while ended.is_err() && self.shared.publisher.site.progress.is_being_made() {
             ended = timeout(READ_WAIT_MAX, &mut read).await;
         }
-        let late = match self.shared.last_renewed.lock().elapsed() < STORE_ANSWERED_WITHIN {
+        let has_store_answered = self.shared.last_renewed.lock().elapsed() < STORE_ANSWERED_WITHIN
+            && self.shared.log.store.continuity() == continuity;
+        let late = match has_store_answered || self.is_embedded() {
             true => "the catalog's keepers are out of reach; a majority of system.keepers must be running",
             false => "the catalog is out of reach; a majority of etcd's members must be running",
         };

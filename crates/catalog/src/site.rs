@@ -30,13 +30,14 @@ use crate::{MemberState, Reach};
 
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For a keeper that answers probes while its disk hangs.
-const CALL_TIME_MAX: Duration = Duration::from_secs(8);
+pub(crate) const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 /// A copy fills its link, where TCP can take seconds to send a lost packet again.
 const COPY_SILENCE_MAX: Duration = Duration::from_secs(10);
 const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(300);
 const CONTROL_BYTES_MAX: usize = 256 << 10;
-pub(crate) const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
-                     back. To start a new cluster, empty every node's data directory, and take `established` back";
+pub(crate) const EMPTY: &str = "the catalog is empty. If this cluster has had workers, start those that have their disks, which \
+                     bring it back. To start a new cluster, empty every node's data directory, and run `berth coordinator \
+                     --config FILE --vouch new`";
 
 #[derive(Clone)]
 pub struct KeepersConfig {
@@ -48,8 +49,8 @@ pub struct KeepersConfig {
     /// Where other nodes call it.
     pub address: SocketAddr,
     pub data_dir: PathBuf,
-    /// The cluster has had workers, so a catalog without any has lost its disk.
-    pub is_established: bool,
+    /// Whether an operator has said so. Otherwise a catalog without workers has lost its disk.
+    pub is_new_cluster: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 pub(crate) struct Site {

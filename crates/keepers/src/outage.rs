@@ -17,25 +17,37 @@ pub const STANDING_LASTS: Duration = Duration::from_secs(1);
 pub enum Standing {
     /// Half still follow it, so no copy of its store has taken over.
     Followed,
-    Challenged,
-    /// Too few that count have answered.
-    Unknown,
+    /// Fewer do. That proves the same unless those were replaced, since a copy takes over from every keeper.
+    FollowedByFew,
+    /// A copy may have taken over.
+    InDoubt,
 }
 
-pub async fn standing<S: Site>(site: &S, term: &Term) -> Standing {
-    let (mut answers, mut others) = (ask_all(site, term), term.lists[0].len());
+/// Waits for half of the keepers, unless most `are_silent` anyway.
+pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Standing {
+    let (mut answers, list) = (ask_all(site, term), &term.lists[0]);
+    let are_half = |some: usize| !is_majority(list.len() - some, list);
+    let (mut heard, mut following) = (0, 0);
     while let Some((seat, status)) = answers.next().await {
-        let Some(status) = status else { continue };
+        let Some(status) = status.filter(|it| !it.has_declined) else { continue };
         let mut ballots = status.held.iter().map(|held| held.term.ballot).chain([status.promised]);
         if ballots.any(|ballot| ballot > term.ballot && ballot.owner != term.ballot.owner) {
-            return Standing::Challenged;
+            return Standing::InDoubt;
         }
-        others -= usize::from(status.counts_for(seat) && status.held_under(term.ballot).is_some());
-        if !is_majority(others, &term.lists[0]) {
+        heard += 1;
+        following += usize::from(status.counts_for(seat));
+        if are_half(following) {
             return Standing::Followed;
         }
+        if are_silent && (following > 0 || are_half(heard)) {
+            break;
+        }
     }
-    Standing::Unknown
+    // Of half that have restarted, one has a sound disk.
+    match following > 0 || are_half(heard) || !site.follows(Rule::AnswerOnlyIfFollowed) {
+        true => Standing::FollowedByFew,
+        false => Standing::InDoubt,
+    }
 }
 
 /// A chosen version that is no older than any that was published before the call, if one can be shown to be.

@@ -42,6 +42,8 @@ pub enum Rule {
     PassOverPredecessors,
     /// A sole writer at a new home needs every keeper, since the old one may still run.
     TakeOverFromAll,
+    /// A sole writer that reaches no keeper answers nothing.
+    AnswerOnlyIfFollowed,
     /// Only a store that is unbroken is read without the keepers.
     ReadOnlyUnbrokenStore,
     /// The watermark waits for the keeper that is furthest behind.

@@ -28,6 +28,14 @@ impl AskKeeper {
 pub struct AskKeeperInBulk(pub AskKeeper);
 call!(36, Bulk, AskKeeperInBulk => Result<Reply>);
 
+/// Sets room aside for a large entry, since [`AskKeeper::ROOM_SINCE_FEATURE_VERSION`]. If the disk is full, the reply says how
+/// much the log could take after it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MakeRoom {
+    pub bytes: u32,
+}
+call!(185, Control, MakeRoom => Result<Option<u64>>);
+
 /// Tells of a version that the catalog has reached. The reply means that it is synced, and that every later heartbeat will
 /// report it. Coordinators of feature version 5 have no other way to notice a catalog that has gone back.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use berth_keepers::{Chain, Keeper, Reply, Request};
-use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk, Remember};
+use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk, MakeRoom, Remember};
 use berth_rpc::Router;
 use berth_types::{ClusterId, Code, Error, Incarnation, Result};
 use parking_lot::Mutex;
@@ -61,7 +61,7 @@ impl Keeping {
             keeper.apply(&record);
         }
         if matches!(request, Request::Keep { .. }) {
-            *self.room_bytes.lock() = log.make_room()?;
+            *self.room_bytes.lock() = log.make_room(0)?;
         }
         let chain = if matches!(request, Request::Fetch) { log.read()?.chain } else { Chain::default() };
         Ok(Reply { chain, ..self.synced.lock().1.reply(request) })
@@ -82,6 +82,13 @@ impl Replicas {
         router.on(move |AskKeeperInBulk(call)| this.clone().keep(call));
         let this = self.clone();
         router.on(move |call: Remember| this.clone().remember(call));
+        let this = self.clone();
+        router.on(move |call: MakeRoom| this.clone().make_room_for_entry(call));
+    }
+
+    async fn make_room_for_entry(self: Arc<Self>, MakeRoom { bytes }: MakeRoom) -> Result<Option<u64>> {
+        self.check_disk()?;
+        self.with_kept_log(move |_, log| log.make_room(bytes.into())).await
     }
 
     async fn remember(self: Arc<Self>, Remember { to, version }: Remember) -> Result<()> {
@@ -104,19 +111,24 @@ impl Replicas {
         }
         let mut reply = match self.keeping.answer_at_once(cluster, &request) {
             Some(reply) => reply,
-            None => self.clone().keep_on_disk(cluster, request).await?,
+            None => {
+                self.clone().with_kept_log(move |keeping, log| keeping.answer(log, cluster, &request)).await?
+            }
         };
         reply.status.seen = reply.status.seen.max(self.identity.seen());
         reply.status.room_bytes = self.keeping.room_bytes.lock().filter(|_| asks_room);
         Ok(reply)
     }
 
-    async fn keep_on_disk(self: Arc<Self>, cluster: ClusterId, request: Request) -> Result<Reply> {
+    async fn with_kept_log<T: Send + 'static>(
+        self: Arc<Self>,
+        work: impl FnOnce(&Keeping, &mut KeptLog) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
         let _place =
             self.keeping.waiting.try_acquire().map_err(|_| Code::Busy.error("its disk is far behind"))?;
         let (this, mut log) = (self.clone(), self.keeping.log.clone().lock_owned().await);
         let answer = move || {
-            this.keeping.answer(&mut log, cluster, &request).map_err(|error| {
+            work(&this.keeping, &mut log).map_err(|error| {
                 if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) {
                     tracing::warn!(%error, "this worker's copy of the catalog's log is damaged, and will be replaced");
                     this.keeping.start_empty(&mut log);

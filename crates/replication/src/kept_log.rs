@@ -107,9 +107,9 @@ impl KeptLog {
         file.sync_data()
     }
 
-    /// If the disk is full, how many bytes the log can still take.
-    pub fn make_room(&self) -> io::Result<Option<u64>> {
-        self.make_room_after(&self.open_file(self.generation)?, self.end)
+    /// If the disk is full, how many bytes the log can still take after so many more.
+    pub fn make_room(&self, bytes: u64) -> io::Result<Option<u64>> {
+        self.make_room_after(&self.open_file(self.generation)?, self.end + bytes)
     }
 
     fn make_room_after(&self, file: &File, end: u64) -> io::Result<Option<u64>> {

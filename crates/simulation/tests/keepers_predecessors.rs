@@ -26,6 +26,8 @@ fn replaced_workers_that_run_on_lose_nothing() {
 #[test]
 fn copies_of_an_embedded_store_confirm_one_history() {
     run_seeds(Hazard::EmbeddedCopies, "bad disks of workers");
+    let run = |seed| run_with(seed, Some(Rule::AnswerOnlyIfFollowed), Some(Hazard::EmbeddedCopies));
+    assert!((0..500).any(|seed| run(seed) == Err("a stale read".into())));
 }
 
 #[test]

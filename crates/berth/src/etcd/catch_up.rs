@@ -205,7 +205,7 @@ impl<'a> Survey<'a> {
 /// For when the third member cannot be heard, as a leader that has [stalled](super::stall) cannot. A linearizable read shows that
 /// the two are a quorum in the latest term, and that this one has every committed entry. Of three members, that is every entry
 /// that the asker may have acknowledged.
-async fn ask_for_whole_log(members: &Members, member: &Member) -> Result<Summary> {
+pub async fn ask_for_whole_log(members: &Members, member: &Member) -> Result<Summary> {
     let mut etcd = members.connect(member).await?;
     ensure!(in_time(etcd.status()).await?.leader() != 0, "it has no leader");
     in_time(etcd.get(ABSENT_KEY, None)).await?;

@@ -8,6 +8,7 @@ use anyhow::Result;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 
+use super::catch_up::ask_for_whole_log;
 use super::disk::Disk;
 use super::members::{Member, Members};
 use super::raft::{Entry, Summary};
@@ -42,7 +43,14 @@ async fn differ(members: &Members, disk: &Disk, a: Log<'_>, b: Log<'_>) -> Resul
     }
     let entries =
         try_join(entry(members, disk, older.0, index), entry(members, disk, newer.0, index)).await?;
-    Ok(matches!(entries, (Some(one), Some(other)) if one != other))
+    Ok(match (entries, older.0) {
+        ((Some(one), Some(other)), _) => one != other,
+        // They do not overlap. But a member of a running quorum has all that its own history has committed.
+        (_, Some(member)) if older.1.last.index < newer.1.commit => {
+            ask_for_whole_log(members, member).await.is_ok_and(|whole| whole.last.index < newer.1.commit)
+        }
+        _ => false,
+    })
 }
 
 /// None if the log does not reach back so far.

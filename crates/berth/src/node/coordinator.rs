@@ -13,7 +13,7 @@ use berth_rpc::Network;
 use berth_types::{Code, Version};
 
 use super::signals::StopSignals;
-use super::{Node, discovery, limits, listen, loss, providers};
+use super::{Node, discovery, founding, limits, listen, loss, providers};
 use crate::credentials::{Holder, issued_at};
 use crate::{host, settings};
 
@@ -62,6 +62,9 @@ pub struct Args {
     /// as that coordinator's error says
     #[arg(long, value_name = "VERSION")]
     accept_loss_after: Option<u64>,
+    /// Let the coordinator on this --data-dir begin a new cluster, whether it is waiting or yet to start, and exit
+    #[arg(long)]
+    vouch: Option<founding::Vouch>,
     #[command(flatten)]
     limits: limits::Args,
     #[command(flatten)]
@@ -72,6 +75,10 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(kept) = args.accept_loss_after {
         println!("{}", loss::accept(&args.node.data_dir, Version(kept))?);
         return Ok(());
+    }
+    if let Some(founding::Vouch::New) = args.vouch {
+        args.node.make_data_dir()?;
+        return founding::Word::in_folder(&args.node.data_dir).give();
     }
     args.node.begin("coordinator", &args.providers.ldap_bind_password_file)?;
     let threads = args.threads.map_or_else(host::cores, usize::from);
@@ -110,6 +117,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     crate::allocator::pool_large_blocks();
     let home = format!("{} {} {advertise}", host::name(), server.address());
     let catalog = open_catalog(&args, network.clone(), home, advertise).await?;
+    tokio::spawn(founding::Word::in_folder(&node.data_dir).take_back_once_used(catalog.clone()));
     tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
@@ -146,13 +154,14 @@ async fn open_catalog(args: &Args, network: Network, home: String, address: Sock
         Some(own) => OuterKey::new(&own.key, issued_at(&own).unwrap_or_default().as_secs()),
         None => OuterKey::new(&[], 0),
     });
+    let (word, is_established) = (founding::Word::in_folder(&args.node.data_dir), args.limits.established);
     let keepers = Some(KeepersConfig {
         network,
         outer_key,
         home,
         address,
         data_dir: args.node.data_dir.clone(),
-        is_established: args.limits.established,
+        is_new_cluster: Arc::new(move || !is_established || word.is_given()),
     });
     let Some(etcd) = args.etcd.config(&args.node)? else {
         return Ok(Catalog::embedded(&args.node.data_dir.join("catalog"), keepers).await?);

@@ -70,11 +70,8 @@ pub struct Args {
     /// How long an automatic snapshot is kept
     #[arg(long, default_value_t = berth_controller::Config::default().keep_snapshots.into())]
     keep_snapshots: Span,
-    // Keeps a cluster whose disks were all emptied from passing for a new one, which is no gain that could be
-    // measured. Off, since a new cluster could not start with it. `berth up` turns it on by itself. See
-    // journal/etcd-members.md.
-    /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
-    #[arg(long)]
+    /// Take an empty catalog for a lost one, until --vouch new. Turn it off only for a cluster that is thrown away
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub established: bool,
     /// How many buckets of co-located tables may be moving at once
     #[arg(long, default_value_t = positive(berth_controller::Config::default().moving_buckets_max))]

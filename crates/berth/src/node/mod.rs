@@ -2,6 +2,7 @@
 
 pub mod coordinator;
 mod discovery;
+mod founding;
 mod limits;
 mod logging;
 mod loss;
@@ -72,14 +73,18 @@ impl Node {
              makes, or --insecure if the network is trusted",
             self.listen
         );
-        (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
-            .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))?;
+        self.make_data_dir()?;
         self.logging.start()?;
         let named =
             [&self.config, &self.credentials, &self.logging.log_file, &self.logging.audit_file, secret_file];
         berth_lake::declare_own_files(named.into_iter().flatten().chain([&self.data_dir]).cloned());
         tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
         Ok(())
+    }
+
+    fn make_data_dir(&self) -> Result<()> {
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
+            .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))
     }
 
     pub fn credentials(&self) -> Option<Credentials> {

@@ -182,6 +182,10 @@ impl Proposal {
     pub fn position(&self) -> Position {
         self.next.position
     }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.next.at_hand.last().expect("the last change is at hand").bytes
+    }
 }
 
 impl Log {
@@ -333,9 +337,8 @@ impl Log {
     }
 
     /// For a store that may have gone back since the proposal was made.
-    pub async fn propose_again(&self, Proposal { next, .. }: &Proposal) -> Result<()> {
-        self.store_chunks(next.position, &next.at_hand.last().expect("the last change is at hand").bytes)
-            .await
+    pub async fn propose_again(&self, proposal: &Proposal) -> Result<()> {
+        self.store_chunks(proposal.position(), proposal.bytes()).await
     }
 
     /// Whether another coordinator had lost the version before this one.

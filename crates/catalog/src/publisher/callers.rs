@@ -72,8 +72,9 @@ impl Publisher {
     pub fn judge_caller(&self, name: &str, seen: Option<(ClusterId, Version)>) -> Result<bool> {
         let cached = self.site.log.cached();
         let Some((cluster, version)) = seen else {
-            let is_established = self.site.config.as_ref().is_some_and(|config| config.is_established);
-            self.state.lock().is_missing |= is_established && cached.workers.is_empty();
+            let is_new = || self.site.config.as_ref().is_none_or(|config| (config.is_new_cluster)());
+            let is_missing = cached.workers.is_empty() && !is_new();
+            self.state.lock().is_missing = is_missing;
             return self.check().map(|()| false);
         };
         if cluster != cached.cluster {
@@ -82,7 +83,7 @@ impl Publisher {
             if cached.next_table == TableId(0) {
                 self.refuse(format!(
                     "the catalog is empty, but worker \"{name}\" holds data of an earlier one. To bring that back, empty the \
-                     catalog and the workers that have joined it, set `established`, and restart. To start a new cluster, \
+                     catalog and the workers that have joined it, and restart. To start a new cluster, \
                      empty that worker's data directory, and restart"
                 ));
             }

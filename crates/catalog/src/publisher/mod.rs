@@ -4,6 +4,7 @@
 //! An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
 
 mod callers;
+mod full_disks;
 mod outage;
 mod progress;
 mod tending;
@@ -82,7 +83,7 @@ struct State {
     obstacle: Option<Error>,
     /// The highest version that a member has said it has seen, if a read did not find it.
     seen: Version,
-    /// An empty worker has called an empty catalog, of a cluster that is established.
+    /// An empty worker has called an empty catalog, and nobody has said that the cluster is new.
     is_missing: bool,
     /// Another coordinator's ballot, and when it was first met.
     rival: Option<(Ballot, Instant)>,
@@ -91,6 +92,8 @@ struct State {
     has_found_loss: bool,
     /// Until then, no copy of an embedded store can have taken over.
     standing: Option<Expiry>,
+    /// Until then, that does not wait for half of the keepers.
+    silent_until: Option<Instant>,
     /// When the keepers last took an entry from here.
     kept_at: Option<Instant>,
     oldest_kept: Option<Version>,
@@ -208,6 +211,7 @@ impl Publisher {
     pub async fn append(&self, base: Arc<Applied>, change: &Change, next: Snapshot) -> Result<CasOutcome> {
         let log = &self.site.log;
         let proposal = log.propose(base, change, next).await?;
+        self.make_room(change, proposal.bytes().len()).await?;
         let (own, mut failure) = (proposal.position(), rewritten());
         for _ in 0..SWAP_TRIES {
             let read = Expiry::of_store();

@@ -4,24 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use berth_keepers::{STANDING_LASTS, Site as _, Standing, read_in_outage, standing};
-use berth_types::{Code, Result};
-use itertools::Itertools;
+use berth_types::Result;
 use tokio::time::Instant;
 
 use super::Publisher;
 use crate::log::Applied;
-use crate::room::encoded_bytes;
 use crate::site::SILENCE_MAX;
-use crate::{Change, Edit, SavedChange};
 
-/// A sole writer that reaches too few keepers goes on answering, for so many times as long as it has waited for them.
+/// A sole writer does not wait for silent keepers again, for so many times as long as it has waited.
 const SILENCE_BELIEVED: u32 = 10;
 /// Less than etcd takes to stop, start and elect a leader.
 const RESTART_TIME_MIN: Duration = Duration::from_millis(250);
-/// Of a full keeper's room, what is left to upkeep and to changes that free disks.
-const RESERVE_BYTES: u64 = 128 << 10;
-/// More than a keeper adds to a change.
-const FRAME_BYTES: u64 = 1 << 10;
 
 /// By both clocks, since either may stand still while a machine is suspended.
 #[derive(Clone, Copy)]
@@ -48,14 +41,16 @@ impl Publisher {
         let (term, followed) = (self.state.lock().term.clone(), Expiry::after(STANDING_LASTS));
         let Some(term) = term else { return false };
         let began = Instant::now();
-        let expiry = match standing(&self.site, &term).await {
-            Standing::Followed => followed,
-            Standing::Challenged => return false,
-            Standing::Unknown => {
-                Expiry::after(STANDING_LASTS + began.elapsed().min(SILENCE_MAX) * SILENCE_BELIEVED)
+        let are_silent = self.state.lock().silent_until.is_some_and(|until| began < until);
+        match standing(&self.site, &term, are_silent).await {
+            Standing::InDoubt => return false,
+            Standing::FollowedByFew if !are_silent => {
+                self.state.lock().silent_until =
+                    Some(began + began.elapsed().min(SILENCE_MAX) * SILENCE_BELIEVED)
             }
-        };
-        self.state.lock().standing = Some(expiry);
+            _ => {}
+        }
+        self.state.lock().standing = Some(followed);
         self.check().is_ok()
     }
 
@@ -78,36 +73,5 @@ impl Publisher {
         Ok(read.is_ahead()
             || version <= self.site.log.cached().version
             || self.site.read().await?.is_some_and(|it| it.tip.position.version >= version))
-    }
-
-    /// Refuses a change that too few keepers have room for, before its outcome can be in doubt. It adds to `batch_bytes`.
-    pub fn check_room(&self, change: &Change, batch_bytes: &mut u64) -> Result<()> {
-        if self.site.rooms.lock().values().all(Option::is_none) {
-            return Ok(());
-        }
-        let (keepers, bytes) = (self.keepers(), *batch_bytes + encoded_bytes(change) as u64);
-        let needed = bytes + if may_take_reserve(change) { FRAME_BYTES } else { RESERVE_BYTES };
-        let rooms = self.site.rooms.lock();
-        let is_full = |name: &&String| rooms.get(*name).copied().flatten().is_some_and(|room| room < needed);
-        let full = keepers.iter().filter(is_full).collect_vec();
-        if !full.is_empty() && 2 * full.len() >= keepers.len() {
-            return Err(Code::DiskFull.error(format!(
-                "the disks of {} are too full to keep the catalog's log: free some room there, or drop a table with PURGE",
-                full.iter().join(", ")
-            )));
-        }
-        *batch_bytes = bytes;
-        Ok(())
-    }
-}
-
-fn may_take_reserve(change: &Change) -> bool {
-    let frees = |edit: &Edit| matches!(edit, Edit::Drop(_) | Edit::Purge(_) | Edit::Expire { .. });
-    match change {
-        Change::Commit(commit) => {
-            commit.edits.iter().any(frees) || commit.tables.iter().any(|it| it.deletes_at_s.is_some())
-        }
-        Change::Draft { .. } | Change::Saved(SavedChange::Save { .. }) => false,
-        _ => true,
     }
 }

@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use berth_rpc::{AnyError, Derived, Renewable};
@@ -37,6 +37,8 @@ const ASK_FOR_LEADER_EVERY: Duration = Duration::from_millis(500);
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 const REPEAT_AFTER_FIRST: Duration = Duration::from_millis(100);
 const REPEAT_AFTER_MAX: Duration = Duration::from_millis(250);
+/// etcd writes every repeat, so a large request waits as long again for each so many bytes.
+const BYTES_PER_WAIT: usize = 128 << 10;
 const REPEAT_AFTER_REFUSAL: Duration = Duration::from_millis(20);
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_EVERY: Duration = Duration::from_secs(6);
@@ -84,19 +86,21 @@ struct Continuity {
     breaks: u64,
     setbacks: u64,
     term: u64,
-    /// When a request last succeeded.
-    heard_at: Instant,
+    /// When a request last succeeded. By both clocks, since the first stands still while a machine is suspended.
+    heard_at: (Instant, SystemTime),
 }
 
 impl Continuity {
     /// `term` is None for a request that has failed.
     fn note(&mut self, term: Option<u64>) {
-        self.breaks += u64::from(term != Some(self.term) || self.heard_at.elapsed() > SILENCE_MAX);
+        let was_away =
+            self.heard_at.0.elapsed().max(self.heard_at.1.elapsed().unwrap_or_default()) > SILENCE_MAX;
+        self.breaks += u64::from(term != Some(self.term) || was_away);
         let doubts = |term| term / EtcdConfig::TERMS_PER_DOUBT;
         let Some(term) = term else { return };
-        let has_missed_election = term != self.term && self.heard_at.elapsed() > SILENCE_MAX;
+        let has_missed_election = term != self.term && was_away;
         self.setbacks += u64::from(has_missed_election || doubts(term) != doubts(self.term));
-        (self.term, self.heard_at) = (term, Instant::now());
+        (self.term, self.heard_at) = (term, (Instant::now(), SystemTime::now()));
     }
 }
 
@@ -116,7 +120,13 @@ impl Etcd {
             members,
             clients,
             highest_revision: AtomicI64::new(0),
-            continuity: Continuity { breaks: 0, setbacks: 0, term: 0, heard_at: Instant::now() }.into(),
+            continuity: Continuity {
+                breaks: 0,
+                setbacks: 0,
+                term: 0,
+                heard_at: (Instant::now(), SystemTime::now()),
+            }
+            .into(),
             is_full: watch::Sender::new(false),
         })
     }
@@ -173,11 +183,12 @@ impl Etcd {
         ))
     }
 
-    async fn send(&self, request: Txn, has_put: bool) -> Result<Reply> {
+    async fn send(&self, request: Txn, put_bytes: Option<usize>) -> Result<Reply> {
+        let (has_put, slowness) = (put_bytes.is_some(), 1 + (put_bytes.unwrap_or(0) / BYTES_PER_WAIT) as u32);
         let mut failures = vec!["no answer".to_owned(); self.members.len()];
         let (mut asked, mut unanswered) = (FuturesUnordered::new(), vec![0; self.members.len()]);
         let mut member = self.preferred.load(Relaxed);
-        let (mut repeat_at, mut repeat_after) = (Instant::now(), REPEAT_AFTER_FIRST);
+        let (mut repeat_at, mut repeat_after) = (Instant::now(), REPEAT_AFTER_FIRST * slowness);
         // Added up from the waits and not read off the clock, so that a paused process does not blame etcd.
         let (mut waited, mut wait_max) = (Duration::ZERO, WAIT_MAX);
         let mut leader_found = pin!(self.leader_found());
@@ -217,7 +228,7 @@ impl Etcd {
                                 member = (member + 1) % self.members.len();
                                 asked.push(self.ask(member, request.clone()));
                                 unanswered[member] += 1;
-                                repeat_after = (repeat_after * 3 / 2).min(REPEAT_AFTER_MAX);
+                                repeat_after = (repeat_after * 3 / 2).min(REPEAT_AFTER_MAX * slowness);
                                 repeat_at = Instant::now() + repeat_after;
                             }
                             () = &mut leader_found => {
@@ -228,7 +239,7 @@ impl Etcd {
                                 leader_found.set(self.leader_found());
                             }
                         }
-            waited += began.elapsed().min(2 * REPEAT_AFTER_MAX);
+            waited += began.elapsed().min(2 * REPEAT_AFTER_MAX * slowness);
         }
         Err(self.out_of_reach(&failures))
     }
@@ -237,12 +248,13 @@ impl Etcd {
 #[async_trait]
 impl Store for Etcd {
     async fn transact(&self, transaction: Transaction) -> Result<Reply> {
-        let has_put = transaction.writes.iter().any(|write| matches!(write, Write::Put(..)));
-        self.send(request(transaction), has_put).await
+        let size = |write: &Write| if let Write::Put(_, value) = write { Some(value.len()) } else { None };
+        let put_bytes = transaction.writes.iter().filter_map(size).max();
+        self.send(request(transaction), put_bytes).await
     }
 
     async fn glance(&self, reads: Vec<Read>) -> Result<Reply> {
-        self.send(Txn::new().and_then(Vec::from_iter(reads.into_iter().map(get))), false).await
+        self.send(Txn::new().and_then(Vec::from_iter(reads.into_iter().map(get))), None).await
     }
 
     async fn wait_for_room(&self) -> Result<()> {
@@ -372,4 +384,20 @@ fn reply(response: &TxnResponse) -> Reply {
         _ => None,
     };
     response.op_responses().into_iter().filter_map(values).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_that_was_suspended_does_not_believe_the_same_term() {
+        for (suspended_for, breaks) in [(Duration::ZERO, 0), (Duration::from_secs(3600), 1)] {
+            let ahead = Duration::from_secs(600);
+            let heard_at = (Instant::now() + ahead, SystemTime::now() + ahead - suspended_for);
+            let mut continuity = Continuity { breaks: 0, setbacks: 0, term: 2, heard_at };
+            continuity.note(Some(2));
+            assert_eq!(continuity.breaks, breaks);
+        }
+    }
 }

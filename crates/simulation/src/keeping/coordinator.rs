@@ -81,7 +81,7 @@ impl Coordinator {
             let floor = self.world.borrow().newest.len();
             let Some((term, published)) = self.published.borrow().clone() else { continue };
             let catalog = match self.is_store_exclusive() {
-                true => (standing(&*self, &term).await == Standing::Followed).then_some(published),
+                true => (standing(&*self, &term, true).await != Standing::InDoubt).then_some(published),
                 false => read_in_outage(&*self, &term, position(&published)).await.ok().flatten(),
             };
             let Some(catalog) = catalog.map(|catalog| self.publish(term, catalog)) else { continue };
