@@ -1,4 +1,4 @@
-"""A keeper hangs, and is replaced at the address of another that has stopped."""
+"""A keeper hangs, and is replaced on a copy of its disk, at the address of another that has stopped."""
 
 import dataclasses
 
@@ -17,6 +17,7 @@ def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path):
     restore = snapshot(control, tmp_path)
     stopped.kill()
     hung.pause()
+    new.restore_disk(hung.data_dir)
     try:
         new.start(wait=False)
         commit(cluster, "s")
@@ -26,5 +27,8 @@ def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path):
     restore()
     start([stopped, *control])
     assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "a stale read"
-    start([knowing])
+    # Only the replacement's disk can show that the third keeper's is not an old one.
+    hung.kill()
+    hung.restore_disk(folder)
+    start([hung, knowing])
     assert first_rows(cluster, SCHEMA) == [(1,)]

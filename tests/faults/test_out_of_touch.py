@@ -10,7 +10,9 @@ import pytest
 
 import machines
 from cluster import ask, settings, wait_until
-from keepers import keepers_of
+from keepers import first_rows, keepers_of
+
+COUNT = "SELECT count(*) FROM t WHERE x <= 200"
 
 
 def table_beside_most_keepers(cluster, columns):
@@ -48,11 +50,12 @@ def test_a_worker_whose_coordinators_were_replaced_gets_the_commit_that_it_misse
         first.kill()
         assert ask(db, "INSERT INTO t SELECT generate_series(201, 300)") is None
         second.kill()
+        assert ask(db, COUNT) in ([(200,)], "58000")
         # Empty, they only make up the keepers. The rows can come from the laggard alone.
         for worker in first, second:
             worker.wipe()
             worker.start(wait=False)
-        wait_until(lambda: ask(db, "SELECT count(*) FROM t WHERE x <= 200") == [(200,)], "its rows")
+        assert first_rows(cluster, COUNT, 1) == [(200,)]
 
 
 @pytest.mark.root

@@ -336,6 +336,10 @@ impl berth_keepers::Site for Site {
         Ok(ballot)
     }
 
+    fn has_claimed_after(&self, earlier: Ballot) -> bool {
+        self.last_claim.lock().is_some_and(|(ballot, _)| ballot > earlier)
+    }
+
     async fn claimed(&self) -> Result<Ballot> {
         Ok(self.log.claimed().await?.unwrap_or_default())
     }

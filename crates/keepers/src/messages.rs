@@ -147,6 +147,11 @@ impl Status {
         self.start == seat.start && self.held.as_ref().is_some_and(|held| held.term.seats_start(self.start))
     }
 
+    /// Whether its disk has been in that seat. No process is then left there that could write to it.
+    pub(crate) fn has_disk_of(&self, seat: &Seat) -> bool {
+        self.held.as_ref().is_some_and(|held| held.term.seats().any(|it| it.place() == seat.place()))
+    }
+
     pub fn held_under(&self, ballot: Ballot) -> Option<&Held> {
         self.held.as_ref().filter(|held| held.term.ballot == ballot)
     }

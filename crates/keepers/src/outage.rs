@@ -27,6 +27,10 @@ pub enum Standing {
 pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Standing {
     let (mut answers, list) = (ask_all(site, term), &term.lists[0]);
     let are_half = |some: usize| !is_majority(list.len() - some, list);
+    // An unfinished repair may have changed the keepers, and a copy takes over only from the last.
+    let is_last = !site.has_claimed_after(term.ballot);
+    // Of half that have restarted, one has a sound disk.
+    let are_enough = |heard, following| is_last && (following > 0 || are_half(heard));
     let (mut heard, mut following) = (0, 0);
     while let Some((seat, status)) = answers.next().await {
         let Some(status) = status.filter(|it| !it.has_declined) else { continue };
@@ -39,12 +43,11 @@ pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Stand
         if are_half(following) {
             return Standing::Followed;
         }
-        if are_silent && (following > 0 || are_half(heard)) {
+        if are_silent && are_enough(heard, following) {
             break;
         }
     }
-    // Of half that have restarted, one has a sound disk.
-    match following > 0 || are_half(heard) || !site.follows(Rule::AnswerOnlyIfFollowed) {
+    match are_enough(heard, following) || !site.follows(Rule::AnswerOnlyIfFollowed) {
         true => Standing::FollowedByFew,
         false => Standing::InDoubt,
     }

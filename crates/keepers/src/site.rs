@@ -144,6 +144,9 @@ pub trait Site {
     /// Records in the store a ballot that is at least this one, and later than any recorded there.
     async fn claim(&self, ballot: Ballot) -> Result<Ballot>;
 
+    /// Whether this coordinator has claimed a later ballot.
+    fn has_claimed_after(&self, ballot: Ballot) -> bool;
+
     /// The last ballot that the store has recorded.
     async fn claimed(&self) -> Result<Ballot>;
 

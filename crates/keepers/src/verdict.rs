@@ -215,10 +215,14 @@ impl Evidence<'_> {
             status.counts_for(seat)
                 || trusts_restarts && !status.has_declined && !has_moved(site, self.answers, seat)
         };
-        // A keeper that has moved to a silent one's address proves that that run has ended, as a restart there would.
+        // A keeper that has moved with its disk to a silent one's address proves that that run has ended, as a restart would.
         let is_vacated = |seat: &Seat| {
             let mut moved = list.iter().filter(|it| has_moved(site, self.answers, it));
-            trusts_restarts && moved.any(|it| self.answers[&it.name].0 == seat.address)
+            trusts_restarts
+                && moved.any(|it| {
+                    let (address, status) = &self.answers[&it.name];
+                    *address == seat.address && status.has_disk_of(it)
+                })
         };
         let settled = list
             .iter()

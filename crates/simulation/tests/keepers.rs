@@ -1,7 +1,9 @@
 //! A slice of the keepers' seeds, and proof that each of their rules is needed. `KEEPERS_SEEDS` asks for more.
 
 use berth_keepers::Rule;
-use berth_simulation::keeping::{Tally, forget_a_promise, lose_one_of_two_keepers, miss_one_read, run};
+use berth_simulation::keeping::{
+    Tally, forget_a_promise, lose_one_of_two_keepers, miss_one_read, restart_beside_a_dead_keeper, run,
+};
 use rayon::prelude::*;
 
 #[test]
@@ -61,4 +63,16 @@ fn an_old_store_and_one_old_keeper_of_two_lose_nothing() {
 #[test]
 fn keepers_that_were_only_slow_get_no_new_ballot() {
     assert_eq!(miss_one_read(), Ok(()));
+}
+
+#[test]
+fn one_dead_keeper_and_one_restart_stop_no_commit() {
+    assert_eq!(restart_beside_a_dead_keeper(false), Ok(()));
+}
+
+/// A known bug.
+#[test]
+#[should_panic(expected = "a stale read")]
+fn a_store_that_goes_back_unnoticed_and_one_old_disk_lose_nothing() {
+    restart_beside_a_dead_keeper(true).unwrap();
 }

@@ -3,8 +3,8 @@
 
 use berth_keepers::Rule;
 use berth_simulation::keeping::{
-    Hazard, run_with, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
-    wake_a_replaced_keeper_beside_an_old_disk,
+    Hazard, forget_a_replacement, run_with, upgrade_without_a_keeper, wake_a_deposed_copy,
+    wake_a_replaced_keeper, wake_a_replaced_keeper_beside_an_old_disk,
 };
 use rayon::prelude::*;
 
@@ -66,4 +66,9 @@ fn a_replaced_worker_that_runs_on_is_no_bad_disk() {
     let without = Some(Rule::PassOverPredecessors);
     assert_eq!(wake_a_replaced_keeper_beside_an_old_disk(without), Err("a stale read".into()));
     run_seeds(Hazard::ReplacedWorkersBesideBadDisks, "workers replaced");
+}
+
+#[test]
+fn one_old_disk_does_not_hide_a_replacement() {
+    assert_eq!([true, false].map(forget_a_replacement), [Ok(()), Ok(())]);
 }

@@ -249,7 +249,10 @@ impl Publisher {
         let deadline = Instant::now() + READ_WAIT_MAX;
         while let Some(silent) = self.silent_half().await {
             // One may have moved, and only a repair finds it.
-            let Err(failure) = self.repair(Ballot::default(), Aim::Reading).await else { break };
+            let failure = match self.repair(Ballot::default(), Aim::Reading).await {
+                Ok(()) | Err(Failure::Needless) => break,
+                Err(failure) => failure,
+            };
             if self.is_past(deadline) {
                 let found = if let Failure::Blocked { found, .. } = failure { found } else { None };
                 return Err(self.site.describe(Obstacle::Silent(silent), found, Version(0)));
@@ -307,6 +310,7 @@ impl Publisher {
 
     /// Reads, and repairs if need be, until one of them works or the time is up.
     async fn settle(&self, to_tip: bool, deadline: Instant) -> Result<()> {
+        let mut has_read_again = false;
         loop {
             self.refusal().map_or(Ok(()), Err)?;
             let settled = match self.hear_witnesses().await {
@@ -324,6 +328,12 @@ impl Publisher {
             let failure = match settled {
                 Ok(()) if self.awaits_witnesses() && Instant::now() < deadline => continue,
                 Ok(()) => break,
+                // The time may be up just as the keepers are back.
+                Err(Failure::Needless)
+                    if self.is_past(deadline) && !std::mem::replace(&mut has_read_again, true) =>
+                {
+                    continue;
+                }
                 Err(failure) => failure,
             };
             let rest =
@@ -485,6 +495,11 @@ impl Publisher {
     fn explain(&self, failure: Failure) -> Error {
         let (obstacle, found, seen) = match failure {
             Failure::Failed(error) => return self.obstacle().unwrap_or(error),
+            Failure::Needless => return self.obstacle().unwrap_or_else(|| {
+                Code::Unavailable.error(
+                    "most of the catalog's keepers answer, but do not take its last change; see their logs",
+                )
+            }),
             Failure::Deposed => {
                 return self.refuse(
                     "the catalog is behind its workers, which follow another copy of it. Run only one coordinator on an \

@@ -9,6 +9,7 @@
 //! It may stop at any point, and run beside another.
 
 mod forks;
+mod survey;
 
 use std::net::SocketAddr;
 
@@ -21,9 +22,7 @@ use crate::messages::is_majority;
 use crate::predecessors::Namesakes;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
-use crate::{
-    Ballot, Chain, Obstacle, Position, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term,
-};
+use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -59,6 +58,8 @@ pub enum Failure {
     Blocked { obstacle: Obstacle, found: Option<Version>, seen: Version },
     /// Another coordinator has taken the keepers from a sole writer.
     Deposed,
+    /// Nothing is amiss now, so a read should work.
+    Needless,
     /// Trying again may work.
     Failed(Error),
 }
@@ -104,7 +105,7 @@ pub async fn repair<S: Site>(
         judged => judged?,
     };
     if repair.is_needless(&surveyed) {
-        return Err(interrupted());
+        return Err(Failure::Needless);
     }
     repair.plan.seen = repair.evidence(&surveyed, |it| it.highest_seen());
     match &best.term {
@@ -150,48 +151,6 @@ impl<S: Site> Repair<'_, S> {
         });
         let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
         self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
-        Ok(())
-    }
-
-    /// Whether keepers were only slow, or another repair has done the work. A read then succeeds, and a ballot would stop all others.
-    fn is_needless(&self, surveyed: &Answers) -> bool {
-        let (Some(Stored { term: Some(term), tip, .. }), Some((Some(known), published))) =
-            (&self.stored, &self.plan.published)
-        else {
-            return false;
-        };
-        let (tip, published) = (S::position(tip), S::position(published));
-        let is_stored = |at: Position| at == tip || at.version < tip.version;
-        let is_in_order = |seat: &Seat| {
-            surveyed.get(&seat.name).is_none_or(|(address, status)| {
-                (*address, status.start) == (seat.address, seat.start)
-                    && status.promised <= term.ballot
-                    && status.held_under(term.ballot).is_none_or(|held| is_stored(held.tip))
-            })
-        };
-        let is_seated = |wanted: &Vec<Seat>| {
-            wanted.len() == term.seats().count() && term.seats().all(|it| wanted.contains(it))
-        };
-        !self.plan.insists
-            && self.shared.is_none()
-            && self.plan.wanted.iter().all(is_seated)
-            && known.ballot.max(self.plan.promised) <= term.ballot
-            && is_stored(published)
-            && self.plan.seen <= published.version
-            && surveyed.values().all(|(_, status)| status.seen <= tip.version)
-            && term.seats().all(is_in_order)
-            && term.has_quorum(|seat| surveyed.contains_key(&seat.name))
-    }
-
-    /// A worker that looks like a predecessor may have joined again, and not been seated yet.
-    async fn find_members(&mut self, surveyed: &Answers) -> Result<(), Failure> {
-        if let (Some(best), Some(Obstacle::Silent(names))) = self.evidence(surveyed, |it| it.weigh(self.site))
-            && names.iter().any(|name| surveyed.contains_key(name))
-        {
-            let catalog = self.chain_of(&best, surveyed).await?;
-            let heard = self.namesakes.heard.iter().map(|(name, (address, _))| (name.clone(), *address));
-            self.namesakes.members = heard.filter(|it| self.site.is_member(&catalog, &it.0, it.1)).collect();
-        }
         Ok(())
     }
 
@@ -245,33 +204,6 @@ impl<S: Site> Repair<'_, S> {
             (Some(best), Some(_)) if self.is_loss && found == self.plan.accepted => Ok(best),
             (_, obstacle) => {
                 Err(Failure::Blocked { obstacle: obstacle.unwrap_or(Obstacle::Lost), found, seen })
-            }
-        }
-    }
-
-    async fn survey(&mut self) -> Answers {
-        let seats = |claim: Claim| claim.term.into_iter().flat_map(|term| term.lists).flatten();
-        let mut unasked = self.site.workers();
-        unasked.extend(self.members().iter().cloned());
-        unasked.extend(self.at_hand().flat_map(|(claim, _)| seats(claim)).map(|it| (it.name, it.address)));
-        let (mut asked, mut replies) = (std::collections::BTreeSet::new(), FuturesUnordered::new());
-        let mut answers = Answers::new();
-        loop {
-            for (name, address) in unasked.drain(..).filter(|worker| asked.insert(worker.clone())) {
-                replies.push(self.ask(name, address, &Request::Tell));
-            }
-            let Some(reply) = replies.next().await else { return answers };
-            let Some((name, address, status)) = reply else { continue };
-            unasked.extend(Claim::of(&status).into_iter().flat_map(seats).map(|it| (it.name, it.address)));
-            self.namesakes.heard.push((name.clone(), (address, status.clone())));
-            // Of two workers with one name, the one that knows more.
-            let rank = |status: &Status| Claim::of(status).map(|claim| claim.rank());
-            if answers.get(&name).is_none_or(|(_, other)| rank(other) < rank(&status)) {
-                answers.insert(name, (address, status));
-            }
-            // The other build tells its commits to workers that need not be keepers.
-            if (self.shared.is_none() || self.is_own_whole) && self.judge(&answers).is_ok() {
-                return answers;
             }
         }
     }
@@ -411,8 +343,21 @@ impl<S: Site> Repair<'_, S> {
                 Vec::from_iter(in_place.iter().filter(|it| has_promised(it) && !has_moved(it)).cloned());
             match is_majority(stayed.len(), list) || !list.iter().any(has_moved) {
                 true => lists.push(in_place),
-                // These are two at most, so a majority of them is all.
-                false => lists.extend([stayed, present]),
+                false => {
+                    // Or one old disk could hide a replacement from those that have moved with theirs.
+                    let is_replaced =
+                        |seat: &Seat| has_moved(seat) && !promised[&seat.name].1.has_disk_of(seat);
+                    let with_disks =
+                        list.iter().zip(&present).map(|(old, new)| if is_replaced(old) { old } else { new });
+                    if is_majority(
+                        list.iter().filter(|it| has_promised(it) && !is_replaced(it)).count(),
+                        list,
+                    ) {
+                        lists.push(with_disks.cloned().collect());
+                    }
+                    // Those that stayed are two at most, so a majority of them is all.
+                    lists.extend([stayed, present]);
+                }
             }
         }
         let is_last =

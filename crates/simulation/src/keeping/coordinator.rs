@@ -222,6 +222,7 @@ impl Coordinator {
             Ok(_) => "repairs",
             Err(Failure::Blocked { obstacle: Obstacle::Tie, .. }) => "refusals for a tie",
             Err(Failure::Blocked { .. }) => "refusals",
+            Err(Failure::Needless) => "repairs that were needless",
             Err(_) => "repairs that were interrupted",
         });
         let (term, catalog) = outcome.ok()?;
@@ -349,6 +350,10 @@ impl Site for Coordinator {
             world.claimed
         })
         .await
+    }
+
+    fn has_claimed_after(&self, ballot: Ballot) -> bool {
+        self.own_store.as_ref().is_none_or(|own| own.borrow().1 > ballot)
     }
 
     async fn claimed(&self) -> Result<Ballot> {

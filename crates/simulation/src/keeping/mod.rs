@@ -8,6 +8,7 @@ mod coordinator;
 mod forgotten_promise;
 mod half_of_two;
 mod predecessors;
+mod resumed_store;
 mod slow_keepers;
 mod world;
 
@@ -23,9 +24,10 @@ use self::coordinator::Coordinator;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
 pub use self::predecessors::{
-    upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    forget_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
     wake_a_replaced_keeper_beside_an_old_disk,
 };
+pub use self::resumed_store::restart_beside_a_dead_keeper;
 pub use self::slow_keepers::miss_one_read;
 use self::world::World;
 
