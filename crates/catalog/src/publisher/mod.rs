@@ -495,11 +495,13 @@ impl Publisher {
     fn explain(&self, failure: Failure) -> Error {
         let (obstacle, found, seen) = match failure {
             Failure::Failed(error) => return self.obstacle().unwrap_or(error),
-            Failure::Needless => return self.obstacle().unwrap_or_else(|| {
-                Code::Unavailable.error(
+            Failure::Needless => {
+                return self.obstacle().unwrap_or_else(|| {
+                    Code::Unavailable.error(
                     "most of the catalog's keepers answer, but do not take its last change; see their logs",
                 )
-            }),
+                });
+            }
             Failure::Deposed => {
                 return self.refuse(
                     "the catalog is behind its workers, which follow another copy of it. Run only one coordinator on an \

@@ -353,7 +353,7 @@ impl Site for Coordinator {
     }
 
     fn has_claimed_after(&self, ballot: Ballot) -> bool {
-        self.own_store.as_ref().is_none_or(|own| own.borrow().1 > ballot)
+        self.own_store.as_ref().is_none_or(|own| self.own_claim.get().unwrap_or(own.borrow().1) > ballot)
     }
 
     async fn claimed(&self) -> Result<Ballot> {
