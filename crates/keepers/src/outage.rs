@@ -5,6 +5,7 @@ use std::time::Duration;
 use berth_types::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 
 use crate::messages::is_majority;
 use crate::{Position, Request, Rule, Seat, Site, Status, Term};
@@ -31,6 +32,8 @@ pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Stand
     let is_last = !site.has_claimed_after(term.ballot);
     // Of half that have restarted, one has a sound disk.
     let are_enough = |heard, following| is_last && (following > 0 || are_half(heard));
+    let is_same =
+        |other: &Vec<Seat>| other.iter().map(Seat::place).sorted().eq(list.iter().map(Seat::place).sorted());
     let (mut heard, mut following) = (0, 0);
     while let Some((seat, status)) = answers.next().await {
         let Some(status) = status.filter(|it| !it.has_declined) else { continue };
@@ -39,7 +42,9 @@ pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Stand
             return Standing::InDoubt;
         }
         heard += 1;
-        following += usize::from(status.counts_for(seat));
+        following += usize::from(
+            status.counts_for(seat) && status.held.iter().flat_map(|it| &it.term.lists).all(is_same),
+        );
         if are_half(following) {
             return Standing::Followed;
         }
