@@ -95,6 +95,19 @@ def test_an_outage_of_the_keepers_refuses_commits_by_their_names(start_cluster):
             assert "etcd" not in str(refusal.value)
 
 
+def test_a_commit_that_waits_for_the_keepers_obeys_its_timeout(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t AS SELECT 1 AS x")
+        db.execute("BEGIN; DROP TABLE t PURGE")
+        cut_power(cluster.workers[:2])
+        assert answer(cluster, "CREATE SCHEMA s") in ["58000", "40003"]
+        assert ask(db, "SET LOCAL statement_timeout = 500") is None and ask(db, "COMMIT") == "57014"
+    start(cluster.workers[:2])
+    commit(cluster, "later")
+    assert first_rows(cluster, "TABLE t") == [(1,)]
+
+
 @contextlib.contextmanager
 def commit_stuck_at(cluster, keeper):
     """The keeper answers questions, but a commit does not reach it."""

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
     Ballot, Candidate, Chain, Checkpoint, Entry, Fork, Obstacle, Position, Reply, Request, Seat, Status,
-    Term, choose,
+    Step, Term, choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
 use berth_rpc::{Network, Symptom};
@@ -342,6 +342,14 @@ impl berth_keepers::Site for Site {
 
     async fn claimed(&self) -> Result<Ballot> {
         Ok(self.log.claimed().await?.unwrap_or_default())
+    }
+
+    async fn record_change(&self, step: Step) -> Result<bool> {
+        self.log.record_change(step).await
+    }
+
+    async fn last_change(&self) -> Result<Option<Step>> {
+        self.log.last_change().await
     }
 
     async fn found(&self, term: &Term) -> Result<()> {

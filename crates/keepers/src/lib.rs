@@ -35,7 +35,9 @@ mod verdict;
 
 pub use choice::{Candidate, choose};
 pub use keeper::{Keeper, Record};
-pub use messages::{Ballot, Chain, Checkpoint, Entry, Held, Position, Reply, Request, Seat, Status, Term};
+pub use messages::{
+    Ballot, Chain, Checkpoint, Entry, Held, Position, Reply, Request, Seat, Status, Step, Term,
+};
 pub use outage::{STANDING_LASTS, Standing, read_in_outage, standing};
 pub use reading::{Reading, keep, read, silent_half};
 pub use repair::{Failure, Plan, repair};

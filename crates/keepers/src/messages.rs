@@ -50,6 +50,9 @@ pub struct Term {
     pub lists: Vec<Vec<Seat>>,
 }
 
+/// A [`Term`]'s ballot and step.
+pub type Step = (Ballot, u32);
+
 /// The whole catalog at one position, which only coordinators can read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -155,6 +158,10 @@ impl Status {
     pub fn held_under(&self, ballot: Ballot) -> Option<&Held> {
         self.held.as_ref().filter(|held| held.term.ballot == ballot)
     }
+}
+
+pub(crate) fn have_same_places(one: &[Seat], other: &[Seat]) -> bool {
+    one.len() == other.len() && one.iter().all(|seat| other.iter().any(|it| it.place() == seat.place()))
 }
 
 pub(crate) fn is_majority(some: usize, list: &[Seat]) -> bool {

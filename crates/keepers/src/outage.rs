@@ -5,9 +5,8 @@ use std::time::Duration;
 use berth_types::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use itertools::Itertools;
 
-use crate::messages::is_majority;
+use crate::messages::{have_same_places, is_majority};
 use crate::{Position, Request, Rule, Seat, Site, Status, Term};
 
 /// A sole writer may go by a keeper's word for so long after it asked. Its successor waits longer before it publishes.
@@ -32,8 +31,7 @@ pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Stand
     let is_last = !site.has_claimed_after(term.ballot);
     // Of half that have restarted, one has a sound disk.
     let are_enough = |heard, following| is_last && (following > 0 || are_half(heard));
-    let is_same =
-        |other: &Vec<Seat>| other.iter().map(Seat::place).sorted().eq(list.iter().map(Seat::place).sorted());
+    let is_same = |other: &Vec<Seat>| have_same_places(other, list);
     let (mut heard, mut following) = (0, 0);
     while let Some((seat, status)) = answers.next().await {
         let Some(status) = status.filter(|it| !it.has_declined) else { continue };

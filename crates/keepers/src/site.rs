@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_types::{Result, Version};
 
-use crate::{Ballot, Chain, Checkpoint, Entry, Position, Reply, Request, Seat, Term};
+use crate::{Ballot, Chain, Checkpoint, Entry, Position, Reply, Request, Seat, Step, Term};
 
 /// What the store held at one moment.
 #[derive(Debug, Clone)]
@@ -36,6 +36,8 @@ pub enum Rule {
     WeighTies,
     /// Both lists take the step between them.
     JointLists,
+    /// The store makes up for restarted keepers only if they cannot have forgotten a change of keepers.
+    RecordChanges,
     /// A keeper at a new address is a new keeper, since the old one may still run.
     DistrustMoves,
     /// A worker that was replaced does not answer for its successor.
@@ -149,6 +151,12 @@ pub trait Site {
 
     /// The last ballot that the store has recorded.
     async fn claimed(&self) -> Result<Ballot>;
+
+    /// Records in the store that this step changes the keepers. False if a later ballot has been claimed.
+    async fn record_change(&self, step: Step) -> Result<bool>;
+
+    /// The last that was recorded.
+    async fn last_change(&self) -> Result<Option<Step>>;
 
     /// Gives the store its first term, unless it has one.
     async fn found(&self, term: &Term) -> Result<()>;

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use crate::messages::is_majority;
 use crate::predecessors::Namesakes;
-use crate::{Ballot, Position, Rule, Seat, Site, Status, Term};
+use crate::{Ballot, Position, Rule, Seat, Site, Status, Step, Term};
 
 /// By the workers' names.
 pub(crate) type Answers = BTreeMap<String, (SocketAddr, Status)>;
@@ -67,6 +67,8 @@ pub(crate) struct Evidence<'a> {
     pub seen: Version,
     /// One of `own` has all that is published, which makes up for whatever keepers have forgotten.
     pub is_own_whole: bool,
+    /// The store's record of the last change of keepers, which may not have reached it.
+    pub last_change: Option<Step>,
     /// Most workers have answered already, and none knew of later keepers.
     pub has_heard_most: bool,
     pub shared: Option<&'a Shared>,
@@ -210,7 +212,9 @@ impl Evidence<'_> {
                 list,
             )
         };
-        let trusts_restarts = self.is_own_whole || !site.follows(Rule::DistrustRestarts);
+        let may_hide_change = self.last_change > claim.term.as_ref().map(|term| (term.ballot, term.step))
+            && site.follows(Rule::RecordChanges);
+        let trusts_restarts = self.is_own_whole && !may_hide_change || !site.follows(Rule::DistrustRestarts);
         let counts = |seat: &Seat, status: &Status| {
             status.counts_for(seat)
                 || trusts_restarts && !status.has_declined && !has_moved(site, self.answers, seat)

@@ -2,7 +2,8 @@
 
 use berth_keepers::Rule;
 use berth_simulation::keeping::{
-    Tally, forget_a_promise, lose_one_of_two_keepers, miss_one_read, restart_beside_a_dead_keeper, run,
+    Tally, forget_a_change_of_keepers, forget_a_promise, lose_one_of_two_keepers, miss_one_read,
+    restart_beside_a_dead_keeper, run,
 };
 use rayon::prelude::*;
 
@@ -75,4 +76,10 @@ fn one_dead_keeper_and_one_restart_stop_no_commit() {
 #[should_panic(expected = "a stale read")]
 fn a_store_that_goes_back_unnoticed_and_one_old_disk_lose_nothing() {
     restart_beside_a_dead_keeper(true).unwrap();
+}
+
+#[test]
+fn one_old_disk_does_not_hide_an_unfinished_change_of_keepers() {
+    assert_eq!(forget_a_change_of_keepers(None), Ok(()));
+    assert_eq!(forget_a_change_of_keepers(Some(Rule::RecordChanges)), Err("a stale read".into()));
 }

@@ -3,9 +3,9 @@
 use std::future::pending;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use berth_catalog::{Commit, Edit, Label, Snapshot};
+use berth_catalog::{Commit, Condition, Edit, Label, Snapshot};
 use berth_protocol::data::{LinkedSegments, StopChecks};
 use berth_types::{CommitId, Error, Result, Version};
 use futures::future::BoxFuture;
@@ -133,11 +133,13 @@ async fn drive(
     let mut pending: FuturesUnordered<BoxFuture<Event>> = FuturesUnordered::new();
     let mut checkers = Checkers { context, asked: FxHashSet::default() };
     let mut event = Event::Tick;
+    // Whether the last append goes ahead: the appender takes it, or else an interrupt withdraws it.
+    let (mut is_taken, mut put_off) = (Arc::new(OnceLock::new()), None);
     loop {
         let actions = machine.handle(began.elapsed(), event);
         // A lost compare-and-swap may be followed by the next at once, so this is the only gap between them.
         if actions.iter().any(|action| matches!(action, Action::Append(..)))
-            && let Some(error) = interrupt.as_mut().now_or_never()
+            && let Some(error) = put_off.take().or_else(|| interrupt.as_mut().now_or_never())
         {
             return Err(error);
         }
@@ -160,20 +162,38 @@ async fn drive(
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()
                 }
                 Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
-                Action::Append(change, condition) => async move {
-                    Event::Appended(catalog.append_if(change, condition).await, catalog.cached())
+                Action::Append(change, holds) => {
+                    is_taken = Arc::default();
+                    let is_taken = is_taken.clone();
+                    let condition: Condition =
+                        Box::new(move |now| *is_taken.get_or_init(|| true) && holds(now));
+                    catalog
+                        .append_if(change, condition)
+                        .map(|it| Event::Appended(it, catalog.cached()))
+                        .boxed()
                 }
-                .boxed(),
                 // The slowest replica still needs the links of a commit that was made.
                 Action::Finish(outcome) => return outcome.inspect(|_| checkers.asked.clear()),
             });
         }
         let wake_at = machine.wake_at();
-        event = tokio::select! {
-            biased;
-            error = &mut interrupt, if !machine.is_cas_in_flight() => return Err(error),
-            Some(event) = pending.next() => event,
-            () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => Event::Tick,
+        if !machine.is_cas_in_flight()
+            && let Some(error) = put_off
+        {
+            return Err(error);
+        }
+        event = loop {
+            tokio::select! {
+                biased;
+                error = &mut interrupt, if put_off.is_none() => {
+                    if !machine.is_cas_in_flight() || !is_taken.get_or_init(|| false) {
+                        return Err(error);
+                    }
+                    put_off = Some(error);
+                }
+                Some(event) = pending.next() => break event,
+                () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => break Event::Tick,
+            }
         };
     }
 }

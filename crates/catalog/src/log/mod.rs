@@ -9,6 +9,7 @@
 //! | `mark/VERSION` | until an upgrade is finished, a [position](crate::marks) that keepers may have been given |
 //! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
 //! | `ballot` | that of the last repair to begin |
+//! | `change` | since feature version 7, the ballot and step of the last change of keepers to begin |
 //! | `progress` | since feature version 7, a note that changes while a repair copies the catalog |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
 //! | `watch` | until an upgrade is finished, the [coordinators](crate::watch) that know no keepers |

@@ -1,6 +1,6 @@
 //! What the store holds about the keepers: the last ballot, the term, and the keys of what they keep.
 
-use berth_keepers::{Ballot, Term};
+use berth_keepers::{Ballot, Step, Term};
 use berth_types::Result;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,8 @@ use crate::store::{Read, Transaction, Write};
 
 pub(super) const TERM: &str = "term";
 const BALLOT: &str = "ballot";
+const CHANGE: &str = "change";
+const CHANGES_SINCE_FEATURE_VERSION: u32 = 7;
 const OUTER_KEYS_SINCE_FEATURE_VERSION: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +26,7 @@ pub(super) struct TermRecord {
 }
 
 impl Stored for Ballot {}
+impl Stored for Step {}
 
 impl Stored for TermRecord {
     const FORMAT: u8 = format::NAMED;
@@ -31,8 +34,7 @@ impl Stored for TermRecord {
 
 impl Log {
     pub async fn claimed(&self) -> Result<Option<Ballot>> {
-        let reply = self.store.transact(Transaction::reading(vec![Read::one(BALLOT)])).await?;
-        reply[0].first().map(|ballot| decode(ballot)).transpose()
+        self.read_if_any(BALLOT).await
     }
 
     /// Records this ballot or a later one, unless another claim comes first. `may_outbid` is asked about an unfinished repair.
@@ -51,6 +53,26 @@ impl Log {
             true => Ok(ballot),
             false => Err(under_repair()),
         }
+    }
+
+    /// False if a later ballot has been claimed.
+    pub async fn record_change(&self, step: Step) -> Result<bool> {
+        if self.cached().check_feature_version(CHANGES_SINCE_FEATURE_VERSION).is_err() {
+            return Ok(true);
+        }
+        let guard = Some((BALLOT.into(), Some(encode(&step.0))));
+        let (writes, reads) = (vec![Write::Put(CHANGE.into(), encode(&step))], vec![Read::one(CHANGE)]);
+        Ok(self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0]
+            == [encode(&step)])
+    }
+
+    pub async fn last_change(&self) -> Result<Option<Step>> {
+        self.read_if_any(CHANGE).await
+    }
+
+    async fn read_if_any<T: Stored>(&self, key: &str) -> Result<Option<T>> {
+        let reply = self.store.transact(Transaction::reading(vec![Read::one(key)])).await?;
+        reply[0].first().map(|value| decode(value)).transpose()
     }
 
     /// Sets the term, unless there is one.

@@ -18,11 +18,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 
-use crate::messages::is_majority;
+use crate::messages::{have_same_places, is_majority};
 use crate::predecessors::Namesakes;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
-use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Stored, Term};
+use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Step, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -82,6 +82,7 @@ pub async fn repair<S: Site>(
         shared: None,
         namesakes: Namesakes::default(),
         is_own_whole: false,
+        last_change: None,
         is_loss: false,
         has_heard_most: false,
         has_heard_all: false,
@@ -133,6 +134,7 @@ struct Repair<'a, S: Site> {
     namesakes: Namesakes,
     /// The store, or this coordinator, had all that was published when the store was read.
     is_own_whole: bool,
+    last_change: Option<Step>,
     /// It goes on with those that answer, as an operator has said.
     is_loss: bool,
     /// In its survey, of all workers.
@@ -142,6 +144,7 @@ struct Repair<'a, S: Site> {
 
 impl<S: Site> Repair<'_, S> {
     async fn read_store(&mut self) -> Result<(), Failure> {
+        self.last_change = self.site.last_change().await?;
         self.stored = self.site.read().await?;
         let tip = self.stored.as_ref().map(|stored| &stored.tip).filter(|tip| S::is_shared(tip));
         self.shared = tip.map(|tip| Shared {
@@ -186,6 +189,7 @@ impl<S: Site> Repair<'_, S> {
             own: &own,
             seen,
             is_own_whole,
+            last_change: self.last_change,
             has_heard_most,
             shared,
             has_heard_all,
@@ -440,6 +444,10 @@ impl<S: Site> Repair<'_, S> {
         for (step, lists) in (0..).zip(steps) {
             let has_newcomer = lists.iter().flatten().any(|seat| !term.seats_start(seat.start));
             term = Term { step, lists, ..term };
+            let is_change = term.lists.iter().any(|list| !have_same_places(list, &term.lists[0]));
+            if is_change && !self.site.record_change((term.ballot, step)).await? {
+                return Err(interrupted());
+            }
             let chain = Chain { checkpoint: has_newcomer.then(|| checkpoint.clone()), entries: Vec::new() };
             if !spread(self.site, &term, chain, catalog, catalog).await {
                 return Err(interrupted());

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use berth_keepers::{
     Ballot, Chain, Checkpoint, Entry, Failure, Look, Obstacle, Plan, Position, Reading, Reply, Request, Rule,
-    Seat, Site, Standing, Stored, Tending, Term, Worker, keep, read, read_in_outage, repair, standing,
+    Seat, Site, Standing, Step, Stored, Tending, Term, Worker, keep, read, read_in_outage, repair, standing,
 };
 use berth_types::{Code, Result, Version, Zone};
 use futures::channel::oneshot;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::world::{Catalog, Shared, Store, World, position};
+use super::world::{Catalog, Claimed, Shared, Store, World, position};
 
 /// So few that keepers often need a checkpoint.
 const ENTRIES_AT_HAND: u64 = 3;
@@ -28,7 +28,7 @@ pub(super) struct Coordinator {
     /// None while a repair has it.
     ballot: Cell<Option<Ballot>>,
     /// An embedded store and its last claim, in the place of the world's.
-    own_store: Option<Rc<RefCell<(Store, Ballot)>>>,
+    own_store: Option<Rc<RefCell<(Store, Claimed)>>>,
     is_deposed: Cell<bool>,
     /// The owner of ballots that name no home, and were claimed at this one's.
     predecessor: Option<u64>,
@@ -346,18 +346,36 @@ impl Site for Coordinator {
             return Ok(ballot);
         }
         self.at_store(move |world| {
-            world.claimed = Ballot { round: ballot.round.max(world.claimed.round + 1), ..ballot };
-            world.claimed
+            world.claimed.ballot =
+                Ballot { round: ballot.round.max(world.claimed.ballot.round + 1), ..ballot };
+            world.claimed.ballot
         })
         .await
     }
 
     fn has_claimed_after(&self, ballot: Ballot) -> bool {
-        self.own_store.as_ref().is_none_or(|own| self.own_claim.get().unwrap_or(own.borrow().1) > ballot)
+        self.own_store
+            .as_ref()
+            .is_none_or(|own| self.own_claim.get().unwrap_or(own.borrow().1.ballot) > ballot)
     }
 
     async fn claimed(&self) -> Result<Ballot> {
-        self.at_store(|world| world.claimed).await.map(|claimed| self.own_claim.get().unwrap_or(claimed))
+        self.at_store(|world| world.claimed.ballot)
+            .await
+            .map(|claimed| self.own_claim.get().unwrap_or(claimed))
+    }
+
+    async fn record_change(&self, step: Step) -> Result<bool> {
+        self.at_store(move |world| {
+            let wins = world.claimed.ballot == step.0 || world.forgets_claims;
+            world.claimed.change = wins.then_some(step).or(world.claimed.change);
+            wins
+        })
+        .await
+    }
+
+    async fn last_change(&self) -> Result<Option<Step>> {
+        self.at_store(|world| world.claimed.change).await
     }
 
     async fn found(&self, term: &Term) -> Result<()> {

@@ -5,6 +5,7 @@
 //! Messages are late or lost. Keepers are replaced, and the watermark rises. Once the faults end, commits must go on.
 
 mod coordinator;
+mod forgotten_change;
 mod forgotten_promise;
 mod half_of_two;
 mod predecessors;
@@ -21,6 +22,7 @@ use futures::future::LocalBoxFuture;
 use rand::RngExt;
 
 use self::coordinator::Coordinator;
+pub use self::forgotten_change::forget_a_change_of_keepers;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
 pub use self::predecessors::{

@@ -3,10 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use berth_keepers::{Ballot, Request, Rule};
+use berth_keepers::{Request, Rule};
 
 use super::coordinator::Coordinator;
-use super::world::{Shared, Store, World, drive};
+use super::world::{Claimed, Shared, Store, World, drive};
 
 /// Keeper 0 hangs and is replaced, and keeper 2 is cut off before or after that. Then the store is put back, while only the
 /// old keeper 0 and keeper 2 answer.
@@ -104,7 +104,7 @@ pub fn forget_a_replacement(lost_its_address: bool) -> Result<(), String> {
 }
 
 /// Gives the store that `copy`, and wakes the worker that was replaced.
-fn put_back(world: &Shared, copy: (Store, Ballot), down: &[usize]) {
+fn put_back(world: &Shared, copy: (Store, Claimed), down: &[usize]) {
     let world = &mut *world.borrow_mut();
     world.settle();
     (world.store, world.claimed) = copy;

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use berth_keepers::{Ballot, Keeper, Position, Record, Reply, Request, Rule, Seat, Term};
+use berth_keepers::{Ballot, Keeper, Position, Record, Reply, Request, Rule, Seat, Step, Term};
 use berth_types::{Incarnation, Version};
 use futures::channel::oneshot;
 use rand::rngs::StdRng;
@@ -32,7 +32,7 @@ pub(super) struct World {
     pub without: Option<Rule>,
     pub now: Duration,
     pub store: Store,
-    pub claimed: Ballot,
+    pub claimed: Claimed,
     /// Rises whenever the store goes back.
     pub continuity: u64,
     /// As if the store went back and forth, to show each repair its own claim.
@@ -49,7 +49,7 @@ pub(super) struct World {
     /// Which requests a script holds back.
     pub parks: Parks,
     parked: Vec<(Link, Event)>,
-    past_stores: Vec<(Store, Ballot)>,
+    past_stores: Vec<(Store, Claimed)>,
     /// Every list of keepers that any worker has been sent.
     lists: Vec<Vec<usize>>,
     events: BTreeMap<(Duration, u64), Event>,
@@ -63,6 +63,13 @@ pub(super) struct World {
     crashes: u32,
     /// Until when nothing gets from a coordinator to a worker, or to the store.
     stalls: BTreeMap<Link, Duration>,
+}
+
+/// What the store has recorded of repairs that have begun.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Claimed {
+    pub ballot: Ballot,
+    pub change: Option<Step>,
 }
 
 /// A coordinator, and a worker unless it is the store.
@@ -109,7 +116,7 @@ impl World {
             without,
             now: Duration::ZERO,
             store: Some((None, Rc::new(vec![0]))),
-            claimed: Ballot::default(),
+            claimed: Claimed::default(),
             continuity: 0,
             forgets_claims,
             workers: (1..=count).map(worker).collect(),
@@ -354,7 +361,7 @@ impl World {
     }
 
     /// What some store has held lately.
-    pub fn copy_store(&mut self) -> (Store, Ballot) {
+    pub fn copy_store(&mut self) -> (Store, Claimed) {
         let recent = &self.past_stores[self.past_stores.len().saturating_sub(4)..];
         recent.choose(&mut self.dice).cloned().unwrap_or((self.store.clone(), self.claimed))
     }
