@@ -88,6 +88,8 @@ struct State {
     /// Another coordinator's ballot, and when it was first met.
     rival: Option<(Ballot, Instant)>,
     last_repair_took: Duration,
+    /// The last try at a repair succeeded, or was needless.
+    found_keepers_well: bool,
     /// The obstacle is more than silence.
     has_found_loss: bool,
     /// Until then, no copy of an embedded store can have taken over.
@@ -437,9 +439,10 @@ impl Publisher {
             Err(_) if matches!(aim, Aim::Keepers(..) | Aim::Loss(_)) => self.repairing.lock().await,
             Err(_) => {
                 drop(self.repairing.lock().await);
-                return busy();
+                return if self.state.lock().found_keepers_well { Err(Failure::Needless) } else { busy() };
             }
         };
+        self.state.lock().found_keepers_well = false;
         // Or it would hide from the other build's coordinators that the store has gone back.
         self.inquiries.look_for_loss(&self.site).await?;
         self.hear_witnesses().await?;
@@ -472,6 +475,7 @@ impl Publisher {
             }
         };
         let outcome = repair(&self.site, &mut plan).await;
+        self.state.lock().found_keepers_well = matches!(outcome, Ok(_) | Err(Failure::Needless));
         let mut rival = None;
         if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
             self.state.lock().last_repair_took = began.elapsed().min(REPAIR_TIME_BELIEVED_MAX);
