@@ -98,7 +98,7 @@ def found_tables(cluster, count):
     return wait_until(listed, "the tables that the lost changes created")
 
 
-def enlarge_catalog(cluster):
-    """By about a megabyte, in the table `wide`."""
+def enlarge_catalog(cluster, table="wide"):
+    """By about a megabyte."""
     columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
-    cluster.sql(f"CREATE TABLE wide ({', '.join(columns)}) WITH (buckets = 1)")
+    cluster.sql(f"CREATE TABLE {table} ({', '.join(columns)}) WITH (buckets = 1)")

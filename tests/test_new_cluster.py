@@ -26,7 +26,7 @@ def test_a_cluster_is_new_only_once_for_each_word_of_an_operator(start_cluster, 
         config = Path(coordinator.argv[-1])
         config.write_text(re.sub("established.*", "", config.read_text()))
     lose_the_catalog(cluster, cluster.workers)
-    wait_until(lambda: "--vouch new" in cluster.workers[0].log.read_text(), "the way on", 30)
+    wait_until(lambda: any("--vouch new" in it.log.read_text() for it in cluster.coordinators), "the way on", 30)
     for coordinator in cluster.coordinators:
         berth(*coordinator.argv[1:], "--vouch", "new")
     for node in cluster.nodes:

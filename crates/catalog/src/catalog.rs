@@ -176,9 +176,11 @@ impl Catalog {
         ended.map_err(|_| late())?
     }
 
-    /// The cached version if it was read from the store a moment ago, and otherwise [`Catalog::sync`].
+    /// The cached version if it was read from the store a moment ago, or is embedded and lacks its keepers. Otherwise [`Catalog::sync`].
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
         let is_recent = self.shared.last_read_began.lock().is_some_and(|began| began.elapsed() < RECENT_FOR);
+        // A worker whose disk has failed is no keeper again until its heartbeat is answered.
+        let is_recent = is_recent || self.is_embedded() && self.shared.publisher.obstacle().is_some();
         if is_recent && self.check().is_ok() { Ok(self.cached()) } else { self.sync().await }
     }
 

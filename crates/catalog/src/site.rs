@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -67,8 +68,8 @@ pub(crate) struct Site {
     pub progress: Progress,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
-    /// The last ballot of another coordinator whose repair has had its time.
-    pub awaited: Mutex<Ballot>,
+    /// Other coordinators' repairs have had their time.
+    pub may_outbid: AtomicBool,
     /// The last ballot that was claimed here, and the outer key of that moment.
     last_claim: Mutex<Option<(Ballot, OuterKey)>>,
     /// The last ballot of an earlier build that served from this embedded store, at this address.
@@ -86,7 +87,7 @@ impl Site {
             rooms: Arc::default(),
             progress: Progress::default(),
             borne_out: Mutex::default(),
-            awaited: Mutex::default(),
+            may_outbid: false.into(),
             last_claim: Mutex::default(),
             predecessor: OnceLock::new(),
         }
@@ -327,10 +328,7 @@ impl berth_keepers::Site for Site {
         if self.progress.is_another_copying() {
             return Err(under_repair());
         }
-        let ballot = self
-            .log
-            .claim(ballot, |rival| self.is_store_exclusive() || rival <= *self.awaited.lock())
-            .await?;
+        let ballot = self.log.claim(ballot, self.may_outbid.load(Relaxed)).await?;
         self.progress.begin();
         *self.last_claim.lock() = Some((ballot, self.own_outer_key()));
         Ok(ballot)

@@ -37,11 +37,11 @@ impl Log {
         self.read_if_any(BALLOT).await
     }
 
-    /// Records this ballot or a later one, unless another claim comes first. `may_outbid` is asked about an unfinished repair.
-    pub async fn claim(&self, mut ballot: Ballot, may_outbid: impl Fn(Ballot) -> bool) -> Result<Ballot> {
+    /// Records this ballot or a later one, unless another claim comes first. An unfinished repair counts, unless it `may_outbid`.
+    pub async fn claim(&self, mut ballot: Ballot, may_outbid: bool) -> Result<Ballot> {
         let last = self.claimed().await?;
         let finished = self.last_term.lock().0;
-        if last.is_some_and(|last| last > finished && last.owner != ballot.owner && !may_outbid(last)) {
+        if last.is_some_and(|last| last > finished && last.owner != ballot.owner && !may_outbid) {
             return Err(under_repair());
         }
         ballot.round = ballot.round.max(last.unwrap_or_default().round.saturating_add(1));

@@ -4,6 +4,7 @@ use berth_keepers::{Reply, Request, Site as _, Status};
 use berth_types::{ClusterId, Code, Result, TableId, Version};
 
 use super::Publisher;
+use crate::site::EMPTY;
 
 const CALLERS_MAX: usize = 4096;
 
@@ -74,7 +75,9 @@ impl Publisher {
         let Some((cluster, version)) = seen else {
             let is_new = || self.site.config.as_ref().is_none_or(|config| (config.is_new_cluster)());
             let is_missing = cached.workers.is_empty() && !is_new();
-            self.state.lock().is_missing = is_missing;
+            if !std::mem::replace(&mut self.state.lock().is_missing, is_missing) && is_missing {
+                tracing::warn!("{EMPTY}");
+            }
             return self.check().map(|()| false);
         };
         if cluster != cached.cluster {

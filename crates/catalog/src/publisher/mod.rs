@@ -10,6 +10,7 @@ mod progress;
 mod tending;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use berth_keepers::{
@@ -454,14 +455,15 @@ impl Publisher {
                 return busy();
             }
             let promised = state.rival.map_or(promised, |(rival, _)| rival.max(promised));
-            if promised > known && promised.owner != ballot.owner && !is_exclusive {
-                let rival = state.rival.filter(|it| it.0 >= promised);
-                let (_, since) = *state.rival.insert(rival.unwrap_or((promised, began)));
-                if since.elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took {
-                    return busy();
-                }
+            let has_rival = promised > known && promised.owner != ballot.owner && !is_exclusive;
+            if has_rival
+                && self.note_rival(state, promised).elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took
+            {
+                return busy();
             }
-            *self.site.awaited.lock() = promised.max(known);
+            self.site
+                .may_outbid
+                .store(is_exclusive || has_rival && !self.site.has_claimed_after(promised), Relaxed);
             Plan {
                 ballot: *ballot,
                 published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
@@ -486,13 +488,21 @@ impl Publisher {
         }
         self.site.progress.end(outcome.is_ok() || rival.is_some());
         if let Some(rival) = rival {
-            let last = &mut self.state.lock().rival;
-            *last = last.filter(|last| last.0 >= rival).or(Some((rival, Instant::now())));
+            self.note_rival(&mut self.state.lock(), rival);
         }
         let (term, catalog) = outcome?;
         self.publish(term, &catalog);
         tracing::info!(version = %catalog.position.version, keepers = ?self.keepers(), "the catalog is up to date");
         Ok(())
+    }
+
+    /// Since when this coordinator has left the work to others. Repairs that keep failing do not begin that anew.
+    fn note_rival(&self, state: &mut State, rival: Ballot) -> Instant {
+        let known = state.term.as_ref().map(|term| term.ballot).unwrap_or_default();
+        let is_open = |last: Ballot| last >= rival || last > known && !self.site.has_claimed_after(last);
+        let (last, since) = state.rival.filter(|it| is_open(it.0)).unwrap_or((rival, Instant::now()));
+        state.rival = Some((last.max(rival), since));
+        since
     }
 
     /// For the client and the log.
