@@ -86,7 +86,7 @@ began, another key's old revision, and a watch from it, failed with `required re
 ## An emptied catalog beside emptied workers
 
 Those two look exactly like a new cluster, and a table that was created then made it one for good. Workers with data were turned away and deleted nothing, but queries said that
-their tables did not exist. No disk can settle this, so the coordinator's settings do: `established`. `berth up` sets it after its first success.
+their tables did not exist. No disk can settle this, so [an operator does](bugs/K15_emptied_cluster_passes_for_a_new_one.md).
 
 ## Cutting a member off
 

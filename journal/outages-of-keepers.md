@@ -15,17 +15,10 @@ So a coordinator that has taken over 250 ms since it read the store reads it aga
 
 Two cases still wait. After an election in etcd, the store may have gone back, and only the lost keepers would know. And an entry may be under way, as below.
 
-### A deposed copy of an embedded catalog answers from its own version: in part
-
-It now goes by the keepers' word for a second at most, by both clocks, and then asks again before it answers. A copy that takes over waits longer than that before it publishes.
-So a coordinator that hung and wakes gives no stale answer.
-
-One that reaches no keeper at all still answers. It sees just what it would if all keepers were down, and the guarantees promise answers then, for queries that need no bucket.
-Refusing would close it, at the price of logins and system tables in every outage of a small cluster's workers.
-
 ### An outage of the keepers is reported as one of etcd
 
-A read that is late now names the keepers if etcd has renewed this coordinator's lease in the last 2 s.
+A read that is late now names the keepers if etcd has renewed this coordinator's lease in the last 2 s, and has had no break since the read began.
+`test_a_query_that_is_late_for_the_keepers_does_not_blame_etcd` fails on 0.2.0.
 
 ## Tried and undone
 
@@ -33,6 +26,10 @@ A read that is late now names the keepers if etcd has renewed this coordinator's
 
 A member waits for both others, since its disk may be old. We let two members with logs go on without the third after 30 s, since the keepers make up for whatever etcd loses.
 The simulation's `ImpatientMembers` puts the store back at every fault of a worker, and passed. But it has one store, and a real third member [may still run](bugs/cut_off_etcd_member_does_not_rejoin.md).
+
+It does not help that the second member has never stopped. Say e2 runs, hears nobody for a while, and then hears e1 start. Either e0 died and e1 restarted. Or e2 was cut off, e0 and e1 committed, e1 got an old disk, and e0 is cut off now.
+Going on gives etcd two histories that Raft cannot tell apart, with a running member in each, and a coordinator that believes an unbroken store may then read the wrong one.
+Taking e0 out of etcd's membership first would be safe, but only once it has been away for long, and earlier releases could not bring it back. We did not build that.
 
 ## Not mendable
 
@@ -42,8 +39,7 @@ The simulation's `ImpatientMembers` puts the store back at every fault of a work
 | Of two keepers one dies, and a third worker is back | w0 and w2, without w1 | They confirm 10. The store and w0 are put back, and w1 returns without w2. That looks like a power cut of the two keepers, which must be served: `half_of_two.rs` |
 | Of two workers, one dies in a commit | The store and w0 have 10 | w1 took 10, and another coordinator confirmed it, so reading 9 is stale. Or it did not, 10 is read, and the store and w0 are put back, so an answer is undone |
 | With two zones, one worker is down | Two replicas of a bucket, both in one zone | They confirm the commit, and that zone's disks are lost. Four replicas avoid it, if each zone has two workers |
-| An empty catalog and an empty worker, without `established` | Nothing | Every node that is up is just as in a new cluster, which must start. Only a setting can tell them apart. A worker of the old cluster is then refused, and keeps its data |
-| An etcd member is resumed from a snapshot of its memory | No start, so no code of ours runs | The keepers check it. But a coordinator that noticed no break believes a keeper that restarts just then with an old disk. Never believing a restart would let one dead worker and one restart stop a cluster of three |
+| With etcd, a coordinator restarts, or etcd has an election, without most keepers | The store and w2 end at version 9 | w0 and w1 confirmed 10, and the store was put back |
 
 **`58000` takes 20 s under a leader that commits nothing.** No commit is at stake, but two promises meet. The members need up to 8 s, and then an election, to tell such a leader from a slow one and replace it.
 A statement that gave up after 5 s would fail in every such replacement, and under every slow disk, where it now succeeds. We left it.

@@ -1,5 +1,8 @@
 """etcd's members go on without one of them, and with a disk of a history that was given up."""
 
+import contextlib
+import time
+
 import pytest
 
 from cluster import ask, berth, comes_true
@@ -48,7 +51,9 @@ def test_a_member_restarts_while_another_is_down(cluster):
     expect(comes_true(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None, 60))
 
 
-def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_path):
+@contextlib.contextmanager
+def hung_member_that_alone_has_commits(cluster, tmp_path):
+    """Yields the other two, which have been started."""
     knowing, forgetful, lagging = cluster.catalogs
     commit(cluster, "s")
     lagging.kill()
@@ -59,6 +64,24 @@ def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_p
         forgetful.kill()
         restore()
         start([forgetful, lagging])
+        yield forgetful, lagging
+
+
+@known_bug("after --vouch present, a member that was only cut off stays unhealthy")
+def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(cluster, tmp_path):
+    with hung_member_that_alone_has_commits(cluster, tmp_path) as others:
+        cut_power(cluster.coordinators)
+        for member in others:
+            berth(*member.argv[1:], "--vouch", "present")
+        for member in others:
+            member.wait_healthy(90)
+    # It may pass for healthy just as it wakes.
+    time.sleep(5)
+    expect(comes_true(cluster.catalogs[0].is_healthy, 20))
+
+
+def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_path):
+    with hung_member_that_alone_has_commits(cluster, tmp_path) as (forgetful, _):
         assert not comes_true(forgetful.is_healthy, 50), "they gave up entries that a running member has committed"
     for member in cluster.catalogs:
         member.wait_healthy()

@@ -14,4 +14,4 @@ A probe that ends its own etcd leaves a time in which that votes and answers fro
 
 **Cost.** With one member down, a restart of another still stops the catalog. `test_a_member_restarts_while_another_is_down` shows that, as a known bug.
 
-**Left.** After `--vouch present`, a third member that was only cut off may need a restart.
+**Left.** After `--vouch present`, a third member that was only cut off may need a restart. The same file shows that, as a known bug.

@@ -20,4 +20,4 @@ Promises from the old keepers are not enough either: a repair that stops after i
 **Test.** `crates/simulation/tests/keepers_predecessors.rs` has both histories as scripts, and seeds in which replaced workers run on. `tests/test_keepers_predecessors.py` runs them on real nodes.
 
 **Cost.** Availability. While one keeper of three is down, another that comes back at a new address does not restore commits, unless it is [the first one's](keeper_at_a_lost_ones_address_stops_commits.md). They wait for the first, or for an empty worker of its name. Nothing stored or sent has changed.
-A replaced worker that still runs counts as an old disk, towards the limit of fewer than half.
+[One old disk beside the replaced worker](replaced_keeper_beside_an_old_disk.md) took a further fix.

@@ -13,4 +13,4 @@ once after a start or a change, and whenever its certificate is the later one (`
 
 **Test.** `tests/test_keepers_key.py`. The simulation has no cipher, and the protocol is unchanged.
 
-**Cost.** One repair for each change of key, and one at the first start after 0.2.0. The term's record has a new field, which 0.2.0 passes over. If that release drops it, the next look writes it again.
+**Cost.** One repair for each change of key. The term's record has a new field from feature version 7 on. Until then, each start of a coordinator costs a repair.

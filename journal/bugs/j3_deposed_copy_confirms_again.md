@@ -21,4 +21,4 @@ Half of a ballot's owner is now a hash of the coordinator's host name and addres
 
 **Test.** `crates/simulation/tests/keepers_predecessors.rs`, as a script and with seeds in which every coordinator runs on a copy; `test_two_copies_of_an_embedded_catalog_confirm_one_history`.
 
-**Cost.** Availability. An embedded catalog's coordinator that starts under a new host name or address waits for every keeper, or for empty workers of their names. So does its first start after 0.2.0. No format has changed.
+**Cost.** Availability. An embedded catalog's coordinator that starts under a new host name or address waits for every keeper, or for empty workers of their names. No format has changed.

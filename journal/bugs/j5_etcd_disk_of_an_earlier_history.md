@@ -13,4 +13,7 @@ Any other log counts as an empty disk, so its member copies before it votes, and
 
 **Cost.** Up to four more requests at a member's start. The protocol is unchanged.
 
-**Left.** Logs that no longer reach back to that index are compared only by their lengths. A member that keeps running while the others give its history up is found out only at its next start.
+**Logs that do not overlap** were at first compared only by their lengths, so a much longer log of an earlier history voted beside running members. Now a member of a running quorum
+proves by a linearizable read where its history ends. If all three start together, nothing shows which history is the later. They then all take the longer log, and the keepers do the rest. The same file tests both.
+
+**Left.** A member that keeps running while an operator has the others give its history up is found out only at its next start.

@@ -14,12 +14,21 @@
 
 **Test.** `test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once`.
 
-**Cost.** One more read of the store for each try at a repair, and the key `progress`, which earlier releases pass over.
+**With two coordinators** that was not enough. Of 20 runs at once, 6 repeated the repair and 4 gave a statement `58000`. Two guesses failed: giving a repair up if another had ended
+during its survey (5 of 20 still failed), and putting repairs off while notes changed (3 of 20). A log of every copy then showed several causes.
 
-**What is left.** With two coordinators on a full link, the second repeated a repair that had just ended in 3 of 12 runs, and statements waited for that too. Its calls to the keepers
-probably time out behind the first one's last copies. Two fixes were tried, and taken out again:
+| Cause | Fix |
+|---|---|
+| On the full link, keepers missed one question of the second coordinator, which then began a ballot | A repair ends after its survey if nothing is amiss (`Repair::is_needless`, and `slow_keepers.rs` in the simulation) |
+| Notes stopped with the repair, while copies to the last two keepers still filled the link. They were read only at a try at a repair | They go on while those copies do, and each renewal of a lease carries them (`catalog/src/publisher/progress.rs`) |
+| Both coordinators began within 0.3 s. The second had met no promise yet, so it outbid the first | A claim leaves another's unfinished claim alone for 2 s, and for as long as notes change |
+| The statements of the coordinator that was outbid failed at once | They wait for the winner |
 
-- Giving up a repair if another has ended during its survey, and noting progress while copies trail. It still showed in 5 of 20 runs.
-- Putting off every repair while such notes change. It showed in 2 of 20, and a third run got `58000`.
+With the first two fixes, 3 of 50 runs failed. With all, none of 80 failed in this way. One of those, with 40 clusters starting at once, lost etcd itself before the fault.
+Its log showed each chunk of 512 KiB written four times, so a large request to etcd is now repeated less often.
 
-Of 20 runs at once without either, 6 repeated the repair and 4 gave a statement `58000`. The test's case with etcd is marked as a known race, for those two outcomes.
+**What those fixes broke.** A read whose time ran out just as the keepers came back got `58000`, since its repair was needless. It now reads once more. And a coordinator whose repairs kept
+ending in a question to the operator never left another its turn to find that out. Repairs that fail now do not begin the wait anew.
+
+**Cost.** The key `progress`, from feature version 7 on. Until then a slow repair can be outbid, as in 0.2.0. A coordinator that dies in a repair holds the others up for 2 to 3 s, and not 1 s.
+A keeper that dies in a large copy is noticed after 10 s.

@@ -4,9 +4,9 @@
 
 **Cause.** A keeper at a new address [does not count](j1_replaced_keeper_outvotes_the_others.md), since its earlier run and a silent keeper might be a majority that knows nothing of the repair. But here w0's run has ended, or w1 could not have its address.
 
-**Fix.** A repair does not wait for a silent keeper at whose address another keeper now answers (`check_quorum` in `keepers/src/verdict.rs`). As with a restart in place, the coordinator must know that it has all that was published.
+**Fix.** A repair does not wait for a silent keeper at whose address another keeper now answers with its own disk (`check_quorum` in `keepers/src/verdict.rs`). As with a restart in place, the coordinator must know that it has all that was published.
 The lost keeper gets no vote: all that stayed must take the first step, and most of the new list each commit. If it starts again beside a store that went back, it does not count, so all keepers must answer.
 
-**Test.** That one, and `tests/test_keepers_vacated.py`, in which both earlier keepers return to an old store. The simulation moves no keeper to another's address.
+**Test.** That one, and `tests/test_keepers_vacated.py`, in which both earlier keepers return to an old store.
 
 **Cost.** None known. Nothing stored or sent has changed.

@@ -15,6 +15,20 @@ Shutting that release out of etcd would end rolling upgrades.
 **Test.** `test_a_commit_that_the_release_confirmed_without_witnesses_is_not_lost_in_silence`. The simulation has no earlier build.
 
 **Cost.** Only while a cluster that came from 0.1.0 has not finished its upgrade: an operator's command after etcd and an earlier coordinator have stopped together, two more reads of etcd a second, and the key `watch`, which earlier releases pass over.
+No feature version can gate that key, since it is of use only at version 5. It goes with `FINISH UPGRADE`.
 A coordinator of 0.2.0 counts as an earlier one, since its session does not say what it is.
 
 **Left.** A coordinator of 0.1.0 that starts on the restored disks still serves from them. And if it both started and confirmed after the snapshot, with no worker running, no disk knows that it ran. No code of a later build runs in either history.
+
+## Why the operator cannot be spared
+
+Take two histories from step 2 of an upgrade. In both, the workers and the upgraded coordinator stop first.
+
+1. A moment later the rest stop too. That is a plain power cut.
+2. At that moment the other disks are snapshotted. 0.1.0 confirms a commit, the rest stop, and the snapshot is put back.
+
+Every disk then has the same bytes in both. A build that serves after the first serves after the second, without the commit. 0.2.0 did, and four of its tests of upgrades were cases of the first history.
+The same holds if the workers never stop, since 0.1.0 does without them after a second's cut, which leaves them no trace. So either those tests gain the operator's step, or a confirmed `REVOKE` is undone in silence.
+Nothing that this build can store makes 0.1.0 wait longer: it decides that by the kind of its catalog alone.
+
+`tests/faults/test_unwitnessed_commits.py` has both histories, as known bugs.

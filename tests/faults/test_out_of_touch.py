@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import operator
 import time
 import tomllib
 from pathlib import Path
@@ -12,14 +13,14 @@ import machines
 from cluster import ask, settings, wait_until
 from keepers import first_rows, keepers_of
 
+NUMBERS = itertools.count()
 COUNT = "SELECT count(*) FROM t WHERE x <= 200"
 
 
 def table_beside_most_keepers(cluster, columns):
     """A table of one bucket, with its replicas' workers. The other workers are a majority of the keepers."""
     keepers = keepers_of(cluster)
-    for number in itertools.count():
-        assert number < 100
+    for number in itertools.islice(NUMBERS, 100):
         cluster.sql(f"CREATE TABLE t{number} ({columns}) WITH (buckets = 1)")
         names = cluster.sql(f"SELECT worker FROM system.replicas WHERE table_name = 't{number}'")
         workers = [cluster.node(name) for (name,) in names]
@@ -61,6 +62,12 @@ def test_a_worker_whose_coordinators_were_replaced_gets_the_commit_that_it_misse
 @pytest.mark.root
 def test_a_query_that_is_held_up_over_a_drop_and_a_seal_reads_the_columns_default(start_cluster):
     cluster = start_cluster(workers=6, coordinators=2)
+    # A query that is held up for too long gives up, which is allowed but shows nothing.
+    answers = (held_up_answer(cluster) for _ in range(5))
+    assert next((it for it in answers if it != "58000"), None) == [(200, 1400)]
+
+
+def held_up_answer(cluster):
     table, workers = table_beside_most_keepers(cluster, "k BIGINT PRIMARY KEY")
     cluster.sql(f"INSERT INTO {table} SELECT generate_series(0, 100)")
     cluster.sql(f"ALTER TABLE {table} ADD fee INTEGER DEFAULT 7")
@@ -72,6 +79,8 @@ def test_a_query_that_is_held_up_over_a_drop_and_a_seal_reads_the_columns_defaul
             answer = pool.submit(ask, reader, f"SELECT count(*), sum(fee) FROM {table}")
             wait_until(lambda: cluster.sql(running, coordinator=1), "the query to have its version")
             cluster.sql(f"ALTER TABLE {table} DROP fee")
+            seals = lambda: [worker.metric("berth_seals_total") for worker in workers]
+            earlier = seals()
             cluster.sql(f"VACUUM {table}")
-            wait_until(lambda: all(worker.metric("berth_seals_total") for worker in workers), "the new files")
-        assert answer.result() in ([(200, 1400)], "58000")
+            wait_until(lambda: all(map(operator.gt, seals(), earlier)), "the new files")
+        return answer.result()

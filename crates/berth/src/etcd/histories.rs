@@ -4,7 +4,7 @@
 //! stays, and Raft cannot join two histories: it takes a committed entry for settled, and the higher term for the newer log.
 //! Any one history will do, since the keepers make up for what it lacks.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 
@@ -20,6 +20,9 @@ pub type Log<'a> = (Option<&'a Member>, Summary);
 
 /// The logs of the history that most share, or else of the newest.
 pub async fn prevailing<'a>(members: &Members, disk: &Disk, logs: &[Log<'a>]) -> Result<Vec<Log<'a>>> {
+    if is_own_beyond_a_quorum(members, logs).await? {
+        return Ok(logs.iter().copied().filter(|log| log.0.is_some()).collect());
+    }
     let pairs = (0..logs.len()).tuple_combinations::<(_, _)>().collect_vec();
     let verdicts = try_join_all(pairs.iter().map(|&(a, b)| differ(members, disk, logs[a], logs[b]))).await?;
     let forks =
@@ -34,6 +37,23 @@ pub async fn prevailing<'a>(members: &Members, disk: &Disk, logs: &[Log<'a>]) ->
     Ok(newest.into_iter().flat_map(agreeing).map(|a| logs[a]).collect())
 }
 
+/// This needs no overlap of the logs: a running quorum has all that its own history has committed.
+async fn is_own_beyond_a_quorum(members: &Members, logs: &[Log<'_>]) -> Result<bool> {
+    let (Some((_, own)), [other, _, ..]) = (logs.iter().find(|log| log.0.is_none()), members.others()) else {
+        return Ok(false);
+    };
+    if logs.iter().any(|(member, log)| member.is_some() && log.last.index >= own.commit)
+        || try_join_all(members.others().iter().map(|member| members.status(member))).await.is_err()
+    {
+        return Ok(false);
+    }
+    let whole = ask_for_whole_log(members, other).await;
+    let whole = whole.context(
+        "this disk may be of an earlier history, so the member waits for the others to elect a leader",
+    )?;
+    Ok(whole.last.index < own.commit)
+}
+
 async fn differ(members: &Members, disk: &Disk, a: Log<'_>, b: Log<'_>) -> Result<bool> {
     let (older, newer) = if a.1.last < b.1.last { (a, b) } else { (b, a) };
     // In one history, the newer log has every entry that the older knows to be committed.
@@ -43,14 +63,7 @@ async fn differ(members: &Members, disk: &Disk, a: Log<'_>, b: Log<'_>) -> Resul
     }
     let entries =
         try_join(entry(members, disk, older.0, index), entry(members, disk, newer.0, index)).await?;
-    Ok(match (entries, older.0) {
-        ((Some(one), Some(other)), _) => one != other,
-        // They do not overlap. But a member of a running quorum has all that its own history has committed.
-        (_, Some(member)) if older.1.last.index < newer.1.commit => {
-            ask_for_whole_log(members, member).await.is_ok_and(|whole| whole.last.index < newer.1.commit)
-        }
-        _ => false,
-    })
+    Ok(matches!(entries, (Some(one), Some(other)) if one != other))
 }
 
 /// None if the log does not reach back so far.

@@ -34,8 +34,17 @@ impl Publisher {
             Some((cluster, version)) => {
                 cluster != cached.cluster || version > cached.version || cached.member_named(name).is_none()
             }
-            None => cached.workers.is_empty(),
+            None if cached.workers.is_empty() => {
+                let is_new = self.is_new_cluster();
+                self.state.lock().is_missing &= !is_new;
+                true
+            }
+            None => false,
         }
+    }
+
+    fn is_new_cluster(&self) -> bool {
+        self.site.config.as_ref().is_none_or(|config| (config.is_new_cluster)())
     }
 
     /// A worker that the catalog does not know may keep a log in which it is a member. The catalog has then gone back, together
@@ -73,8 +82,7 @@ impl Publisher {
     pub fn judge_caller(&self, name: &str, seen: Option<(ClusterId, Version)>) -> Result<bool> {
         let cached = self.site.log.cached();
         let Some((cluster, version)) = seen else {
-            let is_new = || self.site.config.as_ref().is_none_or(|config| (config.is_new_cluster)());
-            let is_missing = cached.workers.is_empty() && !is_new();
+            let is_missing = cached.workers.is_empty() && !self.is_new_cluster();
             if !std::mem::replace(&mut self.state.lock().is_missing, is_missing) && is_missing {
                 tracing::warn!("{EMPTY}");
             }
