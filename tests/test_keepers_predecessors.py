@@ -71,7 +71,9 @@ def test_a_replaced_keeper_and_a_laggard_are_no_majority(start_cluster, twin, tm
 
 @pytest.mark.root
 @pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
-def test_a_replaced_keeper_does_not_answer_for_its_successor_beside_one_old_disk(start_cluster, twin, tmp_path, coordinators):
+def test_a_replaced_keeper_does_not_answer_for_its_successor_beside_one_old_disk(
+    start_cluster, twin, tmp_path, coordinators
+):
     cluster = start_cluster(workers=3, coordinators=coordinators)
     (old, forgetful, lagging), control = cluster.workers, cluster.catalogs + cluster.coordinators
     commit(cluster, "earlier")

@@ -16,6 +16,8 @@ from cluster import BERTH, wait_until
 from keepers import SCHEMA, answer, commit, cut_power, enlarge_catalog, first_rows, snapshot, start
 from test_etcd import etcdctl
 
+STEPS = "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'step%'"
+
 
 @contextlib.contextmanager
 def released(folder, coordinators):
@@ -37,7 +39,7 @@ def test_each_build_brings_back_what_the_other_has_confirmed(tmp_path, coordinat
             node.argv[0] = str(binary)
             start(stopped)
             for at in range(coordinators):
-                assert first_rows(cluster, "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'step%'", at) == [(number,)]
+                assert first_rows(cluster, STEPS, at) == [(number,)]
             for each in stopped:
                 each.wait_healthy()
 
