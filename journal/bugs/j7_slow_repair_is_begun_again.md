@@ -20,7 +20,7 @@ during its survey (5 of 20 still failed), and putting repairs off while notes ch
 | Cause | Fix |
 |---|---|
 | On the full link, keepers missed one question of the second coordinator, which then began a ballot | A repair ends after its survey if nothing is amiss (`Repair::is_needless`, and `slow_keepers.rs` in the simulation) |
-| Notes stopped with the repair, while copies to the last two keepers still filled the link. They were read only at a try at a repair | They go on while those copies do, and each renewal of a lease carries them (`catalog/src/publisher/progress.rs`) |
+| Notes stopped with the repair, while copies to the last two keepers still filled the link. They were read only at a try at a repair | They go on while those copies do, and each renewal of a lease carries them (`catalog/src/log/progress.rs`) |
 | Both coordinators began within 0.3 s. The second had met no promise yet, so it outbid the first | A claim leaves another's unfinished claim alone for 2 s, and for as long as notes change |
 | The statements of the coordinator that was outbid failed at once | They wait for the winner |
 

@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::appender::{Appender, Condition};
 use crate::format::{self, decode, encode};
-use crate::log::Log;
+use crate::log::{Log, Progress};
 use crate::pins::Pins;
-use crate::publisher::{Progress, Publisher};
+use crate::publisher::Publisher;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::site::outcome_unknown;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};

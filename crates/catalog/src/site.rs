@@ -24,8 +24,7 @@ use tokio::time::timeout;
 use crate::cipher::{Key, OuterKey, Place};
 use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
-use crate::log::{Applied, Encoded, Found, Log, rewritten};
-use crate::publisher::Progress;
+use crate::log::{Applied, Encoded, Found, Log, Progress, rewritten};
 use crate::sessions::Session;
 use crate::{MemberState, Reach};
 

@@ -1,5 +1,6 @@
 //! What coordinators and keepers tell each other. Keepers store these too, so a field may only be added with a default.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use berth_types::{Incarnation, Version};
@@ -121,6 +122,9 @@ pub struct Held {
     pub entries_bytes: u64,
     pub tip: Position,
 }
+
+/// By the workers' names.
+pub(crate) type Answers = BTreeMap<String, (SocketAddr, Status)>;
 
 impl Seat {
     /// Two runs cannot listen in one place at once, so a later run there proves that the earlier has ended. One elsewhere does not.

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use crate::verdict::Answers;
+use crate::messages::Answers;
 use crate::{Status, Term};
 
 /// What a survey has found out about workers that may share a name.

@@ -1,17 +1,13 @@
 //! Whether a repair has heard enough to know every chosen version, and which chain has them all.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use berth_types::Version;
 use itertools::Itertools;
 
-use crate::messages::is_majority;
+use crate::messages::{Answers, is_majority};
 use crate::predecessors::Namesakes;
 use crate::{Ballot, Position, Rule, Seat, Site, Status, Step, Term};
-
-/// By the workers' names.
-pub(crate) type Answers = BTreeMap<String, (SocketAddr, Status)>;
 
 /// The end of a chain that somebody has.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -13,15 +13,16 @@ use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use berth_catalog::EtcdConfig;
 use bytes::Bytes;
 use futures::future::join_all;
 
 use super::disk::{Disk, Vouch};
 use super::histories;
-use super::members::{ABSENT_KEY, Member, Members, in_time};
+use super::members::{Member, Members};
 use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
+use super::reports::{ask_for_report, ask_for_whole_log};
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 
@@ -200,21 +201,4 @@ impl<'a> Survey<'a> {
     fn logs(&self) -> impl Iterator<Item = Summary> {
         self.others.iter().map(|(_, log)| *log).chain(self.own)
     }
-}
-
-/// For when the third member cannot be heard, as a leader that has [stalled](super::stall) cannot. A linearizable read shows that
-/// the two are a quorum in the latest term, and that this one has every committed entry. Of three members, that is every entry
-/// that the asker may have acknowledged.
-pub async fn ask_for_whole_log(members: &Members, member: &Member) -> Result<Summary> {
-    let mut etcd = members.connect(member).await?;
-    ensure!(in_time(etcd.status()).await?.leader() != 0, "it has no leader");
-    in_time(etcd.get(ABSENT_KEY, None)).await?;
-    let commit = in_time(etcd.status()).await?.raft_index();
-    let log = ask_for_report(members, member).await?.log;
-    log.filter(|log| log.last.index >= commit).context("it has not written all that it has committed")
-}
-
-async fn ask_for_report(members: &Members, member: &Member) -> Result<Report> {
-    let report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
-    report.map_err(|why| anyhow!(why))
 }

@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 
-use super::catch_up::ask_for_whole_log;
 use super::disk::Disk;
 use super::members::{Member, Members};
 use super::raft::{Entry, Summary};
+use super::reports::ask_for_whole_log;
 use super::wal::Wal;
 use super::wire::Request;
 

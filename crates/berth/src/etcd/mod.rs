@@ -27,6 +27,7 @@ mod probe;
 mod raft;
 mod relay;
 mod release;
+mod reports;
 mod space;
 mod stall;
 mod trial;

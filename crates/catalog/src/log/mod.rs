@@ -30,6 +30,7 @@
 //! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
 mod chunks;
+mod progress;
 mod terms;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::chunks::chunk_key;
 use self::chunks::chunks_key;
+pub(crate) use self::progress::Progress;
 use self::terms::{TERM, TermRecord};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};

@@ -6,7 +6,6 @@
 mod callers;
 mod full_disks;
 mod outage;
-mod progress;
 mod tending;
 
 use std::sync::Arc;
@@ -21,7 +20,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::outage::Expiry;
-pub(crate) use self::progress::Progress;
 use crate::cipher::Key;
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
@@ -34,7 +32,7 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(4);
 const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
 /// An in-doubt compare-and-swap is sent again.
 const SWAP_TRIES: usize = 3;
-/// For another coordinator's repair, besides twice as long as the last one here took. A slow one has [said so](progress) by then.
+/// For another coordinator's repair, besides twice as long as the last one here took. A slow one has [said so](crate::log::Progress) by then.
 const RIVAL_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A repair that took longer was paused.
 const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);

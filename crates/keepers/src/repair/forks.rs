@@ -3,7 +3,8 @@
 use itertools::Itertools;
 
 use super::{Failure, Repair};
-use crate::verdict::{Answers, Claim};
+use crate::messages::Answers;
+use crate::verdict::Claim;
 use crate::{Fork, Obstacle, Seat, Site};
 
 impl<S: Site> Repair<'_, S> {

@@ -18,10 +18,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 
-use crate::messages::{have_same_places, is_majority};
+use crate::messages::{Answers, have_same_places, is_majority};
 use crate::predecessors::Namesakes;
 use crate::reading::spread;
-use crate::verdict::{Answers, Claim, Evidence, Shared, has_moved, is_takeover};
+use crate::verdict::{Claim, Evidence, Shared, has_moved, is_takeover};
 use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Step, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.

@@ -4,7 +4,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::{Failure, Repair};
-use crate::verdict::{Answers, Claim};
+use crate::messages::Answers;
+use crate::verdict::Claim;
 use crate::{Obstacle, Position, Request, Seat, Site, Status, Stored};
 
 impl<S: Site> Repair<'_, S> {
