@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use crate::cipher::{Key, OuterKey, Place};
 use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
-use crate::log::{Applied, Encoded, Found, Log, Progress, rewritten};
+use crate::log::{Applied, Encoded, Found, Log, Progress, rewritten, under_repair};
 use crate::sessions::Session;
 use crate::{MemberState, Reach};
 
@@ -424,10 +424,6 @@ impl berth_keepers::Site for Site {
         let position = Position { version: snapshot.version, nonce: rand::random() };
         Ok(Arc::new(Applied::new(position, snapshot)))
     }
-}
-
-pub(crate) fn under_repair() -> Error {
-    Code::Unavailable.error("the catalog's keepers are being repaired; try again")
 }
 
 pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {

@@ -13,12 +13,11 @@ use berth_types::{Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{self, Stored, decode, encode};
-use crate::log::TIP;
+use crate::log::{TIP, WATCH};
 use crate::sessions::{self, Session};
 use crate::store::{Read, Store, Transaction, Write, only, unseal};
 use crate::{KeepersConfig, SessionId, Snapshot};
 
-const KEY: &str = "watch";
 /// Only a coordinator of feature version 5 writes this snapshot into its folder, once a second.
 const SPARE: &str = "spare-catalog";
 
@@ -39,7 +38,7 @@ impl Stored for Watch {
 impl Watch {
     /// With all sessions and the store's tip, as they are at the same moment.
     pub async fn read(store: &dyn Store) -> Result<(Option<Watch>, Vec<Session>, Version)> {
-        let reads = vec![Read::one(KEY), sessions::read_all(), Read::one(TIP)];
+        let reads = vec![Read::one(WATCH), sessions::read_all(), Read::one(TIP)];
         let reply = store.transact(Transaction::reading(reads)).await?;
         let sessions = reply[1].iter().map(|record| decode(record)).collect::<Result<_>>()?;
         let tip = reply[2].first().map(|tip| decode::<Position>(tip)).transpose()?.unwrap_or_default();
@@ -63,8 +62,8 @@ impl Watch {
         let (last, next) =
             (last.map(|last| encode(&last)), encode(&Watch { election, earlier, watchers, since }));
         if last.as_ref() != Some(&next) && is_sound() {
-            let put = Transaction::writing(vec![Write::Put(KEY.into(), next)]);
-            store.transact(Transaction { guard: Some((KEY.into(), last)), ..put }).await?;
+            let put = Transaction::writing(vec![Write::Put(WATCH.into(), next)]);
+            store.transact(Transaction { guard: Some((WATCH.into(), last)), ..put }).await?;
         }
         Ok(())
     }
@@ -84,12 +83,12 @@ impl Watch {
         };
         if !watch.watchers.is_empty() && watch.watchers.iter().all(has_gone_back) {
             let end = Transaction::writing(vec![Watch::end()]);
-            store.transact(Transaction { guard: Some((KEY.into(), Some(encode(&watch)))), ..end }).await?;
+            store.transact(Transaction { guard: Some((WATCH.into(), Some(encode(&watch)))), ..end }).await?;
         }
         Ok(())
     }
 
     pub fn end() -> Write {
-        Write::Delete(only(KEY))
+        Write::Delete(only(WATCH))
     }
 }

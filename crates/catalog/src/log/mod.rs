@@ -50,13 +50,13 @@ use self::terms::{TERM, TermRecord};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
 use crate::marks::{Mark, mark_in};
-use crate::store::{Read, Reply, Store, Transaction, Write};
-use crate::watch::Watch;
+use crate::store::{Read, Reply, Store, Transaction, Write, only};
 use crate::{Change, Snapshot};
 
 pub(crate) const TIP: &str = "tip";
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const ENTRIES: &str = "log/";
+pub(crate) const WATCH: &str = "watch";
 const CONTENDER: &str = "contender";
 const ENTRIES_PER_READ: usize = 128;
 /// For keepers that lag, and for writers that look for their own. The last one is at hand whatever its size.
@@ -331,7 +331,7 @@ impl Log {
         if next.snapshot.is_shared() {
             cas.writes.extend(Mark { position, is_own: true }.add(version));
         } else if base.snapshot.is_shared() {
-            cas.writes.extend([Mark::delete_all(), Watch::end()]);
+            cas.writes.extend([Mark::delete_all(), Write::Delete(only(WATCH))]);
         }
         cas.writes
             .push(Write::PutOtherwise(CONTENDER.into(), encode(&Position { nonce: self.id, ..position })));
@@ -532,6 +532,10 @@ fn tail_after(version: Version) -> [Read; 3] {
 
 pub(crate) fn entry_key(version: Version) -> String {
     format!("{ENTRIES}{:020}", version.0)
+}
+
+pub(crate) fn under_repair() -> Error {
+    Code::Unavailable.error("the catalog's keepers are being repaired; try again")
 }
 
 pub(crate) fn rewritten() -> Error {

@@ -4,10 +4,9 @@ use berth_keepers::{Ballot, Step, Term};
 use berth_types::Result;
 use serde::{Deserialize, Serialize};
 
-use super::Log;
+use super::{Log, under_repair};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
-use crate::site::under_repair;
 use crate::store::{Read, Transaction, Write};
 
 pub(super) const TERM: &str = "term";
