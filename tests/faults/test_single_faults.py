@@ -7,7 +7,6 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, comes_true, settings, wait_until
-from known_bugs import expect, known_bug
 from test_results import next_holder
 
 pytestmark = pytest.mark.root
@@ -16,7 +15,6 @@ TEXTS = "CREATE TABLE texts WITH (buckets = 1) AS SELECT md5(n::text) AS s FROM 
 ENDLESS = "SELECT max(levenshtein(repeat(s, 700), repeat(reverse(s), 7))) FROM texts"
 
 
-@known_bug("a cancel misses a query whose coordinator cannot be reached")
 def test_a_cancel_reaches_a_coordinator_by_way_of_the_workers(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2, flags=settings(worker="threads=1"))
     cluster.sql(TEXTS)
@@ -29,7 +27,7 @@ def test_a_cancel_reaches_a_coordinator_by_way_of_the_workers(start_cluster):
                 told = ask(admin, f"CANCEL QUERY '{query}'")
         finally:
             db.cancel()
-    expect(told is None, told)
+    assert told is None
 
 
 def test_a_query_outlives_cuts_that_reset_connections(start_cluster):
@@ -74,6 +72,19 @@ def test_an_instance_that_spills_to_a_hung_disk_is_freed(tmp_path):
             ask(db, f"SELECT max(place) FROM ({numbered}) q")
             is_freed = comes_true(lambda: not cluster.workers[0].instances(), 10)
     assert is_freed
+
+
+def test_the_sessions_of_a_coordinator_out_of_reach_are_listed_and_stopped(start_cluster, uncached):
+    cluster = start_cluster(workers=3, coordinators=2, flags=settings(worker="threads=1"))
+    cluster.sql(TEXTS)
+    running = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT max%'"
+    with machines.cut(cluster.coordinators[:1], cluster.coordinators[1:]), cluster.connect(1) as admin:
+        for function, code in ("pg_cancel_backend", "57014"), ("pg_terminate_backend", "57P01"):
+            with cluster.connect(0, options="-c statement_timeout=90s") as db, ThreadPoolExecutor() as pool:
+                pid, answer = db.info.backend_pid, pool.submit(ask, db, ENDLESS)
+                wait_until(lambda: ask(admin, running) == [(1,)], "the query to be listed")
+                assert ask(admin, f"SELECT {function}({pid})") == [(True,)]
+                assert answer.result(30) == code
 
 
 def test_a_coordinators_hung_disk_only_delays_its_results(tmp_path):

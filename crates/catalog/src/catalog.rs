@@ -269,6 +269,11 @@ impl Catalog {
         self.shared.sessions.load().coordinators()
     }
 
+    /// None until this coordinator has read the log's key.
+    pub fn envelopes(&self) -> Option<crate::Envelopes> {
+        self.shared.log.key().ok().map(crate::Envelopes::new)
+    }
+
     /// The others learn of it by the next lease renewal.
     pub fn set_reach(&self, reach: Reach) {
         *self.shared.reach.lock() = reach;

@@ -35,8 +35,30 @@ impl OuterKey {
     }
 }
 
-/// Where a box belongs. It opens nowhere else.
+/// Boxes for what coordinators tell each other by way of workers. One opens only for the `subject` that it was sealed for.
 #[derive(Clone, Copy)]
+pub struct Envelopes(Key);
+
+impl Envelopes {
+    pub(crate) fn new(logs_key: Key) -> Envelopes {
+        Envelopes(Key(blake3::derive_key("berth envelopes 1", &logs_key.0)))
+    }
+
+    pub fn seal(&self, subject: &[u8], bytes: Vec<u8>) -> Vec<u8> {
+        self.key(subject).encrypt(Place::default(), bytes)
+    }
+
+    pub fn open(&self, subject: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        self.key(subject).decrypt(Place::default(), sealed)
+    }
+
+    fn key(&self, subject: &[u8]) -> Key {
+        Key(blake3::keyed_hash(&self.0.0, subject).into())
+    }
+}
+
+/// Where a box belongs. It opens nowhere else.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Place(pub Ballot, pub Position);
 
 impl Key {

@@ -94,7 +94,7 @@ pub use change::{
     BucketDelta, Change, Commit, Edit, Find, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit,
     TableDelta, WaiterId,
 };
-pub use cipher::OuterKey;
+pub use cipher::{Envelopes, OuterKey};
 pub use features::FEATURE_VERSION_MIN;
 pub use labels::lineage::{Gap, Origin};
 pub use labels::{LABELS_MAX, Label};

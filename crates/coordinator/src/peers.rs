@@ -1,5 +1,7 @@
 //! The other coordinators: what they have admitted, and their queries. No answer depends on any of it.
 
+mod detour;
+
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,23 +11,21 @@ use berth_catalog::Presence;
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
     ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, RelayCancel,
-    RelayedCancel, SessionKey, SignalSession,
+    RelayedCancel, SealedQuestion, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Router};
-use berth_scheduler::placement::Health;
-use berth_types::{ReplicaKey, Result, WorkerId};
+use berth_types::{Code, ReplicaKey, Result, WorkerId};
 use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
-use rand::seq::SliceRandom;
+use quick_cache::sync::Cache;
 
 use crate::statistics::{Group, grouped};
 use crate::{Coordinator, Viewer};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
-/// How many workers are asked to pass a cancel on.
-const RELAYS: usize = 5;
+const DETOURS_REMEMBERED: usize = 4096;
 
 impl Coordinator {
     /// The queries of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
@@ -70,21 +70,26 @@ impl Coordinator {
     /// False if no coordinator is running a query of that id that `viewer` may see.
     pub async fn cancel(&self, query: &str, viewer: Option<Viewer<'_>>) -> Result<bool> {
         let cancel = Cancel { query: query.parse()?, user: Viewer::name(viewer) };
+        if let Some(owner) = self.others().into_iter().find(|it| it.incarnation == cancel.query.coordinator) {
+            let silent =
+                || Code::Unavailable.error(format!("{}, which has that query, does not answer", owner.name));
+            return self.ask_by_any_way(owner.address, cancel).await.ok_or_else(silent);
+        }
         Ok(self.records.cancel(cancel.clone()) || self.ask_running(&cancel).await.any(|found| found))
     }
 
     /// Behind a balancer, the session may be any coordinator's. If this one cannot reach that, or has never heard of it,
     /// the workers can and have.
     pub async fn cancel_session(&self, key: SessionKey) {
-        if self.sessions.cancel(key) || self.ask_running(&CancelSession(key)).await.any(|found| found) {
+        if self.sessions.cancel(key)
+            || self.ask(Vec::from_iter(self.running()), &CancelSession(key)).await.any(|found| found)
+        {
             return;
         }
-        let healths = Vec::from_iter(self.fleet.tracker().views().iter().map(|view| view.health));
-        let workers = (0..).map(WorkerId).zip(healths).filter(|(_, health)| *health != Health::Down);
-        let mut workers = Vec::from_iter(workers.map(|(worker, _)| worker));
-        let (relays, _) = workers.partial_shuffle(&mut rand::rng(), RELAYS);
-        let relay = |worker: &WorkerId| self.fleet.peer(*worker).call(&RelayCancel(key), TIMEOUT);
-        FuturesUnordered::from_iter(relays.iter().map(relay)).any(|reply| ready(reply == Ok(true))).await;
+        let replies = FuturesUnordered::from_iter(
+            self.relays().iter().map(|peer| peer.call(&RelayCancel(key), TIMEOUT)),
+        );
+        replies.any(|reply| ready(reply == Ok(true))).await;
     }
 
     /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.
@@ -125,6 +130,8 @@ impl Coordinator {
         router.on(move |list: ListSessions| ready(sessions.list(&list)));
         let sessions = self.sessions.clone();
         router.on(move |signal: SignalSession| ready(sessions.signal(signal)));
+        let (this, answered) = (self.clone(), Cache::new(DETOURS_REMEMBERED));
+        router.on(move |question: SealedQuestion| ready(this.answer_by_detour(question, &answered)));
         let this = self.clone();
         router.on(move |list: ListDashboards| ready(this.dashboards.list(&list)));
         let controller = self.controller.clone();
@@ -153,13 +160,6 @@ impl Coordinator {
         self.ask(self.others().iter().map(|other| other.address).collect(), call).await
     }
 
-    /// Also those that have lost etcd, whose queries must still be found and stopped.
-    async fn ask_running<C: Call>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
-        let mut addresses = self.callers.recent();
-        addresses.extend(self.others().iter().map(|other| other.address));
-        self.ask(Vec::from_iter(addresses), call).await
-    }
-
     async fn ask<C: Call>(
         &self,
         addresses: Vec<SocketAddr>,
@@ -168,6 +168,25 @@ impl Coordinator {
         let calls: Vec<_> =
             addresses.into_iter().map(|it| self.network.peer(it).call(call, TIMEOUT)).collect();
         join_all(calls).await.into_iter().flatten()
+    }
+
+    /// By way of the workers if need be.
+    async fn ask_running<C: Call + Clone>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
+        let calls =
+            Vec::from_iter(self.running().into_iter().map(|to| self.ask_by_any_way(to, call.clone())));
+        join_all(calls).await.into_iter().flatten()
+    }
+
+    async fn ask_by_any_way<C: Call>(&self, to: SocketAddr, call: C) -> Option<C::Reply> {
+        match self.network.peer(to).call(&call, TIMEOUT).await {
+            Ok(reply) => Some(reply),
+            Err(_) => self.ask_by_detour(to, call).await,
+        }
+    }
+
+    /// Also those that have lost etcd, whose queries must still be found and stopped.
+    fn running(&self) -> HashSet<SocketAddr> {
+        self.others().iter().map(|other| other.address).chain(self.callers.recent()).collect()
     }
 
     fn others(&self) -> Vec<Presence> {

@@ -77,6 +77,19 @@ call!(57, Control, RelayCancel => bool);
 pub struct RelayedCancel(pub SessionKey);
 call!(58, Control, RelayedCancel => bool);
 
+/// Has a worker pass a question on to a coordinator that the caller cannot reach.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RelayQuestion {
+    pub to: std::net::SocketAddr,
+    pub question: SealedQuestion,
+}
+call!(59, Bulk, RelayQuestion => Option<bytes::Bytes>);
+
+/// A worker can neither read nor forge it, or its reply.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealedQuestion(pub bytes::Bytes);
+call!(60, Bulk, SealedQuestion => Option<bytes::Bytes>);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListSessions {
     /// Only this user's, if given.

@@ -35,6 +35,7 @@ const fn parties(number: u16) -> Parties {
         | proxied::Proxied::<seals::FetchRange>::NUMBER
         | proxied::Proxied::<writes::PeerStage>::NUMBER
         | coordinators::RelayedCancel::NUMBER
+        | coordinators::SealedQuestion::NUMBER
         | members::Heartbeat::NUMBER
         | members::Locate::NUMBER
         | rollups::ListRollups::NUMBER

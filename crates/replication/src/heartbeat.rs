@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use berth_protocol::coordinators::{RelayCancel, RelayedCancel};
+use berth_protocol::coordinators::{RelayCancel, RelayQuestion, RelayedCancel};
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock};
 use berth_rpc::Router;
 use berth_storage::Owner;
@@ -20,6 +20,8 @@ use crate::desired_state::Current;
 const INTERVAL: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(300);
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A client waits meanwhile.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
 /// For a coordinator that answers probes, and nothing else.
 const DEADLINE: Duration = Duration::from_secs(15);
 /// Counted from the first heartbeat that fails, so that a process that was paused is not taken for one that is cut off.
@@ -70,6 +72,11 @@ impl Replicas {
             let relay = |coordinator| this.network.peer(coordinator).call(&RelayedCancel(key), TIMEOUT);
             let replies = FuturesUnordered::from_iter(this.coordinators().into_iter().map(relay));
             replies.any(|reply| std::future::ready(reply == Ok(true)))
+        });
+        let network = self.network.clone();
+        router.on(move |RelayQuestion { to, question }| {
+            let reply = network.peer(to).call(&question, RELAY_TIMEOUT);
+            async { reply.await.ok().flatten() }
         });
     }
 
