@@ -8,7 +8,8 @@ use berth_scheduler::supervisor::Acquittal;
 
 /// For a worker that has closed its connection to refuse another, which its kernel does at once unless it is starved.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(1);
-const ASK_EVERY: Duration = Duration::from_millis(250);
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(3);
 
 /// It asks by aborting the attempt, which a worker that lives may still be running.
 pub struct Inquest {
@@ -32,12 +33,13 @@ impl Inquest {
 
     /// Waits until the worker answers. Until then, a firewall that refuses calls looks just like a death.
     pub async fn acquittal(self) -> Option<Acquittal> {
+        let began = Instant::now();
         loop {
             let attempt_age = self.sent.elapsed();
             match self.peer.call(&self.abort, REDIAL_TIMEOUT).await {
                 Ok(life) if life.age >= attempt_age => return Some(Acquittal::Survived),
                 Ok(life) => return life.follows_a_calm_end.then_some(Acquittal::KilledFromOutside),
-                Err(_) => tokio::time::sleep(ASK_EVERY).await,
+                Err(_) => tokio::time::sleep((began.elapsed() / 16).clamp(PAUSE_MIN, PAUSE_MAX)).await,
             }
         }
     }

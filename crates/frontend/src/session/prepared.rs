@@ -149,6 +149,9 @@ impl Prepared {
     }
 }
 
+/// A longer parameter would hold up the thread's other sessions, so those are handed over first.
+const READ_INLINE_BYTES_MAX: usize = 100 << 10;
+
 /// Reads one, and adds it to `charge`. What it has beyond its bytes is copied as often as a request is.
 pub fn charged_parameter(
     pg: &Type,
@@ -158,10 +161,22 @@ pub fn charged_parameter(
     charge: &mut Charge,
 ) -> Result<ScalarValue> {
     let (before, sent) = (charge.bytes(), bytes.unwrap_or_default());
-    charge.grow(reading_bytes(pg, sent, form))?;
-    let value = parameter(pg, bytes, form, zone)?;
+    let value = read_parameter(pg, bytes, form, zone, |bytes| charge.grow(bytes))?;
     let grown_bytes = value.size().saturating_sub(sent.len() + size_of::<ScalarValue>());
     charge.resize(before + value.size() + (COPIES_OF_A_REQUEST - 1) * grown_bytes).map(|()| value)
+}
+
+fn read_parameter(
+    pg: &Type,
+    bytes: Option<&[u8]>,
+    form: Form,
+    zone: &Zone,
+    make_room: impl FnOnce(usize) -> Result<()>,
+) -> Result<ScalarValue> {
+    let reading_bytes = reading_bytes(pg, bytes.unwrap_or_default(), form);
+    make_room(reading_bytes)?;
+    let read = || parameter(pg, bytes, form, zone);
+    if reading_bytes > READ_INLINE_BYTES_MAX { tokio::task::block_in_place(read) } else { read() }
 }
 
 /// The numbers of each `$n::oid[]`. asyncpg looks a type up by such a query, and so must know that query's own types.
@@ -171,4 +186,24 @@ fn lists_of_ids(sql: &str) -> Vec<usize> {
         _ => None,
     };
     skim::lexemes(sql).filter_map(number).take(LISTS_OF_IDS_MAX).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn other_sessions_go_on_while_a_long_numeric_is_read() {
+        let reading = tokio::spawn(async {
+            let (other, began) = (tokio::spawn(async {}), Instant::now());
+            while !other.is_finished() {
+                read_parameter(&Type::NUMERIC, Some(b"1e131000"), Form::Text, &Zone::default(), |_| Ok(()))
+                    .unwrap();
+                assert!(began.elapsed() < Duration::from_secs(60));
+            }
+        });
+        reading.await.unwrap();
+    }
 }
