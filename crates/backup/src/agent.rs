@@ -112,7 +112,10 @@ impl Agent {
         let task = runtime.spawn(async move {
             let mut opened = self.opened.lock().await;
             let repository = match &*opened {
-                Some((location, repository)) if *location == job.location => repository.clone(),
+                // A folder's path may be a link, and lead elsewhere by now.
+                Some((location, repository)) if *location == job.location && !repository.is_folder() => {
+                    repository.clone()
+                }
                 _ => Repository::open(&job.location)?,
             };
             if !repository.has(&format!("backups/{}/begun", job.backup)).await? {

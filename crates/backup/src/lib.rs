@@ -39,6 +39,7 @@ mod repository;
 mod restore;
 pub mod s3;
 mod s3_replies;
+mod soundness;
 mod take;
 mod under_way;
 mod upload;

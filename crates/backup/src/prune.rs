@@ -15,15 +15,15 @@ use berth_types::{Code, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::choice::by_version;
-use crate::format::{Listing, is_hashed_name, json};
+use crate::format::{is_hashed_name, json};
 use crate::list::{State, state_of};
 use crate::notes::{doomed_path, verified_path};
 use crate::repository::Repository;
+use crate::soundness::{self, FOLDERS_AT_ONCE};
 use crate::under_way;
 
 /// An earlier build's backups take no notice of a prune.
 pub const PRUNES_SINCE_FEATURE_VERSION: u32 = 6;
-const FOLDERS_AT_ONCE: usize = 16;
 
 #[derive(Debug, Clone)]
 pub enum Pruning {
@@ -60,6 +60,8 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         return Err(Code::UndefinedObject.error(format!("there is no such backup in {}", location.address)));
     }
     let (mut going, mut needed, mut newer) = (Vec::new(), Ok(Needed::new()), BTreeMap::new());
+    // Of each cluster and choice of tables: the oldest that stays, and the listings of those that go.
+    let (mut successors, mut replaced) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let most = match pruning {
         Pruning::Keep(most) => most.get(),
         Pruning::Backup(_) => usize::MAX,
@@ -73,8 +75,8 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
                 continue;
             }
             State::Finished(manifest) => {
-                let staying: &mut Vec<&String> =
-                    newer.entry((manifest.cluster.clone(), manifest.only_tables())).or_default();
+                let kind = (manifest.cluster.clone(), manifest.only_tables());
+                let staying: &mut Vec<&String> = newer.entry(kind.clone()).or_default();
                 // Names begin with the time. Where that and the versions disagree, either may be the wrong one.
                 let later = staying.iter().filter(|name| **name > backup).count();
                 if later < most {
@@ -92,13 +94,23 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
                             _ = all.entry(folder.clone()).or_default().insert(listing.clone())
                         });
                     }
+                    successors.insert(kind, manifest);
                     continue;
                 }
+                replaced.entry(kind).or_default().push(soundness::listings(&manifest));
             }
         }
         going.push(backup);
     }
-    let garbage = match async { find_garbage(&repository, needed?).await }.await {
+    let checking = async {
+        let garbage = find_garbage(&repository, needed?).await?;
+        for (kind, going) in &replaced {
+            soundness::check_successor(&repository, &successors[kind], going).await?;
+        }
+        Ok(garbage)
+    };
+    let checked: Result<_> = checking.await;
+    let garbage = match checked {
         Err(error) if matches!(error.code, Code::DataCorrupted | Code::Unsupported) => match pruning {
             Pruning::Keep(_) => {
                 return Err(error.at("nothing was pruned, since a backup that would stay is not sound"));
@@ -142,14 +154,7 @@ impl Garbage {
     async fn find(repository: &Repository, folder: String, listings: BTreeSet<String>) -> Result<Garbage> {
         let (mut files, mut needed) = (repository.files(&folder).await?, listings.clone());
         for name in listings {
-            for file in repository.get_json::<Listing>(&format!("{folder}/{name}")).await?.all_files() {
-                if files.get(&file.name).is_none_or(|stat| stat.bytes != file.bytes) {
-                    return Err(
-                        repository.damage(&format!("{folder}/{}", file.name), "it is missing, or cut short")
-                    );
-                }
-                needed.insert(file.name.clone());
-            }
+            needed.extend(soundness::listed_files(repository, &folder, &name, &files).await?);
         }
         files.retain(|name, _| is_hashed_name(name) && !needed.contains(name));
         let bytes = files.values().map(|stat| stat.bytes).sum();

@@ -85,6 +85,10 @@ impl Repository {
         Ok(Repository { store, address: address.trim_end_matches('/').to_owned() })
     }
 
+    pub fn is_folder(&self) -> bool {
+        !self.address.starts_with("s3://")
+    }
+
     /// The files that are directly in `folder`.
     pub async fn files(&self, folder: &str) -> Result<BTreeMap<String, Stat>> {
         Ok(self.entries(folder).await?.into_iter().filter_map(|(name, stat)| Some((name, stat?))).collect())
@@ -99,7 +103,7 @@ impl Repository {
     }
 
     async fn entries(&self, folder: &str) -> Result<Vec<Entry>> {
-        if !self.address.starts_with("s3://") {
+        if self.is_folder() {
             let path = format!("{}/{folder}", self.address);
             let list = move || {
                 local_entries(path.as_ref())
@@ -120,7 +124,7 @@ impl Repository {
     /// Takes away what a crash has left half written directly in `folder`, so that the folder can go.
     /// The `spared` file may be being written.
     pub async fn sweep(&self, folder: &str, spared: &'static str) {
-        if !self.address.starts_with("s3://") {
+        if self.is_folder() {
             let path = std::path::PathBuf::from(format!("{}/{folder}", self.address));
             let sweep = move || {
                 let is_partial = |file: &std::path::PathBuf| {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
 use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
-use berth_types::{Bucket, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
+use berth_types::{Bucket, Code, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
 
 use crate::choice::{Rank, by_version};
 use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTable, hash_of, json};
 use crate::repository::Repository;
-use crate::{Report, under_way};
+use crate::{Report, soundness, under_way};
 
 const PURGES_SINCE_FEATURE_VERSION: u32 = 7;
 
@@ -106,6 +106,12 @@ async fn copy(
     }
 
     let manifest = manifest(snapshot, tables);
+    if repository.is_folder()
+        && let Err(error) = soundness::check_present(repository, &manifest).await
+    {
+        return Err(Code::Unavailable
+            .error(format!("backup {name} is unfinished, so take it again: {}", error.message)));
+    }
     let manifest = json(&if scope.tables.is_empty() { manifest } else { partial(manifest, snapshot) });
     let hash = hash_of(&manifest);
     repository.put(&format!("backups/{name}/manifest.json"), manifest).await?;
