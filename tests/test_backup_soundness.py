@@ -1,7 +1,5 @@
 """A backup is reported, and older ones go for its sake, only if its files are in the location."""
 
-import subprocess
-
 import pytest
 
 from cluster import ask
