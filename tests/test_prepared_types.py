@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 
 # ruff: noqa: F811
@@ -56,7 +55,6 @@ def test_an_open_parameter_may_be_a_json_path(db):
     assert answer(db.pgconn.exec_(b"PREPARE s AS " + sql + b"; EXECUTE s('$.a')")) == "7"
 
 
-@known_bug("EXECUTE writes its arguments as expressions, where the parser takes only a constant")
 @pytest.mark.parametrize("sql", ["SELECT 1 FETCH FIRST $1 ROWS ONLY", "SELECT 1 WHERE 'a' LIKE 'a' ESCAPE $1"])
 def test_execute_takes_a_parameter_wherever_the_protocol_does(db, sql):
-    expect(answer(db.pgconn.exec_(f"PREPARE s AS {sql}; EXECUTE s('1')".encode())) == "1")
+    assert answer(db.pgconn.exec_(f"PREPARE s AS {sql}; EXECUTE s('1')".encode())) == "1"

@@ -405,6 +405,14 @@ def test_earlier_views_with_sql_that_postgresql_refuses(earlier):
     assert got == [[(b"1",)], [(["1"],)]]
 
 
+def test_an_earlier_view_that_can_be_no_asof_join_keeps_its_alias(half_upgraded):
+    _, old, new = half_upgraded
+    old.execute("CREATE TABLE rates (id INT, since INT); INSERT INTO rates VALUES (1, 0), (1, 1)")
+    for name, condition in ("named", "asof.k = id AND asof.v >= since"), ("equal", "k = id"):
+        old.execute(f"CREATE VIEW {name} AS SELECT since FROM t asof JOIN rates ON {condition}")
+        assert ask(new, f"SELECT count(*) FROM {name}") == [(2,)]
+
+
 @known_bug("a view of 0.1.0 with the alias asof before JOIN becomes an ASOF JOIN")
 def test_an_earlier_view_keeps_its_alias_asof(half_upgraded):
     _, old, new = half_upgraded

@@ -3,6 +3,7 @@
 from decimal import Decimal
 
 import pyarrow as pa
+import pytest
 
 from cluster import ask
 from known_bugs import expect, known_bug
@@ -10,12 +11,28 @@ from known_bugs import expect, known_bug
 TINY = Decimal("0.00000000000000014285714285714286")
 
 
-@known_bug("a decimal that was altered to a plain NUMERIC rounds computed values to 18 places")
+@known_bug("a decimal that was altered to a plain NUMERIC refuses values with over 18 places")
 def test_a_column_that_was_altered_to_numeric_keeps_all_places(db):
     db.execute("CREATE TEMP TABLE shares (k INT, part NUMERIC(19, 18)); ALTER TABLE shares ALTER part TYPE NUMERIC")
-    db.execute("CREATE TEMP TABLE tiny AS SELECT 1 / 7e15 AS part; INSERT INTO shares (part) TABLE tiny")
+    db.execute("CREATE TEMP TABLE tiny AS SELECT 1 / 7e15 AS part")
+    ask(db, "INSERT INTO shares (part) TABLE tiny")
     assert ask(db, "TABLE tiny") == [(TINY,)]
     expect(ask(db, "SELECT part FROM shares") == [(TINY,)])
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "(k INT, part NUMERIC(19, 18)); ALTER TABLE parts ALTER part TYPE NUMERIC",
+        "(k INT PRIMARY KEY, part NUMERIC NOT NULL) WITH (version_by = 'part')",
+    ],
+)
+def test_a_numeric_that_is_stored_as_a_decimal_rounds_nothing(db, definition):
+    db.execute(f"CREATE TEMP TABLE parts {definition}")
+    db.execute("INSERT INTO parts SELECT n, n / 8.0 FROM generate_series(1, 1) n")
+    for value in "n / 7e15", "n / 3.0", "0.00012345678901234567":
+        assert ask(db, f"INSERT INTO parts SELECT n, {value} FROM generate_series(2, 2) n") == "22003"
+    assert ask(db, "TABLE parts") == [(1, Decimal("0.125"))]
 
 
 @known_bug("over Arrow and in exports, a quotient is rounded to 16 places")

@@ -175,7 +175,7 @@ fn distributed(
     let statement = plan::bind_for(&statement, parameters, &environment)?;
     let outputs = Output::all(&statement.query);
     let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;
-    let mut columns = Columns::default();
+    let (mut columns, tables) = (Columns::default(), &options.without_stale_ranges(tables));
     let Relation { tree, columns: mut result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
     let is_named = |view: &Candidate| bound.tables.iter().any(|named| named.name == view.name);

@@ -53,12 +53,15 @@ pub struct Options {
     /// See [`Environment::files`].
     pub files: Vec<std::sync::Arc<berth_types::FileTable>>,
     pub result_reader: ResultReader,
+    /// The tables with floats that its transaction has written. Their statistics lack those rows.
+    pub written_floats: Vec<String>,
 }
 
 impl Default for Options {
     fn default() -> Options {
         Options {
             workers: 1,
+            written_floats: Vec::new(),
             join: None,
             always_split: false,
             join_filters: None,
@@ -100,6 +103,23 @@ pub(crate) enum Summaries {
 }
 
 impl Options {
+    pub fn note_written<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<berth_types::Table>>) {
+        let with_floats = tables.filter(|table| table.columns.iter().any(|it| it.kind.arrow().is_floating()));
+        self.written_floats = with_floats.map(|table| table.name.clone()).collect();
+    }
+
+    /// `tables` without the ranges of the [written floats](Options::written_floats), by which a sum would seem safe.
+    pub(crate) fn without_stale_ranges(&self, tables: &Tables) -> Tables {
+        let mut tables = tables.clone();
+        for name in &self.written_floats {
+            let Some(state) = tables.get_mut(name).map(Arc::make_mut) else { continue };
+            for (column, statistics) in state.table.columns.iter().zip(&mut state.columns) {
+                statistics.range.take_if(|_| column.kind.arrow().is_floating());
+            }
+        }
+        tables
+    }
+
     pub(crate) fn summaries(&self) -> Summaries {
         match (self.query_cache, self.always_cache) {
             (false, _) => Summaries::Never,

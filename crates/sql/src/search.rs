@@ -1,5 +1,6 @@
 //! Helpers that search and rewrite a logical plan.
 
+use arrow::datatypes::DataType;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinType, NullEquality};
@@ -158,4 +159,11 @@ pub fn nulled_in_each_set(sets: &GroupingSet, all: &[&Expr]) -> Vec<Vec<bool>> {
             (0..1 << exprs.len()).map(|bits| without(chosen(bits).map(|(_, expr)| expr).collect())).collect()
         }
     }
+}
+
+/// Whether DataFusion takes a key of this form for a window's RANGE.
+pub fn has_range(form: &DataType) -> bool {
+    form.is_numeric()
+        || form.is_string()
+        || matches!(form, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..) | DataType::List(_))
 }

@@ -145,16 +145,21 @@ impl Binder<'_> {
 
     fn limit(&mut self, query: &mut Query, clauses: &Clauses) -> Result<()> {
         let one = crate::ast::whole(1);
+        let is_the_limit = |fetch: &ast::Fetch| {
+            fetch.quantity.iter().any(|count| count.to_string() == crate::parse::THE_LIMIT)
+        };
         let limit = match (clauses.limit, clauses.fetch) {
             (limit, None) => limit,
-            (Some(_), _) => return Err(Code::Syntax.error("multiple LIMIT clauses not allowed")),
+            (Some(_), Some(fetch)) if !is_the_limit(fetch) => {
+                return Err(Code::Syntax.error("multiple LIMIT clauses not allowed"));
+            }
             (_, Some(fetch)) if fetch.percent => {
                 return Err(Code::Syntax.error("syntax error at or near \"PERCENT\""));
             }
             (_, Some(fetch)) if fetch.with_ties && query.order.is_empty() => {
                 return Err(Code::Syntax.error("WITH TIES cannot be specified without ORDER BY clause"));
             }
-            (_, Some(fetch)) => Some(fetch.quantity.as_ref().unwrap_or(&one)),
+            (limit, Some(fetch)) => limit.or(fetch.quantity.as_ref()).or(Some(&one)),
         };
         query.with_ties = clauses.fetch.is_some_and(|fetch| fetch.with_ties);
         query.limit = limit.map(|count| self.count(count, "LIMIT")).transpose()?;

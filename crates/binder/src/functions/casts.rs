@@ -53,7 +53,11 @@ pub fn cast(value: Value, to: Type, kind: CastKind, zone: &Zone) -> Result<Value
             return cast(text, to, kind, zone);
         }
         (Char, Int4) => Value::kernel("ascii", vec![value], to)?,
-        (Int4, Char) => Value::kernel("chr", vec![value], to)?,
+        (Int4, Char) => {
+            use datafusion::logical_expr::{lit, when};
+            let (is_zero, letter) = (value.expr.clone().eq(lit(0)), Value::kernel("chr", vec![value], to)?);
+            Value { expr: when(is_zero, Value::text("").expr).otherwise(letter.expr)?, ..letter }
+        }
         (Text | Varchar | Bpchar | Name, Char) if !to.is_array() => {
             Value::kernel("left", vec![value, Value::integer(1)], to)?
         }

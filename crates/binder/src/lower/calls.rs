@@ -41,6 +41,11 @@ impl<'a> Lowerer<'a> {
         let partition_by = partition.collect::<Result<Vec<_>>>()?;
         let mut keys =
             window.order.iter().map(|key| self.window_key(&key.value)).collect::<Result<Vec<_>>>()?;
+        // As after `ORDER BY (SELECT NULL)`, the rows are then numbered in the order that they come in.
+        if window.call.function.name == "row_number" && keys.iter().all(|key| key.expr.as_literal().is_some())
+        {
+            keys.clear();
+        }
         let window_frame = self.frame(&window.frame, keys.first_mut())?;
         let order_by =
             Vec::from_iter(keys.into_iter().zip(&window.order).map(|(value, key)| sorted(value, key)));

@@ -92,8 +92,10 @@ impl<'a> Lowerer<'a> {
     ) -> Result<Value> {
         let (value, other) = (self.repeated(value)?, self.expr(other)?);
         let test = self.call(equals, vec![value.clone(), other], Type::BOOL)?.expr;
+        // DataFusion holds two constant timestamps equal even if only one has a zone.
+        let keeps_form = |own: &logical::Expr| own.as_literal().is_none_or(|it| it.data_type() == value.form);
         match equated(&test) {
-            Some((own, other)) if *own == value.expr => {
+            Some((own, other)) if *own == value.expr && keeps_form(own) => {
                 let other = Value { expr: other.clone(), ..value.clone() };
                 of_one_form("nullif", vec![value, other])
             }

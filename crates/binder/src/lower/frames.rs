@@ -8,6 +8,7 @@ use berth_sql::error::wrap;
 use berth_sql::functions::datetime::interval_order::length_ns;
 use berth_sql::functions::datetime::intervals::SPAN;
 use berth_sql::functions::is_long;
+use berth_sql::search::has_range;
 use berth_types::{Code, NUMERIC};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
@@ -133,10 +134,4 @@ fn exact_form(forms: &[DataType]) -> DataType {
         Some(Some((whole, places))) if whole + places < 38 => DataType::Decimal128(38, places),
         _ => WIDE,
     }
-}
-
-fn has_range(form: &DataType) -> bool {
-    form.is_numeric()
-        || form.is_string()
-        || matches!(form, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..) | DataType::List(_))
 }

@@ -117,6 +117,7 @@ impl Dialect for Postgres {
         use Token::*;
         let level = match &parser.peek_token_ref().token {
             word if is_word(word, "isnull") => Precedence::Is,
+            _ if starts_computed_escape(parser) => return Some(Ok(self.prec_value(Precedence::Like) + 1)),
             marker if *marker == QUALIFIED_OPERATOR => Precedence::PgOther,
             // sqlparser binds these no tighter than `=`, and so reads `a = b ~ c` as `(a = b) ~ c`.
             Tilde
@@ -205,6 +206,11 @@ impl Dialect for Postgres {
         if parser.consume_token(&QUALIFIED_OPERATOR) {
             return Some(parser.parse_infix(*left(), precedence));
         }
+        if starts_computed_escape(parser) {
+            parser.advance_token();
+            let escape = BinaryOperator::Custom("ESCAPE".into());
+            return Some(parser.parse_subexpr(precedence).map(|right| binary(*left(), escape, right)));
+        }
         // sqlparser takes it for an alias.
         if is_word(&parser.peek_token_ref().token, "isnull") {
             parser.advance_token();
@@ -277,6 +283,12 @@ fn operand(parser: &mut Parser, tighter_than: Precedence) -> Result<Box<Expr>, P
 fn prefixed(parser: &mut Parser, op: UnaryOperator) -> Parsed {
     parser.advance_token();
     operand(parser, Precedence::PgOther).map(|expr| Expr::UnaryOp { op, expr })
+}
+
+/// sqlparser takes only a constant after ESCAPE. Before a bracket or a CAST, the word is read as an operator.
+fn starts_computed_escape(parser: &Parser) -> bool {
+    let next = &parser.peek_nth_token_ref(1).token;
+    parser.peek_keyword(Keyword::ESCAPE) && (*next == Token::LParen || is_word(next, "cast"))
 }
 
 /// At `interval`. PostgreSQL has no plural units, but whoever writes one after a bare number means it as one.

@@ -20,4 +20,4 @@ pub use grammar::unless_valid;
 pub use nesting::with_expression;
 pub use nesting::with_statement;
 pub use script::{default_for_dump, for_script, with_asof_as_a_name, with_tokens_replaced};
-pub use tokens::{DEFAULT_VALUES, DO_NOTHING};
+pub use tokens::{DEFAULT_VALUES, DO_NOTHING, THE_LIMIT};

@@ -15,6 +15,9 @@ pub const QUALIFIED_OPERATOR: Token = Token::Char('\0');
 pub const DO_NOTHING: &str = "\0do nothing";
 pub const DEFAULT_VALUES: &str = "\0default values";
 
+/// The count of a `FETCH FIRST ... WITH TIES`, if that stands in a LIMIT before it.
+pub const THE_LIMIT: &str = "\0limit";
+
 /// Also drops the white space.
 pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut rest = tokens.into_iter().filter(|each| !matches!(each.token, Token::Whitespace(_))).peekable();
@@ -63,6 +66,16 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             // It takes no brackets in `FETCH FIRST (n) ROWS ONLY`.
             word if is_word(word, "only") && done.fetch_as_limit() => vec![],
+            word if is_word(word, "with") && is_word(next, "ties") && done.fetch_as_limit() => {
+                let keyword = Token::make_keyword;
+                vec![
+                    keyword("FETCH"),
+                    keyword("FIRST"),
+                    Token::Placeholder(THE_LIMIT.into()),
+                    keyword("ROWS"),
+                    token,
+                ]
+            }
             word if is_word(word, "nothing") && done.ends_with(&["then", "do"]) => {
                 done.0.pop();
                 let (keyword, mark) = (Token::make_keyword, Token::make_word(DO_NOTHING, Some('"')));
@@ -93,8 +106,10 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             // The binder takes fewer kinds of string, and in fewer places.
             Token::DollarQuotedString(DollarQuotedString { value: text, .. })
-            | Token::UnicodeStringLiteral(text)
-            | Token::NationalStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
+            | Token::UnicodeStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
+            Token::NationalStringLiteral(text) => {
+                vec![Token::make_word("bpchar", None), Token::SingleQuotedString(text.clone())]
+            }
             // It would read the name `U&"a"` as `u & a`. This makes it stop here.
             Token::Ampersand if done.ends_with(&["u"]) && is_unicode_name(done.0.last(), span, ahead) => {
                 vec![Token::Char('&')]
@@ -150,7 +165,10 @@ impl Done {
             depth += i32::from(each.token == Token::RParen) - i32::from(each.token == Token::LParen);
             depth == 0
         });
-        let Some(at) = open.and_then(|open| open.checked_sub(2)) else { return false };
+        let is_cast = |open: usize| self.0[..open].last().is_some_and(|last| is_word(&last.token, "cast"));
+        let Some(at) = open.and_then(|open| open.checked_sub(2 + usize::from(is_cast(open)))) else {
+            return false;
+        };
         let is_fetch = is_word(&self.0[at].token, "fetch")
             && ["first", "next"].iter().any(|word| is_word(&self.0[at + 1].token, word));
         if is_fetch {

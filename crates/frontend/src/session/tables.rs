@@ -77,13 +77,16 @@ pub(super) fn keep_to_features(column: &mut Column, snapshot: &Snapshot) -> Resu
     Ok(())
 }
 
-/// Makes a decimal of a plain numeric.
+/// Makes a decimal of a plain numeric. It refuses a value that it would have to round.
 pub(super) fn narrow_numeric(column: &mut Column) {
     match column.textual {
-        _ if column.modifier.is_some() => {}
+        _ if column.modifier.is_some() => return,
         Some(Textual::Numeric) => (column.kind, column.textual) = (PLAIN_NUMERIC, None),
         Some(Textual::NumericArray) => column.textual = Some(Textual::Array(PLAIN_NUMERIC)),
-        _ => {}
+        _ => return,
+    }
+    if let ColumnType::Decimal { scale, .. } = PLAIN_NUMERIC {
+        column.modifier = Some(Modifier::Unrounded(scale as u32));
     }
 }
 

@@ -9,10 +9,14 @@
 //!  percentile_cont(0.25) of 1 2 4 8 16 32    lies at position 1.25
 //!  percentile_cont(0.25) of   2 4            is the same
 //! ```
+//!
+//! The mode of a large group is likewise picked out, from an aggregate that counts each value.
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use berth_sql::functions::aggregate::counts_by_value::{COUNTS_BY_VALUE, INTERPOLATE, PERCENTILE, can_count};
+use berth_sql::functions::datetime::intervals::{INTERVAL, SPAN};
+use berth_sql::functions::keys::{CANONICAL, ORDER_KEY, has_order_key, is_told_apart};
 use berth_sql::functions::number::casts::CAST;
 use berth_sql::session::SESSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -21,7 +25,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cast, lit};
 
 use super::positions::{Positioned, Selection};
-use super::ranges::{choose, has_ranges, key_has_ranges};
+use super::ranges::{choose, key_has_ranges};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
 
@@ -33,6 +37,8 @@ const COUNTED_VALUES_MAX: f64 = 20_000.0;
 struct Percentile {
     list: Col,
     is_descending: bool,
+    /// It is the most common value, and has no fraction.
+    is_mode: bool,
     fraction: f64,
     interpolates: bool,
     /// For the items that decide it, and the fraction that it is of those.
@@ -57,7 +63,10 @@ impl Distributor<'_> {
                 && read.iter().map(|it| input.inputs[0].estimate.column(*it).domain).product::<f64>()
                     <= COUNTED_VALUES_MAX
         };
+        let is_mode =
+            |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if call.name() == "array_mode"));
         let prefers_counts = !self.options.always_split
+            && !values.iter().any(|(_, value)| value.exists(is_mode).unwrap_or(true))
             && aggregate.calls.iter().filter_map(|(_, call)| self.listed(call)).all(are_few);
         let by_ranges = if prefers_counts { None } else { self.percentiles_by_ranges(values, input, needed) };
         by_ranges.or_else(|| self.percentiles_by_counts(values, aggregate.clone(), input, needed))
@@ -89,7 +98,8 @@ impl Distributor<'_> {
             };
             let mut take = |part: Expr| match &part {
                 Expr::ScalarFunction(call)
-                    if ["array_percentile_cont", "array_percentile_disc"].contains(&call.name())
+                    if ["array_percentile_cont", "array_percentile_disc", "array_mode"]
+                        .contains(&call.name())
                         && Col::of(&call.args[0]).is_some_and(|list| lists.contains(&list))
                         && call.args[1..].iter().all(|it| it.as_literal().is_some())
                         && let Ok(column) = self.columns.add_for(&part) =>
@@ -205,8 +215,10 @@ impl Distributor<'_> {
         }
         // This also has the groups whose values are all NULL.
         let mut all = self.place(input, &(&used | &groups.iter().copied().collect()), &[]);
-        percentiles.sort_by_key(|percentile| (percentile.list, percentile.is_descending));
-        for same in percentiles.chunk_by(|a, b| (a.list, a.is_descending) == (b.list, b.is_descending)) {
+        let source =
+            |percentile: &Percentile| (percentile.list, percentile.is_descending, percentile.is_mode);
+        percentiles.sort_by_key(source);
+        for same in percentiles.chunk_by(|a, b| source(a) == source(b)) {
             let (_, list) = aggregate.calls.iter().find(|(column, _)| *column == same[0].list)?;
             let picked = self.picked(same, self.listed(list)?, groups, rows);
             let copies: Vec<_> =
@@ -234,17 +246,18 @@ impl Distributor<'_> {
     fn listed<'e>(&self, call: &'e Expr) -> Option<&'e AggregateFunction> {
         let Expr::AggregateFunction(list @ AggregateFunction { func, params }) = call else { return None };
         let is_plain = func.name() == "array_agg" && !params.distinct && params.order_by.is_empty();
-        (is_plain && !call.is_volatile() && has_ranges(&self.columns.kind_of(&params.args[0])?))
-            .then_some(list)
+        let kind = self.columns.kind_of(params.args.first().filter(|_| is_plain && !call.is_volatile())?)?;
+        (key_has_ranges(&kind) || kind == INTERVAL).then_some(list)
     }
 
     /// `value` with each percentile of one of `lists` taken from its deciding items instead, and added to `found`.
     fn on_items(&mut self, value: &Expr, lists: &ColSet, found: &mut Vec<Percentile>) -> Expr {
         let replaced = value.clone().transform_up(|part| {
             if let Expr::ScalarFunction(call) = &part
-                && let name @ ("array_percentile_cont" | "array_percentile_disc") = call.name()
-                && let [list, direction, Expr::Literal(ScalarValue::Float64(Some(fraction)), _)] =
-                    &call.args[..]
+                && let name @ ("array_percentile_cont" | "array_percentile_disc" | "array_mode") = call.name()
+                && let [list, direction, rest @ ..] = &call.args[..]
+                && let Expr::Literal(ScalarValue::Float64(Some(fraction)), _) =
+                    rest.first().unwrap_or(&lit(0f64))
                 && let Expr::Literal(ScalarValue::Boolean(Some(is_descending)), _) = *direction
                 && let Some(list) = Col::of(list).filter(|list| lists.contains(list))
                 && (0.0..=1.0).contains(fraction)
@@ -255,16 +268,14 @@ impl Distributor<'_> {
                 found.push(Percentile {
                     list,
                     is_descending,
+                    is_mode: name == "array_mode",
                     fraction: *fraction,
                     interpolates,
                     items,
                     part,
                 });
-                return Ok(Transformed::yes(call.func.call(vec![
-                    items.expr(),
-                    direction.clone(),
-                    part.expr(),
-                ])));
+                let arguments = [items.expr(), direction.clone(), part.expr()];
+                return Ok(Transformed::yes(call.func.call(arguments[..call.args.len()].to_vec())));
             }
             Ok(Transformed::no(part))
         });
@@ -285,12 +296,17 @@ impl Distributor<'_> {
             .map_or(rows.clone(), |filter| Node::new(Op::Filter(vec![filter.clone()]), vec![rows.clone()]));
         let values = Node::compute(filtered, vec![(value, argument.clone())]);
         let values = Node::new(Op::Filter(vec![value.expr().is_not_null()]), vec![values]);
-        let placed = self.place(&values, &groups.iter().copied().chain([value]).collect(), &[]);
+        let mut keys = Vec::new();
+        let key = self.columns.holding(order_key(value.expr(), self.columns.kind(value)), &mut keys);
+        let values = Node::compute(values, keys);
+        if percentiles[0].is_mode {
+            return self.most_common(percentiles, groups, (key, value), values);
+        }
+        let placed = self.place(&values, &groups.iter().copied().chain([key, value]).collect(), &[]);
         let options = SortOptions { descending: percentiles[0].is_descending, nulls_first: false };
         let spans = &|size: Expr| percentiles.iter().map(|percentile| percentile.span(&size)).collect();
         let estimated_rows = 2.0 * percentiles.len() as f64 * rows.estimate.groups(groups);
-        let wanted =
-            Selection { groups, order: &[SortKey { column: value, options }], spans, estimated_rows };
+        let wanted = Selection { groups, order: &[SortKey { column: key, options }], spans, estimated_rows };
         let Positioned { rows: items, position, size } = self.at_positions(&values, placed, &wanted);
 
         let calls = percentiles.iter().flat_map(|percentile| {
@@ -307,6 +323,40 @@ impl Distributor<'_> {
         let aggregate = Op::Aggregate(Aggregate::new(groups.to_vec(), calls.collect()));
         let used = groups.iter().copied().chain([value, position, size]).collect();
         self.gather(items.keep(&used)).then(aggregate)
+    }
+
+    /// The same for `modes`, of `rows` that have a value and its [`order_key`].
+    fn most_common(
+        &mut self,
+        modes: &[Percentile],
+        groups: &[Col],
+        (key, value): (Col, Col),
+        rows: Tree,
+    ) -> Placed {
+        let call = |name: &str, argument| SESSION.aggregate_functions()[name].call(vec![argument]);
+        let (count, shown) = (self.columns.add("count", &DataType::Int64), self.columns.add_copy(value));
+        let calls = vec![(count, call("count", lit(1i64))), (shown, call("min", value.expr()))];
+        let counts = Node::new(Op::Aggregate(Aggregate::new([groups, &[key]].concat(), calls)), vec![rows]);
+
+        let order = vec![count.expr().sort(false, false), key.expr().sort(!modes[0].is_descending, false)];
+        let first = call("first_value", shown.expr()).order_by(order).build().expect("it is an aggregate");
+        let mode = self.columns.add_copy(value);
+        let found =
+            Node::new(Op::Aggregate(Aggregate::new(groups.to_vec(), vec![(mode, first)])), vec![counts]);
+        let list = SESSION.scalar_functions()["make_array"].call(vec![mode.expr()]);
+        let values = modes.iter().flat_map(|each| [(each.items, list.clone()), (each.part, lit(0f64))]);
+        let found = Node::compute(found, values.collect());
+        self.place(&found, &found.output.iter().copied().collect(), &[])
+    }
+}
+
+/// What is ordered as `value` is, and is the same for all that are equal.
+fn order_key(value: Expr, kind: &DataType) -> Expr {
+    match kind {
+        &INTERVAL => cast(SPAN.call(vec![value]), DataType::Int64),
+        _ if has_order_key(kind) => ORDER_KEY.call(vec![value]),
+        _ if is_told_apart(kind) => CANONICAL.call(vec![value]),
+        _ => value,
     }
 }
 

@@ -143,23 +143,10 @@ fn of_operation<'e>(expr: &'e Expr, nonzero: &[&'e Expr], schema: &dyn ExprSchem
         },
         Expr::Like(like) => by_overflow_if(like.pattern.as_literal().is_some()),
         Expr::Negative(_) | Expr::TryCast(_) => ByOverflow,
-        Expr::Column(_)
-        | Expr::OuterReferenceColumn(..)
-        | Expr::Placeholder(_)
-        | Expr::Literal(..)
-        | Expr::Alias(_)
-        | Expr::Case(_)
-        | Expr::Not(_)
-        | Expr::Between(_)
-        | Expr::InList(_)
-        | Expr::IsNull(_)
-        | Expr::IsNotNull(_)
-        | Expr::IsTrue(_)
-        | Expr::IsNotTrue(_)
-        | Expr::IsFalse(_)
-        | Expr::IsNotFalse(_)
-        | Expr::IsUnknown(_)
-        | Expr::IsNotUnknown(_) => Never,
+        Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Placeholder(_) | Expr::Literal(..) => Never,
+        Expr::Alias(_) | Expr::Case(_) | Expr::Not(_) | Expr::Between(_) | Expr::InList(_) => Never,
+        Expr::IsNull(_) | Expr::IsTrue(_) | Expr::IsFalse(_) | Expr::IsUnknown(_) => Never,
+        Expr::IsNotNull(_) | Expr::IsNotTrue(_) | Expr::IsNotFalse(_) | Expr::IsNotUnknown(_) => Never,
         _ => Maybe,
     }
 }

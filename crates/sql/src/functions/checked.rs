@@ -58,6 +58,8 @@ enum Check {
     Aligns,
     /// It takes one part of a text. For a part from the end it would search backwards, and so cut `a---b` elsewhere.
     Splits,
+    /// It makes a character of a number. No text may hold that of 0.
+    Spells,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -83,6 +85,7 @@ pub fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "lower" | "upper" | "initcap" => Check::Recases,
         "levenshtein" => Check::Aligns,
         "split_part" => Check::Splits,
+        "chr" => Check::Spells,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -196,6 +199,11 @@ impl ScalarUDFImpl for Checked {
             }
             ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) => {
                 *length = (*length).max(0);
+            }
+            ("chr", [codes])
+                if codes.to_array(1)?.as_primitive::<Int64Type>().iter().any(|code| code == Some(0)) =>
+            {
+                return Err(wrap(Code::InvalidEncoding.error("null character not permitted")));
             }
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
             ("array_append", [array, _]) | ("array_prepend", [_, array]) => {

@@ -7,14 +7,14 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::config::ConfigOptions;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, WindowFrameUnits, cast};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 
 use super::compares;
 use crate::functions::datetime::intervals::SPAN;
-use crate::search::rewrite_node;
+use crate::search::{has_range, rewrite_node};
 
 pub(crate) fn with_casts(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
     // While the arguments of `grouping` are still written as its keys are.
@@ -34,6 +34,16 @@ fn compared(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
                 _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
             });
+        }
+        // DataFusion has no RANGE for some types. Without an offset, GROUPS means the same.
+        Expr::WindowFunction(call)
+            if let Some(key) = call.params.order_by.first()
+                && !has_range(&key.expr.get_type(schema)?)
+                && call.params.window_frame.units == WindowFrameUnits::Range
+                && call.params.window_frame.can_accept_multi_orderby() =>
+        {
+            call.params.window_frame.units = WindowFrameUnits::Groups;
+            return Ok(Transformed::yes(expr));
         }
         _ => return Ok(Transformed::no(expr)),
     };

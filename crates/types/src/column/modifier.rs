@@ -12,8 +12,8 @@ pub enum Modifier {
     Char(u32),
     /// A timestamp is rounded to so many places of a second, which are fewer than six.
     Places(u32),
-    /// A decimal of this scale refuses a value with more places. Nobody declared the scale: a query computed in it.
-    /// Only earlier builds made such columns.
+    /// A decimal of this scale refuses a value with more places. Nobody declared the scale: the column stands in for a
+    /// plain numeric, or an earlier build's query computed in it.
     Unrounded(u32),
     /// Those of a `NUMERIC(p,s)` that no decimal of 38 digits can stand for, and that is stored as text.
     Digits { precision: u16, scale: i16 },

@@ -86,17 +86,8 @@ impl Rewriter<'_, '_> {
     }
 
     /// A whole row: `old` after a SET list. If that [has a row's subquery](has_row_subquery), `rows` must be nested.
+    /// `is_updated` tells the rows that it is for, unless all are.
     pub(super) fn updated(
-        &mut self,
-        old: Vec<Option<Expr>>,
-        assignments: &[Assignment],
-        rows: &mut Rows,
-    ) -> Result<Vec<Expr>> {
-        self.updated_if(old, assignments, rows, None)
-    }
-
-    /// The same. `is_updated` tells the rows that it is for, unless all are.
-    pub(super) fn updated_if(
         &mut self,
         old: Vec<Option<Expr>>,
         assignments: &[Assignment],

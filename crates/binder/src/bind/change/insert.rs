@@ -333,7 +333,8 @@ impl Rewriter<'_, '_> {
         if has_row_subquery(assignments) {
             rows.nest(self.binder);
         }
-        let updated = self.updated(target.values(&rows), assignments, &mut rows)?;
+        let is_updated = rows.value(is_matched);
+        let updated = self.updated(target.values(&rows), assignments, &mut rows, Some(&is_updated))?;
         self.batching.take_if(|_| self.sets_key || has_row_subquery(assignments));
         self.batching.iter_mut().for_each(|batching| batching.takes_repeats = false);
         let either =

@@ -168,7 +168,7 @@ impl Rewriter<'_, '_> {
                 ..
             }) => Ok((
                 Action::Replace,
-                Some(self.updated_if(target.values(rows), assignments, rows, Some(is_chosen))?),
+                Some(self.updated(target.values(rows), assignments, rows, Some(is_chosen))?),
             )),
             MergeAction::Insert(insert) if is_marked(insert, DEFAULT_VALUES) => {
                 Ok((Action::Add, Some(self.with_defaults([].into_iter())?)))

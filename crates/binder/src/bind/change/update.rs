@@ -28,7 +28,7 @@ pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Qu
     if has_row_subquery(&update.assignments) {
         rows.nest(rewriter.binder);
     }
-    let new_row = rewriter.updated(target.values(&rows), &update.assignments, &mut rows)?;
+    let new_row = rewriter.updated(target.values(&rows), &update.assignments, &mut rows, None)?;
     let overwrites = only_overwrites(&target.values(&rows), &new_row, rows.filter.as_ref());
     if others.is_empty() && !rewriter.sets_key && !has_row_subquery(&update.assignments) {
         rewriter.allow_batches_by_key(&rows, &target, overwrites);

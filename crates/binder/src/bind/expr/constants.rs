@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringViewArray};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use berth_sql::functions::datetime::long_times::exactly;
 use berth_sql::functions::text::{array_text, reading};
 use berth_sql::literals::{self, Qualifier, Unit};
-use berth_types::{Code, Result};
+use berth_types::{Code, Result, StoredSql};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::{self, DateTimeField, UnaryOperator, Value};
 
@@ -101,7 +102,7 @@ impl Binder<'_> {
         }
     }
 
-    /// `'now'`, `'today'` and their kin, in terms of `now()`.
+    /// `'now'`, `'today'` and their kin, in terms of `now()`. A view or a default keeps what they meant when it was made.
     fn relative_time(&mut self, word: &str, to: Type) -> Result<Option<Expr>> {
         let words = [("now", None), ("yesterday", Some(-1i32)), ("today", Some(0)), ("tomorrow", Some(1))];
         let found = words.into_iter().find(|(own, _)| own.eq_ignore_ascii_case(word.trim_ascii()));
@@ -111,12 +112,31 @@ impl Binder<'_> {
             return Ok(None);
         };
         self.reads_clock = true;
+        if self.stored == Some(StoredSql::Resolved) {
+            return self.at_this_time(days, to).map(Some);
+        }
         let mut value = self.call("now", Vec::new())?;
         if let Some(days) = days {
             let today = self.coerce(value.into(), Type::DATE, Context::Explicit)?;
             value = self.operator("+", today.into(), constant(days, Type::INT4).into())?;
         }
         self.coerce(value.into(), to, Context::Explicit).map(Some)
+    }
+
+    /// A constant for the transaction's start, or for the midnight so many `days` after that day's.
+    fn at_this_time(&self, days: Option<i32>, to: Type) -> Result<Expr> {
+        let (zone, now) = (&self.environment.zone, self.environment.times.transaction().timestamp_micros());
+        let clock = zone.local(now)?;
+        let midnight =
+            days.map(|days| (clock.div_euclid(MICROSECONDS_IN_DAY) + i64::from(days)) * MICROSECONDS_IN_DAY);
+        let value = match to.base {
+            Base::Timestamptz => {
+                let instant = midnight.map_or(Ok(now), |midnight| zone.instant(midnight))?;
+                ScalarValue::TimestampMicrosecond(Some(instant), Some(berth_types::UTC.into()))
+            }
+            _ => ScalarValue::TimestampMicrosecond(Some(midnight.unwrap_or(clock)), None),
+        };
+        Ok(constant(value.cast_to(&to.form()).map_err(berth_sql::error)?, to))
     }
 
     /// `INTERVAL '1' DAY`.

@@ -96,8 +96,8 @@ impl Binder<'_> {
         match (quantifier_call(pattern).or(is_any.then_some((Quantifier::Any, pattern))), escape) {
             (Some((quantifier, patterns)), None) => self.quantified(value, name, quantifier, patterns),
             (Some(_), Some(_)) => Err(Code::Syntax.error("syntax error at or near \"ESCAPE\"")),
-            (None, None) => self.call_with(name, [value, pattern]),
-            (None, Some(_)) => {
+            (None, None) if with_computed_escape(pattern).is_none() => self.call_with(name, [value, pattern]),
+            (None, _) => {
                 let (value, pattern) = (self.expr(value)?, self.escaped("like_escape", pattern, escape)?);
                 self.operator(name, value, pattern)
             }
@@ -110,10 +110,21 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: Option<&ast::ValueWithSpan>,
     ) -> Result<Bound> {
+        if let Some(both) = with_computed_escape(pattern).filter(|_| escape.is_none()) {
+            return self.call_with(function, both).map(Bound::Typed);
+        }
         let mut arguments = vec![self.expr(pattern)?];
         arguments.extend(escape.map(|escape| self.constant(escape)).transpose()?);
         self.call(function, arguments).map(Bound::Typed)
     }
+}
+
+/// The two sides of `pattern ESCAPE (value)`.
+fn with_computed_escape(pattern: &ast::Expr) -> Option<[&ast::Expr; 2]> {
+    let ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Custom(word), right } = pattern else {
+        return None;
+    };
+    (word == "ESCAPE").then_some([left, right])
 }
 
 /// The parser takes the `ALL (patterns)` after LIKE for a call.

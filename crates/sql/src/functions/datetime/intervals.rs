@@ -218,10 +218,7 @@ fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) ->
     }
     let each = |interval: IntervalMonthDayNano, number| {
         let [months, days, us] = parts(interval).map(|part| by(part, number));
-        // An earlier build's worker could not compute with a constant that became so long here.
-        let (us, room) = (us?, (i64::MAX / 1000 - MICROSECONDS_IN_DAY) as f64);
-        let is_long = interval.nanoseconds % 1000 != 0;
-        scaled([months?, days?, if is_long { us } else { within(us, room)? }])
+        scaled([months?, days?, us?])
     };
     let scaled: IntervalMonthDayNanoArray =
         pairwise::<IntervalMonthDayNanoType, Float64Type, _>(arguments, each)?;

@@ -21,7 +21,7 @@ use crate::literals::Interval;
 /// Half of one fits in the nanoseconds.
 const BLOCK_DAYS: i64 = 200_000;
 const BLOCK_US: i64 = BLOCK_DAYS * MICROSECONDS_IN_DAY;
-/// 240,000 years, whose hours still fit in an integer. What is beyond becomes days.
+/// 240,000 years, whose hours still fit in an integer.
 const BLOCKS_MAX: i128 = 440;
 
 pub fn out_of_range() -> ArrowError {
@@ -36,9 +36,7 @@ pub fn packed([months, mut days, mut us]: [i128; 3]) -> Result<IntervalMonthDayN
         (days, us) = (days + blocks * i128::from(BLOCK_DAYS), us - blocks * block);
     }
     if blocks.abs() > BLOCKS_MAX {
-        let day = i128::from(MICROSECONDS_IN_DAY);
-        let all = days * day + us;
-        (days, us, blocks) = (all / day, all % day, 0);
+        return Err(out_of_range());
     }
     let whole = |part: i128| i32::try_from(part).map_err(|_| out_of_range());
     Ok(IntervalMonthDayNano::new(whole(months)?, whole(days)?, (us * 1000 + blocks) as i64))

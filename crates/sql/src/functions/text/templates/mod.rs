@@ -117,14 +117,14 @@ fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
         DataType::Timestamp(_, ref label) => {
             let zone = label.as_ref().map(|_| zone::constant(arguments.get(2))).transpose()?;
             let instants = values.as_primitive::<TimestampMicrosecondType>().iter();
-            format(instants, templates, time::Template::new, |us, template, out| {
+            format(instants, &without_empty(templates)?, time::Template::new, |us, template, out| {
                 template.format(us, zone.as_ref(), out)
             })
         }
         DataType::Interval(_) => {
             let intervals = values.as_primitive::<IntervalMonthDayNanoType>().iter();
             let intervals = intervals.map(|value| value.map(long_times::unpacked));
-            format(intervals, templates, time::Template::new, interval::format)
+            format(intervals, &without_empty(templates)?, time::Template::new, interval::format)
         }
         DataType::Decimal128(..) | NUMERIC => {
             let numbers = print::printed(&arguments[..1])?;
@@ -146,6 +146,12 @@ fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
             )
         }
     }
+}
+
+/// A time in an empty template is NULL, though a number is empty.
+fn without_empty(templates: &ArrayRef) -> Result<ArrayRef> {
+    let is_empty = arrow::array::BooleanArray::from_unary(templates.as_string_view(), str::is_empty);
+    Ok(if is_empty.has_true() { arrow::compute::nullif(templates, &is_empty)? } else { templates.clone() })
 }
 
 fn format<Value: Copy + PartialEq, T>(

@@ -287,6 +287,8 @@ impl Template {
                 "AM" | "PM" if word.eq_ignore_ascii_case("pm") => is_afternoon = Some(true),
                 "MI" => minute = value()?,
                 "SS" => second = value()?,
+                // Further digits than it has make it a count, and no fraction.
+                "MS" if length > 3 => us = Some(value()?).filter(|ms| *ms < 1000).ok_or_else(invalid)? * 1000,
                 "MS" | "US" if length <= 6 => us = value()? * 10u32.pow(6 - length as u32),
                 "AM" | "PM" | "MS" | "US" | "TZH" | "TZM" => return Err(invalid()),
                 _ => return not_impl_err!("reading {name} by a template"),
