@@ -37,6 +37,7 @@ def answer(cluster):
     with cluster.connect() as db:
         for definition, rows in {
             "ab (a INT, b INT)": "(1, 2)",
+            "spans (took INTERVAL)": "('1 day'), ('24 hours'), ('25 hours')",
             "ba (b INT, a INT)": "(3, 4)",
             "wide (b INT, a INT, c INT, d INT)": "(1, 2, 3, 4)",
             "calls (port INT, quay INT, tonnes BIGINT)": "(1, 5, 10), (1, 5, 20)",
@@ -133,3 +134,9 @@ def test_a_missing_argument_is_the_clients_mistake(answer, name):
     for rows in (window, grouped(AB, [], [], invoked(name, I32))):
         with pytest.raises(psycopg.ProgrammingError, match="needs an argument"):
             answer(rows, 1)
+
+
+def test_a_rank_by_an_interval(answer):
+    rank = invoked("rank", I64) | {"sorts": [{"expr": column(0), "direction": "SORT_DIRECTION_ASC_NULLS_LAST"}]}
+    spans = table("spans", took=of_type("interval_compound"))
+    assert answer(relation("project", [1], input=spans, expressions=[{"window_function": rank}]), 1) == {(1,): 2, (3,): 1}

@@ -307,10 +307,23 @@ def test_an_uncorrelated_subquery_in_an_arm(compare):
     compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})
 
 
-@known_bug("a subquery with a LIMIT that names no outer column is run even if no row reaches its arm of a CASE")
 def test_an_uncorrelated_subquery_with_a_limit_in_an_arm(compare):
     arm = "SELECT CASE WHEN n > 9 THEN (SELECT 10 / n FROM parts LIMIT 1) END FROM parts"
     compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})
+
+
+def test_the_value_of_a_subquery_that_runs_once_is_computed_only_in_its_arm(compare):
+    arm = "SELECT CASE WHEN n > {} THEN (SELECT 10 / (sum(n::float8) - {}) FROM loads) END FROM loads ORDER BY n".format
+    compare(
+        ["CREATE TABLE loads (n INTEGER); INSERT INTO loads VALUES (0), (2)"],
+        {arm(9, 2): [(None,), (None,)], arm(1, 0): [(None,), (5,)], arm(1, 2): "22012"},
+    )
+
+
+@known_bug("a sorted subquery with a LIMIT that names no outer column is run even if no row reaches its arm of a CASE")
+def test_an_uncorrelated_subquery_with_a_sort_in_an_arm(compare):
+    arm = "SELECT CASE WHEN n > 9 THEN (SELECT n FROM lots ORDER BY 10 / n LIMIT 1) END FROM lots"
+    compare(["CREATE TABLE lots (n INTEGER); INSERT INTO lots VALUES (0)"], {arm: [(None,)]})
 
 
 def test_the_places_of_a_julian_day(compare):

@@ -11,7 +11,6 @@ import overrides
 import random_rewrites
 import reference
 from cluster import ask
-from known_bugs import expect, known_bug
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("BERTH_TEST_SEEDS", "0-2").split("-"))
 QUERIES = 400
@@ -164,7 +163,6 @@ def test_floats_that_arrive_later_and_that_a_join_drops_overflow_nothing(db):
     assert ask(db, sql) == [("kept", 500)]
 
 
-@known_bug("floats are summed before a join drops their rows, though the transaction has added huge ones")
 def test_floats_of_the_same_transaction_that_a_join_drops_overflow_nothing(db):
     db.execute("CREATE TABLE gauges AS SELECT 1 AS k, 'kept' AS name")
     db.execute("CREATE TABLE levels AS SELECT n % 2 AS k, 1::float8 AS r FROM generate_series(1, 1000) g(n)")
@@ -172,7 +170,6 @@ def test_floats_of_the_same_transaction_that_a_join_drops_overflow_nothing(db):
     db.execute("BEGIN; INSERT INTO levels VALUES (0, 1e308), (0, 1e308)")
     rows = ask(db, "SELECT name, sum(r) FROM levels JOIN gauges ON levels.k IS NOT DISTINCT FROM gauges.k GROUP BY 1")
     db.execute("ROLLBACK")
-    expect(rows != "22003")
     assert rows == [("kept", 500)]
 
 

@@ -78,8 +78,7 @@ def test_a_median_of_millions_of_values_in_a_condition(db):
     assert ask(db, f"SELECT count(*) FROM generate_series(1, 4000000) g (n) HAVING {median} > 0") == [(4_000_000,)]
 
 
-@known_bug("some aggregates keep a list of a group's values, which is refused at about three million")
-@pytest.mark.parametrize(
+ordered_aggregates = pytest.mark.parametrize(
     ("sql", "expected"),
     [
         ("SELECT mode() WITHIN GROUP (ORDER BY n) FROM {}", 1),
@@ -89,6 +88,16 @@ def test_a_median_of_millions_of_values_in_a_condition(db):
     ],
     ids=["mode", "text", "interval", "long numeric"],
 )
+
+
+@ordered_aggregates
+def test_an_ordered_aggregate_of_a_table_of_millions_of_values(db, sql, expected):
+    db.execute("CREATE TABLE IF NOT EXISTS millions AS SELECT n FROM generate_series(1, 4000000) g (n)")
+    assert ask(db, sql.format("millions")) == [(expected,)]
+
+
+@known_bug("a group that was thought to be small gets a list of its values, which is refused at about three million")
+@ordered_aggregates
 def test_an_ordered_aggregate_of_millions_of_values(db, sql, expected):
     rows = ask(db, sql.format("generate_series(1, 4000000) g (n)"))
     expect(rows != "53200")

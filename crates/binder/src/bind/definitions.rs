@@ -4,6 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use crate::parse::{with_asof_as_a_name, with_expression, with_statement};
+use berth_sql::optimise::Optimiser;
 use berth_types::{
     Code, Column, Error, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, TableState, View,
     ViewSource,
@@ -130,15 +131,21 @@ impl Binder<'_> {
         }
         let (form, sources) = (StoredSql::of(&view.sql).0, view.sources.clone());
         let outer = self.rights.through.replace(table.id);
+        let environment = self.environment;
+        let optimiser = || Optimiser::new(&environment.zone, environment.times);
         let mut bind = |sql: &str| {
             with_statement(sql, |statement| {
                 self.stored_query(&statement, form, sources.clone(), &table.columns)
             })
         };
-        let query = bind(&view.sql).or_else(|error| match with_asof_as_a_name(&view.sql) {
-            Ok(sql) if form == StoredSql::Written && sql != view.sql => bind(&sql).or(Err(error)),
-            _ => Err(error),
-        });
+        let mut query = bind(&view.sql);
+        // 0.1.0 took `asof` for an alias. Its text can be told from that of 0.2.0 only if it is no sound ASOF JOIN.
+        if form == StoredSql::Written
+            && let Some(sql) = with_asof_as_a_name(&view.sql).ok().filter(|sql| *sql != view.sql)
+            && !query.as_ref().is_ok_and(|query| crate::lower::lower(query, &[], usize::MAX, &optimiser()).is_ok())
+        {
+            query = bind(&sql).or(query);
+        }
         self.rights.through = outer;
         query
     }

@@ -68,8 +68,9 @@ impl Session {
     /// Gives a new default the text that the catalog is to keep.
     pub(super) async fn resolve_default(&self, column: &mut Column) -> Result<()> {
         if column.default.is_some() {
+            let settings = self.settings.query.clone().at(self.transaction.times);
             let resolved =
-                self.frontend.coordinator.define_default(&self.login.name, column, &self.settings.query);
+                self.frontend.coordinator.define_default(&self.login.name, column, &settings);
             column.default = Some(resolved.await?);
         }
         Ok(())

@@ -12,8 +12,9 @@ use crate::sql::Reads;
 impl Session {
     /// With the values of just those functions that `sql` names, so that its plan serves as many sessions as it can.
     pub(super) async fn settings_for(&self, sql: &str, reads: Reads) -> Result<berth_coordinator::Settings> {
-        let (settings, mut values) =
+        let (mut settings, mut values) =
             (self.settings.query.clone().at(self.transaction.times), SessionValues::default());
+        settings.note_written(self.transaction.writes.iter().flat_map(|writes| writes.written()));
         if reads != Reads::TablesAndSession {
             return Ok(settings);
         }

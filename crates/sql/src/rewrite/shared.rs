@@ -6,7 +6,7 @@
 //! Upstream bug: every use gets a copy.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -14,10 +14,11 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchemaRef, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{
-    Expr, Extension, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
+    Expr, Extension, Limit, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
 };
 
-use crate::once::{CorrelatedWith, has_outer_draw, is_volatile, may_differ};
+use crate::failure::Failure;
+use crate::once::{CorrelatedWith, has_call, has_outer_draw, is_volatile, may_differ};
 use crate::search::{has_outer_columns, reads_outer_round};
 use crate::suffix::{MATERIALIZED, Named};
 
@@ -162,8 +163,9 @@ impl Extractor<'_> {
             return Ok(Transformed::yes(expr));
         }
         // DataFusion looks for the value of a subquery in a select list.
-        let shared = Arc::new(self.shared(query.as_ref().clone())?);
-        let columns = shared.schema().columns().into_iter().map(Expr::Column).collect();
+        let (rows, value) = apart_from_its_value(&query)?;
+        let shared = Arc::new(self.shared(rows)?);
+        let columns = value.map_or_else(|| shared.schema().columns().into_iter().map(Expr::Column).collect(), |value| vec![value]);
         subquery.subquery = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, shared)?));
         if !is_volatile(&query)? {
             self.subqueries.push((query, subquery.subquery.clone()));
@@ -177,6 +179,30 @@ impl Extractor<'_> {
         self.plans.push(optimised);
         Ok(reference)
     }
+}
+
+/// The rows of a subquery, and what it computes from them if that may fail. Shared rows are made even if no row reaches the
+/// subquery's arm of a CASE, but the value [can be left out](super::unreached).
+fn apart_from_its_value(query: &LogicalPlan) -> Result<(LogicalPlan, Option<Expr>)> {
+    let (top, limit) = match query {
+        LogicalPlan::Limit(limit) => (limit.input.as_ref(), Some(limit)),
+        _ => (query, None),
+    };
+    if let LogicalPlan::Projection(Projection { expr, input, .. }) = top
+        && let [value] = &expr[..]
+        && query.max_rows() == Some(1)
+        && value.any_column_refs()
+        && !(value.is_volatile() || has_call(value))
+        && Failure::of(value, input.schema()) == Failure::Maybe
+    {
+        let read = BTreeSet::from_iter(value.column_refs()).into_iter().cloned().map(Expr::Column);
+        let mut rows = LogicalPlan::Projection(Projection::try_new(read.collect(), input.clone())?);
+        if let Some(limit) = limit {
+            rows = LogicalPlan::Limit(Limit { input: Arc::new(rows), ..limit.clone() });
+        }
+        return Ok((rows, Some(value.clone())));
+    }
+    Ok((query.clone(), None))
 }
 
 impl SharedRef {

@@ -121,7 +121,7 @@ impl Binder<'_> {
 
 /// The two sides of `pattern ESCAPE (value)`.
 fn with_computed_escape(pattern: &ast::Expr) -> Option<[&ast::Expr; 2]> {
-    let ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Custom(word), right } = pattern else {
+    let ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Custom(word), right } = bare(pattern) else {
         return None;
     };
     (word == "ESCAPE").then_some([left, right])
