@@ -6,8 +6,10 @@
 
 **Fix.** It gets an argument that says whether a row has reached it, and whatever may fail in it depends on that (`crates/sql/src/rewrite/unreached.rs`).
 
-**What is left.** A subquery that is evaluated once for all its copies, as one with a `LIMIT` is, still runs. So does one that the planner cannot correlate,
-and the condition of a join inside one. The known issues have them.
+A subquery that is evaluated once for all its copies, as one with `LIMIT 1` or a sum of floats is, shares only its row. Its value is computed in the arm (`rewrite/shared.rs`).
+
+**What is left.** The conditions, keys and aggregates' arguments of such a subquery still run. Making it correlated would mend that, but a `LIMIT 1` would then read its whole table.
+A subquery that the planner cannot correlate runs too, and so does the condition of a join inside one. The known issues have them.
 
 **Test.** `tests/slt/guarded_conditions.slt` and `tests/sql/test_differences.py`.
 

@@ -6,8 +6,8 @@
 
 **Fix.** A kept plan is made again when a float column of its tables crosses that bound (`crates/coordinator/src/plans.rs`).
 
-**What is left.** Statistics lack the rows of the query's own transaction. The known issues have that. Never summing floats early would mend it,
-and would cost every star join over floats its early aggregate.
+Statistics lack the rows of the query's own transaction, so the ranges of floats in tables that it has written count as unknown (`crates/planner/src/options.rs`).
+Never summing floats early would have cost every star join over floats its early aggregate.
 
 **Test.** `tests/sql/test_rewrites.py`.
 

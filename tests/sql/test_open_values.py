@@ -59,3 +59,24 @@ def test_a_subquery_in_an_outer_join_may_repeat_its_key(db):
     db.execute("CREATE TEMP TABLE legs AS SELECT generate_series(1, 2) AS n")
     condition = "a.n = b.n + 1 AND EXISTS (SELECT FROM legs c WHERE c.n = b.n + 1)"
     assert ask(db, f"SELECT b.n FROM legs a LEFT JOIN legs b ON {condition} ORDER BY a.n") == [(None,), (1,)]
+
+
+@known_bug("rare forms differ from PostgreSQL's")
+@pytest.mark.parametrize(
+    "holds",
+    [
+        "(WITH RECURSIVE r (x) AS (SELECT 'a'::bpchar UNION SELECT 'a '::bpchar FROM r) SELECT count(*) FROM r) = 1",
+        "count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) = 1 FROM abs('inf'::float8) x",
+        "1 = ANY ((SELECT 1) UNION (SELECT 2))",
+        r"E'\xc3\xa9' = 'é'",
+        "NOT EXISTS (SELECT WHERE false)",
+    ],
+)
+def test_a_rare_form(db, holds):
+    expect(ask(db, f"SELECT {holds}") == [(True,)])
+
+
+@known_bug("CREATE TABLE AS drops the precision of a time or an interval")
+def test_a_table_from_a_query_keeps_the_precision_of_a_time(db):
+    db.execute("CREATE TEMP TABLE calls AS SELECT NULL::time(1) AS at LIMIT 0; INSERT INTO calls VALUES ('1:00:00.26')")
+    expect(ask(db, "SELECT at::text FROM calls") == [("01:00:00.3",)])

@@ -432,6 +432,13 @@ fn encoded_bytes(value: &impl serde::Serialize) -> usize {
     postcard::experimental::serialized_size(value).unwrap_or(0)
 }
 
+impl crate::Settings {
+    /// The tables that the statement's transaction has written, whose floats are then not known to be modest.
+    pub fn note_written<'a>(&mut self, tables: impl Iterator<Item = &'a Arc<Table>>) {
+        self.planner.note_written(tables)
+    }
+}
+
 /// For each of its float columns, whether a plan may sum it before a join drops its rows, and not risk an overflow.
 fn modest_floats<'a>(table: &'a Table, snapshot: &'a Snapshot) -> impl Iterator<Item = bool> + 'a {
     let statistics = snapshot.table(table.id).into_iter().flat_map(|state| &state.columns);

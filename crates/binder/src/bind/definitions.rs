@@ -142,7 +142,9 @@ impl Binder<'_> {
         // 0.1.0 took `asof` for an alias. Its text can be told from that of 0.2.0 only if it is no sound ASOF JOIN.
         if form == StoredSql::Written
             && let Some(sql) = with_asof_as_a_name(&view.sql).ok().filter(|sql| *sql != view.sql)
-            && !query.as_ref().is_ok_and(|query| crate::lower::lower(query, &[], usize::MAX, &optimiser()).is_ok())
+            && !query
+                .as_ref()
+                .is_ok_and(|query| crate::lower::lower(query, &[], usize::MAX, &optimiser()).is_ok())
         {
             query = bind(&sql).or(query);
         }

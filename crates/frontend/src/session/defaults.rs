@@ -69,8 +69,7 @@ impl Session {
     pub(super) async fn resolve_default(&self, column: &mut Column) -> Result<()> {
         if column.default.is_some() {
             let settings = self.settings.query.clone().at(self.transaction.times);
-            let resolved =
-                self.frontend.coordinator.define_default(&self.login.name, column, &settings);
+            let resolved = self.frontend.coordinator.define_default(&self.login.name, column, &settings);
             column.default = Some(resolved.await?);
         }
         Ok(())

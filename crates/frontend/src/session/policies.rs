@@ -121,7 +121,8 @@ impl Session {
         if sql.len() > CONDITION_BYTES_MAX {
             return Err(Code::TooComplex.error("a policy's condition may have 64 KiB"));
         }
-        let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+        let (coordinator, settings) =
+            (&self.frontend.coordinator, &self.settings.query.clone().at(self.transaction.times));
         let defined =
             coordinator.define_policy(&self.user.name, (table, sql), settings, &snapshot.tables).await;
         let name = berth_binder::print::name_of(table);

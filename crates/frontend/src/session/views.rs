@@ -47,7 +47,10 @@ impl Session {
                 self.notices.push(format!("relation \"{name}\" already exists, skipping"))
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {
-                let (coordinator, settings) = (self.frontend.coordinator.clone(), &self.settings.query);
+                let (coordinator, settings) = (
+                    self.frontend.coordinator.clone(),
+                    &self.settings.query.clone().at(self.transaction.times),
+                );
                 let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await;
                 let defined = self.concealing(defined, Source::sql(sql), settings, None).await?;
                 self.check_sources(&defined.description.named, &snapshot)?;
@@ -83,7 +86,8 @@ impl Session {
         sql: &str,
         snapshot: &Snapshot,
     ) -> Result<()> {
-        let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+        let (coordinator, settings) =
+            (&self.frontend.coordinator, &self.settings.query.clone().at(self.transaction.times));
         let defined = coordinator.define_plain_view(&self.login.name, (sql, None), settings, snapshot).await;
         let (view, description) = self.concealing(defined, Source::sql(sql), settings, None).await?;
         self.check_seen(&description.named)?;
@@ -119,7 +123,8 @@ impl Session {
                     return Err(Code::InvalidDefinition
                         .error("cannot drop, rename or change the columns of a view by replacing it"));
                 }
-                let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+                let (coordinator, settings) =
+                    (&self.frontend.coordinator, &self.settings.query.clone().at(self.transaction.times));
                 let replacing = (sql, Some(before.clone()));
                 let (view, _) =
                     coordinator.define_plain_view(&self.login.name, replacing, settings, snapshot).await?;

@@ -14,7 +14,8 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchemaRef, Result, TableReference, not_impl_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{
-    Expr, Extension, Limit, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
+    Expr, Extension, Limit, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias,
+    UserDefinedLogicalNodeCore,
 };
 
 use crate::failure::Failure;
@@ -165,7 +166,10 @@ impl Extractor<'_> {
         // DataFusion looks for the value of a subquery in a select list.
         let (rows, value) = apart_from_its_value(&query)?;
         let shared = Arc::new(self.shared(rows)?);
-        let columns = value.map_or_else(|| shared.schema().columns().into_iter().map(Expr::Column).collect(), |value| vec![value]);
+        let columns = value.map_or_else(
+            || shared.schema().columns().into_iter().map(Expr::Column).collect(),
+            |value| vec![value],
+        );
         subquery.subquery = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, shared)?));
         if !is_volatile(&query)? {
             self.subqueries.push((query, subquery.subquery.clone()));

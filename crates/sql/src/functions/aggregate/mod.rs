@@ -140,7 +140,7 @@ impl Aggregate {
     }
 
     fn averages_floats(&self, call: &AccumulatorArgs) -> bool {
-        self.kind == Kind::Avg && !call.is_distinct && *call.return_field.data_type() == DataType::Float64
+        self.kind == Kind::Avg && *call.return_field.data_type() == DataType::Float64
     }
 
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
@@ -224,6 +224,10 @@ impl AggregateUDFImpl for Aggregate {
                     Box::new(DistinctSum::<Float64Type>::new(kind.clone(), self.builtin.accumulator(call)?))
                 }
                 true => Box::new(FloatSum::default()),
+                false if self.averages_floats(&call) && call.is_distinct => {
+                    let values = self.builtin.accumulator(call)?;
+                    Box::new(DistinctSum::<Float64Type>::of_floats(values, || Box::new(FloatMean::default())))
+                }
                 false if self.averages_floats(&call) => Box::new(FloatMean::default()),
                 false => self.builtin.accumulator(call)?,
             };
@@ -287,7 +291,7 @@ impl AggregateUDFImpl for Aggregate {
         if let Some(kind) = self.to_finish(&call) {
             let sums: Box<dyn GroupsAccumulator> = match self.adds_floats(&call) {
                 true => Box::new(GroupSums::<Float64Type>::new(kind.clone())),
-                false if self.averages_floats(&call) => Box::new(FloatMeans::default()),
+                false if self.averages_floats(&call) && !call.is_distinct => Box::new(FloatMeans::default()),
                 false => self.builtin.create_groups_accumulator(call)?,
             };
             return Ok(Box::new(Finished { sums, kind }));

@@ -34,6 +34,8 @@ pub struct GroupSums<T: ArrowNumericType> {
 pub struct DistinctSum<T> {
     kind: DataType,
     values: Box<dyn Accumulator>,
+    /// What adds them if they are floats.
+    of_floats: fn() -> Box<dyn Accumulator>,
     number: PhantomData<fn() -> T>,
 }
 
@@ -201,7 +203,11 @@ impl<T: ArrowNumericType<Native: Summand> + Send> GroupsAccumulator for GroupSum
 
 impl<T> DistinctSum<T> {
     pub fn new(kind: DataType, values: Box<dyn Accumulator>) -> Self {
-        DistinctSum { kind, values, number: PhantomData }
+        DistinctSum { kind, values, of_floats: || Box::new(FloatSum::default()), number: PhantomData }
+    }
+
+    pub fn of_floats(values: Box<dyn Accumulator>, of_floats: fn() -> Box<dyn Accumulator>) -> Self {
+        DistinctSum { of_floats, ..DistinctSum::new(DataType::Float64, values) }
     }
 }
 
@@ -220,7 +226,7 @@ impl<T: ArrowNumericType + Debug> Accumulator for DistinctSum<T> {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let mut sum: Box<dyn Accumulator> = match self.kind {
-            DataType::Float64 => Box::new(FloatSum::default()),
+            DataType::Float64 => (self.of_floats)(),
             _ => Box::new(Sum::<T>::new(self.kind.clone())),
         };
         sum.update_batch(&[self.values.state()?[0].to_array()?.as_list::<i32>().value(0)])?;

@@ -1,0 +1,19 @@
+# Quotients are rounded over Arrow, and numeric keys drop their zeros
+
+**How it showed.** Over Arrow and in Parquet, `1 / 3e15` is 0.0000000000000003. A `NUMERIC` key of 2.50 is 2.5. Both were known issues of 0.2.0.
+
+**Cause.** A schema comes before the rows, and has one scale. A quotient's scale follows from its operands' values. Keys are hashed, sorted and looked up by their stored bytes.
+
+**Fix.** None. No `decimal128` holds every quotient: that of two `bigint`s as numerics needs 19 digits before the point, or 36 after it.
+
+| Way to send a quotient | Why not |
+|---|---|
+| `decimal256(76,40)` | Tried with DuckDB 2.0 as the reader. It refuses the Arrow column, and reads the Parquet column as a float |
+| Text | Exact, but every average on a dashboard would stop being a number |
+| An error where digits would go | `1 / 3.0` has 20 places, so nearly every average would fail |
+
+A key would need its scale stored beside it, in every path that writes or copies rows. That was not built.
+
+**Test.** `tests/sql/test_open_values.py`, where both are expected to fail.
+
+**Cost.** None.
