@@ -139,4 +139,5 @@ def test_a_missing_argument_is_the_clients_mistake(answer, name):
 def test_a_rank_by_an_interval(answer):
     rank = invoked("rank", I64) | {"sorts": [{"expr": column(0), "direction": "SORT_DIRECTION_ASC_NULLS_LAST"}]}
     spans = table("spans", took=of_type("interval_compound"))
-    assert answer(relation("project", [1], input=spans, expressions=[{"window_function": rank}]), 1) == {(1,): 2, (3,): 1}
+    ranked = relation("project", [1], input=spans, expressions=[{"window_function": rank}])
+    assert answer(ranked, 1) == {(1,): 2, (3,): 1}
