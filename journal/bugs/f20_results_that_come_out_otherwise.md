@@ -12,6 +12,9 @@ A write is not withheld, since it is run again. With a full, failed or hung disk
 **Not chosen.** Sums that ignore the order of their terms would not mend ties. Reading ahead to disk after the first rows would only shorten the time in which a kill does harm.
 A second copy of each such input would double the traffic of its shuffle.
 
+**What failed.** At first a withheld result kept a digest of each row until its client had read it, so a user's fifth such cursor was refused. An outside test of the fix found that.
+Digests now go when the result is whole, and are not kept for rows that will be withheld to the end.
+
 **Left.** Results beyond the limit. Without one, a cursor over a huge result would make all of it for the first row.
 
 **Test.** `faults/test_withheld_results.py`; the simulation's `--stress withheld`. `faults/test_results.py` turns withholding off, to test what happens beyond its limit.

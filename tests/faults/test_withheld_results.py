@@ -71,3 +71,12 @@ def test_one_wave_of_many_rows_goes_on_with_just_the_rest(cluster, db, sent):  #
         db.execute(f"DECLARE c CURSOR FOR TABLE inbound UNION ALL TABLE outbound; MOVE {sent} IN c")
         restart(cluster, wait_until(lambda: next_holder(cluster), "the rest of the result"))
         assert db.execute("MOVE ALL IN c").rowcount == 12_000_000 - sent
+
+
+def test_results_that_lie_on_disk_leave_their_user_room_for_more(cluster, db):  # noqa: F811
+    db.execute("CREATE TEMP TABLE narrow WITH (buckets = 1) AS SELECT * FROM generate_series(1, 4000000) n")
+    reserved = lambda: cluster.coordinators[0].metric("berth_coordinator_reserved_bytes")
+    with db.transaction():
+        db.execute("DECLARE c CURSOR FOR SELECT n, random() FROM narrow; FETCH 1 FROM c")
+        wait_until(lambda: reserved() < 40 << 20, "the digests of its rows to go", 20)
+        assert db.execute("MOVE ALL IN c").rowcount == 3_999_999

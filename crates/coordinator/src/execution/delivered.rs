@@ -140,6 +140,11 @@ impl Delivered {
         }
     }
 
+    /// Saves the memory for rows that are not expected to go out before the delivery ends.
+    pub fn stop_adding(&mut self) {
+        self.is_known = false;
+    }
+
     /// All that was added has gone out. Digests of only a part of it are of no use, once this run is past them.
     pub fn confirm(&mut self) {
         if !self.is_known && self.has_caught_up() {

@@ -275,6 +275,8 @@ impl Outbox {
         if outputs.is_replay {
             return Ok(());
         }
+        let likely_bytes_left =
+            rows_left.unwrap_or(0).saturating_mul(size_bytes(&rows).div_ceil(rows.num_rows().max(1)) as u64);
         let (is_passed_on, is_partly_sent) = (is_passed_on(outputs), *is_partly_sent);
         if let Some(digests) = &mut digests {
             // No bound lies between the sent part of a delivery and its rest. If the keys cannot be compared, only the very
@@ -299,10 +301,14 @@ impl Outbox {
             return Ok(());
         }
         if self.rest_start.is_none() && self.delivered.is_known() {
-            let may_differ = !self.is_repeatable && self.delivered.is_empty();
+            let may_differ = (!self.is_repeatable || self.withholds_all()) && self.delivered.is_empty();
             if may_differ || !self.delivered.make_room(self.held_digests.len()) {
                 self.rest_start = Some(self.checkpoint());
             }
+        }
+        let will_fit = self.withheld_bytes.saturating_add(likely_bytes_left) < self.withheld_bytes_max;
+        if self.rest_start.is_some() && will_fit && self.queue.has_spooled_rows() {
+            self.delivered.stop_adding();
         }
         self.delivered.add(std::mem::take(&mut self.held_digests));
         self.release()
@@ -338,7 +344,10 @@ impl Outbox {
             Sequel::Superset if self.delivered.is_known() => {}
             Sequel::Superset => return Err(Code::Busy.error("unread results fill this coordinator's memory")),
             _ if !self.delivered.has_caught_up() => return Err(came_out_otherwise()),
-            Sequel::Nothing => self.is_finished = true,
+            Sequel::Nothing => {
+                self.delivered.truncate(0);
+                self.is_finished = true;
+            }
             Sequel::OtherRows => {
                 self.delivered.truncate(0);
                 (self.tally, self.has_finished_a_delivery) = (self.tally.map(|_| tally), true);
@@ -382,7 +391,7 @@ impl Outbox {
             && (self.queue.memory_bytes() < READY_BYTES_MAX || self.queue.spool());
         if !goes_on_withholding {
             (self.result_start, self.rest_start, self.withheld_bytes) = (None, None, 0);
-            self.delivered.confirm();
+            if self.is_finished { self.delivered.truncate(0) } else { self.delivered.confirm() }
         }
         Ok(())
     }
