@@ -32,7 +32,7 @@ Two presumptions are left.
 |---|---|---|
 | Is `user_name` in one file `username` in another? | In a load yes, since the table has only that column for it. In a query no, with a notice | Merging them in queries changed answers of 0.2.0 |
 | Is `T` on one line `t` on another? | Yes, unless they stand together anywhere | Deciding line by line made types depend on the order |
-| Does `IGNORE 'user_name'` mean `username`? | Not if the table or the files show two columns. If it would else mean nothing, that is refused | Always yes lost a column. Always no loaded `CARD_NUMBER` |
+| Does `IGNORE 'user_name'` mean `username`? | Not if the table or the files show two columns. It is refused if it would else mean nothing in 4 GiB of the files, or if there is no table to ask | Always yes lost a column. Always no loaded `CARD_NUMBER`. Presuming it in what was not read loaded `ssn` from large files |
 | Is `eventDate` the `event_date` of a list of columns? | Refused for Parquet and JSON, unless a folder has the exact name | A list says that the files have other columns too |
 
 ## What the random tests found
@@ -42,5 +42,5 @@ It could not find the faults of pooling, since it shared the wrong guess. `tests
 
 ## What it costs
 
-Before it runs, a statement over CSV opens up to 1,024 files, 16 at a time, and parses each up to its first decimal mark, and at most 64 MiB of all. With `IGNORE`, as many files of any format are opened for their names.
+Before it runs, a statement over CSV opens up to 1,024 files, 16 at a time, and parses each up to its first decimal mark, and at most 64 MiB of all. With `IGNORE` or a list of columns, as many files of any format are opened for their names.
 What was seen is kept by the file's version, so a repeat opens nothing. The time has not been measured.

@@ -60,7 +60,8 @@ def test_a_query_has_a_column_for_each_spacing_and_says_so(db, tmp_path):
     assert ask(db, f"SELECT * FROM read_csv('{tmp_path}') ORDER BY n") == [(1, "a", None), (2, None, "b")]
     assert '"user_name" and "UserName" are two columns' in notices[0]
     query = f"SELECT * FROM read_csv('{tmp_path}', ignore => 'user_name') ORDER BY n"
-    assert ask(db, query) == [(1, None), (2, "b")]
+    assert "UserName in the files may be a column of its own" in failure(db, query)
+    assert ask(db, query.replace("ignore", "types => 'username text', ignore")) == [(1, None), (2, "b")]
 
 
 @pytest.mark.parametrize("way", LOADS)
@@ -92,9 +93,11 @@ def test_a_list_of_columns_takes_no_similar_name_on_trust(db, tmp_path):
     path = parquet(tmp_path / "a.parquet", {"n": [1], "user_name": ["a"]})
     assert "may be the column username, or one that is not listed" in failure(db, load(path, "parquet"))
     objects = [{"n": 1, "USERNAME": "a"}, {"n": 2, "username": "b", "USERNAME": "c"}]
-    assert "has both USERNAME and username" in failure(db, load(text(tmp_path / "a.json", lines(*objects)), "json"))
-    db.execute(load(text(tmp_path / "b.json", lines(*objects[::-1])), "json"))
-    assert ask(db, "SELECT username FROM listed ORDER BY n") == [(None,), ("b",)]
+    for order in 1, -1:
+        db.execute("TRUNCATE listed; " + load(text(tmp_path / f"{order}.json", lines(*objects[::order])), "json"))
+        assert ask(db, "SELECT username FROM listed ORDER BY n") == [(None,), ("b",)]
+    late = lines(objects[0] | {"pad": "x" * 9999}) * 2000 + lines(objects[1])
+    assert "has both USERNAME and username" in failure(db, load(text(tmp_path / "late.json", late), "json"))
 
 
 @pytest.mark.parametrize("way", LOADS)
@@ -115,3 +118,48 @@ def test_a_folder_gives_the_column_whose_field_is_ignored(read, way):
 def test_a_folder_is_not_set_aside_by_another_tables_column(read):
     files = dict.fromkeys(["x/_load_day=1/a.csv", "y/day=2/a.csv"], "a\n1\n")
     assert "may be a part of the data" in read("COPY", "a INT", files)
+
+
+def test_a_folder_is_set_aside_by_one_that_has_no_rows(read):
+    assert read("COPY", "a INT", {"_old_day=1/a.json": '{"a": 1}', "day=1/a.json": ""}) == []
+
+
+@pytest.mark.parametrize("way", LOADS)
+def test_an_ignored_name_is_searched_for_past_the_starts_of_the_files(read, way):
+    start = lines({"ssn": "x" * 999}) * 200
+    files = {f"z{at}.json": "" for at in range(200)} | {"a.json": start}
+    assert "may be the column ssn, or the SSN" in read(way, "ssn TEXT", files, ignore="SSN")
+    files["a.json"] += lines({"ssn": "y", "SSN": "z"})
+    assert read(way, "ssn TEXT", files, ignore="SSN") == [("x" * 999,)] * 200 + [("y",)]
+
+
+@pytest.mark.parametrize(
+    "unlisted, files",
+    [
+        (", username TEXT", {"a.csv": "n,username\n1,x\n"}),
+        (', "USER_NAME" TEXT', {"a.json": lines({"n": 1, "USER_NAME": "x"})}),
+        ("", {"a.json": lines({"n": 1, "USER_NAME": "x"}), "b.json": lines({"user_name": None, "USER_NAME": "x"})}),
+        ("", {"a.csv": "n,username\n1,x\n", "b.csv": "n,user_name,username\n1,,x\n"}),
+    ],
+)
+def test_a_list_of_columns_takes_no_name_that_is_known_to_be_another_column(db, tmp_path, unlisted, files):
+    [text(tmp_path / name, content) for name, content in files.items()]
+    db.execute(f"CREATE TEMP TABLE people (n INT, user_name TEXT{unlisted})")
+    db.execute(f"COPY people (n, user_name) FROM '{tmp_path}' (FORMAT {'csv, HEADER' if 'a.csv' in files else 'json'})")
+    assert ask(db, "SELECT count(*), count(user_name) FROM people") == [(len(files), 0)]
+
+
+@pytest.mark.parametrize("way", [*LOADS, "query"])
+def test_words_that_only_upper_case_makes_equal_stay_apart(read, way):
+    files = {"a.csv": "n,m,Masse\n1,1,2\n", "b.csv": "n,m,Maße\n2,2,3x4\n"}
+    assert read(way, "n INT, m INT, masse TEXT, maße TEXT", files) == [(1, 1, "2", None), (2, 2, None, "3x4")]
+
+
+def test_a_similar_field_does_not_stand_in_for_a_folders_column(read):
+    got = read("berth load", "user_name TEXT, username TEXT", {"user_name=ann/a.csv": "username\na17\n"})
+    assert "user_name is only in the name of its folder" in got
+
+
+def test_a_column_of_parquet_must_agree_with_its_folder(read):
+    load = lambda month: read("berth load", "ship_month INT", {"ship_month=01/a.parquet": {"ShipMonth": [month]}})
+    assert load(1) == [(1,)] and "either may be the column ship_month" in load(2)

@@ -64,17 +64,17 @@ impl Files {
         Files::new(reading, memory).await
     }
 
-    /// For these `columns` of a table, which are all that it has unless they `are_listed`.
+    /// For these `columns` of a table. If the statement has listed them, the rest are `unlisted`.
     pub async fn to_load(
         place: Place,
         format: FileFormat,
         mut options: BTreeMap<String, String>,
-        (columns, are_listed): (Vec<Column>, bool),
+        (columns, unlisted): (Vec<Column>, Option<BTreeSet<String>>),
         zone: Zone,
         memory: impl Memory,
     ) -> Result<Files> {
-        let purpose = Purpose::Load { are_listed, needs_header: false };
-        let mut settled = Settled::default();
+        let purpose = Purpose::Load { are_listed: unlisted.is_some(), needs_header: false };
+        let mut settled = Settled { unlisted: unlisted.unwrap_or_default(), ..Settled::default() };
         if let Some(header) = options.get_mut("header").filter(|it| it.eq_ignore_ascii_case("match")) {
             (*header, settled.header_must_match) = ("true".into(), true);
         }
@@ -109,11 +109,11 @@ impl Files {
         if reading.format == FileFormat::Iceberg {
             let Snapshot { fields, pieces } = iceberg::snapshot(reach)?;
             reading.fields = fields;
-            reading.settled.kept = kept_names(&reading, &[])?;
+            reading.settled = with_names(&reading, &[])?;
             return Files::of_snapshot(pieces, reading);
         }
         let ((files, mut notices), mut counted) = (list_data(reach)?, Vec::new());
-        reading.settled.kept = kept_names(&reading, &Vec::from_iter(files.iter().map(|it| (reach, it))))?;
+        reading.settled = with_names(&reading, &Vec::from_iter(files.iter().map(|it| (reach, it))))?;
         if reading.is_query() {
             let Survey { columns, guessed, of_folders, rows, notices: more } =
                 survey(reach, &reading, &files, &reading.columns)?;
@@ -236,10 +236,10 @@ fn subject<'a>(reading: &'a Reading, columns: &'a [(String, Type)], options: &'a
     let mut subject = Subject::of_load(columns, options);
     (subject.format, subject.fields) = (Some(reading.format), &reading.fields);
     (subject.written_options, subject.is_query) = (Some(&reading.options), reading.is_query());
+    subject.are_listed = matches!(reading.purpose, Purpose::Load { are_listed: true, .. });
     subject
 }
 
-fn kept_names(reading: &Reading, files: &[(&Reach, &File)]) -> Result<BTreeSet<String>> {
-    let table = if reading.is_query() { Vec::new() } else { reading.names_and_types() };
-    subject(reading, &table, &reading.parsed_options()?).kept_names(files)
+fn with_names(reading: &Reading, files: &[(&Reach, &File)]) -> Result<Settled> {
+    subject(reading, &reading.names_and_types(), &reading.parsed_options()?).settle_names(files)
 }

@@ -78,7 +78,7 @@ fn with_data(files: &[File]) -> impl Iterator<Item = &str> {
 /// Hidden folders that have a prefix before the column of another folder of their level. Each ends with a slash.
 fn set_aside(files: &[File], is_hidden: &dyn Fn(&str) -> bool) -> BTreeSet<String> {
     let mut columns = HashMap::<_, HashSet<_>>::new();
-    let folders = HashSet::<_>::from_iter(with_data(files).flat_map(|it| steps(folder_of(it))));
+    let folders = HashSet::<_>::from_iter(files.iter().flat_map(|it| steps(folder_of(&it.address))));
     for (above, name) in &folders {
         columns.entry(level(above)).or_default().extend(column_of(name));
     }

@@ -133,7 +133,11 @@ impl Reading {
 
     pub fn names(&self) -> Names {
         let names = self.columns.iter().map(|column| &column.name);
-        if self.is_query() { Names::minding_spacing(names) } else { names.collect() }
+        if self.is_query() {
+            Names::minding_spacing(names)
+        } else {
+            Names::from_iter(names).beside(&self.settled.unlisted)
+        }
     }
 
     pub fn is_query(&self) -> bool {

@@ -106,8 +106,9 @@ fn mismatch(file: &File, error: anyhow::Error) -> Error {
 
 /// A load would take them for one column.
 fn similar_names(names: &[String]) -> Vec<String> {
-    let notice =
-        |(one, other)| format!("\"{one}\" and \"{other}\" are two columns, since their spacing differs");
+    let notice = |(one, other)| {
+        format!("\"{one}\" and \"{other}\" are two columns, though they are spelt nearly alike")
+    };
     Names::from_iter(names).spaced_otherwise().into_iter().map(notice).collect()
 }
 

@@ -133,8 +133,9 @@ async fn stage(
             }
         };
         if let Some(columns) = &made {
-            let wanted = input.partitioned_by(options);
-            input.check_partitions(&wanted, &columns.names(), options).with_context(cannot_load)?;
+            let (wanted, own) = (input.partitioned_by(options), Names::minding_spacing(names.iter()));
+            let given = Vec::from_iter(wanted.iter().filter(|it| own.closest(it).is_some()).cloned());
+            input.check_partitions(&wanted, &given, options).with_context(cannot_load)?;
             if position > 0 {
                 columns.check(&file, options).with_context(cannot_load)?;
             }

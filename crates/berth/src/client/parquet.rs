@@ -4,13 +4,15 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ::arrow::array::{ArrayRef, RecordBatch};
+use ::arrow::array::{ArrayRef, AsArray, RecordBatch};
+use ::arrow::compute::cast;
 use ::arrow::datatypes::{DataType, Schema, SchemaRef};
 use anyhow::{Context, Result, ensure};
-use berth_lake::formats::folders;
+use berth_lake::formats::folders::Rival;
 use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::parquet::{Conversion, Footer};
+use berth_lake::formats::spelling::Class;
 use indicatif::ProgressBar;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
@@ -36,6 +38,8 @@ struct Source {
     conversions: Arc<[Conversion]>,
     /// Of what is sent.
     schema: SchemaRef,
+    /// Each with its position in that, and its column's class.
+    rivals: Arc<[(usize, Class, Rival)]>,
 }
 
 /// Those of a table that is made from the file.
@@ -94,7 +98,6 @@ impl Source {
         options: &Options,
     ) -> Result<Source> {
         let names = Names::from_iter(columns.iter().map(|(name, _)| name));
-        let names = folders::columns_for(&input.name, &names, options);
         let conversions: Arc<[_]> = Conversion::all(&footer, Some(columns), options)?.into();
         ensure!(!conversions.is_empty(), "it has no column to load");
         let own = Vec::from_iter(conversions.iter().map(|it| it.field.name()));
@@ -105,9 +108,21 @@ impl Source {
         };
         let given = Vec::from_iter(names.matched(&own).into_iter().zip(&own).map(meant));
         input.check_partitions(&names, &given, options)?;
+        let class = |at: usize| {
+            columns.iter().find(|it| it.0 == given[at]).map_or(Class::Text, |it| Class::of(&it.1))
+        };
+        let rivals = Rival::all(&own, &input.name, &names, options).into_iter();
+        let rivals = rivals.map(|(at, rival)| (at, class(at), rival)).collect();
         let fields = conversions.iter().zip(given).map(|(it, name)| it.field.clone().with_name(name));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-        Ok(Source { name: input.name.clone(), path: path.into(), footer: footer.reader, conversions, schema })
+        Ok(Source {
+            name: input.name.clone(),
+            path: path.into(),
+            footer: footer.reader,
+            conversions,
+            schema,
+            rivals,
+        })
     }
 
     fn all_values(&self, position: usize) -> Result<impl Iterator<Item = Result<ArrayRef>>> {
@@ -161,7 +176,13 @@ impl Source {
                     .and_then(|()| conversion.apply(values))
                     .with_context(|| format!("{}, column {}", self.name, conversion.field.name()))
             });
-            emit(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?)?;
+            let batch = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?;
+            for (at, class, rival) in &*self.rivals {
+                let texts = cast(batch.column(*at), &DataType::Utf8View)?;
+                let agreed = texts.as_string_view().iter().try_for_each(|text| rival.check(*class, text));
+                agreed.with_context(|| self.name.clone())?;
+            }
+            emit(batch)?;
         }
         ensure!(
             rows == promised.num_rows(),

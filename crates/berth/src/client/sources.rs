@@ -72,7 +72,7 @@ pub async fn settled(
         let reached = Vec::from_iter(files.iter().map(|(place, files)| (io.reach(place), files)));
         let files = reached.iter().flat_map(|(reach, files)| files.iter().map(move |file| (reach, file)));
         let files = Vec::from_iter(files);
-        options.settled.kept = Subject::of_load(&columns, &options).kept_names(&files)?;
+        options.settled = Subject::of_load(&columns, &options).settle_names(&files)?;
         if !columns.is_empty() {
             let mut subject = Subject::of_load(&columns, &options);
             subject.key = key.as_deref();
@@ -91,12 +91,9 @@ impl Source {
 
     /// Fails if only the name of a folder has the values of one of the `wanted` columns, which the file does not give.
     pub fn check_partitions(&self, wanted: &[String], given: &[String], options: &Options) -> Result<()> {
-        let is_among = |name: &str, names: &[String]| Names::from_iter(names).closest(name).is_some();
-        match self
-            .partitioned_by(options)
-            .iter()
-            .find(|name| is_among(name, wanted) && !is_among(name, given))
-        {
+        let folders = self.partitioned_by(options);
+        let mut found = Names::from_iter(wanted).matched(&folders).into_iter().zip(&folders);
+        match found.find_map(|(at, name)| (!given.contains(&wanted[at?])).then_some(name)) {
             Some(name) => bail!(
                 "column {name} is only in the name of its folder, which is not read: write it into the files, load them with COPY, or give --ignore {name}"
             ),

@@ -52,7 +52,10 @@ impl Session {
             }
         }
         let names = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
-        let (columns, zone) = ((columns, !load.columns.is_empty()), self.settings.time_zone().clone());
+        let all = table.visible_columns().map(|(_, column)| column.name.clone());
+        let unlisted = all.filter(|name| !load.columns.contains(name)).collect();
+        let (columns, zone) =
+            ((columns, (!load.columns.is_empty()).then_some(unlisted)), self.settings.time_zone().clone());
         let mut files =
             Files::to_load(place, load.from.format, options, columns, zone, self.memory_of_looks()).await?;
         self.notices.extend_from_slice(files.notices());

@@ -3,12 +3,52 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use anyhow::{Result, ensure};
 use percent_encoding::percent_decode_str;
 
 use crate::formats::names::{Kinship, Names, kinship};
 use crate::formats::options::Options;
+use crate::formats::spelling::Class;
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// A file's field that is only spaced like a column, below a folder that has the column's own name. The two must agree.
+pub struct Rival {
+    field: String,
+    column: String,
+    of_folder: String,
+}
+
+impl Rival {
+    /// By position, of the `fields` of the file at `address`.
+    pub fn all(
+        fields: &[impl AsRef<str>],
+        address: &str,
+        columns: &Names,
+        options: &Options,
+    ) -> BTreeMap<usize, Rival> {
+        let mut values = spelt_as_columns(address, columns, options);
+        let rival = |(position, at): (usize, Option<usize>)| {
+            let (of_folder, column) = (values.remove(&at?)?.unwrap_or_default(), columns[at?].clone());
+            let field = fields[position].as_ref().trim().to_owned();
+            (kinship(&field, &column) == Some(Kinship::Spacing))
+                .then_some((position, Rival { field, column, of_folder }))
+        };
+        columns.matched(fields).into_iter().enumerate().filter_map(rival).collect()
+    }
+
+    pub fn check(&self, class: Class, value: Option<&str>) -> Result<()> {
+        let (Rival { field, column, of_folder }, value) = (self, value.unwrap_or_default());
+        ensure!(
+            value == of_folder
+                || class == Class::Boolean && value.eq_ignore_ascii_case(of_folder)
+                || class.is_number() && value.parse::<f64>().is_ok_and(|it| of_folder.parse() == Ok(it)),
+            "the field {field} and the folder differ, and either may be the column {column}: give --ignore with the \
+             name of the other"
+        );
+        Ok(())
+    }
+}
 
 /// As they are written in a file's address, innermost first.
 fn pairs(address: &str) -> impl Iterator<Item = (&str, &str)> {
@@ -51,11 +91,7 @@ pub fn columns_for<'a>(address: &str, columns: &'a Names, options: &Options) -> 
 }
 
 /// By column, the values of the folders whose names differ from the column's in case at most.
-pub(crate) fn spelt_as_columns(
-    address: &str,
-    columns: &Names,
-    options: &Options,
-) -> BTreeMap<usize, Option<String>> {
+fn spelt_as_columns(address: &str, columns: &Names, options: &Options) -> BTreeMap<usize, Option<String>> {
     let mut values = values(address);
     values.retain(|(name, _)| {
         columns.closest(name).is_some_and(|it| kinship(name, it) < Some(Kinship::Spacing))

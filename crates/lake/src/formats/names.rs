@@ -33,6 +33,8 @@ const FORMS: [(Form, Kinship); 5] = [
 pub struct Names {
     names: Vec<String>,
     by_form: [HashMap<String, Vec<usize>>; FORMS.len()],
+    /// Columns that are not wanted. A name that is closer to one of them has no column here.
+    others: Vec<String>,
 }
 
 impl<S: AsRef<str>> FromIterator<S> for Names {
@@ -67,6 +69,10 @@ impl Names {
         }
     }
 
+    pub fn beside(self, others: &BTreeSet<String>) -> Names {
+        Names { others: others.iter().filter(|it| self.closest(it).is_some()).cloned().collect(), ..self }
+    }
+
     fn push(&mut self, name: &str) {
         for ((form, _), positions) in FORMS.iter().zip(&mut self.by_form) {
             positions.entry(form(name).into_owned()).or_default().push(self.names.len());
@@ -77,8 +83,15 @@ impl Names {
     /// For each of the names that stand together in a file or a line, its column. A column goes to the closest.
     pub fn matched(&self, names: &[impl AsRef<str>]) -> Vec<Option<usize>> {
         let (mut found, mut is_taken) = (vec![None; names.len()], vec![false; self.len()]);
-        for ((form, _), positions) in FORMS.iter().zip(&self.by_form).filter(|_| !self.is_empty()) {
+        for (rank, ((form, _), positions)) in
+            FORMS.iter().zip(&self.by_form).enumerate().filter(|_| !self.is_empty())
+        {
             for (found, name) in found.iter_mut().zip(names).filter(|(found, _)| found.is_none()) {
+                let is_closer =
+                    |other: &String| FORMS[..rank].iter().any(|(form, _)| form(other) == form(name.as_ref()));
+                if self.others.iter().any(is_closer) {
+                    continue;
+                }
                 let mut akin = positions.get(&*form(name.as_ref())).into_iter().flatten().copied();
                 *found = akin.find(|at| !std::mem::replace(&mut is_taken[*at], true));
             }
@@ -206,21 +219,23 @@ pub fn check_distinct(names: &[impl AsRef<str>]) -> Result<()> {
     }
 }
 
-/// Through upper case, in which `ß` is `SS`.
+/// In lower case. Upper case has only one sigma.
 fn folded(name: &str) -> String {
     match name.trim() {
         name if name.is_ascii() => name.to_ascii_lowercase(),
-        name => name.to_uppercase().chars().flat_map(char::to_lowercase).nfc().collect(),
+        name => name.to_lowercase().replace('ς', "σ").nfc().collect(),
     }
 }
 
-/// `Port Code` is `port_code`. But `_id` is not `id`, `A-` is not `A`, and `q1_1` is not `q11`.
+/// `Port Code` is `port_code`, and `STRASSE` is `straße`. But `_id` is not `id`, `A-` is not `A`, and `q1_1` is not `q11`.
 fn joined(name: &str, gap: &str) -> String {
-    let name = folded(name);
+    let name = folded(&name.to_uppercase());
     if !name.starts_with(char::is_alphabetic) || name.ends_with('-') {
         return name;
     }
-    name.split(|it: char| it.is_whitespace() || "_-".contains(it)).fold(String::new(), |all, word| {
+    let mut words = name.split(|it: char| it.is_whitespace() || "_-".contains(it));
+    let first = words.next().unwrap_or_default().to_owned();
+    words.fold(first, |all, word| {
         let parts_numbers = all.ends_with(char::is_numeric) && word.starts_with(char::is_numeric);
         all + if parts_numbers { "_" } else { gap } + word
     })

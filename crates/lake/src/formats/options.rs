@@ -67,6 +67,8 @@ pub struct Settled {
     pub folder_orders: BTreeMap<(String, usize), Option<DateOrder>>,
     /// Names that are akin to one that is ignored, but are other columns.
     pub kept: BTreeSet<String>,
+    /// Columns of the table or of the files that a list of columns leaves out.
+    pub unlisted: BTreeSet<String>,
     /// A file has no header, so no header may have another order than the table.
     pub goes_by_position: bool,
     /// By `HEADER MATCH`.

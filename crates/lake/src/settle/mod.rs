@@ -4,7 +4,7 @@
 //! to refuse what the file would presume by itself: that `1.234` is a fraction, or that its fields are in the table's order.
 
 mod csv;
-mod ignored;
+mod similar_names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -42,6 +42,8 @@ pub struct Subject<'a> {
     pub(crate) format: Option<FileFormat>,
     pub(crate) fields: &'a [Field],
     pub(crate) is_query: bool,
+    /// The statement has listed the columns, and wants no others of the files.
+    pub(crate) are_listed: bool,
     /// What `options` were made from.
     pub(crate) written_options: Option<&'a BTreeMap<String, String>>,
 }
@@ -59,17 +61,18 @@ impl<'a> Subject<'a> {
     pub fn of_load(columns: &'a [(String, Type)], options: &'a Options) -> Subject<'a> {
         Subject {
             columns,
-            names: columns.iter().map(|(name, _)| name).collect(),
+            names: Names::from_iter(columns.iter().map(|(name, _)| name)).beside(&options.settled.unlisted),
             options,
             key: None,
             format: None,
             fields: &[],
             is_query: false,
+            are_listed: false,
             written_options: None,
         }
     }
 
-    /// Its options must have the [kept names](Self::kept_names) already.
+    /// Its options must have the [names settled](Self::settle_names) already.
     pub fn settle(&self, files: &[(&Reach, &File)]) -> Result<Findings> {
         let mut settled =
             Settled { folder_orders: self.folder_orders(files), ..self.options.settled.clone() };
@@ -112,9 +115,9 @@ impl<'a> Subject<'a> {
         looks: &Looks<T>,
         look: impl Fn(&Looked, FileFormat, usize) -> anyhow::Result<T>,
     ) -> impl Fn((&Reach, &File), usize) -> Result<Arc<T>> {
-        let kept = &self.options.settled.kept;
+        let names = (self.are_listed, &self.options.settled.kept, &self.options.settled.unlisted);
         let digest =
-            looks.digest((self.columns, self.key, self.format, self.is_query, self.written_options, kept));
+            looks.digest((self.columns, self.key, self.format, self.is_query, self.written_options, names));
         let from_end = self.format.is_some_and(|format| !format.is_text());
         move |file, bytes| {
             let look = |it: &Looked| look(it, self.format.map_or_else(|| format_of(&it.file), Ok)?, bytes);

@@ -7,8 +7,8 @@ use berth_sql::literals::excerpt;
 
 use super::records::{Dialect, Record, Records};
 use super::sample::Sample;
-use crate::formats::folders;
-use crate::formats::names::{Kinship, Names, kinship};
+use crate::formats::folders::Rival;
+use crate::formats::names::Names;
 use crate::formats::options::{Options, RowAction};
 use crate::formats::{BadRow, COLUMNS_MAX, Readable};
 
@@ -26,8 +26,8 @@ pub struct Layout {
     pub notices: Vec<String>,
     /// The file is likely to be from where `1.234` is over a thousand.
     pub doubts_points: bool,
-    /// By position, fields whose column a folder names more closely. Each has its own name, and the folder's value.
-    pub(super) rivals: BTreeMap<usize, (String, Option<String>)>,
+    /// By position, among the fields that are loaded.
+    pub(super) rivals: BTreeMap<usize, Rival>,
     uses: Vec<Use>,
     /// Of the first rows, each with whether its last field is empty.
     widths: Vec<(usize, bool)>,
@@ -85,14 +85,13 @@ impl Layout {
                 match field.trim() {
                     _ if ignored[position] => uses[position] = Use::Ignored,
                     "" => uses[position] = if position == 0 { Use::RowNumber } else { Use::Empty },
-                    name => {
-                        names.push(columns.and_then(|it| it.closest(field)).map_or(name, |it| it).to_owned())
-                    }
+                    _ => names.push(field.to_owned()),
                 }
             }
             ensure!(!names.is_empty(), "--ignore leaves no column to load");
-            if let Some(columns) = columns {
-                columns.check_one_column_each(&options.wanted(header.texts(), |field| field))?;
+            let found = columns.map_or(Ok(vec![None; names.len()]), |it| it.matched_once(names))?;
+            for (name, at) in names.iter_mut().zip(found) {
+                *name = columns.zip(at).map_or(name.trim(), |(columns, at)| &columns[at]).to_owned();
             }
         }
         ensure!(
@@ -131,18 +130,11 @@ impl Layout {
         })
     }
 
-    /// For a load of the file at `address`. A field that is only spaced like a column must then agree with a folder that
-    /// has the column's own name.
+    /// For a load of the file at `address`.
     pub fn mind_folders(&mut self, address: &str, columns: &Names) {
-        let (Some(header), Some(names)) = (&self.header, &self.names) else { return };
-        let fields = Vec::from_iter(header.texts().zip(&self.uses).filter(|it| *it.1 == Use::Loaded));
-        for (at, value) in folders::spelt_as_columns(address, columns, &self.options) {
-            if let Some(position) = names.iter().position(|name| *name == columns[at])
-                && kinship(fields[position].0, &columns[at]) == Some(Kinship::Spacing)
-            {
-                self.rivals.insert(position, (fields[position].0.trim().to_owned(), value));
-            }
-        }
+        let fields = self.header.iter().flat_map(Record::texts).zip(&self.uses);
+        let fields = fields.filter(|(_, usage)| **usage == Use::Loaded).map(|(field, _)| field);
+        self.rivals = Rival::all(&Vec::from_iter(fields), address, columns, &self.options);
     }
 
     /// Of the fields that are loaded. Without a header they are `column1`, `column2` and so on.

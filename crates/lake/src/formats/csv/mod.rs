@@ -6,7 +6,7 @@ mod sample;
 
 use std::borrow::Cow;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 
 pub use self::layout::{Layout, Rows};
 use super::names::Names;
@@ -45,16 +45,9 @@ impl<'a> Values<'a> {
                 Some(text) => self.respell(position, text)?.map_err(|doubt| doubt.at(rows.line(), name))?,
                 None => None,
             };
-            if let Some((field, of_folder)) = self.layout.rivals.get(&position)
-                && ![text, value.as_deref()]
-                    .into_iter()
-                    .any(|own| are_equal(class, own, of_folder.as_deref()))
-            {
-                bail!(
-                    "line {}: the field {field} and the folder differ, and either may be the column {name}: give \
-                     --ignore with the name of the other",
-                    rows.line()
-                );
+            if let Some(rival) = self.layout.rivals.get(&position) {
+                let agreed = rival.check(class, text).or_else(|_| rival.check(class, value.as_deref()));
+                agreed.with_context(|| format!("line {}", rows.line()))?;
             }
             take(position, value.as_deref());
         }
@@ -89,13 +82,6 @@ impl<'a> Values<'a> {
         }
         Ok(())
     }
-}
-
-fn are_equal(class: Class, one: Option<&str>, other: Option<&str>) -> bool {
-    let (one, other) = (one.unwrap_or_default(), other.unwrap_or_default());
-    one == other
-        || class == Class::Boolean && one.eq_ignore_ascii_case(other)
-        || class.is_number() && one.parse::<f64>().is_ok_and(|one| other.parse() == Ok(one))
 }
 
 /// The fields of its first line below any titles. `columns` are the table's.
