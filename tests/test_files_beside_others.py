@@ -5,6 +5,7 @@ from decimal import Decimal
 import pytest
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from lakes import text
 
 
@@ -38,3 +39,17 @@ def test_a_late_fraction_is_read_beside_another_file(load):
     header = "k\ttax\tfee\n"
     most = load({"a.csv": header + "a\t0\t\n", "b.csv": header + f"{'b' * 200}\t0\t0\n" * 110_000 + "b\t0\t0,5\n"})
     assert most == [(Decimal("0.5"),)]
+
+
+def with_late_commas(delimiter):
+    content = "k;tax;fee\n" + f"{'k' * 200};0;0\n" * 500 + 'k;0;"0,5"\nk;0;1.250\n'
+    return {f"{at}.csv": content.replace(";", delimiter) for at in range(130)}
+
+
+def test_files_that_all_show_their_commas_late_are_read(load):
+    assert load(with_late_commas("\t")) == [(1250,)]
+
+
+@known_bug("files with commas between their fields are not searched for a late decimal comma")
+def test_late_decimal_commas_are_found_between_commas_too(load):
+    expect(load(with_late_commas(",")) == [(1250,)])

@@ -25,7 +25,7 @@ use crate::threads::side_by_side;
 
 /// Of more files than this, so many are looked at, evenly spread.
 const FILES_MAX: usize = 1024;
-/// So much more is searched for a decimal comma, if a file would presume that there is none.
+/// So much more is searched for a decimal comma, if a file may presume that there is none.
 const SEARCH_BYTES: usize = 256 << 20;
 
 static LOOKS: LazyLock<Looks<Evidence>> = LazyLock::new(|| Looks::new(Evidence::memory_bytes));
@@ -88,6 +88,11 @@ impl<'a> Subject<'a> {
         let mut seen = side_by_side(&sampled, |file| look(*file, bytes))?;
 
         let mut presumed = BTreeSet::from_iter(seen.iter().filter(|it| it.presumes).map(|it| it.delimiter));
+        // Files that show no mark yet would refuse 1.234 for each other's sake. Few with commas between their fields
+        // have decimal commas, so those are not searched for that.
+        let undecided =
+            neighbours(&seen, false).into_iter().filter(|it| it.0 != b',' && it.1 == Neighbours::MayPresume);
+        presumed.extend(undecided.map(|(delimiter, _)| Some(delimiter)));
         let mut bytes_left = SEARCH_BYTES;
         for (file, seen) in sampled.iter().zip(&mut seen) {
             // A file that has presumed a point refuses a later comma by itself.
