@@ -115,7 +115,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
 - [etcd members](etcd-members.md): why every start catches up from all the others, after a witness file lost commits; and a full etcd.
 - [Outages of the keepers](outages-of-keepers.md): which can be mended, and which would lose a commit.
-- [One reading for all files](one-reading.md): a statement settles its dates, decimal marks and names once.
+- [Reading files together](one-reading.md): each file is read by its own evidence, and the closest name wins.
 
 ## Nodes and clients
 
@@ -162,5 +162,4 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Starved workers](starved-workers.md): why 600 workers on too few cores failed queries, and what mended that.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.
 - [Promises](promises.md): the 78 promises of that check, each with its verdict.
-- [Reading files together](one-reading.md): each file is read by its own evidence, and the closest name wins.
 - [Which loads a restored table holds](lineage-of-restored-tables.md): a lineage among the labels, so that a repeated load is stored once.
