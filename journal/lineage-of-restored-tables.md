@@ -4,8 +4,8 @@
 Two outside tests found nine holes in it, which lost or doubled loads, or truncated another table.
 
 **Choice.** A restored table has a *lineage*: its gaps among the cluster's labels, which are numbered in the order of their commits (`catalog/src/labels/lineage.rs`).
-A gap says that the table lacks those loads, that nothing tells, or what the table was called then. A restore takes the gaps of its source up to the snapshot or backup, and adds one from there to the present.
-A rename closes a stretch under the old name. A backup has each table's gaps by the places of its own labels, and another cluster matches those to its own. Where nothing tells, a repeat gets `42710`.
+A gap says that the table lacks those loads, or that nothing tells. A restore takes the gaps of its source up to the snapshot or backup, and adds one from there to the present.
+A table that is restored aside gets another when it takes its source's name. [At first every rename counted](bugs/renames_of_restored_tables.md). A backup has each table's gaps by the places of its own labels, and another cluster matches those to its own. Where nothing tells, a repeat gets `42710`.
 
 **What else was weighed,** on paper:
 

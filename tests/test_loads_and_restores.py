@@ -2,6 +2,7 @@
 
 import random
 
+import psycopg
 import pytest
 
 from cluster import ask
@@ -165,3 +166,86 @@ def test_a_staged_load_is_stored_again(db, tmp_path):
     assert (job(), job(), t.rows()) == (None, None, [1])
     t.restore("snapshot", "a")
     expect((job(), t.rows()) == (None, [1]))
+
+
+SWAP = "ALTER TABLE t RENAME TO z; ALTER TABLE u RENAME TO t; ALTER TABLE z RENAME TO u"
+
+
+def test_tables_that_were_once_restored_may_exchange_their_names(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    db.execute("CREATE TABLE u (n INT)")
+    t.save("snapshot", "a"), t.restore("snapshot", "a")
+    db.execute(f"RESTORE TABLE u FROM SNAPSHOT {t.schema}_a")
+    t.load(1)
+    db.execute(SWAP)
+    assert (t.load(1), t.rows(), ask(db, "TABLE u")) == (None, [], [(1,)])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("first", ["SELECT 1", "TRUNCATE u"])
+def test_rows_that_were_copied_into_a_restored_table_are_not_doubled(db, tmp_path, how, first):
+    t = Loads(db, tmp_path, how)
+    t.save("snapshot", "a")
+    db.execute(aside(t, "snapshot", "a", "u"))
+    t.load(1)
+    db.execute(f"{first}; INSERT INTO u TABLE t; {SWAP}")
+    assert (t.load(1), t.rows()) == ("42710", [1])
+    if how == "resume":
+        db.execute("UPDATE done SET loaded_at = NULL")
+        check_repeats(t, 2)
+
+
+def test_a_job_that_swaps_by_renames_does_not_pass_for_done(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("backup", "a")
+    for outcome in None, "42710":
+        db.execute("BEGIN; CREATE TABLE u (n INT)")
+        assert (t.load(1, "u"), ask(db, f"{SWAP}; COMMIT")) == (None, outcome)
+        db.execute("DROP TABLE IF EXISTS u")
+        t.restore("backup", "a")
+
+
+def test_a_repeat_is_refused_in_the_transaction_of_a_restore_or_its_swap(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("snapshot", "a")
+    db.execute(aside(t, "snapshot", "a", "u"))
+    t.load(1), t.save("snapshot", "b")
+    for restore in "DROP TABLE t; ALTER TABLE u RENAME TO t", f"RESTORE TABLE t FROM SNAPSHOT {t.schema}_b":
+        with pytest.raises(psycopg.Error, match="commit the restore first"), db.transaction():
+            db.execute(restore), t.load(1)
+        t.restore("snapshot", "a")
+
+
+def test_resume_doubles_no_file_that_has_left_its_list(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a")
+    db.execute("TRUNCATE t; DELETE FROM done")
+    t.load(1), t.restore("snapshot", "a")
+    assert (t.load(1), t.rows()) == ("42710", [1])
+
+
+MOVED = known_bug("a backup of some tables does not say which loads a restore has undone")
+
+
+@pytest.mark.parametrize("is_repeated", [True, pytest.param(False, marks=MOVED)])
+def test_a_restored_table_and_its_list_go_to_another_cluster(start_cluster, tmp_path, is_repeated):
+    with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
+        t = Loads(old, tmp_path, "resume")
+        t.load(1), t.save("snapshot", "a"), t.load(2), t.save("snapshot", "b")
+        t.restore("snapshot", "a")
+        if is_repeated:
+            t.load(2), t.restore("snapshot", "b"), t.load(2)
+        old.execute(f"BACKUP TABLE t, done TO '{tmp_path}/some'")
+        new.execute(f"RESTORE FROM '{tmp_path}/some'")
+        t.db = new
+        expect((t.load(2), t.rows()) == (None, [1, 2]), t.rows())
+
+
+@known_bug("a table that was never restored is taken to have every load")
+def test_loads_are_stored_again_once_the_original_table_is_swapped_back(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("snapshot", "a")
+    db.execute(f"{aside(t, 'snapshot', 'a', 'u')}; {SWAP}")
+    t.load(1)
+    db.execute("DROP TABLE t; ALTER TABLE u RENAME TO t")
+    expect(t.load(1) or t.rows() == [1])

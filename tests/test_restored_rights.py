@@ -173,3 +173,40 @@ def test_pg_restore_makes_a_materialized_view_again(start_cluster, tmp_path):
     subprocess.run(["pg_dump", "--format=custom", "--file", tmp_path / "dump", cluster.url], check=True)
     subprocess.run(["pg_restore", "--clean", "--dbname", cluster.url, tmp_path / "dump"], check=True)
     assert cluster.sql("TABLE odd") == [(25,)]
+
+
+def test_a_restores_transaction_puts_no_other_column_under_its_policy(db, ann, tmp_path):
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    db.execute(f"DROP TABLE orders, territories; {territories(SWAPPED, 'staged')}")
+    assert ask(db, f"RESTORE TABLE orders FROM '{tmp_path}'; ALTER TABLE staged RENAME TO territories") == "2BP01"
+    db.execute("DROP TABLE staged")
+
+
+def test_a_backup_with_a_waiting_policy_is_restored(db, ann, tmp_path):
+    db.execute("DROP TABLE orders, territories; CREATE TABLE territories (analyst TEXT)")
+    db.execute("UNDROP TABLE orders")
+    db.execute(f"BACKUP TABLE orders, territories TO '{tmp_path}'")
+    db.execute(f"DROP TABLE orders, territories; RESTORE FROM '{tmp_path}'")
+    assert ask(ann, "TABLE orders") == "2BP01"
+
+
+def test_a_policy_vouches_for_no_name_that_it_does_not_read(db, ann, tmp_path):
+    db.execute(
+        "CREATE TABLE ports (r TEXT); CREATE POLICY known ON ports USING (r IN (SELECT region FROM territories))"
+    )
+    db.execute(f"DROP TABLE orders, ports, territories; {territories(SWAPPED)}")
+    db.execute("UNDROP TABLE ports")
+    db.execute(f"BACKUP TABLE ports, territories TO '{tmp_path}'")
+    db.execute(f"DROP TABLE ports, territories; RESTORE FROM '{tmp_path}'")
+    db.execute("DROP TABLE ports PURGE")
+    assert ask(db, "UNDROP TABLE orders") == "2BP01"
+
+
+def test_a_table_from_a_snapshot_has_its_former_names(db, ann):
+    db.execute("ALTER TABLE territories RENAME analyst TO who")
+    db.execute("CREATE SNAPSHOT renamed")
+    db.execute("DROP TABLE orders, territories")
+    db.execute("RESTORE TABLE territories FROM SNAPSHOT renamed; GRANT SELECT ON territories TO ann")
+    db.execute("DROP SNAPSHOT renamed")
+    db.execute("UNDROP TABLE orders")
+    assert ask(ann, "TABLE orders") == NORTH

@@ -11,5 +11,5 @@ def test_it_names_a_lost_table(start_cluster):
     assert status().returncode == 0
     (victim := cluster.workers[0]).kill(), victim.wipe(), victim.start()
     wait_until(lambda: (told := status()).returncode and told.stderr.rstrip().endswith("rows of: frail"), "its name")
-    cluster.sql("DROP TABLE frail PURGE")
+    cluster.sql("DROP TABLE frail")
     wait_until(lambda: status().returncode == 0, "all to be well")

@@ -642,3 +642,38 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A star join computed a role's expressions on hidden rows](star_join_on_hidden_rows.md)
 - [The test of hedged writes failed by chance](test_of_hedged_writes.md)
 - [Beside a feed, a transaction takes room by the square of its length (K27): still open](transaction_beside_a_feed_takes_room_by_the_square.md)
+- [An emptied catalog and an emptied worker passed for a new cluster](K15_emptied_cluster_passes_for_a_new_one.md)
+- [etcd that goes back unnoticed, beside one old disk](K15_member_resumed_from_memory.md)
+- [`mode` and some percentiles failed at three million values](K37_lists_of_large_groups.md)
+- [A deposed copy of an embedded catalog answered while it reached no keeper](K9_deposed_copy_answers_without_keepers.md)
+- [`test AND f(x)` ran `f` on rows that failed the test](and_guards_only_some_operations.md)
+- [An average of large floats was infinite](average_of_floats_overflows.md)
+- [A decimal that was altered to `NUMERIC` rounded its values](b20_stand_in_for_numeric_rounds.md)
+- [Quotients are rounded over Arrow, and numeric keys drop their zeros](b21_quotients_over_arrow.md)
+- [A set's items came backwards beside a table](b22_items_beside_a_table.md)
+- [A backup succeeded without the files that a worker wrote beside its share](backup_beside_an_unmounted_share.md)
+- [Backups failed after their location, a link, was pointed elsewhere](backup_location_is_a_link.md)
+- [A commit that waited for the keepers ignored its cancel](commit_that_waits_for_keepers_ignores_its_cancel.md)
+- [An embedded catalog's first start after 0.2.0 waited for a dead worker](embedded_upgrade_waits_for_a_dead_worker.md)
+- [A cancel missed the queries of a coordinator that was out of reach](f3_cancel_misses_a_cut_off_coordinator.md)
+- [A large change that full keepers could not take held up everything](large_change_is_stuck_at_full_keepers.md)
+- [A backup was taken to hold loads that it lacked, 2,000 TRUNCATEs later](lineage_forgotten_under_a_backup.md)
+- [Two ways to lose a repeated load: still open](loads_that_no_lineage_knows.md)
+- [A parameter of long numerics stalled other sessions](long_parameter_stalls_other_sessions.md)
+- [A RESUME of over 10,000 parts was refused after a whole restore](long_resume_after_a_whole_restore.md)
+- [A transaction beside a feed takes room by the square of its length](m20_transaction_beside_a_feed.md)
+- [Similar names were still mixed up](names_that_were_still_mixed_up.md)
+- [One old disk hid an unfinished change of keepers](old_disk_hides_a_change_of_keepers.md)
+- [One bad reply of S3 failed an export](one_bad_reply_fails_an_export.md)
+- [A prune removed the last sound backup](prune_keeps_only_a_rotted_backup.md)
+- [Rare forms that differed from PostgreSQL](rare_cases.md)
+- [Loads were doubled after a table that had once been restored was renamed](renames_of_restored_tables.md)
+- [A repeat in the transaction of a restore or a swap went wrong](repeat_in_a_restores_transaction.md)
+- [A replaced worker that still ran, and one old disk, lost a commit](replaced_keeper_beside_an_old_disk.md)
+- [After a restore, a policy could read another column](restore_vouches_for_too_much.md)
+- [Two more sound restores were refused for a policy's sake](restores_refused_for_waiting_policies.md)
+- [RESUME doubled files that had left its list](resume_with_a_shortened_list.md)
+- [`SET (a, b) = (SELECT ...)` ran for rows that were inserted](row_subquery_reads_inserted_rows.md)
+- [RESUME doubled a file long after a restore was taken back](undone_mark_outlives_its_reason.md)
+- [A view drew `random()` twice in a comparison of rows](view_draws_a_rows_field_twice.md)
+- [A coordinator that woke declared a later export finished](woken_export_finishes_a_later_one.md)

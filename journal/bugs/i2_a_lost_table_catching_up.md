@@ -4,7 +4,7 @@
 
 **Cause.** Only workers that were away counted against a table, and not replicas that lagged.
 
-**Fix.** A table is named as unreadable if some bucket has no replica that is both in reach and up to date. `berth status` fails with its name.
+**Fix.** A table is named as unreadable if some bucket has no replica that is both in reach and up to date. `berth status` fails with its name, unless it has been dropped, which the first fix overlooked.
 
 **Test.** `tests/test_console_truth.py` and `tests/test_status.py`.
 

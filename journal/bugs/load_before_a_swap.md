@@ -4,7 +4,7 @@
 
 **Cause.** What a table lacked ended at the restore's commit, though it took the name only later.
 
-**Fix.** Its [lineage](../lineage-of-restored-tables.md) has the names that it has had, and when.
+**Fix.** Its [lineage](../lineage-of-restored-tables.md) gets a gap for that time at the swap.
 
 **Test.** `tests/test_loads_and_restores.py`.
 

@@ -76,10 +76,8 @@ pub async fn restore(
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
-        let origin = |saved: &SavedTable| match own_labels {
-            Some(labels) => Origin::Own { table: saved.definition.id, labels },
-            None => labels.origin(&saved.gaps),
-        };
+        let origin =
+            |saved: &SavedTable| present.origin_in(&labels, own_labels, &saved.definition, &saved.gaps);
         let origins = tables.iter().map(origin).collect();
         restoration.restore(transaction, tables, origins, &mut report).await
     };
@@ -282,7 +280,8 @@ fn add_names_that_policies_know(tables: &mut [SavedTable]) {
         let is_read =
             |table: &Table| table.name == source.binding.key && source.check("", Some(table)).is_ok();
         if let Some(saved) = tables.iter_mut().find(|saved| is_read(&saved.definition)) {
-            saved.former_names.extend(source.columns.iter().map(|it| (it.position, it.name.clone())));
+            let read = source.columns.iter().filter(|it| it.may_be_read(&saved.definition));
+            saved.former_names.extend(read.map(|it| (it.position, it.name.clone())));
         }
     }
 }
@@ -310,14 +309,14 @@ fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -
         for (reader, sources) in of_view.chain(of_policies) {
             for source in sources {
                 let (key, then) = (&source.binding.key, then.get(&source.binding.key).copied());
+                let found = restored.get(key).copied().or(present.tables.get(key).map(|it| &*it.table));
+                // A policy may wait for its table or its columns, and shows no row meanwhile.
+                if table.plain_view.is_none() && source.check("", found).is_err() {
+                    continue;
+                }
                 match (restored.get(key), present.tables.get(key)) {
                     (Some(now), _) => check_source(&reader, source, then, now, &Snapshot::default())?,
-                    // A policy may wait for its columns' types, and shows no row meanwhile.
-                    (None, Some(now))
-                        if table.plain_view.is_none() && source.check("", Some(&now.table)).is_err() => {}
                     (None, Some(now)) => check_source(&reader, source, then, &now.table, present)?,
-                    // A policy may wait for its table.
-                    (None, None) if table.plain_view.is_none() => {}
                     (None, None) => source.check(&table.name, None)?,
                 }
             }

@@ -49,7 +49,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Those with a bucket whose replicas in reach all lack some of its commits.
 async fn unreadable_tables(url: &str) -> Result<Vec<String>> {
-    let sql = "SELECT DISTINCT table_name FROM system.replicas GROUP BY table_name, bucket
+    let sql = "SELECT DISTINCT table_name FROM system.replicas
+        WHERE table_name IN (SELECT table_name FROM system.storage) GROUP BY table_name, bucket
         HAVING bool_or(state = 'lagging') AND NOT bool_or(state = 'ok') ORDER BY table_name";
     let asked = async { Session::open(url).await?.query(sql).await };
     let found = tokio::time::timeout(ANSWER_TIMEOUT, asked).await??;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use berth_types::hash::mix;
-use berth_types::{TableId, Version};
+use berth_types::{Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 /// How many the catalog remembers of one role, in about 30 bytes each.
@@ -119,17 +119,22 @@ impl Labels {
     }
 
     /// All that had it, oldest first, each with whether the table [holds](lineage::Lineages::holds) it.
-    pub fn commits_in(
-        &self,
-        table: TableId,
-        label: Label,
-        is_named: bool,
-    ) -> impl Iterator<Item = (Version, Option<bool>)> {
-        let entries =
-            label.2.and_then(|(role, _)| self.by_role.get(&role)).into_iter().flat_map(|own| own.iter());
-        entries
+    pub fn commits_in(&self, table: TableId, label: Label) -> impl Iterator<Item = (Version, Option<bool>)> {
+        self.of_role(label)
             .filter(move |entry| label.2.is_some_and(|(_, digest)| digest == entry.0))
-            .map(move |entry| (entry.1, self.lineages.holds(table, entry.2, entry.3, is_named)))
+            .map(move |entry| (entry.1, self.lineages.holds(table, entry.2, entry.3)))
+    }
+
+    /// How many loads of this table alone it holds, among those of the label's role.
+    pub fn count_held(&self, table: &Table, label: Label) -> usize {
+        let name = Some(lineage::digest_of(&table.name));
+        let is_held =
+            |entry: &&Entry| entry.3 == name && self.lineages.holds(table.id, entry.2, name) == Some(true);
+        self.of_role(label).filter(is_held).count()
+    }
+
+    fn of_role(&self, label: Label) -> impl Iterator<Item = &Entry> {
+        label.2.and_then(|(role, _)| self.by_role.get(&role)).into_iter().flat_map(|own| own.iter())
     }
 
     /// Of the label at a position, and of its commit. None if that is forgotten, or yet to come.

@@ -3,10 +3,10 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use berth_types::{Code, Result, TableId, Version};
+use berth_types::{Code, Result, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::labels::lineage::GapKind;
+use crate::labels::lineage::{GapKind, Past};
 use crate::{Edit, Gap, Label, Origin, Snapshot};
 
 /// How far a cluster's labels had come.
@@ -23,19 +23,19 @@ pub struct BackupLabels {
     /// Where the backup has each of those.
     places_of_new: Vec<usize>,
     /// The position of each of this cluster's labels, with the places where the backup has it.
+    /// It lacks those that the backup's cluster had forgotten.
     places_of_known: Vec<(usize, Vec<usize>)>,
     known: usize,
 }
 
 impl Snapshot {
     /// The label of a load into `table`, as a [reload](Label::is_reload) if restores have undone all its commits there.
-    /// The table `is_named` if a statement with this label loads it.
-    pub fn label_after_restores(&self, mut label: Label, table: TableId, is_named: bool) -> Result<Label> {
+    pub fn label_after_restores(&self, mut label: Label, table: TableId) -> Result<Label> {
         label.4 = None;
         if !self.labels.lineages.has(table) {
             return Ok(label);
         }
-        let commits = Vec::from_iter(self.labels.commits_in(table, label, is_named));
+        let commits = Vec::from_iter(self.labels.commits_in(table, label));
         if commits.iter().any(|(_, is_held)| *is_held == Some(true)) {
             return Ok(label);
         }
@@ -53,8 +53,36 @@ impl Snapshot {
         self.labels.lineages.is_restore(commit)
     }
 
-    pub fn origin_at(&self, table: TableId, version: Version) -> Origin {
-        Origin::Own { table, labels: self.labels.count_at(version) }
+    pub fn origin_at(&self, table: &Table, version: Version) -> Origin {
+        let past = Past::Own { table: table.id, labels: self.labels.count_at(version) };
+        Origin { name: table.name.clone(), past, brought_gaps: Vec::new(), brought: 0 }
+    }
+
+    /// That of a table which a backup has with these gaps. One of this cluster was taken after so many `own` labels.
+    pub fn origin_in(
+        &self,
+        backup: &BackupLabels,
+        own: Option<usize>,
+        table: &Table,
+        gaps: &[Gap],
+    ) -> Origin {
+        let past = match own.filter(|_| gaps.is_empty() || self.labels.lineages.has(table.id)) {
+            Some(labels) => Past::Own { table: table.id, labels },
+            None => Past::Foreign { gaps: backup.among_known(gaps), known: backup.known },
+        };
+        let among_new = |place| backup.places_of_new.partition_point(|other| *other < place);
+        let brought_gaps = gaps.iter().filter_map(|gap| gap.moved(among_new)).collect();
+        Origin { name: table.name.clone(), past, brought_gaps, brought: backup.new.len() }
+    }
+
+    /// Whether it was restored under another name, and has not taken its source's.
+    pub fn is_restored_aside(&self, table: TableId) -> bool {
+        self.labels.lineages.is_aside(table)
+    }
+
+    /// How many of the loads that the label's role has made of this table it still holds.
+    pub fn loads_held(&self, table: &Table, label: Label) -> usize {
+        self.labels.count_held(table, label)
     }
 
     pub fn label_mark(&self) -> LabelMark {
@@ -90,8 +118,16 @@ impl Snapshot {
         let own = HashSet::<Label>::from_iter(self.labels());
         let new = backup.iter().copied().enumerate().filter(|(_, label)| adds && !own.contains(label));
         let (places_of_new, new) = new.unzip();
-        let with_places = |(position, label)| (position, places.get(&label).cloned().unwrap_or_default());
-        let places_of_known = self.labels.all().into_iter().map(with_places).collect();
+        let (mut places_of_known, mut roles_with_later) = (Vec::new(), HashSet::new());
+        for (position, label) in self.labels.all().into_iter().rev() {
+            let (role, found) = (label.2.map(|(role, _)| role), places.get(&label));
+            let is_brought = self.labels.lineages.is_brought(position);
+            if found.is_some() || !is_brought || !roles_with_later.contains(&role) {
+                places_of_known.push((position, found.cloned().unwrap_or_default()));
+            }
+            roles_with_later.extend(found.map(|_| role).filter(|_| is_brought));
+        }
+        places_of_known.reverse();
         BackupLabels { new, places_of_new, places_of_known, known: self.labels.ever }
     }
 
@@ -102,8 +138,12 @@ impl Snapshot {
 
     pub(crate) fn rewind(&mut self, table: TableId, origin: &Origin) {
         let Some(name) = self.table(table).map(|state| state.table.name.clone()) else { return };
+        let mut names = vec![origin.name.clone()];
+        if let Past::Own { table, .. } = origin.past {
+            names.extend(self.present_of(table).map(|source| source.name.clone()));
+        }
         let labels = Arc::make_mut(&mut self.labels);
-        labels.lineages.add((table, name), origin, labels.ever, self.version);
+        labels.lineages.add((table, name), (origin, names), labels.ever, self.version);
         labels.lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
     }
 
@@ -127,18 +167,17 @@ impl Snapshot {
         }
     }
 
-    /// A restored table lacks what was loaded into the one whose name it takes.
     pub(crate) fn follow_renames_of_restored(&mut self) {
         for (table, name) in self.labels.lineages.renamed(|table| Some(&self.table(table)?.table.name)) {
             let labels = Arc::make_mut(&mut self.labels);
-            labels.lineages.rename(table, name, labels.ever);
+            labels.lineages.rename(table, name, labels.ever, self.retained[&table].written_at);
         }
     }
 }
 
 impl BackupLabels {
-    /// That of a table which the backup has with these gaps.
-    pub fn origin(&self, saved: &[Gap]) -> Origin {
+    /// A table's gaps among this cluster's labels, given those among the backup's.
+    fn among_known(&self, saved: &[Gap]) -> Vec<Gap> {
         let mut gaps = Vec::<Gap>::new();
         let mut before = None;
         for (position, places) in &self.places_of_known {
@@ -157,8 +196,41 @@ impl BackupLabels {
             }
             before = kind;
         }
-        let among_new = |place| self.places_of_new.partition_point(|other| *other < place);
-        let brought_gaps = saved.iter().filter_map(|gap| gap.moved(among_new)).collect();
-        Origin::Foreign { gaps, known: self.known, brought_gaps, brought: self.new.len() }
+        gaps
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parts(numbers: std::ops::Range<u32>) -> Vec<Label> {
+        let mut cluster = Snapshot::default();
+        numbers.for_each(|number| cluster.add_label(Label::new(Some("etl"), &number.to_string())));
+        cluster.labels()
+    }
+
+    #[test]
+    fn what_a_later_backup_has_forgotten_is_in_no_doubt() {
+        let mut cluster = Snapshot { feature_version: 7, ..Snapshot::default() };
+        cluster.restore_labels(&parts(0..4));
+        let doubts = |backup| cluster.beside_labels(&parts(backup), true).among_known(&[]);
+        assert_eq!(doubts(2..6), []);
+        assert_eq!(doubts(0..3), [Gap { positions: 3..4, kind: GapKind::Unknown }]);
+    }
+
+    #[test]
+    fn a_table_holds_the_forgotten_labels_that_its_own_backup_brings() {
+        let mut cluster = Snapshot { feature_version: 7, ..Snapshot::default() };
+        parts(1..3).into_iter().for_each(|label| cluster.add_label(label));
+        cluster.restore_labels(&parts(0..1));
+        let past = Past::Own { table: TableId(1), labels: 1 };
+        let origin = Origin { name: "t".into(), past, brought_gaps: Vec::new(), brought: 1 };
+        let mut lineages = cluster.labels.lineages.clone();
+        lineages.add((TableId(2), "t".into()), (&origin, Vec::new()), 3, Version(9));
+        assert_eq!(
+            [0, 1, 2].map(|position| lineages.holds(TableId(2), position, None)),
+            [true, false, true].map(Some)
+        );
     }
 }

@@ -24,26 +24,31 @@ pub struct Gap {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum GapKind {
+    /// An exception to the gaps that follow it.
+    Held,
     Lacked,
     Unknown,
-    /// The table had the name with this digest. So it lacks what was loaded then under any other.
+    /// The table holds what was loaded under the name with this digest. Of the rest, nothing tells.
     Named(u64),
 }
 
 /// Where a restore took a table's rows from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Origin {
+pub struct Origin {
+    /// What the table was called there.
+    pub(crate) name: String,
+    pub(crate) past: Past,
+    /// Among the `brought` labels that the restore has just added, counted from the first of those.
+    pub(crate) brought_gaps: Vec<Gap>,
+    pub(crate) brought: usize,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Past {
     /// A table of this cluster, when there had been so many labels.
     Own { table: TableId, labels: usize },
-    /// Another cluster's backup.
-    Foreign {
-        /// Among the first `known` labels of this cluster.
-        gaps: Vec<Gap>,
-        known: usize,
-        /// Among the `brought` labels that the restore has just added, counted from the first of those.
-        brought_gaps: Vec<Gap>,
-        brought: usize,
-    },
+    /// Another cluster's table, with its gaps among the first `known` labels of this one.
+    Foreign { gaps: Vec<Gap>, known: usize },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -51,18 +56,28 @@ struct Lineage {
     /// Where they overlap, the first counts.
     gaps: Vec<Gap>,
     name: String,
-    named_since: usize,
+    aside: Option<Aside>,
     restored_at: Version,
+}
+
+/// Of a table that was restored under another name, until it takes its source's.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Aside {
+    /// Those that its source had in the snapshot or backup, and at the restore.
+    names: Vec<String>,
+    since: usize,
+    /// Whether it has been truncated or copied.
+    is_remade: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineages {
     by_table: Arc<BTreeMap<TableId, Lineage>>,
     /// Labels that restores have added. Their positions do not tell when they were committed.
-    brought: Vec<Range<usize>>,
+    brought: Vec<Gap>,
 }
 
-fn digest_of(name: &String) -> u64 {
+pub(super) fn digest_of(name: &String) -> u64 {
     digest_of_tables(std::slice::from_ref(name))
 }
 
@@ -74,7 +89,10 @@ impl Gap {
     }
 
     pub(crate) fn at(gaps: &[Gap], position: usize) -> Option<GapKind> {
-        gaps.iter().find(|gap| gap.positions.contains(&position)).map(|gap| gap.kind)
+        gaps.iter()
+            .find(|gap| gap.positions.contains(&position))
+            .map(|gap| gap.kind)
+            .filter(|kind| *kind != GapKind::Held)
     }
 }
 
@@ -95,67 +113,68 @@ impl Lineages {
         self.by_table.values().any(|lineage| lineage.restored_at == commit)
     }
 
+    pub fn is_brought(&self, position: usize) -> bool {
+        Gap::at(&self.brought, position).is_some()
+    }
+
     pub fn note_brought(&mut self, positions: Range<usize>) {
-        self.brought.push(positions);
+        self.brought.push(Gap { positions, kind: GapKind::Unknown });
     }
 
     /// Whether the table holds the commit at this position, whose `tables` have that digest. None if nothing tells.
-    /// If it `is_named`, the commit loaded a table of its present name.
-    pub fn holds(
-        &self,
-        table: TableId,
-        position: usize,
-        tables: Option<u64>,
-        is_named: bool,
-    ) -> Option<bool> {
-        let Some(Lineage { gaps, name, .. }) = self.by_table.get(&table) else { return Some(true) };
-        match Gap::at(gaps, position) {
-            None => Some(true),
-            Some(GapKind::Named(then)) if then == digest_of(name) || Some(then) == tables => Some(true),
-            Some(GapKind::Named(_)) => is_named.then_some(false),
+    pub fn holds(&self, table: TableId, position: usize, tables: Option<u64>) -> Option<bool> {
+        match self.by_table.get(&table).and_then(|lineage| Gap::at(&lineage.gaps, position)) {
+            None | Some(GapKind::Held) => Some(true),
+            Some(GapKind::Named(name)) => (Some(name) == tables).then_some(true),
             Some(GapKind::Lacked) => Some(false),
             Some(GapKind::Unknown) => None,
         }
     }
 
+    pub fn is_aside(&self, table: TableId) -> bool {
+        self.by_table.get(&table).is_some_and(|lineage| lineage.aside.is_some())
+    }
+
     /// Those that a copy of the table has, if it was made when there had been so many `labels`.
     pub fn gaps(&self, table: TableId, labels: usize) -> Vec<Gap> {
-        let Some(Lineage { gaps, name, named_since, .. }) = self.by_table.get(&table) else {
-            return Vec::new();
-        };
-        let last = self.gaps_over(*named_since..labels, GapKind::Named(digest_of(name)));
-        gaps.iter().filter_map(|gap| gap.moved(|position| position.min(labels))).chain(last).collect()
+        let gaps = self.by_table.get(&table).into_iter().flat_map(|lineage| &lineage.gaps);
+        gaps.filter_map(|gap| gap.moved(|position| position.min(labels))).collect()
     }
 
-    fn gaps_over(&self, positions: Range<usize>, kind: GapKind) -> impl Iterator<Item = Gap> {
-        let Range { start, end } = positions;
-        let unknown = move |brought: &Range<usize>| Gap {
-            positions: brought.start.max(start)..brought.end.min(end),
-            kind: GapKind::Unknown,
-        };
-        self.brought
-            .iter()
-            .map(unknown)
-            .chain([Gap { positions, kind }])
-            .filter(|gap| !gap.positions.is_empty())
+    fn gaps_over(&self, positions: Range<usize>, kind: GapKind) -> Vec<Gap> {
+        let within = |position: usize| position.max(positions.start).min(positions.end);
+        let whole = Gap { positions: positions.clone(), kind };
+        self.brought.iter().chain([&whole]).filter_map(|gap| gap.moved(within)).collect()
     }
 
-    /// There have been so many `labels` by now.
-    pub fn add(&mut self, (table, name): (TableId, String), origin: &Origin, labels: usize, at: Version) {
-        let gaps = match origin {
-            Origin::Own { table, labels: then } => {
-                let since = self.gaps_over(*then..labels, GapKind::Lacked);
-                self.gaps(*table, *then).into_iter().chain(since).collect()
+    /// There have been so many `labels` by now. Its source has had these `names`.
+    pub fn add(
+        &mut self,
+        (table, name): (TableId, String),
+        (origin, names): (&Origin, Vec<String>),
+        labels: usize,
+        at: Version,
+    ) {
+        let first = labels.saturating_sub(origin.brought);
+        let mut aside = names.iter().any(|other| *other != name).then_some(Aside {
+            names,
+            since: labels,
+            is_remade: false,
+        });
+        let mut gaps = match &origin.past {
+            Past::Own { table, labels: then } => {
+                // They are its own oldest, which it had forgotten.
+                let forgotten = self.brought.last_mut().filter(|gap| gap.positions == (first..labels));
+                forgotten.into_iter().for_each(|gap| gap.kind = GapKind::Held);
+                aside = self.remade(*table).and_then(|source| source.aside).or(aside);
+                [self.gaps(*table, *then), self.gaps_over(*then..first, GapKind::Lacked)].concat()
             }
-            Origin::Foreign { gaps, known, brought_gaps, brought } => {
-                let first = labels.saturating_sub(*brought);
-                let moved = brought_gaps.iter().filter_map(|gap| gap.moved(|position| first + position));
-                let meanwhile = self.gaps_over(*known..first, GapKind::Unknown);
-                gaps.iter().cloned().chain(meanwhile).chain(moved).collect()
+            Past::Foreign { gaps, known } => {
+                [gaps.clone(), self.gaps_over(*known..first, GapKind::Unknown)].concat()
             }
         };
-        let lineage = Lineage { gaps, name, named_since: labels, restored_at: at };
-        Arc::make_mut(&mut self.by_table).insert(table, lineage);
+        gaps.extend(origin.brought_gaps.iter().filter_map(|gap| gap.moved(|position| first + position)));
+        Arc::make_mut(&mut self.by_table).insert(table, Lineage { gaps, name, aside, restored_at: at });
     }
 
     /// The tables that no longer have the names that it knows, with their new ones.
@@ -166,15 +185,27 @@ impl Lineages {
         self.by_table.iter().filter_map(new_name).collect()
     }
 
-    pub fn rename(&mut self, table: TableId, name: String, labels: usize) {
-        let gaps = self.gaps(table, labels);
-        if let Some(lineage) = Arc::make_mut(&mut self.by_table).get_mut(&table) {
-            (lineage.gaps, lineage.name, lineage.named_since) = (gaps, name, labels);
+    /// A table that takes its source's name lacks what that has got meanwhile, unless somebody has copied it over.
+    pub fn rename(&mut self, table: TableId, name: String, labels: usize, written_at: Version) {
+        let Some(mut lineage) = self.by_table.get(&table).cloned() else { return };
+        if let Some(aside) = lineage.aside.take_if(|aside| aside.names.contains(&name)) {
+            let kind = match aside.is_remade || written_at > lineage.restored_at {
+                true => GapKind::Named(digest_of(&lineage.name)),
+                false => GapKind::Lacked,
+            };
+            lineage.gaps.extend(self.gaps_over(aside.since..labels, kind));
         }
+        Arc::make_mut(&mut self.by_table).insert(table, Lineage { name, ..lineage });
+    }
+
+    fn remade(&self, table: TableId) -> Option<Lineage> {
+        let mut lineage = self.by_table.get(&table)?.clone();
+        lineage.aside.iter_mut().for_each(|aside| aside.is_remade = true);
+        Some(lineage)
     }
 
     pub fn pass_on(&mut self, old: TableId, new: TableId) {
-        if let Some(lineage) = self.by_table.get(&old).cloned() {
+        if let Some(lineage) = self.remade(old) {
             Arc::make_mut(&mut self.by_table).insert(new, lineage);
         }
     }

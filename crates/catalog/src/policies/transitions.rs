@@ -40,7 +40,13 @@ impl Snapshot {
         let known = |link: Link| {
             (
                 link.found.id,
-                Vec::from_iter(link.wanted.columns.iter().map(|it| (it.position, it.name.clone()))),
+                Vec::from_iter(
+                    link.wanted
+                        .columns
+                        .iter()
+                        .filter(|it| it.may_be_read(link.found))
+                        .map(|it| (it.position, it.name.clone())),
+                ),
             )
         };
         for (table, names) in Vec::from_iter(self.links().map(known)) {
@@ -124,8 +130,9 @@ impl Snapshot {
 /// A restore compares the tables that it finds with those of its backup, whose columns may have been renamed before.
 fn is_checked_by_restore(table: TableId, source: TableId, edits: &[Edit]) -> bool {
     let restores = |edit: &Edit| matches!(edit, Edit::Access(AccessEdit::Restore { object, .. }) if *object == Object::Table(table));
-    edits
-        .iter()
-        .position(restores)
-        .is_some_and(|at| source < table || edits[..at].contains(&Edit::Publish(source)))
+    let changes_source = |edit: &Edit| matches!(edit, Edit::Alter { before: it, .. } | Edit::Undrop(it) | Edit::Replace { old: it, .. } if it.id == source);
+    edits.iter().position(restores).is_some_and(|at| {
+        let (before, after) = edits.split_at(at);
+        (source < table || before.contains(&Edit::Publish(source))) && !after.iter().any(changes_source)
+    })
 }

@@ -38,7 +38,7 @@ impl Session {
             None => self.create_like(&then, new_name.unwrap_or(name), (&saved, &present)).await?,
         };
         let version = as_of.find(&committed, self.settings.time_zone())?.last_version();
-        self.writes().note_restored(into.id, committed.origin_at(then.id, version));
+        self.writes().note_restored(into.id, committed.origin_at(&then, version));
         // Again, so that it has the new table.
         let from = Arc::new(Table { columns: into.columns.clone(), ..Table::clone(&then) });
         let saved = Arc::new(self.pin_as_of(&as_of)?.redefining(&from));
@@ -96,6 +96,8 @@ impl Session {
         let (table, notices) = drafting.await?;
         self.notices.extend(notices);
         self.writes().edit(Edit::Publish(table.id));
+        let names = [saved.former_names(then.id), present.former_names(then.id)].concat();
+        present.edit_for_former_names(&table, names).into_iter().for_each(|edit| self.writes().edit(edit));
         let (object, owner) = (Object::Table(table.id), saved.access.table(then.id).owner.clone());
         if owner.as_ref().is_some_and(|owner| present.access.roles.contains_key(owner)) {
             self.writes().edit(Edit::Access(AccessEdit::Owner { object, owner }));

@@ -23,7 +23,7 @@ impl Transaction {
         // A job may drop its table, and make it anew.
         let committed =
             now.visible_table(self.committed_id(table.id)).or_else(|| now.tables.get(&table.name));
-        let label = now.label_after_restores(label, committed.map_or(table.id, |it| it.table.id), true)?;
+        let label = now.label_after_restores(label, committed.map_or(table.id, |it| it.table.id))?;
         if self.label.get_or_insert(label).is_reload() != label.is_reload() {
             return Err(partly_restored());
         }
@@ -65,8 +65,11 @@ impl Transaction {
     pub(super) fn check_restored_alike(&self) -> Result<()> {
         let Some(label) = self.label else { return Ok(()) };
         let now = self.context().catalog.cached();
-        let restores = self.edits.iter().any(|edit| matches!(edit, Edit::Rewind { .. }));
-        if restores && self.repeats.is_some_and(|first| !now.is_restore(first)) {
+        let restores = self.edits.iter().any(|edit| match edit {
+            Edit::Alter { before, after } => before.name != after.name && now.is_restored_aside(before.id),
+            _ => matches!(edit, Edit::Rewind { .. }),
+        });
+        if restores && (label.is_reload() || self.repeats.is_some_and(|first| !now.is_restore(first))) {
             return Err(Code::InvalidSetting
                 .error("this transaction restores a table and repeats a label: commit the restore first"));
         }
@@ -78,13 +81,13 @@ impl Transaction {
         let edited = self.edits.iter().filter_map(|edit| match edit {
             Edit::Drop(table) => Some(table),
             Edit::Expire { table, .. } if label.is_reload() => Some(table),
-            Edit::Alter { before, .. } if label.is_reload() => Some(&before.id),
+            Edit::Alter { before, .. } => Some(&before.id),
             _ => None,
         });
         let tables = self.written.keys().chain(&self.skipped).chain(edited);
         let tables = tables.filter_map(|own| Some(&now.visible_table(self.committed_id(*own))?.table));
         for table in tables.filter(|table| !table.is_temporary()) {
-            let there = now.label_after_restores(label, table.id, self.labelled.contains(&table.name))?;
+            let there = now.label_after_restores(label, table.id)?;
             if there.is_reload() != label.is_reload() {
                 return Err(partly_restored());
             }

@@ -59,16 +59,22 @@ impl Session {
         }
         listed.retain(|row| row.table == *name);
         let undone = undone_parts(&listed, &loading.table, &snapshot)?;
-        if !undone.is_empty() {
-            let times = Vec::from_iter(undone.iter().map(|time| time_literal(*time))).join(", ");
-            let (ledger, name) = (quote_table(ledger), literal(name));
-            let sql = format!(
-                "UPDATE {ledger} SET file = file || '{UNDONE}' || loaded_at::text \
-                 WHERE table_name = {name} AND loaded_at IN ({times}) AND strpos(file, '{UNDONE}') = 0"
-            );
-            self.run_unlisted(&sql, loading).await?;
-            listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
+        // A part that is back can have its keys only once the others have given them up.
+        let marked = format!("file || '{UNDONE}' || loaded_at::text");
+        for (is_undone, file) in [(true, marked), (false, format!("split_part(file, '{UNDONE}', 1)"))] {
+            let times =
+                listed.iter().filter(|row| row.was_undone != is_undone).filter_map(|row| row.loaded_at_us);
+            let times = BTreeSet::from_iter(times.filter(|time| undone.contains(time) == is_undone));
+            if !times.is_empty() {
+                let times = Vec::from_iter(times.into_iter().map(time_literal)).join(", ");
+                let (ledger, name) = (quote_table(ledger), literal(name));
+                let sql = format!(
+                    "UPDATE {ledger} SET file = {file} WHERE table_name = {name} AND loaded_at IN ({times})"
+                );
+                self.run_unlisted(&sql, loading).await?;
+            }
         }
+        listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
         if listed.iter().any(|row| !row.version.ends_with(EMPTY)) && !self.has_rows(loading).await? {
             return Err(lacks_rows(name));
         }
@@ -184,13 +190,27 @@ fn label_of_part(loaded_at_us: i64, place: &str) -> Label {
 
 /// The times of the listed parts whose rows a restore has taken from the table.
 fn undone_parts(listed: &[Listed], table: &Table, now: &Snapshot) -> Result<BTreeSet<i64>> {
-    let mut undone = BTreeSet::new();
+    let in_doubt = || {
+        Code::DuplicateObject.error(format!(
+            "\"{}\" has been restored, and RESUME cannot tell which files it has: in the list, delete the rows of those \
+             that it lacks, and set loaded_at to NULL in the others",
+            table.name
+        ))
+    };
+    let (mut undone, mut held, mut newly_undone) = (BTreeSet::new(), 0, None);
     let parts = listed.iter().filter_map(|it| Some((it.loaded_at_us?, &it.place, it.was_undone)));
     for (time, place, was_undone) in BTreeSet::from_iter(parts) {
-        let label = now.label_after_restores(label_of_part(time, place), table.id, true)?;
-        if label.is_reload() || was_undone && now.committed_as(label).is_none() {
+        let label = now.label_after_restores(label_of_part(time, place), table.id).map_err(|_| in_doubt())?;
+        let is_held = now.committed_as(label).is_some();
+        held += usize::from(is_held);
+        if label.is_reload() || was_undone && !is_held {
             undone.insert(time);
+            newly_undone = newly_undone.or((!was_undone).then_some(label));
         }
+    }
+    // The table may have the same files by parts that have left the list.
+    if newly_undone.is_some_and(|label| now.loads_held(table, label) > held) {
+        return Err(in_doubt());
     }
     Ok(undone)
 }

@@ -1,0 +1,11 @@
+# RESUME doubled files that had left its list
+
+**How it showed.** A table and its list were emptied and loaded anew. After a restore to before that, the next run doubled every file. An outside test of the lineage found it.
+
+**Cause.** The table held those files by parts that the list no longer had.
+
+**Fix.** If parts are undone and the table holds more parts than are listed, the load is refused.
+
+**Test.** `tests/test_loads_and_restores.py`.
+
+**Cost.** A table with two lists is refused too, after a restore that undoes a part.
