@@ -14,6 +14,7 @@ A second copy of each such input would double the traffic of its shuffle.
 
 **What failed.** At first a withheld result kept a digest of each row until its client had read it, so a user's fifth such cursor was refused. An outside test of the fix found that.
 Digests now go when the result is whole, and are not kept for rows that will be withheld to the end.
+Each such result also waited 7 s for a disk that was known to hang. Now only those wait that meet it first.
 
 **Left.** Results beyond the limit. Without one, a cursor over a huge result would make all of it for the first row.
 

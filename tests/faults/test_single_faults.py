@@ -98,3 +98,6 @@ def test_a_coordinators_hung_disk_only_delays_its_results(tmp_path):
             time.sleep(13)
             assert moved("MOVE ALL IN idle") == 299_990
             assert moved("SELECT repeat(s, 5), random() FROM t") == 300_000
+            # It is now known to hang. If each of these waited its 7 s for it, they would be too late.
+            again = "CLOSE ALL; DECLARE c CURSOR FOR SELECT repeat(s, 2), random() FROM t; MOVE ALL IN c;"
+            pool.submit(db.execute, again * 10).result(65)

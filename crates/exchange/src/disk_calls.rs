@@ -37,11 +37,17 @@ fn is_patient() -> bool {
 pub(crate) struct DiskCalls {
     /// Each abandoned call holds a reference until it returns.
     abandoned: Arc<()>,
+    /// Likewise, those that were waited for only briefly.
+    late: Arc<()>,
 }
 
 impl DiskCalls {
     pub fn is_hung(&self) -> bool {
         Arc::strong_count(&self.abandoned) > 1
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_hung() || Arc::strong_count(&self.late) > 1
     }
 
     /// Each further write to a disk that hangs would leave a thread and a block behind.
@@ -56,12 +62,18 @@ impl DiskCalls {
         &self,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        self.make_while(is_patient, call)
+        self.make_while(is_patient, &self.abandoned, call)
     }
 
-    pub fn make_while<T: Send + 'static>(
+    /// For a call whose outcome nobody needs. That it is late is no sign that the disk hangs.
+    pub fn make_briefly(&self, call: impl FnOnce() -> io::Result<()> + Send + 'static) {
+        _ = self.make_while(|| false, &self.late, call);
+    }
+
+    fn make_while<T: Send + 'static>(
         &self,
         is_patient: fn() -> bool,
+        abandoned: &Arc<()>,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let helper = HELPER.try_with(RefCell::take).ok().flatten().map_or_else(start_helper, Ok)?;
@@ -75,7 +87,7 @@ impl DiskCalls {
                 }
                 Err(RecvTimeoutError::Timeout) if is_patient() => {}
                 Err(_) => {
-                    let abandoned = self.abandoned.clone();
+                    let abandoned = abandoned.clone();
                     _ = helper.send(Box::new(move || drop((outcome, abandoned))));
                     return Err(io::ErrorKind::TimedOut.into());
                 }

@@ -81,6 +81,11 @@ impl SpillDisk {
         })
     }
 
+    /// Whether a call that was abandoned has yet to return.
+    pub fn is_hung(&self) -> bool {
+        self.calls.is_hung()
+    }
+
     fn take(&self, bytes: u64) -> Result<()> {
         let before = self.used_bytes.fetch_add(bytes, Relaxed);
         let after = before + bytes;
@@ -163,7 +168,7 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         let open = self.open.take().expect("it is dropped once");
-        if open.length >= CLOSED_APART_BYTES || open.disk.calls.is_hung() {
+        if open.length >= CLOSED_APART_BYTES || open.disk.calls.is_behind() {
             _ = CLOSER.send(open);
             return;
         }
@@ -173,7 +178,7 @@ impl Drop for SpillFile {
             drop(file);
             Ok(())
         };
-        _ = disk.calls.make_while(|| false, close);
+        disk.calls.make_briefly(close);
     }
 }
 

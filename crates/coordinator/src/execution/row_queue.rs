@@ -73,6 +73,9 @@ impl RowQueue {
 
     /// Moves all rows to disk. False if that is full, has failed or hangs: the rest then stay in memory.
     pub fn spool(&mut self) -> bool {
+        if self.disk.as_ref().is_some_and(|disk| disk.is_hung()) {
+            return false;
+        }
         if let Some(disk) = self.disk.clone().filter(|_| !self.in_memory.is_empty())
             && let Err(error) = on_disk(|| self.write_to(disk))
         {
