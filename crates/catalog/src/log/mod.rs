@@ -59,15 +59,8 @@ pub(crate) const ENTRIES: &str = "log/";
 pub(crate) const WATCH: &str = "watch";
 const CONTENDER: &str = "contender";
 const ENTRIES_PER_READ: usize = 128;
-/// For keepers that lag, and for writers that look for their own. The last one is at hand whatever its size.
-const ENTRIES_AT_HAND_MAX: usize = 64;
-const BYTES_AT_HAND_MAX: usize = 4 << 20;
 /// The log may be trimmed or replaced while it is read.
 const CHECKPOINT_LOADS_MAX: usize = 4;
-/// A large entry weighs as one more change for each so many bytes.
-const BYTES_PER_CHANGE: u64 = 1 << 10;
-/// Between checkpoints.
-const CHANGES_PER_TABLE: u64 = 4;
 const UPGRADE_TRIES: usize = 100;
 
 #[derive(Serialize, Deserialize)]
@@ -132,6 +125,14 @@ pub(crate) struct Log {
     /// The store's checkpoint, and the log's [weight](Applied::weight) when it was first seen.
     checkpointed: Mutex<(Version, u64)>,
 }
+
+/// For keepers that lag, and for writers that look for their own. The last one is at hand whatever its size.
+const ENTRIES_AT_HAND_MAX: usize = 64;
+const BYTES_AT_HAND_MAX: usize = 4 << 20;
+/// A large entry weighs as one more change for each so many bytes.
+const BYTES_PER_CHANGE: u64 = 1 << 10;
+/// Between checkpoints.
+const CHANGES_PER_TABLE: u64 = 4;
 
 impl Applied {
     pub fn new(position: Position, snapshot: Arc<Snapshot>) -> Applied {
