@@ -35,6 +35,12 @@ def test_sql(access):
     assert (result["rows"], result["truncated"]) == ([[1, "1.50", True, 0.25], [2, None, False, "NaN"]], True)
 
 
+def test_chars_and_varchars_are_called_so(access):
+    sql = "SELECT 'a'::char(2), 'b'::varchar(3), 'c'::text, ARRAY['d'::varchar]"
+    [result] = post(access, "/v1/sql", {"sql": sql})[1]["results"]
+    assert [it["type"] for it in result["columns"]] == ["character", "character varying", "text", "character varying[]"]
+
+
 def test_plans(access):
     access.cluster.sql("CREATE TABLE planned AS SELECT * FROM generate_series(1, 100)")
     fragments = [

@@ -9,6 +9,7 @@ use axum::extract::{self, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use berth_binder::parse::skim;
+use berth_binder::types::Base;
 use berth_coordinator::{Charge, Mode};
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, pg_type, sql_name};
@@ -339,5 +340,9 @@ impl Reply {
 
 fn columns(schema: &SchemaRef) -> Value {
     let fields = schema.fields().iter();
-    fields.map(|field| json!({"name": field.name(), "type": sql_name(&pg_type(field.data_type()))})).collect()
+    let kind = |field| match berth_binder::types::Type::of_field(field) {
+        of if matches!(of.base, Base::Bpchar | Base::Varchar) => of.to_string(),
+        _ => sql_name(&pg_type(field.data_type())),
+    };
+    fields.map(|field| json!({"name": field.name(), "type": kind(field)})).collect()
 }
