@@ -8,6 +8,8 @@
 
 **Not chosen.** A `CASE` around every call that may fail would cost all queries, and hide conditions by which scans skip.
 
-**Test.** `tests/slt/distributed/short_circuits.slt`.
+**What failed.** The wrapper asked its operand for its whole field, for both its type and its nullability. So each term of a chain doubled the time. An outside test of the fix found that.
+
+**Test.** `tests/slt/distributed/short_circuits.slt` and `tests/sql/test_needless_work.py`.
 
 **Cost.** A batch with such a row is computed twice. No plan changes.

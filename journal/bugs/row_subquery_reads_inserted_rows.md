@@ -4,8 +4,10 @@
 
 **Cause.** The subquery was joined to all rows.
 
-**Fix.** It reads NULLs for the rows of other branches.
+**Fix.** It is run only for the rows of its own branch.
 
-**Test.** `tests/slt/rare_cases.slt`.
+**What failed.** It was first given NULLs for the others. A count was then 0, and a division by it failed. An outside test of the fix found that.
+
+**Test.** `tests/slt/rare_cases.slt` and `tests/sql/test_needless_work.py`.
 
 **Cost.** One more join in such a statement.

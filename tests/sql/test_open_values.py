@@ -80,3 +80,12 @@ def test_a_rare_form(db, holds):
 def test_a_table_from_a_query_keeps_the_precision_of_a_time(db):
     db.execute("CREATE TEMP TABLE calls AS SELECT NULL::time(1) AS at LIMIT 0; INSERT INTO calls VALUES ('1:00:00.26')")
     expect(ask(db, "SELECT at::text FROM calls") == [("01:00:00.3",)])
+
+
+@known_bug("a shuffle can part a row's items, and bring the parts in another order", race=True)
+def test_items_keep_their_order_in_groups_that_are_shuffled(start_cluster):
+    rows = "SELECT n, md5(n::text) AS code, ARRAY[n % 7, 13, n % 5, 11, n] AS calls FROM generate_series(1, 200000) n"
+    gathered = "SELECT calls, array_agg(c) AS again FROM rounds, unnest(calls) c GROUP BY code, calls"
+    with start_cluster(workers=3).connect() as db:
+        db.execute(f"CREATE TABLE rounds AS {rows}")
+        expect(db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again").fetchone() == (0,))

@@ -344,6 +344,15 @@ impl PhysicalExpr for FastPath {
         values.map_or_else(|| expr.evaluate(rows), |values| Ok(values.into()))
     }
 
+    // By default each of these two would ask for the whole field, and so double the work at each level of a chain.
+    fn data_type(&self, schema: &Schema) -> Result<DataType> {
+        self.0[0].data_type(schema)
+    }
+
+    fn nullable(&self, schema: &Schema) -> Result<bool> {
+        self.0[0].nullable(schema)
+    }
+
     fn return_field(&self, schema: &Schema) -> Result<FieldRef> {
         self.0[0].return_field(schema)
     }

@@ -1,10 +1,30 @@
 //! A set beside the rows that it is of, as in `FROM trips, unnest(calls)`. It is expanded where the rows are, so each
 //! row's items come in their order, as in PostgreSQL. A join with the items of each distinct array would mix them.
 
-use datafusion::common::{JoinType, NullHandling};
+use berth_sql::rewrite::has_call;
+use berth_sql::search::{any_expression, any_operator, takes_rows_in_order};
+use datafusion::common::{JoinType, NullHandling, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use crate::tree::{Col, ColSet, Node, Op, Tree};
+
+/// Whether the order of its input shows in an aggregate or a window, given whether its own order does.
+pub fn sees_order(plan: &LogicalPlan, is_seen: bool) -> bool {
+    match plan {
+        LogicalPlan::Aggregate(groups) => groups.aggr_expr.iter().any(takes_rows_in_order),
+        LogicalPlan::Window(window) => window.window_expr.iter().any(takes_rows_in_order),
+        LogicalPlan::Filter(filter) => is_seen && !has_call(&filter.predicate),
+        LogicalPlan::Join(_) => false,
+        _ => is_seen,
+    }
+}
+
+/// A series can be far larger than its row. As a join, it can follow the joins that drop rows.
+pub fn has_series(subquery: &LogicalPlan) -> Result<bool> {
+    const SERIES: [&str; 4] = ["generate_series", "numeric_series", "range", "array_repeat"];
+    let is_one = |part: &Expr| matches!(part, Expr::ScalarFunction(call) if SERIES.contains(&call.name()));
+    any_operator(subquery, |operator| any_expression(operator, is_one))
+}
 
 /// The join of `rows` with `subquery`, if that only expands values of each row. It has the `kept` columns of `rows`.
 pub fn expand_in_place(subquery: &Tree, kind: JoinType, rows: &Tree, kept: &[Col]) -> Option<Tree> {

@@ -62,6 +62,7 @@ pub fn import(
         shared_uses: once::count_uses(bound)?,
         evaluated: HashSet::new(),
         outer: Vec::new(),
+        is_order_seen: false,
     };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
@@ -83,6 +84,8 @@ struct Importer<'a> {
     repeated: Vec<Repeated>,
     /// One for each subquery that is being imported, outermost first.
     outer: Vec<Outer>,
+    /// Whether an aggregate or a window takes the rows of the present operator in the order that it gives them.
+    is_order_seen: bool,
 }
 
 /// An operator's input while its expressions are imported, which may add to it.
@@ -112,6 +115,14 @@ impl<'a> Scope<'a> {
 
 impl Importer<'_> {
     fn operator(&mut self, plan: &LogicalPlan) -> Result<Relation> {
+        let above = self.is_order_seen;
+        self.is_order_seen = items::sees_order(plan, above);
+        let relation = self.by_its_kind(plan);
+        self.is_order_seen = above;
+        relation
+    }
+
+    fn by_its_kind(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         match plan {
             LogicalPlan::TableScan(scan) => self.scan(plan, scan),
             LogicalPlan::SubqueryAlias(alias) => self.relation(&alias.input),

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDFImpl, lit};
 
 use super::decorrelate::{self, Correlated, Decorrelated};
 use super::domain::{Outer, is_large, may_fail};
-use super::items::expand_in_place;
+use super::items::{expand_in_place, has_series};
 use super::{Importer, Relation, Scope};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
@@ -87,7 +87,9 @@ impl Importer<'_> {
         let arguments =
             arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
         let (Relation { tree, columns }, outer) = self.inner(Body::of(call), &arguments, scope)?;
-        if let Some(items) = expand_in_place(&tree, lateral.kind, &scope.tree, &scope.columns) {
+        if (self.is_order_seen || !has_series(&call.plan)?)
+            && let Some(items) = expand_in_place(&tree, lateral.kind, &scope.tree, &scope.columns)
+        {
             scope.tree = items;
         } else {
             let inner = self.decorrelated(&tree, outer, scope)?;

@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::utils::{merge_schema, split_binary};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, ScalarUDF, Signature, lit, when};
 
 use crate::failure::Failure;
@@ -58,14 +58,23 @@ impl Reached<'_> {
     }
 
     /// The tests that can be made where a subquery with these `arguments` is joined.
-    fn tests_for(&self, arguments: &[Expr]) -> Vec<&Expr> {
+    fn tests_for(&self, arguments: &[Expr]) -> Vec<Expr> {
+        if self.right_side.is_none() {
+            return self.tests.clone();
+        }
+        let terms = |test: &Expr| match test {
+            Expr::IsNotTrue(either) => {
+                Vec::from_iter(split_binary(either, Operator::Or).into_iter().cloned().map(Expr::is_not_true))
+            }
+            both => split_binary(both, Operator::And).into_iter().cloned().collect(),
+        };
         let sides_of = |value: &Expr| -> HashSet<bool> {
             let is_right = |column| self.right_side.is_some_and(|side| side.has_column(column));
             value.column_refs().into_iter().map(is_right).collect()
         };
         let (mut sides, mut tests) = (HashSet::from_iter(arguments.iter().flat_map(sides_of)), Vec::new());
-        for test in &self.tests {
-            let with_test = &sides | &sides_of(test);
+        for test in self.tests.iter().flat_map(terms) {
+            let with_test = &sides | &sides_of(&test);
             if with_test.len() < 2 {
                 sides = with_test;
                 tests.push(test);
@@ -168,7 +177,7 @@ fn under(mut expr: Expr, reached: &Reached) -> Result<Expr> {
         }
         Expr::BinaryExpr(both) if both.op.is_logic_operator() => {
             in_place(&mut both.left, &reached)?;
-            for term in datafusion::logical_expr::utils::split_binary(&both.left, both.op) {
+            for term in split_binary(&both.left, both.op) {
                 let is_open = if both.op == Operator::And { Expr::is_not_false } else { Expr::is_not_true };
                 reached = reached.and(is_open(term.clone()));
             }
@@ -185,7 +194,7 @@ fn under(mut expr: Expr, reached: &Reached) -> Result<Expr> {
             let tests = reached.tests_for(&call.args);
             for argument in &mut call.args {
                 // A later test may itself need the earlier ones.
-                for &test in tests.iter().rev() {
+                for test in tests.iter().rev() {
                     *argument = when(test.clone(), std::mem::take(argument)).end()?;
                 }
             }

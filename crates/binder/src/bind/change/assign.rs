@@ -10,7 +10,7 @@ use super::{Rewriter, syntax};
 use crate::bind::expr::Bound;
 use crate::bind::{Binder, Place, Scope, unsupported};
 use crate::functions::internal::{FIRST, ONLY_ROW};
-use crate::tree::{Body, Expr, Grouping, Kind};
+use crate::tree::{Body, Expr, Grouping, JoinKind, Kind};
 use crate::types::Type;
 
 impl Binder<'_> {
@@ -136,9 +136,7 @@ impl Rewriter<'_, '_> {
         if found.columns.len() != width {
             return Err(other_width());
         }
-        if let Some(is_updated) = is_updated {
-            rows.hide_unless(self.binder, is_updated, &mut found);
-        }
+        let shown = is_updated.and_then(|is_updated| rows.only_if(self.binder, is_updated, &mut found));
         let inputs = self.binder.copies(&found.columns);
         let total = |function, arguments, of| Expr {
             kind: Kind::Aggregate(over_rows(function, arguments).into()),
@@ -148,7 +146,10 @@ impl Rewriter<'_, '_> {
             inputs.iter().map(|input| (input.name.clone(), total(&FIRST, vec![input.value()], input.of)));
         let totals =
             firsts.chain([("count".to_owned(), total(bare("count"), Vec::new(), Type::INT8))]).collect();
-        let from = derived(found, "found", inputs, false);
+        let mut from = derived(found, "found", inputs, shown.is_some());
+        if let Some(shown) = shown {
+            from = shown.join(JoinKind::Inner, from, None);
+        }
         let mut row = Rows::new(Some(from), Scope::default()).select(self.binder, totals);
         if let Body::Select(select) = &mut row.body {
             select.grouping = Some(Grouping { keys: Vec::new(), sets: None });

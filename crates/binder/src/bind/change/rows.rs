@@ -126,8 +126,9 @@ impl Rows {
         });
     }
 
-    /// Has a `subquery` read NULLs for the rows that are not `shown`, so that it cannot fail for their values.
-    pub fn hide_unless(&mut self, binder: &mut Binder, shown: &Expr, subquery: &mut Query) {
+    /// A relation with the values that `subquery` reads of a row, or with no row unless that one is `shown`. The subquery
+    /// is made to read it instead, and so runs for no other.
+    pub fn only_if(&self, binder: &mut Binder, shown: &Expr, subquery: &mut Query) -> Option<FromItem> {
         let named = self.scope.relations.iter().flat_map(|it| &it.columns).chain(&self.scope.columns);
         let own: HashSet<ColumnId> = named.filter_map(|(_, value)| value.column()).collect();
         let mut copies = BTreeMap::new();
@@ -137,15 +138,10 @@ impl Rows {
                 *part = copies.entry(id).or_insert_with(copy).0.value();
             }
         });
-        let if_shown = |(copy, value): (Column, Expr)| {
-            let null =
-                constant(ScalarValue::try_from(value.of.form()).unwrap_or(ScalarValue::Null), value.of);
-            ((copy.name.clone(), case(vec![(shown.clone(), value)], null)), copy)
-        };
-        let (outputs, columns): (Vec<_>, Vec<_>) = copies.into_values().map(if_shown).unzip();
-        if !columns.is_empty() {
-            self.cross_join(derived(Rows::default().select(binder, outputs), "shown", columns, true));
-        }
+        let output = |(copy, value): (Column, Expr)| ((copy.name.clone(), value), copy);
+        let (outputs, columns): (Vec<_>, Vec<_>) = copies.into_values().map(output).unzip();
+        let mut row = Rows { filter: Some(shown.clone()), ..Rows::default() };
+        (!columns.is_empty()).then(|| derived(row.select(binder, outputs), "shown", columns, false))
     }
 
     /// Every row of `source` is kept if `is_outer`.
