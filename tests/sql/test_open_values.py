@@ -82,10 +82,12 @@ def test_a_table_from_a_query_keeps_the_precision_of_a_time(db):
     expect(ask(db, "SELECT at::text FROM calls") == [("01:00:00.3",)])
 
 
-@known_bug("a shuffle can part a row's items, and bring the parts in another order", race=True)
-def test_items_keep_their_order_in_groups_that_are_shuffled(start_cluster):
-    rows = "SELECT n, md5(n::text) AS code, ARRAY[n % 7, 13, n % 5, 11, n] AS calls FROM generate_series(1, 200000) n"
-    gathered = "SELECT calls, array_agg(c) AS again FROM rounds, unnest(calls) c GROUP BY code, calls"
-    with start_cluster(workers=3).connect() as db:
-        db.execute(f"CREATE TABLE rounds AS {rows}")
-        expect(db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again").fetchone() == (0,))
+@known_bug("a shuffle can part a row's items, and bring the parts in another order")
+def test_items_keep_their_order_through_a_shuffle(db):
+    rows = "SELECT n, ARRAY[n % 7, 13, n % 5, 11, n] AS calls FROM generate_series(1, 20000) n"
+    db.execute(f"CREATE TEMP TABLE rounds WITH (buckets = 8) AS {rows}")
+    db.execute("SET berth.always_split = on; SET berth.join = shuffle")
+    items = "rounds r, unnest(r.calls) c JOIN rounds port ON port.n = c + 1"
+    gathered = f"SELECT r.calls, array_agg(c) AS again FROM {items} WHERE r.n < 20000 GROUP BY r.n, r.calls"
+    [(mixed,)] = db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again")
+    expect(mixed == 0, mixed)
