@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import wait_until
-from test_results import NUMBERS, ROWS, cluster, next_holder  # noqa: F401
+from test_results import NUMBERS, ROWS, cluster, freeze, next_holder  # noqa: F401
 
 # Each with the number of its rows. All have different keys.
 MAY_DIFFER = {
@@ -45,20 +45,28 @@ def test_a_result_that_may_differ_outlives_each_worker(cluster, db, case):  # no
             restart(cluster, node)
         rows += db.execute("FETCH ALL FROM c").fetchall()
     assert len(rows) == len({row[0] for row in rows}) == count
+    assert case != "sums of floats" or [row[0] for row in rows] == NUMBERS[:count]
 
 
-def test_a_loss_before_the_first_row_leaves_no_trace(cluster, db):  # noqa: F811
+@pytest.mark.parametrize("how", ["kill", "pause"])
+@pytest.mark.parametrize("order", ["", "ORDER BY n"], ids=["unsorted", "sorted"])
+def test_a_loss_before_the_first_row_leaves_no_trace(cluster, db, how, order):  # noqa: F811
     """Its last fragment is slow, so that the coordinator has only a part of the first making."""
     lots = "SELECT n, body, row_number() OVER (PARTITION BY (random() * 5000)::INT ORDER BY n) AS place FROM notes"
-    sql = f"SELECT n, body, levenshtein(left(body, 100), place || right(body, 100)) FROM ({lots}) lots"
+    sql = f"SELECT n, body, levenshtein(left(body, 100), place || right(body, 100)) FROM ({lots}) lots {order}"
     waves = """SELECT count(*) > 40 FROM system.instances WHERE state = 'done'
         AND query_id IN (SELECT id FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT n, body, lev%')"""
     db.execute("SET berth.always_split = on; SET berth.wave_bytes = '256kB'")
     with ThreadPoolExecutor() as pool:
         answer = pool.submit(lambda: db.execute(sql).fetchall())
         wait_until(lambda: answer.done() or cluster.sql(waves) == [(True,)], "some waves", 120)
-        restart(cluster, max(cluster.workers, key=lambda node: sum(it["fragment"] == 0 for it in node.instances())))
-        assert sorted(row[0] for row in answer.result()) == NUMBERS
+        victim = max(cluster.workers, key=lambda node: len(node.instances()))
+        victim.kill() if how == "kill" else freeze(victim)
+        try:
+            numbers = [row[0] for row in answer.result()]
+        finally:
+            restart(cluster, victim)
+    assert (numbers if order else sorted(numbers)) == NUMBERS
 
 
 @pytest.mark.parametrize("sent", [5_500_000, 8_600_000])

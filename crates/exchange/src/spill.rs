@@ -132,7 +132,8 @@ impl SpillFile {
         disk.calls.wait_while_hung().map_err(cannot_spill)?;
         disk.take(extent.bytes())?;
         let file = file.clone();
-        let written = disk.calls.make(move || file.write_all_at(&bytes, extent.offset));
+        // The block comes back, to be freed by the thread that made it.
+        let written = disk.calls.make(move || file.write_all_at(&bytes, extent.offset).map(|()| bytes));
         written.inspect_err(|_| disk.give_back(extent.bytes())).map_err(cannot_spill)?;
         *length += extent.bytes();
         Ok(extent)
