@@ -51,7 +51,8 @@ def test_a_workers_key_passes_for_no_coordinators(start_cluster):
 
     for suffix in ["pem", "key"]:
         (folder / f"node.{suffix}").write_bytes((folder / f"worker.{suffix}").read_bytes())
-    wait_until(lambda: coordinator.log.read_text().count("renewed certificate") >= 3, "the coordinator to show it")
+    # Its clients, its peers and two clients of etcd each follow the files by themselves.
+    wait_until(lambda: coordinator.log.read_text().count("renewed certificate") >= 4, "the coordinator to show it")
     with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
         coordinator.connect(sslmode="verify-ca", sslrootcert=folder / "authority.pem")
     cluster.workers[0].kill()

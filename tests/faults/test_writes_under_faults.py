@@ -108,6 +108,8 @@ def copy_with_hedges_and_empty(cluster, held):
         needed = sum(map(encoded, cluster.workers)) - made
         db.execute(f"ROLLBACK; SET berth.hedging = always; {COPIED}")
     has_made_more = sum(map(encoded, cluster.workers)) - made > 2 * needed
+    last = "SELECT hedges > 0 FROM system.queries WHERE sql = %s ORDER BY started_at DESC LIMIT 1"
+    assert cluster.sql(last, [COPIED]) == [(True,)]
     assert cluster.sql(SUMMARY) == [(ROWS, ROWS, 0, 64 * ROWS)]
     # Only segments that no link lists would outlast this.
     cluster.sql("DELETE FROM t")
