@@ -51,7 +51,7 @@ def test_a_workers_key_passes_for_no_coordinators(start_cluster):
 
     for suffix in ["pem", "key"]:
         (folder / f"node.{suffix}").write_bytes((folder / f"worker.{suffix}").read_bytes())
-    # Its clients, its peers and two clients of etcd each follow the files by themselves.
+    # It follows the files apart for clients, for peers, for etcd and for the catalog's key.
     wait_until(lambda: coordinator.log.read_text().count("renewed certificate") >= 4, "the coordinator to show it")
     with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
         coordinator.connect(sslmode="verify-ca", sslrootcert=folder / "authority.pem")

@@ -54,3 +54,20 @@ def test_a_trap_springs_only_for_rows_in_sight(eve, table):
     for query, trap in [*itertools.product(SUMS, TRAPS + SUMMED), *itertools.product(OTHERS, TRAPS)]:
         shown, hidden = (ask(eve, query.format(t=table, x=trap.format(f"region = {n}"))) for n in (3, 4))
         assert shown[:2] == "22" and isinstance(hidden, list), (query, trap, str(shown)[:99], hidden)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT n FROM staff ORDER BY n OFFSET 300000 LIMIT 3",
+        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM staff",
+    ],
+)
+def test_explain_shows_no_hidden_bound(cluster, eve, query):
+    cluster.sql(
+        """CREATE TABLE IF NOT EXISTS wages AS SELECT generate_series(12347, 1000000) AS n;
+           CREATE OR REPLACE VIEW staff AS SELECT n FROM wages WHERE n % 100 <> 47;
+           GRANT SELECT ON staff TO eve"""
+    )
+    assert "12347" in str(cluster.sql(f"EXPLAIN {query.replace('staff', 'wages')}"))
+    assert "12347" not in str(eve.execute(f"EXPLAIN {query}").fetchall())

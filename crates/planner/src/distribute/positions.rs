@@ -183,9 +183,10 @@ impl Distributor<'_> {
         Some((self.send(rows.with_rows(estimated_rows + bin_rows), &route), [before, size]))
     }
 
-    /// None unless the key is a number whose least and greatest values are known.
+    /// None unless the key is a number whose least and greatest values are known, and may be: EXPLAIN shows them.
     fn bin_of(&self, key: SortKey, tree: &Node) -> Option<Expr> {
-        let (low, high) = tree.estimate.column(key.column).range?;
+        let (low, high) =
+            tree.estimate.column(key.column).range.filter(|_| !self.options.rules.hides_rows())?;
         let (last, scale) = (f64::from(BINS), f64::from(BINS) / (high - low));
         if !(self.columns.kind(key.column).is_numeric() && scale.is_finite() && scale > 0.0) {
             return None;
