@@ -1,13 +1,14 @@
 """etcd's members go on without one of them, and with a disk of a history that was given up."""
 
 import contextlib
-import time
+import json
 
 import pytest
 
-from cluster import ask, berth, comes_true
+from cluster import ask, berth, comes_true, wait_until
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, paused, snapshot, start
 from known_bugs import expect, known_bug
+from test_etcd import etcdctl
 
 
 @pytest.fixture
@@ -67,7 +68,7 @@ def hung_member_that_alone_has_commits(cluster, tmp_path):
         yield forgetful, lagging
 
 
-@known_bug("after --vouch present, a member that was only cut off stays unhealthy")
+@known_bug("after --vouch present, a member that was only cut off keeps the history that was given up")
 def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(cluster, tmp_path):
     with hung_member_that_alone_has_commits(cluster, tmp_path) as others:
         cut_power(cluster.coordinators)
@@ -75,9 +76,10 @@ def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(c
             berth(*member.argv[1:], "--vouch", "present")
         for member in others:
             member.wait_healthy(90)
-    # It may pass for healthy just as it wakes.
-    time.sleep(5)
-    expect(comes_true(cluster.catalogs[0].is_healthy, 20))
+    # No coordinator runs, so only a copy of the others' history could make the tips equal.
+    tip = lambda member: json.loads(etcdctl(member, "get", "--consistency=s", "/berth/tip").stdout or "{}").get("kvs")
+    theirs = wait_until(lambda: tip(others[0]), "the others' tip")
+    expect(comes_true(lambda: tip(cluster.catalogs[0]) == theirs, 20))
 
 
 def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_path):

@@ -94,8 +94,8 @@ def test_a_replaced_keeper_does_not_answer_for_its_successor_beside_one_old_disk
 
 @pytest.mark.root
 @pytest.mark.parametrize("missed", ["a commit", "the takeover too"])
-@pytest.mark.parametrize("disk", ["kept", "emptied"])
-def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, twin, missed, disk):
+@pytest.mark.parametrize("disk, fault", [("kept", "pause"), ("emptied", "pause"), ("emptied", "kill")])
+def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, twin, missed, disk, fault):
     cluster = start_cluster(workers=3)
     (first,), (away, restarted, lagging) = cluster.coordinators, cluster.workers
     commit(cluster, "earlier")
@@ -114,8 +114,8 @@ def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, tw
             second.start(wait=False)
         confirmed = {"of_second"} if confirms("of_second", 1) else set()
         assert bool(confirmed) == (missed == "a commit"), "a copy takes over from all keepers, and then needs most"
-        second.pause()
-        away.pause()
+        for node in second, away:
+            node.pause() if fault == "pause" else node.kill()
         restarted.kill()
         if disk == "emptied":
             restarted.wipe()
@@ -123,8 +123,8 @@ def test_two_copies_of_an_embedded_catalog_confirm_one_history(start_cluster, tw
         first.resume()
         confirmed |= {"of_first"} if confirms("of_first", 0) else set()
         assert len(confirmed) < 2, "there are two histories"
-    second.resume()
-    away.resume()
+    for node in second, away:
+        node.resume() if fault == "pause" else node.start(wait=False)
     assert confirmed <= {name for (name,) in first_rows(cluster, "SELECT nspname FROM pg_namespace", 1)}
     assert answer(cluster, SCHEMA) == "58000"
     assert answer(cluster, "CREATE SCHEMA late") == "58000"
@@ -189,4 +189,4 @@ def test_a_deposed_copy_that_reaches_only_a_replaced_keeper_gives_no_stale_answe
         start([second, new])
         wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
         cut_power([second, new, *others])
-    expect(answer(cluster, SCHEMA) != [(0,)])
+    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 120))

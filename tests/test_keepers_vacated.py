@@ -1,12 +1,15 @@
-"""A keeper hangs, and is replaced on a copy of its disk, at the address of another that has stopped."""
+"""A keeper hangs, and is replaced at the address of another that has stopped."""
 
 import dataclasses
 
-from cluster import comes_true
+import pytest
+
+from cluster import comes_true, wait_until
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
 
 
-def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path):
+@pytest.mark.parametrize("disk", ["copied", "empty"])
+def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path, disk):
     cluster = start_cluster(workers=3, coordinators=2)
     (stopped, hung, knowing), control = cluster.workers, cluster.catalogs + cluster.coordinators
     folder, log = tmp_path / "new", tmp_path / "new.log"
@@ -17,18 +20,21 @@ def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path):
     restore = snapshot(control, tmp_path)
     stopped.kill()
     hung.pause()
-    new.restore_disk(hung.data_dir)
+    if disk == "copied":
+        new.restore_disk(hung.data_dir)
     try:
         new.start(wait=False)
-        commit(cluster, "s")
+        confirms = lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None
+        is_confirmed = wait_until(confirms, "a commit") if disk == "copied" else comes_true(confirms, 20)
     finally:
         cut_power([*control, new, knowing])
         hung.resume()
     restore()
     start([stopped, *control])
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "a stale read"
+    assert not (comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15) and is_confirmed), "a stale read"
     # Only the replacement's disk can show that the third keeper's is not an old one.
     hung.kill()
     hung.restore_disk(folder)
     start([hung, knowing])
-    assert first_rows(cluster, SCHEMA) == [(1,)]
+    assert first_rows(cluster, SCHEMA) == [(1,)] or not is_confirmed
+    commit(cluster, "later")
