@@ -4,6 +4,7 @@ import datetime
 import functools
 import json
 import random
+import re
 from decimal import Decimal
 
 import psycopg
@@ -35,6 +36,7 @@ def read_into(cluster, db, folder, way, columns, files, **options):
         elif way == "query":
             given = "".join(f", {name} => '{value}'" for name, value in (options | {"types": columns}).items())
             found = db.execute(f"SELECT * FROM read_{kind}('{folder}'{given})")
+            assert len({column.name.lower() for column in found.description}) == len(found.description)
             names = [column.name.lower().replace(" ", "_") for column in found.description]
             return sorted(
                 tuple(only_value(row, names, column.split()[0]) for column in columns.split(", ")) for row in found
@@ -113,7 +115,7 @@ def test_rows_that_are_cut_at_random(read, seed):
             assert isinstance(got, str) and any(words in got.lower() for words in doubts[way]), (way, files)
         else:
             assert got == rows, (way, files)
-            assert not options or " may be " in read(way, columns, files), (way, files)
+            assert not options or re.search(r"may be (\d|a fraction)", read(way, columns, files)), (way, files)
 
 
 def each(*names):

@@ -256,6 +256,7 @@ mod tests {
         assert_eq!(matched("beløp|straße|é", "BELØP|STRASSE|E\u{301}"), "beløp|straße|é");
         assert_eq!(matched("a|A|b", "A|a|B|b"), "A|a|-|b");
         assert_eq!(matched("portcode|port_code", "Port Code|portCode"), "port_code|portcode");
+        assert_eq!(matched("port_code|portcode", "Port Code|PORT_CODE"), "portcode|port_code");
         assert_eq!(matched("_id|q11|n|a", "id|q1_1|-n|A-"), "-|-|-|-");
     }
 
