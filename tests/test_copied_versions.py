@@ -49,6 +49,7 @@ def test_the_documented_copy_keeps_deletes_and_rows_in_other_columns(db, site, e
         "INSERT INTO t SELECT k, 0 FROM old",
         "INSERT INTO t SELECT at, k FROM old",
         "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE old",
+        "INSERT INTO t SELECT * FROM old WHERE k > 1",
         "SAVEPOINT s; INSERT INTO t TABLE old; ROLLBACK TO s",
     ],
 )
@@ -67,3 +68,43 @@ def test_a_copy_that_gains_partitions_keeps_deletes(db, kind, key):
     db.execute(f"CREATE TABLE t {definition}, partition_by = 'day'); INSERT INTO t SELECT * FROM old")
     copy(db, "t", "MODE upsert", [(key, "2027-01-01", "2027-01-02")])
     assert ask(db, "TABLE t") == []
+
+
+def test_nor_is_a_table_a_copy_that_was_truncated_and_filled_again(db):
+    make_original(db)
+    db.execute(f"CREATE TABLE t {VERSIONED}")
+    db.execute("BEGIN; TRUNCATE t; INSERT INTO t TABLE old; COMMIT")
+    copy(db, "t", "MODE upsert", [(1, 1)])
+    assert ask(db, "SELECT at FROM t WHERE k = 1") == [(1,)]
+
+
+@pytest.mark.parametrize("is_cast", [False, True])
+@pytest.mark.parametrize(
+    "keys, versions",
+    [
+        ("INT TEXT", "TIMESTAMP TIMESTAMPTZ"),
+        ("BIGINT INT", "TIMESTAMPTZ(3) TIMESTAMPTZ"),
+        ("NUMERIC(9,0) NUMERIC(30,2)", "DATE TIMESTAMP"),
+        ("INT NUMERIC", "BIGINT NUMERIC(20,0)"),
+    ],
+)
+def test_a_copy_in_other_types_keeps_deletes(db, keys, versions, is_cast):
+    early, late = "20270101", "20270102"
+    db.execute("SET TIME ZONE 'Asia/Tokyo'")
+    types = list(zip(keys.split(), versions.split(), strict=True))
+    old, new = (f"(k {key} PRIMARY KEY, at {version}) WITH (version_by = 'at')" for key, version in types)
+    db.execute(f"CREATE TABLE old {old}")
+    copy(db, "old", "MODE delete", [(1, late)])
+    values = "k::{}, at::{}".format(*types[1]) if is_cast else "*"
+    db.execute(f"CREATE TABLE t {new}; INSERT INTO t SELECT {values} FROM old")
+    for version, count in (early, 0), (late, 1):
+        copy(db, "t", "MODE upsert", [(1, version)])
+        assert ask(db, "SELECT count(*) FROM t") == [(count,)]
+
+
+def test_a_deleted_key_that_the_copy_cannot_hold_stands_for_no_other(db):
+    db.execute(f"CREATE TABLE old {VERSIONED.replace('k INT', 'k DECIMAL(9,1)')}")
+    copy(db, "old", "MODE delete", [(1, 6), (1.6, 6), (12345, 6)])
+    db.execute(f"CREATE TABLE t {VERSIONED.replace('k INT', 'k DECIMAL(3,0)')}; INSERT INTO t TABLE old")
+    copy(db, "t", "MODE upsert", [(1, 5), (2, 5)])
+    assert ask(db, "TABLE t") == [(2, 5)]

@@ -53,12 +53,14 @@ pub(crate) struct ForWorkers {
     original: Option<Original>,
 }
 
-/// The table whose keys and versions an INSERT copies as they are.
+/// The table whose keys and versions an INSERT copies, at most in other types.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Original {
     pub table: TableId,
     /// Where those columns are in the copy, and in the original.
     pub columns: Vec<(usize, usize)>,
+    /// Whether it takes every row.
+    pub is_whole: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

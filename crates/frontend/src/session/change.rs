@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
-use berth_sql::change::Original;
 use berth_sql::storing::{Form, Target, stored_column};
 use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
 use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
@@ -118,18 +117,8 @@ impl Session {
             let view = answer.view.as_ref().ok_or_else(|| Error::internal("an overwrite has no view"))?;
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
-        // Or a feed's late upsert would bring a deleted key back in the copy.
-        if let Some(Original { table: from, columns }) = &change.original
-            && self.writes().is_yet_to_fill(table.id)
-        {
-            let view = match answer.view.clone() {
-                Some(view) => view,
-                None => {
-                    let version = self.pin().await?;
-                    Box::pin(self.writes().view(version)).await?
-                }
-            };
-            Box::pin(self.writes().inherit_markers(*from, &table, columns, &view)).await?;
+        if let Some(original) = &change.original {
+            Box::pin(self.copy_deletes(original, &table, answer.view.clone())).await?;
         }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
         let Some(Written { count, first_key, returned, charge, .. }) = written.await? else {

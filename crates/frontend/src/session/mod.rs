@@ -10,6 +10,7 @@ mod autocommit;
 mod backups;
 mod batch;
 mod change;
+mod copied_deletes;
 mod copy_in;
 mod cursors;
 mod defaults;

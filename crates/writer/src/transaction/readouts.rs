@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch, new_null_array};
+use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use berth_catalog::{Edit, Snapshot};
 use berth_protocol::readout::Kind;
@@ -10,8 +10,6 @@ use berth_types::{Error, Result, Table, TableId, TableState};
 use tokio::sync::mpsc;
 
 use super::Transaction;
-use crate::View;
-use crate::destinations::dropped;
 use crate::readout::{Failure, Readout, Suspects};
 use crate::rows::Rows;
 
@@ -34,35 +32,19 @@ impl Transaction {
         self.copy_markers_as(from, into, &Ok, check).await
     }
 
-    /// Whether it has made the table, and given it no rows so far.
+    /// Whether it has created the table, and given it no rows so far.
     pub fn is_yet_to_fill(&self, table: TableId) -> bool {
-        self.edits.contains(&Edit::Publish(table)) && !self.written.contains_key(&table)
+        self.edits.contains(&Edit::Publish(table))
+            && self.committed_id(table) == table
+            && !self.written.contains_key(&table)
     }
 
-    /// As [`Transaction::copy_markers`], from a table with other columns. `columns` say where the key and the version are
-    /// in `into`, and in `from`.
-    pub async fn inherit_markers(
-        &mut self,
-        from: TableId,
-        into: &Arc<Table>,
-        columns: &[(usize, usize)],
-        view: &View,
-    ) -> Result<()> {
-        let from = view.snapshot().visible_table(from).ok_or_else(|| dropped(&view.base, from))?;
-        let arrange = |markers: RecordBatch| {
-            let nulls =
-                into.columns.iter().map(|it| ("", new_null_array(&it.kind.arrow(), markers.num_rows())));
-            let mut arranged = Vec::from_iter(nulls);
-            for &(at, source) in columns {
-                arranged[at].1 =
-                    into.columns[at].conform(Some(markers.column(source)), markers.num_rows())?;
-            }
-            RecordBatch::try_from_iter(arranged).map_err(Error::internal)
-        };
-        self.copy_markers_as(from, into, &arrange, &|_| Ok(())).await
+    pub fn has_locked(&self, id: TableId) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::Unchanged { table, .. } if *table == id))
     }
 
-    async fn copy_markers_as(
+    /// As [`Transaction::copy_markers`], from a table with other columns.
+    pub async fn copy_markers_as(
         &mut self,
         from: &Arc<TableState>,
         into: &Arc<Table>,

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use berth_sql::change::Original;
-use berth_types::{Modifier, Table};
+use berth_types::{Column, ColumnType, Table};
 
 use crate::tree::{Body, FromItem, Kind, Query, Source};
+use crate::types::Type;
 
 /// `query` gives the `filled` columns of `copy`. None unless the key and the version are those of the one table that it reads.
 pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<Original> {
@@ -14,19 +15,26 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
     let Source::Table(state) = &relation.source else { return None };
     let table = &state.0.table;
     let source_of = |at: usize| {
-        let Kind::Column(id) = select.values[filled.iter().position(|it| *it == at)?].kind else {
-            return None;
+        let value = &select.values[filled.iter().position(|it| *it == at)?];
+        let value = match &value.kind {
+            Kind::Cast(inner, _) if value.of.base == Type::of_column(&copy.columns[at]).base => inner,
+            _ => value,
         };
-        let from = relation.columns.iter().position(|column| column.id == id)?;
-        let (old, new) = (&table.columns[from], &copy.columns[at]);
-        // Another scale or padding could make one key of two.
-        let keeps_values = old.modifier == new.modifier
-            || [old, new].iter().all(|it| matches!(it.modifier, None | Some(Modifier::Varchar(_))));
-        (old.kind.widens_to(new.kind) && old.textual == new.textual && keeps_values).then_some((at, from))
+        let Kind::Column(id) = value.kind else { return None };
+        Some((at, relation.columns.iter().position(|column| column.id == id)?))
     };
-    let version = source_of(copy.version_by?).filter(|(_, from)| table.version_by == Some(*from))?;
+    // Text has another order than what it spells.
+    let is_text = |column: &Column| (column.kind == ColumnType::Text, column.textual);
+    let version = source_of(copy.version_by?).filter(|&(at, from)| {
+        table.version_by == Some(from) && is_text(&table.columns[from]) == is_text(&copy.columns[at])
+    })?;
     let key = copy.primary_key.iter().map(|at| source_of(*at)).collect::<Option<Vec<_>>>()?;
     let is_same_key =
         BTreeSet::from_iter(key.iter().map(|(_, from)| from)) == BTreeSet::from_iter(&table.primary_key);
-    is_same_key.then(|| Original { table: table.id, columns: [key, vec![version]].concat() })
+    let is_whole = [&select.filter, &select.having, &select.qualify, &query.limit, &query.offset]
+        .iter()
+        .all(|it| it.is_none())
+        && select.distinct.is_none()
+        && relation.sample.is_none();
+    is_same_key.then(|| Original { table: table.id, columns: [key, vec![version]].concat(), is_whole })
 }

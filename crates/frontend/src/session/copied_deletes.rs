@@ -1,0 +1,87 @@
+//! Gives a new table that is filled from another the records of what feeds have deleted there. Without them, a late
+//! upsert would bring a key back in the copy.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_null_array};
+use arrow::compute::kernels::cmp::not_distinct;
+use arrow::compute::{and, concat, filter_record_batch, is_not_null};
+use berth_sql::change::Original;
+use berth_sql::literals::Zone;
+use berth_sql::storing::convert;
+use berth_types::{Code, Column, Error, Result, Table};
+use berth_writer::View;
+
+use super::Session;
+
+impl Session {
+    /// Before the statement's rows are written. `view` is the statement's, if it has one.
+    pub(super) async fn copy_deletes(
+        &mut self,
+        original: &Original,
+        copy: &Arc<Table>,
+        view: Option<View>,
+    ) -> Result<()> {
+        // Some of a table's rows are no copy of it, unless it is locked in order to be replaced.
+        if !self.writes().is_yet_to_fill(copy.id)
+            || !(original.is_whole || self.writes().has_locked(original.table))
+        {
+            return Ok(());
+        }
+        let view = match view {
+            Some(view) => view,
+            None => {
+                let version = self.pin().await?;
+                self.writes().view(version).await?
+            }
+        };
+        let from = view.snapshot().visible_table(original.table).ok_or_else(|| {
+            Code::Conflict
+                .error("a table was replaced while it was being copied; nothing was committed, so try again")
+        })?;
+        let zone = self.settings.time_zone().clone();
+        let arrange = |markers| {
+            arranged(&markers, [&from.table, copy], &original.columns, &zone).map_err(Error::internal)
+        };
+        self.writes().copy_markers_as(from, copy, &arrange, &|_| Ok(())).await
+    }
+}
+
+/// In the columns and types of `copy`. A key that it cannot hold exactly is left out, or that would stand for another.
+fn arranged(
+    markers: &RecordBatch,
+    [from, copy]: [&Table; 2],
+    columns: &[(usize, usize)],
+    zone: &Zone,
+) -> arrow::error::Result<RecordBatch> {
+    let rows = markers.num_rows();
+    let mut all = Vec::from_iter(copy.columns.iter().map(|it| ("", new_null_array(&it.kind.arrow(), rows))));
+    let mut kept = BooleanArray::from(vec![true; rows]);
+    for &(at, source) in columns {
+        let (old, new) = (&from.columns[source], &copy.columns[at]);
+        all[at].1 = or_null(markers.column(source), [old, new], zone)?;
+        let fits = match copy.version_by == Some(at) {
+            true => is_not_null(&all[at].1)?,
+            false => not_distinct(&or_null(&all[at].1, [new, old], zone)?, markers.column(source))?,
+        };
+        kept = and(&kept, &fits)?;
+    }
+    filter_record_batch(&RecordBatch::try_from_iter(all)?, &kept)
+}
+
+/// Stored values of one column as those of another, with NULL for each that does not fit.
+fn or_null(values: &ArrayRef, [from, to]: [&Column; 2], zone: &Zone) -> arrow::error::Result<ArrayRef> {
+    if (from.kind, from.textual, from.modifier) == (to.kind, to.textual, to.modifier) {
+        return Ok(values.clone());
+    }
+    match convert(values, &Column { nullable: true, ..to.clone() }, zone) {
+        Ok(converted) => Ok(converted),
+        Err(_) if values.len() <= 1 => Ok(new_null_array(&to.kind.arrow(), values.len())),
+        Err(_) => {
+            let half = values.len() / 2;
+            let [first, second] = [(0, half), (half, values.len() - half)]
+                .map(|(start, length)| or_null(&values.slice(start, length), [from, to], zone));
+            concat(&[&*first?, &*second?])
+        }
+    }
+}
