@@ -88,3 +88,11 @@ def test_a_backup_right_after_a_vacuum_takes_no_purged_row_from_the_one_before(c
     for statement in "VACUUM people", f"BACKUP TABLE people TO '{tmp_path}'", f"PRUNE BACKUPS FROM '{tmp_path}' KEEP 1":
         db.execute(statement)
     assert not has_it()
+
+
+@known_bug("the catalog keeps the default that a dropped column was added with")
+def test_a_backup_lacks_a_dropped_columns_default(db, tmp_path):
+    db.execute(f"CREATE TABLE filled AS SELECT 1 AS id; COMMIT; ALTER TABLE filled ADD s TEXT DEFAULT '{SECRET}'")
+    for statement in "ALTER TABLE filled DROP s", "VACUUM filled", f"BACKUP TABLE filled TO '{tmp_path}'":
+        db.execute(statement)
+    expect(not any(SECRET in path.read_text() for path in tmp_path.rglob("manifest.json")))

@@ -8,9 +8,9 @@
 
 **What else was weighed.** A seal could write NULLs, with no conflict. But it makes no new head, so older queries and snapshots read its files too. Those can be waited for. A catalog that goes back after a loss cannot, and would show the column empty.
 
-**What failed.** A copy with the same layout passed for a `TRUNCATE`, so even a small feed got `40001`.
+**What failed.** A copy with the same layout passed for a `TRUNCATE`, so even a small feed got `40001`. And an outside test found that `CANCEL QUERY` of the copy became a notice, so that the purge went on (`tests/faults/test_cancelled_copies.py`).
 
-**What is left.** The catalog's range of a column is rounded, and still tells a date or a small number at its end. The true range would have to come from every bucket's seal, merged with the commits since. That was not built. The same file has a test that is expected to fail.
+**What is left.** The catalog's range of a column is rounded, and still tells a date or a small number at its end. The true range would have to come from every bucket's seal, merged with the commits since. That was not built. The catalog also keeps the default that a dropped column was added with. `tests/test_erased_values.py` has a test of each that is expected to fail.
 
 **Test.** `tests/test_erased_values.py`.
 

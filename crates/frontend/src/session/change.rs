@@ -1,6 +1,8 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of a small one's query stream to the transaction's writer. Those of a large
 //! one stay on the workers, and the transaction gets receipts.
 
+mod copied_deletes;
+
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;

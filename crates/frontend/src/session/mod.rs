@@ -10,7 +10,6 @@ mod autocommit;
 mod backups;
 mod batch;
 mod change;
-mod copied_deletes;
 mod copy_in;
 mod cursors;
 mod defaults;

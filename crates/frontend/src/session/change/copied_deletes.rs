@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::kernels::cmp::not_distinct;
-use arrow::compute::{and, concat, filter_record_batch, is_not_null};
+use arrow::compute::{and, cast, concat, filter_record_batch, is_not_null};
+use berth_coordinator::WriteRecord;
 use berth_sql::change::Original;
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
-use berth_types::{Code, Column, Error, Result, Table};
+use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 use berth_writer::View;
 
-use super::Session;
+use crate::session::Session;
 
 impl Session {
     /// Before the statement's rows are written. `view` is the statement's, if it has one.
@@ -43,7 +44,14 @@ impl Session {
         let arrange = |markers| {
             arranged(&markers, [&from.table, copy], &original.columns, &zone).map_err(Error::internal)
         };
-        self.writes().copy_markers_as(from, copy, &arrange, &|_| Ok(())).await
+        let listed_writes = &self.transaction.listed_writes;
+        let writes = self.transaction.writes.as_mut().expect("it has created the copy");
+        let check = || match listed_writes.running.as_ref().is_some_and(WriteRecord::is_cancelled) {
+            true => Err(Code::Cancelled.error("canceling statement due to user request")),
+            false => Ok(()),
+        };
+        writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
+        self.check_write_cancelled()
     }
 }
 
@@ -73,6 +81,10 @@ fn arranged(
 fn or_null(values: &ArrayRef, [from, to]: [&Column; 2], zone: &Zone) -> arrow::error::Result<ArrayRef> {
     if (from.kind, from.textual, from.modifier) == (to.kind, to.textual, to.modifier) {
         return Ok(values.clone());
+    }
+    // A query makes text of a number before it is stored.
+    if values.data_type().is_numeric() && (to.kind, to.textual) == (ColumnType::Text, None) {
+        return or_null(&cast(values, &to.kind.arrow())?, [from, to], zone);
     }
     match convert(values, &Column { nullable: true, ..to.clone() }, zone) {
         Ok(converted) => Ok(converted),
