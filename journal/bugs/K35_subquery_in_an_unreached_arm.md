@@ -8,7 +8,7 @@
 
 A subquery that is evaluated once for all its copies, as one with `LIMIT 1` or a sum of floats is, shares only its row. Its value is computed in the arm (`rewrite/shared.rs`).
 
-**What is left.** The conditions, keys and aggregates' arguments of such a subquery still run. Making it correlated would mend that, but a `LIMIT 1` would then read its whole table.
+**What is left.** The conditions, keys and aggregates' arguments of such a subquery still run, and so does its value if it has an `ORDER BY` or a `GROUP BY`. Making it correlated would mend that, but a `LIMIT 1` would then read its whole table.
 A subquery that the planner cannot correlate runs too, and so does the condition of a join inside one. The known issues have them.
 
 **Test.** `tests/slt/guarded_conditions.slt` and `tests/sql/test_differences.py`.

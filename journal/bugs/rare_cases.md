@@ -8,7 +8,6 @@ Outside comparisons with PostgreSQL found these. `tests/slt/rare_cases.slt` has 
 | `interval '36 hours' days` was zero | It took the alias for a unit | A plural is a unit only after a bare number |
 | `array_position` refused a start outside the array | DataFusion's check | The start is clamped |
 | `DEFAULT 'now'`, and `'now'` in a view, were read at each use | They were stored as `now()` | A new definition stores the constant |
-| `N'ab ' = 'ab'` was false | It was a plain string | It is a `bpchar` |
 | `MS` read `0254` as 25.4 ms | It was always a fraction | Over three digits are a count |
 | `to_char` of a time with an empty template was empty | | It is NULL |
 | `chr(0)` gave a NUL | DataFusion allows it | It is refused |
@@ -27,3 +26,5 @@ Outside comparisons with PostgreSQL found these. `tests/slt/rare_cases.slt` has 
 
 **Still open**, in `tests/sql/test_open_values.py`: a recursive `UNION` of `bpchar`s, the precision of a `time` in `CREATE TABLE AS`, a `RANGE` of infinity
 from infinity, and three forms that the parser refuses.
+
+**Undone.** `N'ab ' = 'ab'` is false. Reading it as `bpchar 'ab '` mended that, but made defaults and `ESCAPE` refuse it, as an outside test of the fix found.

@@ -67,6 +67,7 @@ def test_a_subquery_in_an_outer_join_may_repeat_its_key(db):
     [
         "(WITH RECURSIVE r (x) AS (SELECT 'a'::bpchar UNION SELECT 'a '::bpchar FROM r) SELECT count(*) FROM r) = 1",
         "count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) = 1 FROM abs('inf'::float8) x",
+        "N'ab ' = 'ab'",
         "1 = ANY ((SELECT 1) UNION (SELECT 2))",
         r"E'\xc3\xa9' = 'é'",
         "NOT EXISTS (SELECT WHERE false)",

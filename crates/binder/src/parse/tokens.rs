@@ -106,10 +106,8 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             // The binder takes fewer kinds of string, and in fewer places.
             Token::DollarQuotedString(DollarQuotedString { value: text, .. })
-            | Token::UnicodeStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
-            Token::NationalStringLiteral(text) => {
-                vec![Token::make_word("bpchar", None), Token::SingleQuotedString(text.clone())]
-            }
+            | Token::UnicodeStringLiteral(text)
+            | Token::NationalStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
             // It would read the name `U&"a"` as `u & a`. This makes it stop here.
             Token::Ampersand if done.ends_with(&["u"]) && is_unicode_name(done.0.last(), span, ahead) => {
                 vec![Token::Char('&')]
