@@ -92,3 +92,17 @@ def test_items_keep_their_order_through_a_shuffle(db):
     gathered = f"SELECT r.calls, array_agg(c) AS again FROM {items} WHERE r.n < 20000 GROUP BY r.n, r.calls"
     [(mixed,)] = db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again")
     expect(mixed == 0, mixed)
+
+
+def test_no_column_is_altered_to_refuse_its_own_default(db):
+    db.execute("CREATE TEMP TABLE thirds (k INT, part DECIMAL(25, 18) DEFAULT 1 / 3.0)")
+    assert ask(db, "ALTER TABLE thirds ALTER part TYPE NUMERIC") == "22003"
+    db.execute("ALTER TABLE thirds ALTER part SET DEFAULT 0.25, ALTER part TYPE NUMERIC")
+    assert ask(db, "INSERT INTO thirds VALUES (1) RETURNING part") == [(Decimal("0.25"),)]
+
+
+@known_bug("a correlated subquery in a CASE is also run on NULLs, for which a count is 0")
+def test_a_subquery_in_an_arm_may_divide_by_its_count(db):
+    db.execute("CREATE TEMP TABLE days AS SELECT generate_series(1, 2) AS d")
+    share = "SELECT CASE WHEN d > 1 THEN (SELECT 100 / count(*) FROM days p WHERE p.d <= o.d) END FROM days o"
+    expect(ask(db, f"{share} ORDER BY d") == [(None,), (50,)])

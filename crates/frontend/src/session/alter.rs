@@ -152,6 +152,10 @@ impl Session {
                 continue;
             }
             self.check(snapshot, |rights| rights.check_unrestricted(before, "narrowing a column"))?;
+            // Its default was rounded so far, and would fail every insert from now on.
+            if matches!(modifier, Modifier::Unrounded(_)) {
+                self.stored_defaults(&[column], cancel).await?;
+            }
             let value = quoted(&earlier.name);
             let cut = format!("CAST({value} AS {})", Type::of_column(column).sql());
             let table = format!("{}.{}", quoted(before.schema_name()), quoted(before.local_name()));

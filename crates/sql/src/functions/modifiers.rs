@@ -166,7 +166,7 @@ fn check_places(value: &Number, places: u32) -> berth_types::Result<()> {
         return Ok(());
     }
     Err(Code::OutOfRange.error(format!(
-        "value {} has more than the {places} places that CREATE TABLE AS gave its column: round it, or make the \
+        "value {} has more than the {places} places that its column has: round it, or make the \
          table again",
         excerpt(&value.trimmed().to_string())
     )))
