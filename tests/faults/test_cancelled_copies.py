@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import ask, wait_until
-from known_bugs import expect, known_bug
 from test_keys import copy
 from test_snapshots import as_of, take_automatic
 
@@ -33,12 +32,11 @@ def cancelled(cluster, db, sql):
         return outcome.result()
 
 
-@known_bug("VACUUM takes a cancel of its copy for a failure, and goes on")
 def test_a_cancelled_vacuum_takes_nothing_from_a_snapshot(cluster):
     with cluster.connect() as db:
         name = take_automatic(db)
         db.execute("DELETE FROM t WHERE k = 1; ALTER TABLE t DROP extra")
-        expect(cancelled(cluster, db, "VACUUM t") == "57014")
+        assert cancelled(cluster, db, "VACUUM t") == "57014"
         assert as_of(db, name, "SELECT count(*) FROM t") == [(2,)]
 
 

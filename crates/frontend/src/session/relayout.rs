@@ -80,24 +80,29 @@ impl Session {
 
     /// Copies the table if its files have values of a dropped column, and gives it its new `id`. A seal could not clear
     /// them, since earlier versions of the same head read its files too. Returns what to tell the client if that fails.
-    pub(super) async fn leave_dropped_columns_behind(&mut self, id: &mut TableId) -> Option<String> {
+    pub(super) async fn leave_dropped_columns_behind(&mut self, id: &mut TableId) -> Result<Option<String>> {
         let catalog = self.frontend.coordinator.catalog().clone();
-        let table = catalog.cached().present_of(*id)?.clone();
-        if !catalog.cached().owes_copy(&table) {
-            return None;
-        }
+        let present = |now: &Snapshot, id| now.present_of(id).or(now.successor_of(id)).cloned();
+        let owing = |now: &Snapshot, id| present(now, id).filter(|table| now.owes_copy(table));
+        let Some(table) = owing(&catalog.cached(), *id) else { return Ok(None) };
         let notices = self.notices.len();
         let was_one_statement = std::mem::replace(&mut self.transaction.is_one_statement, true);
         let outcome = self.copy_as_it_is(&table).await;
         self.notices.truncate(notices);
         self.forget_writes();
         (self.transaction.is_one_statement, self.transaction.relayout) = (was_one_statement, None);
-        *id = catalog.cached().present_of(table.id).map_or(table.id, |now| now.id);
-        let error = outcome.err()?;
-        Some(format!(
-            "table \"{}\" keeps a dropped column on the disks, since its copy failed: {error}",
-            table.name
-        ))
+        *id = present(&catalog.cached(), table.id).map_or(table.id, |now| now.id);
+        match outcome {
+            Ok(()) => Ok(None),
+            Err(error) if error.code == Code::Cancelled => Err(error),
+            // Another VACUUM's copy may have come first.
+            Err(error) => Ok(owing(&catalog.cached(), *id).map(|table| {
+                format!(
+                    "table \"{}\" keeps a dropped column on the disks, since its copy failed: {error}",
+                    table.name
+                )
+            })),
+        }
     }
 
     async fn copy_as_it_is(&mut self, table: &Arc<Table>) -> Result<()> {

@@ -167,7 +167,7 @@ impl Session {
         drop(snapshot);
         let mut left = Vec::new();
         for table in &mut tables[..names.len()] {
-            left.extend(Box::pin(self.leave_dropped_columns_behind(table)).await);
+            left.extend(Box::pin(self.leave_dropped_columns_behind(table)).await?);
         }
         self.frontend.coordinator.controller().vacuum(&tables).await?;
         let snapshot = self.frontend.coordinator.catalog().cached();
