@@ -11,4 +11,4 @@ overtaken writes in their stored form. Columns that an earlier release altered h
 
 **Test.** `tests/sql/test_open_values.py`.
 
-**Cost.** Writes that were rounded now fail. The `ALTER` reads the column once. Earlier releases know the mark.
+**Cost.** Writes that were rounded now fail. So does the `ALTER`, if the default has more places. Earlier releases know the mark.

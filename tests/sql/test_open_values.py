@@ -106,3 +106,11 @@ def test_a_subquery_in_an_arm_may_divide_by_its_count(db):
     db.execute("CREATE TEMP TABLE days AS SELECT generate_series(1, 2) AS d")
     share = "SELECT CASE WHEN d > 1 THEN (SELECT 100 / count(*) FROM days p WHERE p.d <= o.d) END FROM days o"
     expect(ask(db, f"{share} ORDER BY d") == [(None,), (50,)])
+
+
+def test_widening_to_numeric_conflicts_with_no_insert(cluster, db):
+    db.execute("CREATE TABLE fed_parts (k INT, part DECIMAL(25, 18))")
+    db.execute("BEGIN; ALTER TABLE fed_parts ALTER part TYPE NUMERIC")
+    cluster.sql("INSERT INTO fed_parts VALUES (1, 0.5)")
+    db.execute("COMMIT")
+    assert ask(db, "TABLE fed_parts") == [(1, Decimal("0.5"))]

@@ -151,11 +151,12 @@ impl Session {
             if !Modifier::narrows(earlier.modifier, column.modifier) {
                 continue;
             }
-            self.check(snapshot, |rights| rights.check_unrestricted(before, "narrowing a column"))?;
-            // Its default was rounded so far, and would fail every insert from now on.
+            // Its values have this scale already. But its default was rounded so far, and may now fail every insert.
             if matches!(modifier, Modifier::Unrounded(_)) {
                 self.stored_defaults(&[column], cancel).await?;
+                continue;
             }
+            self.check(snapshot, |rights| rights.check_unrestricted(before, "narrowing a column"))?;
             let value = quoted(&earlier.name);
             let cut = format!("CAST({value} AS {})", Type::of_column(column).sql());
             let table = format!("{}.{}", quoted(before.schema_name()), quoted(before.local_name()));
