@@ -249,3 +249,35 @@ def test_loads_are_stored_again_once_the_original_table_is_swapped_back(db, tmp_
     t.load(1)
     db.execute("DROP TABLE t; ALTER TABLE u RENAME TO t")
     expect(t.load(1) or t.rows() == [1])
+
+
+def test_resume_goes_on_in_a_copy_of_a_restored_table(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.save("snapshot", "a"), t.load(1), t.restore("snapshot", "a"), t.load(1)
+    db.execute(f"CREATE TABLE u AS TABLE t; {SWAP}")
+    check_repeats(t, 2)
+
+
+def test_a_table_that_was_restored_beside_its_renamed_source_is_restored_again(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("snapshot", "a")
+    db.execute("ALTER TABLE t RENAME TO bad")
+    t.restore("snapshot", "a"), t.load(1), t.save("snapshot", "b"), t.load(2)
+    db.execute(f"{aside(t, 'snapshot', 'b', 'u')}; {SWAP}")
+    check_repeats(t, 2)
+
+
+def test_a_load_from_before_the_restore_is_not_doubled_if_it_was_copied_over(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("snapshot", "a"), t.load(1)
+    db.execute(aside(t, "snapshot", "a", "u"))
+    db.execute(f"INSERT INTO u TABLE t; {SWAP}")
+    assert (t.load(1), t.rows()) == ("42710", [1])
+
+
+@known_bug("after a restore, RESUME is refused if the table has had parts that its list lacks")
+def test_resume_goes_on_after_a_restore_though_old_files_were_archived(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), (tmp_path / "in/1.csv").unlink(), db.execute("DELETE FROM done")
+    t.save("snapshot", "a"), t.load(2), t.restore("snapshot", "a")
+    expect((t.load(2), t.rows()) == (None, [1, 2]))

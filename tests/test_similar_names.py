@@ -163,3 +163,11 @@ def test_a_similar_field_does_not_stand_in_for_a_folders_column(read):
 def test_a_column_of_parquet_must_agree_with_its_folder(read):
     load = lambda month: read("berth load", "ship_month INT", {"ship_month=01/a.parquet": {"ShipMonth": [month]}})
     assert load(1) == [(1,)] and "either may be the column ship_month" in load(2)
+
+
+def test_a_midnight_agrees_with_its_folders_date(cluster, db, tmp_path):
+    (folder := tmp_path / "sail_day=2024-01-20").mkdir()
+    pq.write_table(pa.table({"Sail Day": pa.array(["2024-01-20"]).cast(pa.timestamp("us"))}), folder / "a.parquet")
+    db.execute("CREATE TABLE sailings (sail_day DATE)")
+    cluster.load("sailings", folder / "a.parquet")
+    assert db.execute("SELECT sail_day::text FROM sailings").fetchall() == [("2024-01-20",)]

@@ -4,7 +4,7 @@
 
 **Cause.** The first lineage took every later rename for the swap of a restore, and was sure that the table lacked what had been loaded under other names.
 
-**Fix.** Only a table that was restored aside gets a gap, and only when it takes its source's name. If it was written to meanwhile, nothing tells, and the repeat gets `42710`.
+**Fix.** Only a table that was restored aside gets a gap, and only when it takes its source's name. If it was written to meanwhile, nothing tells of any load since its snapshot or backup (a second test found that those before the restore were still doubled), and the repeat gets `42710`.
 
 **Test.** `tests/test_loads_and_restores.py`.
 

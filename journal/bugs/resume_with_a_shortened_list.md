@@ -8,4 +8,4 @@
 
 **Test.** `tests/test_loads_and_restores.py`.
 
-**Cost.** A table with two lists is refused too, after a restore that undoes a part.
+**Cost.** After a restore that undoes a part, a table with two lists, or one whose old files have left its list, is refused too. That is a known issue, and better than doubled rows.

@@ -72,12 +72,16 @@ pub async fn restore(
         then.roles = std::mem::take(&mut manifest.roles);
         let is_own = manifest.cluster == present.cluster.to_string();
         let own_labels = present.labels_at_backup(manifest.version, manifest.label_mark).filter(|_| is_own);
+        // Before any gets its new name.
+        let sources =
+            BTreeMap::from_iter(manifest.tables.iter().map(|it| (it.definition.id, it.definition.clone())));
         let mut tables = selected(manifest, selection, &present)?;
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
-        let origin =
-            |saved: &SavedTable| present.origin_in(&labels, own_labels, &saved.definition, &saved.gaps);
+        let origin = |saved: &SavedTable| {
+            present.origin_in(&labels, own_labels, &sources[&saved.definition.id], &saved.gaps)
+        };
         let origins = tables.iter().map(origin).collect();
         restoration.restore(transaction, tables, origins, &mut report).await
     };

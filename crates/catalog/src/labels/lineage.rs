@@ -156,11 +156,7 @@ impl Lineages {
         at: Version,
     ) {
         let first = labels.saturating_sub(origin.brought);
-        let mut aside = names.iter().any(|other| *other != name).then_some(Aside {
-            names,
-            since: labels,
-            is_remade: false,
-        });
+        let mut aside = (origin.name != name).then_some(Aside { names, since: labels, is_remade: false });
         let mut gaps = match &origin.past {
             Past::Own { table, labels: then } => {
                 // They are its own oldest, which it had forgotten.
@@ -193,6 +189,9 @@ impl Lineages {
                 true => GapKind::Named(digest_of(&lineage.name)),
                 false => GapKind::Lacked,
             };
+            let is_of_its_restore =
+                |gap: &&mut Gap| gap.kind == GapKind::Lacked && gap.positions.end >= aside.since;
+            lineage.gaps.iter_mut().filter(is_of_its_restore).for_each(|gap| gap.kind = kind);
             lineage.gaps.extend(self.gaps_over(aside.since..labels, kind));
         }
         Arc::make_mut(&mut self.by_table).insert(table, Lineage { name, ..lineage });

@@ -42,12 +42,19 @@ impl Rival {
         ensure!(
             value == of_folder
                 || class == Class::Boolean && value.eq_ignore_ascii_case(of_folder)
+                || class == Class::Dated && digits(value).is_some_and(|it| Some(it) == digits(of_folder))
                 || class.is_number() && value.parse::<f64>().is_ok_and(|it| of_folder.parse() == Ok(it)),
             "the field {field} and the folder differ, and either may be the column {column}: give --ignore with the \
              name of the other"
         );
         Ok(())
     }
+}
+
+/// Of a time, whatever stands between them, and without the zeros of a midnight. None if they are too few for a date.
+fn digits(time: &str) -> Option<String> {
+    let all = String::from_iter(time.chars().filter(char::is_ascii_digit));
+    (all.len() >= "YYYYMMDD".len()).then(|| all.trim_end_matches('0').to_owned())
 }
 
 /// As they are written in a file's address, innermost first.

@@ -60,11 +60,14 @@ impl Session {
         listed.retain(|row| row.table == *name);
         let undone = undone_parts(&listed, &loading.table, &snapshot)?;
         // A part that is back can have its keys only once the others have given them up.
+        let superseded = superseded_parts(&listed, &undone);
         let marked = format!("file || '{UNDONE}' || loaded_at::text");
         for (is_undone, file) in [(true, marked), (false, format!("split_part(file, '{UNDONE}', 1)"))] {
             let times =
                 listed.iter().filter(|row| row.was_undone != is_undone).filter_map(|row| row.loaded_at_us);
-            let times = BTreeSet::from_iter(times.filter(|time| undone.contains(time) == is_undone));
+            let times = BTreeSet::from_iter(
+                times.filter(|time| undone.contains(time) == is_undone && !superseded.contains(time)),
+            );
             if !times.is_empty() {
                 let times = Vec::from_iter(times.into_iter().map(time_literal)).join(", ");
                 let (ledger, name) = (quote_table(ledger), literal(name));
@@ -213,6 +216,18 @@ fn undone_parts(listed: &[Listed], table: &Table, now: &Snapshot) -> Result<BTre
         return Err(in_doubt());
     }
     Ok(undone)
+}
+
+/// Those that count as held, though a later part has one of their files too. A copy of a restored table has such.
+fn superseded_parts(listed: &[Listed], undone: &BTreeSet<i64>) -> BTreeSet<i64> {
+    let mut held = Vec::from_iter(
+        listed.iter().filter(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time))),
+    );
+    held.sort_by_key(|row| (&row.file, !row.was_undone, row.loaded_at_us));
+    held.windows(2)
+        .filter(|pair| pair[0].file == pair[1].file)
+        .filter_map(|pair| pair[0].loaded_at_us)
+        .collect()
 }
 
 /// Those of the `files` of a place that are not `listed`, by whatever path. It may block.
