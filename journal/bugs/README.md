@@ -677,3 +677,10 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [RESUME doubled a file long after a restore was taken back](undone_mark_outlives_its_reason.md)
 - [A view drew `random()` twice in a comparison of rows](view_draws_a_rows_field_twice.md)
 - [A coordinator that woke declared a later export finished](woken_export_finishes_a_later_one.md)
+- [EXPLAIN showed the least and greatest of a view's hidden values](explain_shows_hidden_bounds.md)
+- [One cancel across a short cut ends two statements: still open](one_cancel_ends_two_statements.md)
+- [While etcd stays full, a worker that restarts does not serve](restart_beside_a_full_etcd.md)
+- [A second restore and swap refused all loads](restored_beside_a_renamed_source.md)
+- [RESUME got 23505 in a copy of a restored table](resume_in_a_copy_of_a_restored_table.md)
+- [The search path does not skip a schema without USAGE: still open](search_path_ignores_usage.md)
+- [The test of a worker's key failed by chance](test_of_a_workers_key.md)

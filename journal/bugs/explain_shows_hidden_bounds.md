@@ -8,4 +8,4 @@
 
 **Test.** `tests/test_hidden_facts.py`.
 
-**Cost.** For such a role, all the rows are shuffled to ranges.
+**Cost.** For such a role, all the rows are shuffled to ranges, which took three to four times as long in one run.
