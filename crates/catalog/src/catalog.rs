@@ -310,7 +310,10 @@ impl Catalog {
     ) -> Result<()> {
         let publisher = &self.shared.publisher;
         if publisher.note_caller(name, address, seen) {
-            self.sync().await?;
+            match self.sync().await {
+                Err(error) if publisher.note_witness(&error, seen) => self.sync().await?,
+                synced => synced?,
+            };
             let is_ours = seen.is_some_and(|(cluster, _)| cluster == self.cached().cluster);
             if is_ours && publisher.question_stranger(name, address).await
                 || publisher.judge_caller(name, seen)?

@@ -69,6 +69,8 @@ pub(crate) struct Site {
     pub borne_out: Mutex<Option<u64>>,
     /// Other coordinators' repairs have had their time.
     pub may_outbid: AtomicBool,
+    /// That of the term that was published here when the last repair began.
+    pub published_ballot: Mutex<Ballot>,
     /// The last ballot that was claimed here, and the outer key of that moment.
     last_claim: Mutex<Option<(Ballot, OuterKey)>>,
     /// The last ballot of an earlier build that served from this embedded store, at this address.
@@ -87,6 +89,7 @@ impl Site {
             progress: Progress::default(),
             borne_out: Mutex::default(),
             may_outbid: false.into(),
+            published_ballot: Mutex::default(),
             last_claim: Mutex::default(),
             predecessor: OnceLock::new(),
         }
@@ -327,7 +330,8 @@ impl berth_keepers::Site for Site {
         if self.progress.is_another_copying() {
             return Err(under_repair());
         }
-        let ballot = self.log.claim(ballot, self.may_outbid.load(Relaxed)).await?;
+        let published = *self.published_ballot.lock();
+        let ballot = self.log.claim(ballot, published, self.may_outbid.load(Relaxed)).await?;
         self.progress.begin();
         *self.last_claim.lock() = Some((ballot, self.own_outer_key()));
         Ok(ballot)

@@ -116,11 +116,12 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     crate::allocator::keep_within(memory_bytes);
     crate::allocator::pool_large_blocks();
     let home = format!("{} {} {advertise}", host::name(), server.address());
-    let catalog = open_catalog(&args, network.clone(), home, advertise).await?;
-    tokio::spawn(founding::Word::in_folder(&node.data_dir).take_back_once_used(catalog.clone()));
+    let word = founding::Word::in_folder(&node.data_dir);
+    let catalog = open_catalog(&args, network.clone(), home, advertise, word.clone()).await?;
     tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
+    word.keep_taking();
     let coordinator = Coordinator::start(config, catalog, server, network).await?;
     let frontend = Frontend::new(coordinator, frontend_config)?;
     let signals = StopSignals::catch()?;
@@ -148,13 +149,19 @@ fn load_bytes(asked_bytes: Option<usize>, memory_bytes: usize) -> usize {
     }
 }
 
-async fn open_catalog(args: &Args, network: Network, home: String, address: SocketAddr) -> Result<Catalog> {
+async fn open_catalog(
+    args: &Args,
+    network: Network,
+    home: String,
+    address: SocketAddr,
+    word: founding::Word,
+) -> Result<Catalog> {
     let identity = args.node.credentials().map(|it| it.identity(Holder::Coordinator)).transpose()?;
     let outer_key = Arc::new(move || match identity.as_ref().map(|it| it.get()) {
         Some(own) => OuterKey::new(&own.key, issued_at(&own).unwrap_or_default().as_secs()),
         None => OuterKey::new(&[], 0),
     });
-    let (word, is_established) = (founding::Word::in_folder(&args.node.data_dir), args.limits.established);
+    let is_established = args.limits.established;
     let keepers = Some(KeepersConfig {
         network,
         outer_key,

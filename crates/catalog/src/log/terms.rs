@@ -37,9 +37,11 @@ impl Log {
     }
 
     /// Records this ballot or a later one, unless another claim comes first. An unfinished repair counts, unless it `may_outbid`.
-    pub async fn claim(&self, mut ballot: Ballot, may_outbid: bool) -> Result<Ballot> {
+    ///
+    /// A restored store may have a claim from before the `published` term. That repair is over.
+    pub async fn claim(&self, mut ballot: Ballot, published: Ballot, may_outbid: bool) -> Result<Ballot> {
         let last = self.claimed().await?;
-        let finished = self.last_term.lock().0;
+        let finished = self.last_term.lock().0.max(published);
         if last.is_some_and(|last| last > finished && last.owner != ballot.owner && !may_outbid) {
             return Err(under_repair());
         }

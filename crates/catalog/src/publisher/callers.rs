@@ -1,7 +1,7 @@
 //! What a worker's heartbeat shows about the catalog: that it is empty, another cluster's, or behind.
 
 use berth_keepers::{Reply, Request, Site as _, Status};
-use berth_types::{ClusterId, Code, Result, TableId, Version};
+use berth_types::{ClusterId, Code, Error, Result, TableId, Version};
 
 use super::Publisher;
 use crate::site::EMPTY;
@@ -41,6 +41,21 @@ impl Publisher {
             }
             None => false,
         }
+    }
+
+    /// Whether a read has failed only because the catalog is empty, and the caller has seen what it lacks.
+    pub fn note_witness(&self, failure: &Error, seen: Option<(ClusterId, Version)>) -> bool {
+        let Some((cluster, version)) = seen else { return false };
+        let cached = self.site.log.cached();
+        let is_witness = failure.message == EMPTY
+            && cached.workers.is_empty()
+            && self.site.sought.lock().is_none()
+            && cluster == cached.cluster
+            && version > cached.version;
+        if is_witness {
+            self.note_seen(version);
+        }
+        is_witness
     }
 
     fn is_new_cluster(&self) -> bool {

@@ -462,6 +462,7 @@ impl Publisher {
             self.site
                 .may_outbid
                 .store(is_exclusive || has_rival && !self.site.has_claimed_after(promised), Relaxed);
+            *self.site.published_ballot.lock() = known;
             Plan {
                 ballot: *ballot,
                 published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
