@@ -15,3 +15,8 @@ Times are in seconds: the median, and the range.
 | 30 star joins under a policy with a subquery | 0.42 (0.41 to 0.44) | 0.57 (0.50 to 0.59) | No early grouping of hidden rows |
 
 The ranges of the two `COPY`s overlap those of 0.2.0, so they show no sure cost. Their clocks start once the `COPY` has begun, which may leave out the wait for a withheld result's first row.
+
+## The main job
+
+`bench/run monday quick --no-pin --rate 3 --check 120` ran to its end on dba3dd6b, once, on a busy host, with its feed, jobs and faults. Every line passed.
+None of its 1,019 pages failed, and none of the 7,851 answers that were checked, of 18,244, was wrong or stale. That is a quarter of the workload's rate.

@@ -684,3 +684,11 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [RESUME got 23505 in a copy of a restored table](resume_in_a_copy_of_a_restored_table.md)
 - [The search path does not skip a schema without USAGE: still open](search_path_ignores_usage.md)
 - [The test of a worker's key failed by chance](test_of_a_workers_key.md)
+- [A cancel misses a coordinator that is cut off from etcd too: still open](cancel_misses_a_coordinator_without_etcd.md)
+- [A coordinator that dies in a repair fails its peer's statements: still open](coordinator_lost_in_a_repair.md)
+- [An empty worker that called first kept a restored catalog empty](empty_worker_keeps_a_restored_catalog_empty.md)
+- [Open: a keeper that moves back is taken for its own predecessor](keeper_that_moves_back_is_its_own_predecessor.md)
+- [Open: after a repair that was cut short, an embedded catalog needs half of its keepers to answer](repair_cut_short_stops_embedded_queries.md)
+- [etcd from the middle of a repair stopped running coordinators](restored_claim_stops_running_coordinators.md)
+- [A cancelled DROP SNAPSHOT waits for keepers, and commits: still open](snapshot_statements_ignore_a_cancel.md)
+- [`--vouch new` stayed on a coordinator's disk, and a lost catalog passed for a new cluster](vouch_new_outlives_its_purpose.md)

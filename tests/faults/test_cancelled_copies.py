@@ -6,6 +6,7 @@ import pytest
 
 from cluster import ask, wait_until
 from test_keys import copy
+from test_results import freeze
 from test_snapshots import as_of, take_automatic
 
 SHAPE = "(k INT PRIMARY KEY, at INT, extra INT) WITH (version_by = 'at', buckets = 1, replicas = 1)"
@@ -22,7 +23,7 @@ def cancelled(cluster, db, sql):
     [(name,)] = cluster.sql("SELECT worker FROM system.replicas WHERE table_name = 't'")
     running = "SELECT id FROM system.queries WHERE state = 'running' AND sql ~ '^(ALTER|INSERT)'"
     with ThreadPoolExecutor() as pool:
-        cluster.node(name).pause()
+        freeze(cluster.node(name))
         try:
             outcome = pool.submit(ask, db, sql)
             [(id,)] = wait_until(lambda: cluster.sql(running), "the copy")
