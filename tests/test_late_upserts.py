@@ -1,0 +1,28 @@
+"""With `version_by`, a late upsert brings no deleted key back, whatever deleted it."""
+
+from cluster import ask
+from known_bugs import expect, known_bug
+from test_ddl_layout import connect, db  # noqa: F401
+from test_keys import copy
+
+# ruff: noqa: F811
+
+VERSIONED = "(k INT PRIMARY KEY, at INT) WITH (version_by = 'at', buckets = 1)"
+
+
+@known_bug("only a feed's delete is remembered")
+def test_a_late_upsert_does_not_bring_a_deleted_key_back(db):
+    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
+    db.execute("DELETE FROM t")
+    copy(db, "t", "MODE upsert", [(1, 4)])
+    expect(ask(db, "TABLE t") == [])
+
+
+@known_bug("a delete has no value for a column that the key gains")
+def test_nor_in_a_copy_with_a_wider_key(db):
+    db.execute("CREATE TABLE old (k INT PRIMARY KEY, at INT, shop INT) WITH (version_by = 'at')")
+    copy(db, "old", "MODE delete", [(1, 6)])
+    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
+    copy(db, "t", "MODE upsert", [(1, 4, 9)])
+    expect(ask(db, "TABLE t") == [])
