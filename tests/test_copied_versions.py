@@ -4,8 +4,8 @@ import pytest
 
 from cluster import ask
 from test_ddl_layout import connect, db  # noqa: F401
-from test_feed_limits import VERSIONED
 from test_keys import copy
+from test_late_upserts import VERSIONED
 
 # ruff: noqa: F811
 
