@@ -1,12 +1,13 @@
 """A purge also takes a row's values out of the catalog's statistics, and so out of later backups."""
 
+import json
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.parquet as pq
 import pytest
 
 from cluster import ask, wait_until
-from known_bugs import expect, known_bug
 from test_keys import SECRET, copy, files_with, keep_secret
 from test_named_snapshots import notices_of
 from test_snapshots import as_of, take_automatic
@@ -54,7 +55,8 @@ def test_a_table_is_copied_once_for_a_dropped_column_and_keeps_its_feed_grants_a
     db.execute("CREATE TABLE fed (id INT PRIMARY KEY, old INT, n INT) WITH (buckets = 4)")
     db.execute("INSERT INTO fed SELECT id, id, 1 FROM generate_series(1, 50000) id")
     db.execute("CREATE ROLE clerk; GRANT SELECT ON fed TO clerk; CREATE VIEW total AS SELECT sum(n) FROM fed")
-    db.execute("ALTER TABLE fed DROP old")
+    db.execute("ALTER TABLE fed ADD added INT DEFAULT 3")
+    db.execute("ALTER TABLE fed DROP old, DROP added")
     with ThreadPoolExecutor() as pool:
         vacuum, fed = pool.submit(cluster.sql, "VACUUM fed"), 0
         while not vacuum.done():
@@ -68,13 +70,43 @@ def test_a_table_is_copied_once_for_a_dropped_column_and_keeps_its_feed_grants_a
         cluster.sql("VACUUM fed")
 
 
-@known_bug("the catalog's range of a column is only rounded, which leaves a small number as it is")
-def test_a_backup_lacks_a_small_greatest_value_once_that_is_erased(db, tmp_path):
-    db.execute("CREATE TABLE small AS SELECT unnest(ARRAY[1, 487]) AS n")
-    db.execute("DELETE FROM small WHERE n = 487")
+def ranges_in_backup(db, table, place):
+    db.execute(f"BACKUP TABLE {table} TO '{place}'")
+    [manifest] = place.rglob("manifest.json")
+    [saved] = json.loads(manifest.read_text())["tables"]
+    return [summary["range"] for summary in saved["summaries"]]
+
+
+def test_a_purge_leaves_the_ranges_of_the_live_rows(db, tmp_path):
+    columns = "n, n::float8 / 2 AS f, n::numeric(9,2) AS d, DATE '1970-01-01' + n AS day, nullif(n, n) AS nothing"
+    db.execute(f"CREATE TABLE small WITH (buckets = 3) AS SELECT {columns} FROM generate_series(1, 90000) n")
     db.execute("VACUUM small")
-    db.execute(f"BACKUP TABLE small TO '{tmp_path}'")
-    expect(not [path for path in tmp_path.rglob("*") if path.is_file() and b"487.0" in path.read_bytes()])
+    db.execute("INSERT INTO small (n, f) VALUES (5, 'NaN'), (5, '-inf'); COMMIT; ALTER TABLE small ADD a INT DEFAULT 7")
+    db.execute("DELETE FROM small WHERE n IN (1, 90000)")
+    db.execute("VACUUM small")
+    left = [2, 89999]
+    assert ranges_in_backup(db, "small", tmp_path / "some") == [left, [1, 44999.5], left, left, None, [7, 7]]
+    db.execute("DELETE FROM small")
+    db.execute("VACUUM small")
+    assert ranges_in_backup(db, "small", tmp_path / "none") == [None] * 6
+
+
+def test_the_catalogs_file_loses_the_values_of_a_purged_row(start_cluster):
+    cluster = start_cluster(workers=3)
+    [coordinator] = cluster.coordinators
+    [file] = coordinator.data_dir.rglob("catalog.redb")
+    salary = 98765.4321
+    has_it = lambda: struct.pack(">d", salary) in file.read_bytes()
+    cluster.sql("CREATE TABLE t (salary FLOAT8); INSERT INTO t VALUES (0), (1e9)")
+    cluster.sql(f"INSERT INTO t VALUES ({salary})")
+    assert has_it()
+    cluster.sql(f"DELETE FROM t WHERE salary = {salary}")
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not has_it(), "the log to be trimmed", 120)
+    cluster.sql("INSERT INTO t VALUES (1)")
+    coordinator.kill()
+    coordinator.start()
+    assert cluster.sql("TABLE t ORDER BY 1") == [(0,), (1,), (1e9,)]
 
 
 def test_a_backup_right_after_a_vacuum_takes_no_purged_row_from_the_one_before(cluster, db, tmp_path):
@@ -90,9 +122,16 @@ def test_a_backup_right_after_a_vacuum_takes_no_purged_row_from_the_one_before(c
     assert not has_it()
 
 
-@known_bug("the catalog keeps the default that a dropped column was added with")
-def test_a_backup_lacks_a_dropped_columns_default(db, tmp_path):
-    db.execute(f"CREATE TABLE filled AS SELECT 1 AS id; COMMIT; ALTER TABLE filled ADD s TEXT DEFAULT '{SECRET}'")
-    for statement in "ALTER TABLE filled DROP s", "VACUUM filled", f"BACKUP TABLE filled TO '{tmp_path}'":
-        db.execute(statement)
-    expect(not any(SECRET in path.read_text() for path in tmp_path.rglob("manifest.json")))
+@pytest.mark.parametrize("has_view", [False, True])
+@pytest.mark.parametrize("then", ["SELECT 1", "TRUNCATE filled", "ALTER TABLE filled SET (buckets = 5)"])
+def test_a_backup_lacks_a_dropped_columns_default(db, tmp_path, has_view, then):
+    db.execute("DROP TABLE IF EXISTS filled CASCADE; CREATE TABLE filled AS SELECT 1 AS id")
+    db.execute("ALTER TABLE filled ADD s TEXT DEFAULT 'hush-hush'")
+    if has_view:
+        db.execute("CREATE MATERIALIZED VIEW counts AS SELECT id, count(*) FROM filled GROUP BY id")
+    for statement in "ALTER TABLE filled DROP s", then, "VACUUM filled", f"BACKUP TO '{tmp_path}'":
+        assert notices_of(db, statement) == []
+    [manifest] = tmp_path.rglob("manifest.json")
+    assert "hush-hush" not in manifest.read_text()
+    db.execute("DELETE FROM filled; INSERT INTO filled VALUES (2)")
+    assert ask(db, "TABLE counts" if has_view else "SELECT id, 1 FROM filled") == [(2, 1)]

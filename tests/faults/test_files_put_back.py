@@ -81,3 +81,15 @@ def test_a_purge_erases_a_pack_that_was_put_back_under_a_running_worker(start_cl
     cluster.sql("VACUUM t")
     wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone", 90)
     assert cluster.sql("TABLE t") == [(1, "gone")]
+
+
+def test_so_does_it_a_sealed_file_that_no_bucket_lists(start_cluster):
+    cluster, [file] = with_one_file(start_cluster, 1)
+    old = file.read_bytes()
+    cluster.sql("DELETE FROM t WHERE n = 1")
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not file.exists(), "the file to be replaced")
+    file.write_bytes(old)
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not file.exists(), "the file to go again")
+    assert cluster.sql("SELECT count(note) FROM t") == [(99_999,)]

@@ -87,7 +87,9 @@ impl Snapshot {
                 self.begin_purge(*table)?;
                 self.pass_purge_to_drafts(*table);
             }
-            Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
+            Change::PublishSeals { table, sealed, ranges } => {
+                self.publish_seals(*table, sealed, ranges.as_ref())?
+            }
             Change::RaiseFeatureVersion(version) => self.raise_feature_version(*version)?,
             Change::Purge(tables) => tables.iter().for_each(|&table| self.purge(table)),
             Change::Saved(change) => self.change_saved(change)?,
@@ -151,6 +153,9 @@ impl Snapshot {
         retained.history.push(self.version, heads);
         retained.written_at = self.version;
         retained.deleted_since_s = retained.deleted_since_s.or(delta.deletes_at_s);
+        if let Some(ranges) = &mut retained.ranges_after_purge {
+            delta.columns.iter().enumerate().for_each(|(at, added)| ranges.add(at, added.range));
+        }
         let columns = Arc::make_mut(&mut retained.columns);
         columns.iter_mut().zip(&delta.columns).for_each(|(all, added)| all.merge(added));
         state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, ColumnType, CommitId, Error, GroupId, Incarnation, Result, Sealed, Survivor,
-    Table, TableId, TimePartitions, Version, WorkerId, WriterId,
+    Bucket, BucketMap, Code, ColumnType, CommitId, Error, GroupId, Incarnation, Ranges, Result, Sealed,
+    Survivor, Table, TableId, TimePartitions, Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,9 @@ pub enum Change {
     PublishSeals {
         table: TableId,
         sealed: Vec<(Bucket, Sealed)>,
+        /// Of the rows of those that a purge [awaits](crate::Snapshot::awaits_ranges). None unless all were measured.
+        #[serde(default)]
+        ranges: Option<Ranges>,
     },
     /// The next seal of each of the table's buckets is due, and keeps no deleted row.
     BeginPurge(TableId),

@@ -354,6 +354,7 @@ impl Snapshot {
             deleted_since_s: None,
             purges: 0,
             purging_since_s: None,
+            ranges_after_purge: None,
             late_purges: 0,
             is_copy: false,
             history: History::new(vec![Head::EMPTY; buckets as usize]),
@@ -431,7 +432,13 @@ impl Snapshot {
     /// Lets go of the dropped tables that are unread, given the version of the drop, and of groups that only they used.
     pub(crate) fn forget(&mut self, is_unread: impl Fn(TableId, Version) -> bool) {
         let unread = self.dropped_tables().filter(|(id, versions)| is_unread(*id, versions.end));
-        for (id, _) in Vec::from_iter(unread) {
+        let unread = BTreeSet::from_iter(unread.map(|(id, _)| id));
+        // Their statistics may have outlasted a purge of the tables that replaced them.
+        let outlasts_erasure = |id| self.retained[id].discarded_at() <= self.erased_at;
+        if unread.iter().any(outlasts_erasure) {
+            self.note_erasure();
+        }
+        for id in unread {
             let group = self.retained_table(id).expect("it was just found").table.group;
             self.retained.remove(&id);
             self.leave_group(group, id);

@@ -223,6 +223,9 @@ impl Snapshot {
         let after = self.outlasting_a_purge(id);
         let is_purged = after < before && (after == 0 || self.spares_images());
         Arc::make_mut(&mut self.retained[&id]).late_purges += u32::from(is_purged);
+        if is_purged {
+            self.note_erasure();
+        }
         self.release_group(group);
     }
 

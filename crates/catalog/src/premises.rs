@@ -152,7 +152,9 @@ impl Premise {
             Premise::Source(table) => {
                 // The commit itself finds a source that is gone, or lacks a column. TRUNCATE changes only the id.
                 let is_alike = |now: &Table| {
-                    (now.id == table.id || now.columns == table.columns) && now.plain_view == table.plain_view
+                    let columns = |it: &Table| it.without_dropped_defaults(it).columns;
+                    (now.id == table.id || columns(now) == columns(table))
+                        && now.plain_view == table.plain_view
                 };
                 require(
                     now.tables.get(&table.name).is_none_or(|now| is_alike(&now.table)),
@@ -474,7 +476,8 @@ impl Snapshot {
             later = Some(&self.retained_table(id)?.table).filter(|between| is_copy(later, between))?;
         }
         let Table { id, group, layout, sort_by, .. } = Table::clone(new);
-        (is_copy(later, old) && **new == Table { id, group, layout, sort_by, ..old.clone() }).then_some(new)
+        let copy = Table { id, group, layout, sort_by, ..old.without_dropped_defaults(old) };
+        (is_copy(later, old) && new.without_dropped_defaults(new) == copy).then_some(new)
     }
 
     fn dropped_at(&self, table: TableId) -> Option<Version> {

@@ -8,19 +8,18 @@
 //!                  ─► the last of those is published: the table's count of purges rises, which the workers see
 //! ```
 //!
-//! Invariant: when the count rises, no sealed file of the table has a row that was deleted before the purge began.
+//! Invariant: when the count rises, no sealed file of the table has a row that was deleted before the purge began. The
+//! ranges of its columns are then those of these files and of later commits, so they hold every live row, as expiry needs.
 
 use std::sync::Arc;
 
-use berth_types::{ColumnType, Head, RelationKind, Result, Table, TableId};
+use berth_types::{Head, Ranges, RelationKind, ReplicaKey, Result, Table, TableId};
 
 use crate::change::conflict;
-use crate::sample::blurred;
 use crate::{SealState, Snapshot};
 
-/// Before it, a column's range kept the very values of rows that were purged.
-const BLURRING_SINCE_FEATURE_VERSION: u32 = 7;
-const DAY_US: f64 = 86_400e6;
+/// Before it, the catalog kept the least and greatest values of rows that were purged.
+const MEASURING_SINCE_FEATURE_VERSION: u32 = 7;
 
 impl Snapshot {
     /// When the first commit was made that may have deleted rows since the last purge began, in seconds since 1970.
@@ -48,19 +47,33 @@ impl Snapshot {
 
     /// Whether VACUUM must copy the table, to be rid of the values of columns that it has dropped.
     pub fn owes_copy(&self, table: &Table) -> bool {
+        let views = || self.dependents(&table.name);
+        let has_defaults = || {
+            table.has_dropped_defaults(table)
+                || table.columns.iter().any(|column| column.is_dropped)
+                    && views().any(|view| view.without_dropped_defaults_of(table).is_some())
+        };
         // Before that, the copy would take the table from its snapshots.
         self.spares_images()
             && table.kind() == RelationKind::Table
             && !(table.is_temporary() || table.is_system() || self.was_found(table.id))
-            && self.has_dropped_values(table.id, table)
+            && (self.has_dropped_values(table.id, table) || has_defaults())
+    }
+
+    /// The definition that a change of layout begins with.
+    pub fn to_copy(&self, table: &Table) -> Table {
+        // Earlier builds would not take another for a copy, and so fail the feeds that its switch overtakes.
+        if self.spares_images() { table.without_dropped_defaults(table) } else { table.clone() }
     }
 
     /// Of the snapshots whose files may have such values.
     pub fn names_with_dropped_columns(&self, table: TableId) -> impl Iterator<Item = &str> {
         let now = self.visible_table(table).map(|state| &state.table);
         let images = self.all_images_of(table);
-        let images =
-            images.filter(move |it| now.is_some_and(|now| self.has_dropped_values(it.state.table.id, now)));
+        let has_any = |then: &Table, now: &Table| {
+            self.has_dropped_values(then.id, now) || then.has_dropped_defaults(now)
+        };
+        let images = images.filter(move |it| now.is_some_and(|now| has_any(&it.state.table, now)));
         images.flat_map(|image| self.saved_with(image)).map(|saved| saved.name.as_str())
     }
 
@@ -94,28 +107,35 @@ impl Snapshot {
         for (seal, bucket) in seals.iter_mut().zip(&state.buckets) {
             seal.owes_purge = bucket.head != Head::EMPTY;
         }
-        let may_have_lost_rows = since_s.is_some() || self.purges(table) > 0;
-        if may_have_lost_rows && self.feature_version >= BLURRING_SINCE_FEATURE_VERSION {
-            self.blur_ranges(table);
+        retained.ranges_after_purge =
+            (self.feature_version >= MEASURING_SINCE_FEATURE_VERSION).then(Ranges::default);
+        if self.buckets_to_purge(table) == 0 {
+            self.narrow_ranges(table);
         }
         Ok(())
     }
 
-    fn blur_ranges(&mut self, table: TableId) {
+    /// Whether the bucket's seal under way is the one that a purge waits for, and so is to be measured.
+    pub fn awaits_ranges(&self, ReplicaKey { table, bucket }: ReplicaKey) -> bool {
+        let seal = self.seal_state(table, bucket);
+        seal.purges && !seal.owes_purge && self.retained[&table].ranges_after_purge.is_some()
+    }
+
+    /// At the end of a purge.
+    pub(crate) fn narrow_ranges(&mut self, table: TableId) {
+        self.note_erasure();
         let retained = Arc::make_mut(&mut self.retained[&table]);
+        let Some(ranges) = retained.ranges_after_purge.take() else { return };
         let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("a purged table is visible"));
         let columns = Arc::make_mut(&mut retained.columns);
-        for (at, summary) in columns.iter_mut().enumerate() {
-            // Expiry goes by the partitions of its ends, so those must stay.
-            match state.table.partitioning.filter(|it| it.column == at).map(|_| state.table.columns[at].kind)
-            {
-                None => summary.blur(blurred),
-                Some(ColumnType::Date) => {}
-                Some(_) => summary.blur(|(low, high)| {
-                    ((low / DAY_US).floor() * DAY_US, ((high / DAY_US).floor() + 1.0) * DAY_US - 1.0)
-                }),
-            }
-        }
+        columns.iter_mut().enumerate().for_each(|(at, summary)| summary.set_range(ranges.get(at)));
         state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
+    }
+
+    /// Has the log before this version trimmed soon.
+    pub(crate) fn note_erasure(&mut self) {
+        if self.feature_version >= MEASURING_SINCE_FEATURE_VERSION {
+            self.erased_at = Some(self.version);
+        }
     }
 }

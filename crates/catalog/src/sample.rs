@@ -52,14 +52,6 @@ impl Bins {
     }
 }
 
-/// The range of the bins that cover this one. They are also too wide to tell a lone value by more than five digits.
-pub fn blurred((low, high): (f64, f64)) -> (f64, f64) {
-    let [least, greatest] = [low, high].map(|end| if end.is_finite() { end } else { 0.0 });
-    let narrowest = (0.0, least.abs().max(greatest.abs()) / 64.0);
-    let width = Bins::of(Some((least, greatest))).width.max(Bins::of(Some(narrowest)).width);
-    (((low / width).floor() * width).min(low), ((high / width).ceil() * width).max(high))
-}
-
 impl Sample {
     /// `rank` is even between 0 and 1.
     pub fn add(&mut self, rank: f32, hash: u64, number: Option<f64>, range: Range) {
@@ -79,6 +71,21 @@ impl Sample {
         for &Drawn(rank, fingerprint, bin) in &other.0 {
             self.insert(Drawn(rank, fingerprint, both.holding(theirs.start(bin))));
         }
+    }
+
+    /// Drops the rows that lie outside the `new` range. The others are spread over what is left of their bins, which may
+    /// now be many.
+    pub fn narrow(&mut self, old: Range, new: Range) {
+        if old == new {
+            return;
+        }
+        let Some((low, high)) = old.and(new) else { return self.0.clear() };
+        let [old, new] = [old, new].map(Bins::of);
+        self.0.retain_mut(|Drawn(_, fingerprint, bin)| {
+            let (start, end) = (old.start(*bin).max(low), (old.start(*bin) + old.width).min(high));
+            *bin = new.holding(start + (end - start) * (f64::from(*fingerprint) / 65_536.0));
+            start <= end
+        });
     }
 
     /// Drops the rows that would not get into `known`.
@@ -140,6 +147,15 @@ mod tests {
     use berth_types::hash::mix;
 
     use super::*;
+
+    #[test]
+    fn an_even_column_stays_so_once_its_outlier_is_purged() {
+        let (mut sample, wide, narrow) = (Sample::default(), Some((0.0, 1e12)), Some((0.0, 99.0)));
+        (0..100).for_each(|value| sample.add(0.5, mix(value), Some(value as f64), wide));
+        sample.add(0.5, 0, Some(1e12), wide);
+        sample.narrow(wide, narrow);
+        assert_eq!((sample.0.len(), sample.spread(narrow, 100)), (100, Spread::default()));
+    }
 
     #[test]
     fn commits_of_growing_range_make_one_sample() {

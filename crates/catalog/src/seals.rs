@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Bucket, Head, Result, Sealed, Seals, TableId};
+use berth_types::{Bucket, Head, Ranges, ReplicaKey, Result, Sealed, Seals, TableId};
 
 use crate::change::{conflict, require};
 use crate::{SealState, Snapshot};
@@ -51,10 +51,21 @@ impl Snapshot {
     }
 
     /// Upserts and expiries leave a bucket's counts too high. Those of the base become exact here.
-    pub(crate) fn publish_seals(&mut self, table: TableId, sealed: &[(Bucket, Sealed)]) -> Result<()> {
+    pub(crate) fn publish_seals(
+        &mut self,
+        table: TableId,
+        sealed: &[(Bucket, Sealed)],
+        ranges: Option<&Ranges>,
+    ) -> Result<()> {
         require(self.visible_table(table).is_some(), "no such table")?;
         let was_purging = self.buckets_to_purge(table) > 0;
+        let is_awaited = sealed.iter().any(|&(bucket, _)| self.awaits_ranges(ReplicaKey { table, bucket }));
         let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
+        match retained.ranges_after_purge.as_mut().zip(ranges) {
+            _ if !is_awaited => {}
+            Some((all, ranges)) => all.merge(ranges),
+            None => retained.ranges_after_purge = None,
+        }
         let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
         let seals = Arc::make_mut(&mut retained.seals);
         for &(bucket, Sealed { generation, manifest, rows, bytes }) in sealed {
@@ -72,6 +83,7 @@ impl Snapshot {
         if was_purging && self.buckets_to_purge(table) == 0 {
             let retained = Arc::make_mut(&mut self.retained[&table]);
             (retained.purges, retained.purging_since_s) = (retained.purges + 1, None);
+            self.narrow_ranges(table);
         }
         Ok(())
     }

@@ -69,6 +69,9 @@ pub struct Snapshot {
     pub(crate) lineage: Lineage,
     #[serde(default, skip_serializing_if = "Saved::is_unused")]
     pub(crate) saved: Saved,
+    /// The last version that has lost values which the log before it may have, and must not keep.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) erased_at: Option<Version>,
     #[serde(skip)]
     pub(crate) refusals: Option<Refusals>,
 }
@@ -151,6 +154,9 @@ pub(crate) struct Retained {
     /// What `deleted_since_s` was when the purge under way began.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purging_since_s: Option<u64>,
+    /// Of the buckets that the purge under way has sealed, and of the commits since it began. None if some are unknown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ranges_after_purge: Option<berth_types::Ranges>,
     /// See [`Snapshot::late_purges`].
     #[serde(default)]
     pub late_purges: u32,

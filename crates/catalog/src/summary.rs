@@ -64,9 +64,9 @@ impl ColumnSummary {
         }
     }
 
-    /// Widens its range a little, since the ends may be the values of rows that are being erased.
-    pub(crate) fn blur(&mut self, widen: impl FnOnce((f64, f64)) -> (f64, f64)) {
-        self.merge(&ColumnSummary { range: self.range.map(widen), ..ColumnSummary::default() })
+    /// To that of the rows which are left.
+    pub(crate) fn set_range(&mut self, range: Option<(f64, f64)>) {
+        self.sample.narrow(std::mem::replace(&mut self.range, range), range);
     }
 
     /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that

@@ -88,7 +88,7 @@ impl Snapshot {
         retained
             .history
             .push(self.version, survivors.iter().map(|(bucket, it)| (*bucket, it.state.head)).collect());
-        retained.written_at = self.version;
+        (retained.written_at, retained.ranges_after_purge) = (self.version, None);
         if after != *before {
             self.edit(&Edit::Alter { before, after: Arc::new(after) })?;
             self.settle_views()?;

@@ -203,7 +203,7 @@ pub(crate) async fn bring_up<S: Site>(
     term: &Term,
     seat: &Seat,
     chosen: &S::Catalog,
-    entries_max: u64,
+    (entries_max, erased_up_to): (u64, Version),
     heard: &mut Option<Status>,
 ) -> Option<Status> {
     let tip = S::position(chosen);
@@ -216,7 +216,8 @@ pub(crate) async fn bring_up<S: Site>(
         None => CHAIN_BYTES_MAX.min(entries_max * ENTRY_BYTES),
     };
     let is_long = |held: &Held| {
-        held.base.0 + entries_max < tip.version.0 || held.base < tip.version && held.entries_bytes > bytes_max
+        held.base.0 + entries_max < tip.version.0
+            || held.base < tip.version && (held.entries_bytes > bytes_max || held.base < erased_up_to)
     };
     if reply.holds
         && reply.status.held.as_ref().is_some_and(is_long)

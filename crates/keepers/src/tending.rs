@@ -51,6 +51,8 @@ pub struct Look<'a> {
     pub patience: Duration,
     /// A keeper with more entries, or with more bytes than so many usually have, gets a checkpoint.
     pub entries_max: u64,
+    /// So does one whose checkpoint is older than this.
+    pub erased_up_to: Version,
 }
 
 /// The workers that have answered, and the version that the keepers were to hold.
@@ -79,7 +81,17 @@ impl Tending {
             let mut heard = None;
             let asking = async {
                 match seat {
-                    Some(seat) => bring_up(site, look.term, seat, chosen, look.entries_max, &mut heard).await,
+                    Some(seat) => {
+                        bring_up(
+                            site,
+                            look.term,
+                            seat,
+                            chosen,
+                            (look.entries_max, look.erased_up_to),
+                            &mut heard,
+                        )
+                        .await
+                    }
                     None => Some(site.ask(name, address, &Request::Tell).await?.status),
                 }
             };

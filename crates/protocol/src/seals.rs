@@ -1,7 +1,7 @@
 //! Sealing: a coordinator has one voter build a bucket's files, and the others copy them.
 
 use berth_types::{
-    ClusterId, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile, Seals, SegmentId, Table,
+    ClusterId, Link, ManifestId, Ranges, ReplicaKey, Result, Sealed, SealedFile, Seals, SegmentId, Table,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -30,15 +30,20 @@ pub struct SealOrder {
     pub purges: bool,
     /// What another voter has built, and this one is to copy. Without it, this one builds.
     pub built: Option<ManifestId>,
+    /// Whether to answer [`SealProgress::Measured`] once it holds the seal.
+    #[serde(default)]
+    pub measures: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum SealProgress {
     Working,
     /// Its link and all of its files are synced.
     Held(Sealed),
     /// The worker tries again if it is asked again.
     Failed,
+    /// It is held, and these are the ranges of its rows.
+    Measured(Sealed, Ranges),
 }
 
 /// The reply has the link of each manifest whose files the peer has.

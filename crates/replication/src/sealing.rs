@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
 use berth_storage::{Built, Contents, Crew, Intent, SealLimits, Vote};
-use berth_types::{Code, Error, Head, ManifestId, ReplicaKey, Result, Sealed, SealedFile, Seals, Table};
+use berth_types::{
+    Code, Error, Head, ManifestId, Ranges, ReplicaKey, Result, Sealed, SealedFile, Seals, Table,
+};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -41,7 +43,7 @@ const COPIES_MAX: usize = 2;
 const INSTALL_WAIT: Duration = Duration::from_millis(150);
 
 pub(crate) struct Sealer {
-    /// The buckets that are queued or under way, and those whose failure is yet to be reported.
+    /// The buckets that are queued or under way, and those whose failure or ranges are yet to be reported.
     jobs: Mutex<FxHashMap<ReplicaKey, SealProgress>>,
     installs_for_queries: Mutex<FxHashMap<ReplicaKey, Shared<BoxFuture<'static, ()>>>>,
     builder_count: usize,
@@ -57,6 +59,7 @@ pub(crate) struct Sealer {
 struct Job {
     replicas: Arc<Replicas>,
     orders: Vec<SealOrder>,
+    measured: FxHashMap<ReplicaKey, Ranges>,
 }
 
 impl Sealer {
@@ -97,13 +100,18 @@ impl Replicas {
         PrepareSeals { to, tables, orders, feature_version }: PrepareSeals,
     ) -> Result<Vec<SealProgress>> {
         self.check_addressee(to)?;
-        let new = self.claim(orders.iter().copied().filter(|order| self.held(order).is_none()));
+        let new =
+            self.claim(orders.iter().copied().filter(|order| order.measures || self.held(order).is_none()));
         let (copies, builds): (Vec<_>, Vec<_>) = new.into_iter().partition(|order| order.built.is_some());
         let (tables, mut limits) = (Arc::<[Table]>::from(tables), self.sealer.limits);
         if feature_version < SealedFile::BITMAPS_SINCE_FEATURE_VERSION {
             limits.listed_bitmap_bytes = usize::MAX;
         }
-        let job = |orders: &[SealOrder]| Job { replicas: self.clone(), orders: orders.to_vec() };
+        let job = |orders: &[SealOrder]| Job {
+            replicas: self.clone(),
+            orders: orders.to_vec(),
+            measured: FxHashMap::default(),
+        };
         let builds = builds
             .chunks(builds.len().div_ceil(self.sealer.builder_count).clamp(1, KEYS_PER_BUILD))
             .map(|orders| self.runtime.spawn(job(orders).build(tables.clone(), limits)));
@@ -112,7 +120,10 @@ impl Replicas {
         let _ = tokio::time::timeout(REPLY_AFTER, tasks.count()).await;
 
         let progress: Vec<_> = orders.iter().map(|order| self.report(order)).collect();
-        if progress.iter().any(|progress| matches!(progress, SealProgress::Held(_))) {
+        if progress
+            .iter()
+            .any(|progress| matches!(progress, SealProgress::Held(_) | SealProgress::Measured(..)))
+        {
             self.sync().await?;
         }
         Ok(progress)
@@ -156,14 +167,12 @@ impl Replicas {
     fn report(&self, order: &SealOrder) -> SealProgress {
         let held = self.held(order);
         let mut jobs = self.sealer.jobs.lock();
-        let has_failed = jobs.get(&order.key) == Some(&SealProgress::Failed);
-        if has_failed {
-            jobs.remove(&order.key);
-        }
-        match held {
-            Some(sealed) => SealProgress::Held(sealed),
-            None if has_failed => SealProgress::Failed,
-            None => SealProgress::Working,
+        let has_ended = jobs.get(&order.key) != Some(&SealProgress::Working);
+        match (held, has_ended.then(|| jobs.remove(&order.key)).flatten()) {
+            (Some(sealed), _) if !order.measures => SealProgress::Held(sealed),
+            (Some(held), Some(measured @ SealProgress::Measured(sealed, _))) if sealed == held => measured,
+            (_, Some(SealProgress::Failed)) => SealProgress::Failed,
+            _ => SealProgress::Working,
         }
     }
 
@@ -207,7 +216,7 @@ impl Replicas {
             }
             let round = rounds.begin(current.clone(), self.store.damaged_segments());
             let votes: Vec<_> = round.votes().filter(|(_, vote)| vote.seals.generation > 0).collect();
-            // A failure that nobody came back for.
+            // An outcome that nobody came back for.
             self.sealer
                 .jobs
                 .lock()
@@ -292,18 +301,34 @@ impl Job {
         }
     }
 
-    async fn build(self, tables: Arc<[Table]>, limits: SealLimits) {
-        let _permit = self.replicas.sealer.builders.acquire().await;
+    async fn build(mut self, tables: Arc<[Table]>, limits: SealLimits) {
+        let this = self.replicas.clone();
+        let _permit = this.sealer.builders.acquire().await;
         let base = |order: &SealOrder| Some((order.key, order.seals.next_base?));
         self.replicas.obtain_in_background(&self.orders.iter().filter_map(base).collect::<Vec<_>>()).await;
         // Without the seal before, it would rewrite the whole bucket.
         let vote = |order: &SealOrder| (order.key, Vote { seals: order.seals, ..Vote::default() });
         let installed = self.replicas.install_seals(self.orders.iter().map(vote).collect()).await;
-        let (orders, replicas) = (self.orders.clone(), self.replicas.clone());
+        let (mut orders, replicas, own_tables) = (self.orders.clone(), self.replicas.clone(), tables.clone());
+        orders.retain(|order| replicas.held(order).is_none());
         let built =
-            self.replicas.on_disk(move |_| niced(|| build(&replicas, &tables, &orders, limits))).await;
+            self.replicas.on_disk(move |_| niced(|| build(&replicas, &own_tables, &orders, limits))).await;
         if let Err(error) = installed.and(built.flatten()) {
             tracing::warn!(%error, "cannot build sealed files");
+        }
+        self.measure(tables).await;
+    }
+
+    async fn measure(&mut self, tables: Arc<[Table]>) {
+        for order @ &SealOrder { key, .. } in self.orders.iter().filter(|order| order.measures) {
+            let (place, tables) = (tables.iter().position(|table| table.id == key.table), tables.clone());
+            let Some((place, sealed)) = place.zip(self.replicas.held(order)) else { continue };
+            let ranges =
+                self.replicas.on_disk(move |store| store.measure_seal(&tables[place], key, sealed.manifest));
+            match ranges.await.flatten() {
+                Ok(ranges) => _ = self.measured.insert(key, ranges),
+                Err(error) => tracing::warn!(%error, "cannot measure sealed files"),
+            }
         }
     }
 }
@@ -368,9 +393,13 @@ fn build(replicas: &Replicas, tables: &[Table], orders: &[SealOrder], limits: Se
 impl Drop for Job {
     fn drop(&mut self) {
         for order in &self.orders {
-            match self.replicas.held(order) {
-                Some(_) => self.replicas.sealer.jobs.lock().remove(&order.key),
-                None => self.replicas.sealer.jobs.lock().insert(order.key, SealProgress::Failed),
+            let (held, jobs) = (self.replicas.held(order), &self.replicas.sealer.jobs);
+            match (held, self.measured.remove(&order.key)) {
+                (Some(_), _) if !order.measures => jobs.lock().remove(&order.key),
+                (Some(sealed), Some(ranges)) => {
+                    jobs.lock().insert(order.key, SealProgress::Measured(sealed, ranges))
+                }
+                _ => jobs.lock().insert(order.key, SealProgress::Failed),
             };
         }
     }

@@ -35,12 +35,13 @@ impl Store {
     }
 
     /// A pack that was put back may have any rows. It is [set aside](crate::salvage), and so goes only once nothing is lacking.
+    /// So does a sealed file that no bucket lists.
     pub fn sweep_packs_put_back(&self) {
         let taken = self.log.take_in_packs(|pack| {
             *self.set_aside_at.lock() = Instant::now();
             pack.set_aside.store(true, SeqCst);
         });
-        if let Err(error) = taken {
+        if let Err(error) = taken.and_then(|_| self.log.files.take_in()) {
             tracing::warn!(%error, "cannot look for packs that were put back");
         }
     }

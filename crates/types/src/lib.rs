@@ -22,6 +22,7 @@ mod operator_stats;
 mod partials;
 mod partitioning;
 mod policy;
+mod ranges;
 mod recipe;
 mod runtime_filter;
 mod segment_id;
@@ -60,6 +61,7 @@ pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use policy::{
     Actor, ColumnsRead, Command, Policy, PolicyCondition, RestrictedReader, RowRules, RowSecurity,
 };
+pub use ranges::{Ranges, range_of};
 pub use recipe::Recipe;
 pub use runtime_filter::{
     Condition, Cutoff, KeySet, Receipt, RuntimeFilter, Test, TextTest, Word, float_rank,

@@ -171,6 +171,21 @@ impl Table {
         })
     }
 
+    /// Whether it has a default for a column that is dropped `now`, in this or a later definition of the same table.
+    pub fn has_dropped_defaults(&self, now: &Table) -> bool {
+        let mut columns = self.columns.iter().zip(&now.columns);
+        columns.any(|(own, now)| now.is_dropped && (own.default.is_some() || own.missing.is_some()))
+    }
+
+    /// As a copy of it may be, since no row of that is older than any column.
+    pub fn without_dropped_defaults(&self, now: &Table) -> Table {
+        let mut table = self.clone();
+        for (own, _) in table.columns.iter_mut().zip(&now.columns).filter(|(_, now)| now.is_dropped) {
+            (own.default, own.missing) = (None, None);
+        }
+        table
+    }
+
     pub fn is_laid_out_as(&self, other: &Table) -> bool {
         (self.group, &self.layout, &self.sort_by) == (other.group, &other.layout, &other.sort_by)
     }

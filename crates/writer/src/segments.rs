@@ -9,11 +9,11 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{cast, concat_batches, max, min, take, take_record_batch};
+use arrow::compute::{cast, concat_batches, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
 use berth_storage::{DIGESTS_SINCE_FEATURE_VERSION, encode_tombstones, segment};
-use berth_types::{Bucket, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash};
+use berth_types::{Bucket, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash, range_of};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -315,10 +315,13 @@ fn summarise(column: &ArrayRef) -> Result<ColumnSummary> {
     let mut summary = ColumnSummary::default();
     summary.nulls = column.null_count() as u64;
     let (all, column) = (column, &without_most_repeats(column)?);
-    summary.range = range(column).filter(|(least, greatest)| least.is_finite() && greatest.is_finite());
+    summary.range = range_of(column);
     summary.draw(all.len(), |row| {
         let value = all.is_valid(row).then(|| all.slice(row, 1))?;
-        Some((hash::rows(std::slice::from_ref(&value), 1).ok()?[0], range(&value).map(|(number, _)| number)))
+        Some((
+            hash::rows(std::slice::from_ref(&value), 1).ok()?[0],
+            range_of(&value).map(|(number, _)| number),
+        ))
     });
     let nulls = column.nulls();
     for (row, hash) in hash::rows(std::slice::from_ref(column), column.len())?.into_iter().enumerate() {
@@ -344,26 +347,6 @@ fn without_most_repeats(column: &ArrayRef) -> Result<ArrayRef> {
     };
     let rows = UInt32Array::from_iter_values((0..column.len() as u32).filter(is_new));
     take(column, &rows, None).map_err(Error::internal)
-}
-
-fn range(column: &ArrayRef) -> Option<(f64, f64)> {
-    macro_rules! range {
-        ($kind:ty, $unit:expr) => {{
-            let values = column.as_primitive::<$kind>();
-            Some((min(values)? as f64 / $unit, max(values)? as f64 / $unit))
-        }};
-    }
-    match column.data_type() {
-        DataType::Int16 => range!(Int16Type, 1.0),
-        DataType::Int32 => range!(Int32Type, 1.0),
-        DataType::Int64 => range!(Int64Type, 1.0),
-        DataType::Float32 => range!(Float32Type, 1.0),
-        DataType::Float64 => range!(Float64Type, 1.0),
-        DataType::Decimal128(_, scale) => range!(Decimal128Type, 10f64.powi(i32::from(*scale))),
-        DataType::Date32 => range!(Date32Type, 1.0),
-        DataType::Timestamp(..) => range!(TimestampMicrosecondType, 1.0),
-        _ => None,
-    }
 }
 
 #[cfg(test)]

@@ -30,6 +30,7 @@
 //! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
 mod chunks;
+mod erasure;
 mod progress;
 mod terms;
 
@@ -124,6 +125,7 @@ pub(crate) struct Log {
     contended: AtomicU64,
     /// The store's checkpoint, and the log's [weight](Applied::weight) when it was first seen.
     checkpointed: Mutex<(Version, u64)>,
+    erasure: Mutex<erasure::Erasure>,
 }
 
 /// For keepers that lag, and for writers that look for their own. The last one is at hand whatever its size.
@@ -205,6 +207,7 @@ impl Log {
             id: rand::random(),
             contended: 0.into(),
             checkpointed: Mutex::default(),
+            erasure: Mutex::default(),
         };
         let found =
             log.store.transact(Transaction::reading(vec![Read::one(TIP), Read::one(CHECKPOINT)])).await?;
@@ -414,7 +417,8 @@ impl Log {
             newest.weight - checkpointed.1
         };
         let versions = newest.position.version.0.saturating_sub(last.0);
-        if versions < entries || weight.max(versions) < newest.changes_per_checkpoint() {
+        let is_short = versions < entries || weight.max(versions) < newest.changes_per_checkpoint();
+        if !self.pursue_erasure(newest.snapshot.erased_at, last).await? && is_short {
             return Ok(());
         }
         // The guard: while a version's entry is in the log, so are all that follow it.

@@ -49,8 +49,16 @@ impl Publisher {
         let entries_max =
             KEPT_ENTRIES_MIN.max(published.changes_per_checkpoint()) * if is_leader { 1 } else { 4 };
         let now = self.opened_at.elapsed();
-        let look =
-            Look { term: &term, workers: &workers, now, may_replace: is_leader, patience, entries_max };
+        let erased_up_to = self.site.log.erased_up_to();
+        let look = Look {
+            term: &term,
+            workers: &workers,
+            now,
+            may_replace: is_leader,
+            patience,
+            entries_max,
+            erased_up_to,
+        };
         let tending = self.tending.lock().clone();
         let probes = tending.probe(&self.site, &look, &published).await;
         let due = self.tending.lock().note(&look, probes);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use berth_types::{Code, Result};
-use redb::{Database, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::Mutex;
 
@@ -27,16 +27,16 @@ impl Embedded {
     pub fn new(dir: &Path) -> Embedded {
         Embedded { path: dir.join("catalog.redb"), database: Arc::default() }
     }
-}
 
-#[async_trait]
-impl Store for Embedded {
-    async fn transact(&self, transaction: Transaction) -> Result<Reply> {
+    async fn with_database<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&mut Database, &Path) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T> {
         let outcome = tokio::time::timeout(WAIT_MAX, async {
             let (path, mut slot) = (self.path.clone(), self.database.clone().lock_owned().await);
             let work = move || {
-                let database = slot.take().map_or_else(|| open(&path), Ok)?;
-                let reply = run(&database, &transaction)?;
+                let mut database = slot.take().map_or_else(|| open(&path), Ok)?;
+                let reply = action(&mut database, &path)?;
                 *slot = Some(database);
                 Ok(reply)
             };
@@ -55,6 +55,22 @@ impl Store for Embedded {
             Code::Unavailable
                 .error(format!("cannot use the catalog {}: {error}; {advice}", self.path.display()))
         })
+    }
+}
+
+#[async_trait]
+impl Store for Embedded {
+    async fn transact(&self, transaction: Transaction) -> Result<Reply> {
+        self.with_database(move |database, _| run(database, &transaction)).await
+    }
+
+    async fn drop_deleted(&self) -> Result<()> {
+        self.with_database(|database, path| {
+            let path = path.canonicalize()?;
+            let copy = path.with_extension("tmp");
+            rewrite(database, &path, &copy).inspect_err(|_| _ = std::fs::remove_file(&copy))
+        })
+        .await
     }
 
     /// Its one writer remembers all that it has.
@@ -81,6 +97,23 @@ fn open(path: &Path) -> Result<Database, redb::Error> {
         std::fs::File::open(dir)?.sync_all()?;
     }
     Ok(database)
+}
+
+/// Free pages keep their bytes, so the live values go to a new file, which takes the old one's name.
+fn rewrite(database: &mut Database, path: &Path, copy_path: &Path) -> Result<(), redb::Error> {
+    std::fs::File::create(copy_path)?.set_permissions(path.metadata()?.permissions())?;
+    let copy = open(copy_path)?;
+    let writing = copy.begin_write()?;
+    let mut table = writing.open_table(TABLE)?;
+    for pair in database.begin_read()?.open_table(TABLE)?.iter()? {
+        let (key, value) = pair?;
+        table.insert(key.value(), value.value())?;
+    }
+    drop(table);
+    writing.commit()?;
+    std::fs::rename(copy_path, path)?;
+    *database = copy;
+    Ok(std::fs::File::open(path.parent().expect("the file is in a directory"))?.sync_all()?)
 }
 
 fn run(database: &Database, transaction: &Transaction) -> Result<Reply, redb::Error> {

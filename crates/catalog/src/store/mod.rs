@@ -28,6 +28,11 @@ pub(crate) trait Store: Send + Sync {
         Ok(())
     }
 
+    /// Takes the values that were deleted or replaced out of its files, if it can.
+    async fn drop_deleted(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Stays the same only for as long as the store cannot have gone back.
     fn continuity(&self) -> u64;
 

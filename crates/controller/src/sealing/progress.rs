@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use berth_catalog::{Change, Snapshot, Start};
 use berth_protocol::seals::{SealOrder, SealProgress};
 use berth_types::hash::mix;
-use berth_types::{ReplicaKey, Sealed, TableId, WorkerId};
+use berth_types::{Ranges, ReplicaKey, Sealed, TableId, WorkerId};
 
 use super::due::{SEALS_MAX, changed_tables};
 
@@ -56,6 +56,8 @@ struct Seal {
     /// Picks the builder among the voters.
     turn: usize,
     built: Option<Sealed>,
+    /// Of its rows, which are the same whoever builds it.
+    ranges: Option<Ranges>,
     /// Each with its start when it was asked.
     holders: BTreeMap<WorkerId, Option<Start>>,
     failures: u32,
@@ -141,6 +143,7 @@ impl Progress {
                         seals,
                         purges: seal_state.purges,
                         built,
+                        measures: built.is_none() && snapshot.awaits_ranges(key),
                     });
                 }
                 self.seals.insert(key, seal);
@@ -179,7 +182,7 @@ impl Progress {
             seal.holders.remove(&worker);
             match reply {
                 SealProgress::Working => {}
-                SealProgress::Held(sealed) => {
+                SealProgress::Held(sealed) | SealProgress::Measured(sealed, _) => {
                     assert!(
                         *seal.built.get_or_insert(sealed) == sealed,
                         "a worker holds the seal that it was asked for"
@@ -187,6 +190,9 @@ impl Progress {
                     seal.holders.insert(worker, asked_at.workers[worker.index()].start);
                 }
                 SealProgress::Failed => seal.fail(now),
+            }
+            if let SealProgress::Measured(_, ranges) = reply {
+                seal.ranges = Some(ranges);
             }
         }
     }
@@ -209,7 +215,13 @@ impl Progress {
             Some((key.bucket, seal.built.filter(|_| is_next && is_held)?))
         });
         let sealed: Vec<_> = ready.collect();
-        (!sealed.is_empty()).then_some(Change::PublishSeals { table, sealed })
+        let keys = sealed.iter().map(|&(bucket, _)| ReplicaKey { table, bucket });
+        let ranges =
+            keys.filter(|key| snapshot.awaits_ranges(*key)).try_fold(Ranges::default(), |mut all, key| {
+                all.merge(self.seals[&key].ranges.as_ref()?);
+                Some(all)
+            });
+        (!sealed.is_empty()).then_some(Change::PublishSeals { table, sealed, ranges })
     }
 }
 
@@ -338,7 +350,7 @@ mod tests {
             sealing.round(|_| Some(SealProgress::Failed));
         }
         let SealProgress::Held(sealed) = HELD else { unreachable!() };
-        let publication = Change::PublishSeals { table: TABLE, sealed: vec![(1, sealed)] };
+        let publication = Change::PublishSeals { table: TABLE, sealed: vec![(1, sealed)], ranges: None };
         sealing.snapshot = sealing.snapshot.then(&publication).unwrap();
         assert_eq!(sealing.time_left(), REST_AFTER_PROGRESS + 2 * ROUND_EVERY);
     }

@@ -110,6 +110,11 @@ impl Session {
         let _cancelled_with_the_statement = cancel.clone().drop_guard();
         loop {
             self.change_layout_online(table.clone(), &change, &cancel).await?;
+            for view in self.frontend.coordinator.catalog().cached().dependents(&table.name) {
+                if let Some(after) = view.without_dropped_defaults_of(table) {
+                    self.writes().alter_table(view.clone(), Arc::new(after));
+                }
+            }
             self.settle_edits(0).await?;
             self.transaction.reads.undo_statement();
             let (writes, listed) = (self.take_writes(), std::mem::take(&mut self.transaction.listed_writes));

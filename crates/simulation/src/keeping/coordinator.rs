@@ -108,8 +108,15 @@ impl Coordinator {
                 workers.truncate(3);
             }
             let (now, patience) = (self.world.borrow().now, Duration::from_secs(2));
-            let look =
-                Look { term: &term, workers: &workers, now, may_replace: true, patience, entries_max: 5 };
+            let look = Look {
+                term: &term,
+                workers: &workers,
+                now,
+                may_replace: true,
+                patience,
+                entries_max: 5,
+                erased_up_to: Default::default(),
+            };
             let due = tending.note(&look, tending.probe(&*self, &look, &catalog).await);
             self.check_watermark(&term, &tending);
             if let Some((wanted, _)) = due

@@ -84,19 +84,26 @@ impl OwnFile {
 
 impl Files {
     pub fn list(directory: &Path) -> io::Result<Files> {
-        let mut known = FxHashMap::default();
-        for entry in fs::read_dir(directory)? {
-            let entry = entry?;
-            if let Some(name) = entry.file_name().to_str().and_then(parse_name) {
-                known.insert(name, Known::at(entry.path()));
-            }
-        }
-        Ok(Files {
+        let files = Files {
             directory: directory.into(),
-            known: Mutex::new(known),
+            known: Mutex::default(),
             reported: Mutex::default(),
             next_temporary: AtomicU64::new(0),
-        })
+        };
+        files.take_in().map(|()| files)
+    }
+
+    /// Learns of all that the directory has.
+    pub fn take_in(&self) -> io::Result<()> {
+        // Held throughout, or one that is deleted meanwhile would pass for present.
+        let mut known = self.known.lock();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().and_then(parse_name) {
+                known.entry(name).or_insert_with(|| Known::at(entry.path()));
+            }
+        }
+        Ok(())
     }
 
     /// Those of an earlier run.

@@ -20,6 +20,7 @@ mod build;
 mod crew;
 mod download;
 mod layout;
+mod measure;
 mod merge;
 mod output;
 mod plan;

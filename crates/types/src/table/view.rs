@@ -73,6 +73,17 @@ impl View {
 }
 
 impl Table {
+    /// This materialized view without the defaults of the columns that `source` has dropped, if it has kept any.
+    pub fn without_dropped_defaults_of(&self, source: &Table) -> Option<Table> {
+        let has_any = |then: &Table| then.name == source.name && then.has_dropped_defaults(source);
+        let mut view =
+            View::clone(self.view.as_ref().filter(|it| it.sources.iter().any(|it| has_any(&it.table)))?);
+        for ViewSource { table, .. } in view.sources.iter_mut().filter(|it| has_any(&it.table)) {
+            *table = table.without_dropped_defaults(source);
+        }
+        Some(Table { view: Some(view.into()), ..self.clone() })
+    }
+
     /// Fails if it is a view.
     pub fn check_writable(&self) -> Result<()> {
         match self.view {

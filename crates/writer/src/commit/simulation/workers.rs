@@ -132,7 +132,7 @@ impl Workers {
         store.keep_built(vec![built.ok()?]).unwrap();
         let sealed = store.sealed(key, seal.seals().generation + 1).pop()?;
         self.copy_seal(voters[(voter + 1) % voters.len()], key, sealed.manifest);
-        Some(Change::PublishSeals { table, sealed: vec![(bucket, sealed)] })
+        Some(Change::PublishSeals { table, sealed: vec![(bucket, sealed)], ranges: None })
     }
 
     fn copy_seal(&self, worker: WorkerId, key: ReplicaKey, manifest: ManifestId) {
