@@ -177,8 +177,8 @@ impl Controller {
 
     /// Returns once it is on record, with any warning for the client. The worker may be stopped when its state is
     /// [`MemberState::Removed`].
-    pub async fn drain(&self, name: &str) -> Result<Option<String>> {
-        self.catalog.change(|snapshot| dismissal(snapshot, name)).await?;
+    pub async fn drain(&self, name: &str, on_proposal: impl Fn()) -> Result<Option<String>> {
+        self.catalog.change(|snapshot| dismissal(snapshot, name).inspect(|_| on_proposal())).await?;
         let snapshot = self.catalog.cached();
         Ok(snapshot.groups.values().find_map(|group| snapshot.zone_warning(group.map.replicas())))
     }

@@ -23,7 +23,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const CATALOG_BYTES_MAX: u64 = 64 << 20;
 
 impl Controller {
-    pub async fn create_snapshot(&self, name: &str) -> Result<()> {
+    /// Until it calls `on_proposal`, dropping it changes nothing.
+    pub async fn create_snapshot(&self, name: &str, on_proposal: impl Fn()) -> Result<()> {
         let snapshot = self.catalog.latest().await?;
         if snapshot.images().any(|image| snapshot.is_named(image)) {
             let memories = self.measure_snapshots(true).await.into_iter().map(|room| room.memory);
@@ -37,22 +38,26 @@ impl Controller {
         }
         let unix_us = self.clock.latest_us().await;
         let save = || SavedChange::Save { name: Some(name.to_owned()), unix_us };
-        self.catalog.change(|_| Ok(Some(Change::Saved(save())))).await.map(drop)
+        self.catalog.change(|_| Ok(Some(Change::Saved(save()))).inspect(|_| on_proposal())).await.map(drop)
     }
 
-    pub async fn drop_snapshot(&self, name: &str) -> Result<()> {
+    pub async fn drop_snapshot(&self, name: &str, on_proposal: impl Fn()) -> Result<()> {
         self.catalog.latest().await?;
         let mut spared = Vec::new();
         let dropping = |snapshot: &Snapshot| match snapshot.saved_versions().iter().find(|it| it.name == name)
         {
             Some(saved) => {
+                on_proposal();
                 spared = self.spared_for(snapshot, saved.number);
                 Ok(Some(Change::Saved(SavedChange::Drop(vec![saved.number]))))
             }
             None => Err(Code::UndefinedObject.error(format!("snapshot \"{name}\" does not exist"))),
         };
         self.catalog.change(dropping).await?;
-        self.change_if_due(|_| unless_empty(spared.clone(), SavedChange::Erase)).await
+        let erased = self.change_if_due(|_| unless_empty(spared.clone(), SavedChange::Erase)).await;
+        erased.map_err(|error| {
+            Code::OutcomeUnknown.error(format!("the snapshot was dropped, but then: {error}"))
+        })
     }
 
     /// What only snapshots keep on the disks of the workers that answer.

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
-    Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
-    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, RelayCancel,
-    RelayedCancel, SealedQuestion, SessionKey, SignalSession,
+    Activity, Cancel, CancelRequest, CancelSession, DescribeBuild, Detail, FindQueries, InFlight,
+    ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord,
+    RelayCancel, RelayedCancel, SealedQuestion, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_types::{Code, ReplicaKey, Result, WorkerId};
@@ -81,13 +81,14 @@ impl Coordinator {
     /// Behind a balancer, the session may be any coordinator's. If this one cannot reach that, or has never heard of it,
     /// the workers can and have.
     pub async fn cancel_session(&self, key: SessionKey) {
-        if self.sessions.cancel(key)
-            || self.ask(Vec::from_iter(self.running()), &CancelSession(key)).await.any(|found| found)
+        let request = CancelRequest { id: key.id, secret: key.secret, nonce: Some(rand::random()) };
+        if self.sessions.cancel(request)
+            || self.ask(Vec::from_iter(self.running()), &CancelSession(request)).await.any(|found| found)
         {
             return;
         }
         let replies = FuturesUnordered::from_iter(
-            self.relays().iter().map(|peer| peer.call(&RelayCancel(key), TIMEOUT)),
+            self.relays().iter().map(|peer| peer.call(&RelayCancel(request), TIMEOUT)),
         );
         replies.any(|reply| ready(reply == Ok(true))).await;
     }
@@ -100,6 +101,7 @@ impl Coordinator {
     }
 
     pub async fn signal_session(&self, signal: SignalSession) {
+        let signal = SignalSession { nonce: Some(rand::random()), ..signal };
         if !self.sessions.signal(signal) {
             let _ = self.ask_running(&signal).await;
         }
@@ -172,9 +174,13 @@ impl Coordinator {
 
     /// By way of the workers if need be.
     async fn ask_running<C: Call + Clone>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
-        let calls =
-            Vec::from_iter(self.running().into_iter().map(|to| self.ask_by_any_way(to, call.clone())));
-        join_all(calls).await.into_iter().flatten()
+        let running = self.running();
+        let calls = Vec::from_iter(running.iter().map(|to| self.ask_by_any_way(*to, call.clone())));
+        // Only a worker's word says that these are coordinators, so they get nothing that is not sealed.
+        let cut_off = self.callers.lessees().into_keys().filter(|address| !running.contains(address));
+        let detours = Vec::from_iter(cut_off.map(|to| self.ask_by_detour(to, call.clone())));
+        let (replies, others) = tokio::join!(join_all(calls), join_all(detours));
+        replies.into_iter().chain(others).flatten()
     }
 
     async fn ask_by_any_way<C: Call>(&self, to: SocketAddr, call: C) -> Option<C::Reply> {

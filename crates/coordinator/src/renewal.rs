@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::MemberState;
-use berth_protocol::query::Renewal;
+use berth_protocol::query::{Renewal, Renewed};
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
 use berth_types::WorkerId;
 use tokio::time::sleep;
@@ -42,6 +42,7 @@ impl Coordinator {
                     cluster: snapshot.cluster,
                     worker: member.name.clone(),
                     coordinator: self.controller.invites_heartbeats().then_some(self.address),
+                    from: self.address,
                     renew: self.records.renewal(),
                 };
                 let reply = self.fleet.peer(worker).call(&renewal, RENEWAL_TIMEOUT).await;
@@ -54,9 +55,12 @@ impl Coordinator {
                     (Ok(_), false) => tracing::info!(worker = member.name, "a worker is back"),
                     _ => {}
                 }
-                let (load, progress) = reply.ok().unzip();
+                let load = reply.as_ref().ok().map(|renewed| renewed.load);
                 self.fleet.tracker().observe_renewal(self.fleet.now(), worker, load);
-                progress.into_iter().flatten().for_each(|it| self.records.note_progress(it));
+                if let Ok(Renewed { progress, others, .. }) = reply {
+                    progress.into_iter().for_each(|it| self.records.note_progress(it));
+                    self.callers.note_leases(worker, others);
+                }
             }
             drop(snapshot);
             tokio::time::sleep_until(began + if was_reachable { RENEW_EVERY } else { RETRY_EVERY }).await;

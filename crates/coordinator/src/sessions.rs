@@ -1,16 +1,19 @@
 //! This coordinator's client sessions: what each is doing, and how a connection to any coordinator can stop that.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use berth_protocol::coordinators::{Activity, ListSessions, SessionKey, SessionState, SignalSession};
+use berth_protocol::coordinators::{
+    Activity, CancelRequest, ListSessions, SessionKey, SessionState, SignalSession,
+};
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// As much as PostgreSQL shows.
 pub const STATEMENT_BYTES_SHOWN: usize = 1024;
+const NONCES_REMEMBERED: usize = 256;
 
 /// One entry for each session, by its pid, so it is also what bounds their number.
 #[derive(Clone, Default)]
@@ -28,6 +31,8 @@ struct Running {
     statement: CancellationToken,
     /// A statement may end without having looked at its token, so a cancel holds for the rest of the request.
     is_cancelled: bool,
+    /// Of the last signals. A late copy of one would stop a later statement.
+    nonces: VecDeque<u64>,
 }
 
 pub struct Registration {
@@ -58,9 +63,9 @@ impl Sessions {
     }
 
     /// False if the session is not one of these.
-    pub(crate) fn cancel(&self, key: SessionKey) -> bool {
-        let is_ours = self.0.lock().get(&key.id).is_some_and(|entry| entry.secret == key.secret);
-        is_ours && self.signal(SignalSession { pid: key.id, terminates: false })
+    pub(crate) fn cancel(&self, CancelRequest { id, secret, nonce }: CancelRequest) -> bool {
+        let is_ours = self.0.lock().get(&id).is_some_and(|entry| entry.secret == secret);
+        is_ours && self.signal(SignalSession { pid: id, terminates: false, nonce })
     }
 
     /// False if the session is not one of these.
@@ -70,6 +75,13 @@ impl Sessions {
             entry.terminated.cancel();
         }
         let mut running = entry.running.lock();
+        if let Some(nonce) = signal.nonce {
+            if running.nonces.contains(&nonce) {
+                return true;
+            }
+            running.nonces.truncate(NONCES_REMEMBERED - 1);
+            running.nonces.push_front(nonce);
+        }
         running.is_cancelled = true;
         running.statement.cancel();
         true

@@ -39,7 +39,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 impl Coordinator {
     /// Raises the cluster's feature version to this build's, after which no earlier one can come back. False if it was
     /// that high already.
-    pub async fn finish_upgrade(&self) -> Result<bool> {
+    pub async fn finish_upgrade(&self, on_proposal: impl Fn()) -> Result<bool> {
         // One that does not answer stops serving when it reads the change.
         if let Some((build, _)) =
             self.ask_others(&DescribeBuild).await.find(|(_, knows)| *knows < FEATURE_VERSION)
@@ -49,6 +49,7 @@ impl Coordinator {
             )));
         }
         let raise = |snapshot: &Snapshot| {
+            on_proposal();
             Ok((snapshot.feature_version < FEATURE_VERSION)
                 .then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
         };

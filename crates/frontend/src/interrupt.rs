@@ -1,6 +1,8 @@
 //! What ends a statement early: a cancel, or its timeout.
 
 use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_types::{Code, Error, Result};
@@ -15,6 +17,17 @@ const ABANDONED_COMMIT_MAX: Duration = Duration::from_secs(6);
 pub struct Interrupt {
     pub cancel: CancellationToken,
     pub deadline: Option<Instant>,
+}
+
+/// Where a statement proposes a change to the catalog by itself. An error says that nothing was committed, so from there
+/// on it must wait for the outcome.
+#[derive(Clone, Default)]
+pub struct PointOfNoReturn(Arc<AtomicBool>);
+
+impl PointOfNoReturn {
+    pub fn pass(&self) {
+        self.0.store(true, Relaxed);
+    }
 }
 
 impl Interrupt {
@@ -48,6 +61,19 @@ impl Interrupt {
             biased;
             error = self.fired() => error,
             () = gone.then(|_| sleep(ABANDONED_COMMIT_MAX)) => Code::Cancelled.error("the client has gone"),
+        }
+    }
+
+    /// Like [`Interrupt::guard`], until `work` passes that point.
+    pub async fn guard_until<T>(
+        &self,
+        point: &PointOfNoReturn,
+        mut work: impl Future<Output = Result<T>> + Unpin,
+    ) -> Result<T> {
+        point.0.store(false, Relaxed);
+        match self.guard(AssertUnwindSafe(&mut work).catch_unwind().map(Ok)).await {
+            Err(_) if point.0.load(Relaxed) => work.await,
+            outcome => outcome?.unwrap_or_else(|panic| Err(Error::from_panic(panic))),
         }
     }
 

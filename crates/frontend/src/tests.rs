@@ -127,7 +127,7 @@ async fn a_terminated_session_runs_no_statement_that_came_before_its_task_ran() 
     let pid = i32::from_be_bytes(heard[key..key + 4].try_into().unwrap());
 
     // The session is not polled until both have come.
-    coordinator.signal_session(SignalSession { pid, terminates: true }).await;
+    coordinator.signal_session(SignalSession { pid, terminates: true, nonce: None }).await;
     client.write_all(b"Q\0\0\0\x0aBEGIN\0").await.unwrap();
     tokio::time::sleep(Duration::from_millis(50)).await;
     heard.clear();

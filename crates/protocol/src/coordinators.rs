@@ -64,17 +64,17 @@ call!(12, Control, Cancel => bool);
 
 /// Cancels whatever a client's session is running. The reply says whether the session is the receiver's.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct CancelSession(pub SessionKey);
+pub struct CancelSession(pub CancelRequest);
 call!(16, Control, CancelSession => bool);
 
 /// Has a worker send a [`RelayedCancel`] to every coordinator that it knows of. The reply says whether one had the session.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct RelayCancel(pub SessionKey);
+pub struct RelayCancel(pub CancelRequest);
 call!(57, Control, RelayCancel => bool);
 
 /// A [`CancelSession`] from a worker. An earlier build declines it, but would hang up on a worker that sent the other.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct RelayedCancel(pub SessionKey);
+pub struct RelayedCancel(pub CancelRequest);
 call!(58, Control, RelayedCancel => bool);
 
 /// Has a worker pass a question on to a coordinator that the caller cannot reach.
@@ -128,8 +128,22 @@ pub enum SessionState {
 pub struct SignalSession {
     pub pid: i32,
     pub terminates: bool,
+    #[serde(default)]
+    pub nonce: Nonce,
 }
 call!(18, Control, SignalSession => bool);
+
+/// The same in all copies of one signal, which may come by several ways and at different times. The release before sends none.
+pub type Nonce = Option<u64>;
+
+/// A driver's cancel, with its [`SessionKey`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CancelRequest {
+    pub id: i32,
+    pub secret: i32,
+    #[serde(default)]
+    pub nonce: Nonce,
+}
 
 /// Drawn at random, and told to the session's client alone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

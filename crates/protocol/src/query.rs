@@ -263,9 +263,18 @@ pub struct Renewal {
     pub worker: String,
     /// Where it may send heartbeats, whatever its settings name. None while the catalog may be a stray copy.
     pub coordinator: Option<SocketAddr>,
+    pub from: SocketAddr,
     pub renew: Renew,
 }
-call!(5, Control, Renewal => Option<(WorkerLoad, Vec<Progress>)>);
+call!(5, Control, Renewal => Option<Renewed>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Renewed {
+    pub load: WorkerLoad,
+    pub progress: Vec<Progress>,
+    /// The other coordinators that hold a lease there.
+    pub others: Vec<SocketAddr>,
+}
 
 /// What one of the renewing coordinator's attempts has used so far.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -9,15 +9,16 @@ use std::time::{Duration, Instant};
 use berth_exec::{Memory, Profile, Transit};
 use berth_protocol::members::ListViews;
 use berth_protocol::query::{
-    Abort, Done, Failure, Fetch, Life, Page, Progress, Release, Renewal, Report, Run, Usage, WorkerLoad,
+    Abort, Done, Failure, Fetch, Life, Page, Release, Renewal, Renewed, Report, Run, Usage, WorkerLoad,
 };
 use berth_replication::Replicas;
 use berth_rpc::{Backlog, Network, Router, Server, Unsent};
 use berth_scheduler::load::Burden;
-use berth_scheduler::tuning::lease::RENEW_EVERY;
+use berth_scheduler::tuning::lease::{RENEW_EVERY, TERM};
 use berth_storage::DiskAccount;
 use berth_telemetry::gauge;
 use berth_types::{Code, Incarnation, Result};
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
@@ -67,6 +68,8 @@ pub struct Worker {
     memory_bytes: u64,
     is_draining: AtomicBool,
     follows_a_calm_end: bool,
+    /// When each coordinator last renewed its lease.
+    lessees: Mutex<Vec<(SocketAddr, Instant)>>,
 }
 
 impl Worker {
@@ -194,6 +197,7 @@ impl Worker {
             memory_bytes: memory_bytes as u64,
             is_draining: AtomicBool::new(false),
             follows_a_calm_end,
+            lessees: Mutex::default(),
         })
     }
 
@@ -226,16 +230,17 @@ impl Worker {
         router
     }
 
-    fn renew(
-        &self,
-        Renewal { cluster, worker, coordinator, renew }: Renewal,
-    ) -> Option<(WorkerLoad, Vec<Progress>)> {
+    fn renew(&self, Renewal { cluster, worker, coordinator, from, renew }: Renewal) -> Option<Renewed> {
         if !self.resources.replicas.hear_from(coordinator, cluster) || worker != self.resources.name {
             return None;
         }
-        let reply = (self.load(renew.coordinator), self.listing.progress_for(renew.coordinator));
+        let (load, progress) = (self.load(renew.coordinator), self.listing.progress_for(renew.coordinator));
         self.queries.renew(renew);
-        Some(reply)
+        let mut lessees = self.lessees.lock();
+        lessees.retain(|(address, renewed)| *address != from && renewed.elapsed() < TERM);
+        let others = lessees.iter().map(|(address, _)| *address).collect();
+        lessees.push((from, Instant::now()));
+        Some(Renewed { load, progress, others })
     }
 
     /// Takes the attempt's slot before it returns, so that an abort that follows finds it.

@@ -1,5 +1,6 @@
 //! Questions to a coordinator that is out of reach, by way of workers. Its queries must still be found and stopped.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,13 +27,14 @@ const RELAYS: usize = 5;
 const REPLY_BYTES_MAX: usize = 4 << 20;
 
 impl Coordinator {
-    /// Some workers, by lot, that are to pass a message on.
+    /// The workers that are to pass a message on: some by lot, and for each coordinator one that it reaches.
     pub(super) fn relays(&self) -> Vec<Peer> {
         let healths = Vec::from_iter(self.fleet.tracker().views().iter().map(|view| view.health));
         let workers = (0..).map(WorkerId).zip(healths).filter(|(_, health)| *health != Health::Down);
         let mut workers = Vec::from_iter(workers.map(|(worker, _)| worker));
         let (relays, _) = workers.partial_shuffle(&mut rand::rng(), RELAYS);
-        relays.iter().map(|worker| self.fleet.peer(*worker)).collect()
+        let relays: HashSet<_> = relays.iter().copied().chain(self.callers.lessees().into_values()).collect();
+        relays.into_iter().map(|worker| self.fleet.peer(worker)).collect()
     }
 
     pub(super) async fn ask_by_detour<C: Call>(&self, to: SocketAddr, call: C) -> Option<C::Reply> {

@@ -329,7 +329,7 @@ fn signal(facts: &Facts, pid: &str, terminates: bool) -> Result<Option<String>> 
     let Some(session) = facts.sessions.iter().find(|session| pid.parse() == Ok(session.pid)) else {
         return some(false);
     };
-    ask_for(facts, Effect::Signal(SignalSession { pid: session.pid, terminates }))?;
+    ask_for(facts, Effect::Signal(SignalSession { pid: session.pid, terminates, nonce: None }))?;
     some(true)
 }
 

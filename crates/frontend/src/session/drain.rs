@@ -6,10 +6,15 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use super::{Outcome, Parameters, Session, done};
+use crate::interrupt::Interrupt;
 
 impl Session {
     /// Boxed, since it may run another statement.
-    pub(super) fn drain_worker<'a>(&'a mut self, name: &'a str) -> BoxFuture<'a, Result<Outcome>> {
+    pub(super) fn drain_worker<'a>(
+        &'a mut self,
+        name: &'a str,
+        interrupt: &'a Interrupt,
+    ) -> BoxFuture<'a, Result<Outcome>> {
         async move {
             let coordinator = self.frontend.coordinator.clone();
             let fewer = fewer_replicas_of_history(&*coordinator.catalog().latest().await?, name);
@@ -17,12 +22,13 @@ impl Session {
                 let sql = format!("ALTER TABLE {SYSTEM}.{QUERY_HISTORY} SET (replicas = {replicas})");
                 // Outside this session's transaction, as the drain is.
                 let mut apart = Session::new(self.frontend.clone(), self.login.clone())?;
-                let (statement, interrupt) = (crate::sql::parse_off_thread(&sql).await?, self.interrupt());
-                apart.run_last(&statement, &Parameters::default(), &|_| Ok(()), &interrupt).await?;
-                apart.sync(&interrupt).await?;
+                let statement = crate::sql::parse_off_thread(&sql).await?;
+                apart.run_last(&statement, &Parameters::default(), &|_| Ok(()), interrupt).await?;
+                apart.sync(interrupt).await?;
                 self.notices.push(format!("so that fewer workers can hold it, this has been run: {sql}"));
             }
-            self.notices.extend(coordinator.controller().drain(name).await?);
+            self.notices
+                .extend(coordinator.controller().drain(name, || self.point_of_no_return.pass()).await?);
             Ok(done("DRAIN WORKER"))
         }
         .boxed()

@@ -52,7 +52,7 @@ use berth_types::{Actor, Code, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::interrupt::Interrupt;
+use crate::interrupt::{Interrupt, PointOfNoReturn};
 use crate::introspection::{Asker, Effect, concerns_cluster, concerns_others, lists_tables};
 use crate::rows::Rows;
 use crate::settings::{ROLE, Settings};
@@ -81,6 +81,7 @@ pub struct Session {
     contended_row: Option<u64>,
     /// The last statement has committed, before the sync that follows it.
     has_committed_early: bool,
+    point_of_no_return: PointOfNoReturn,
     /// For the client to be told, before the statement's outcome.
     pub notices: Vec<String>,
     /// That of the last statement.
@@ -135,6 +136,7 @@ impl Session {
             transaction: Default::default(),
             contended_row: None,
             has_committed_early: false,
+            point_of_no_return: PointOfNoReturn::default(),
             notices: Vec::new(),
             deadline: None,
             pid: 0,
@@ -164,12 +166,12 @@ impl Session {
         self.transaction.reads.end_statement();
         self.deadline = interrupt.deadline.map(Into::into);
         self.expect_write(statement);
+        let point = self.point_of_no_return.clone();
         let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
         let outcome = match statement {
-            // An error says that nothing was committed, which a change that is dropped midway could not promise.
-            Statement::Control(_) | Statement::DrainWorker(_) | Statement::FinishUpgrade => running.await,
-            Statement::Snapshot(_) if !statement.edits_catalog() => running.await,
-            _ => interrupt.guard(running).await,
+            // A commit knows for itself how long it can be interrupted.
+            Statement::Control(_) => running.await,
+            _ => interrupt.guard_until(&point, running).await,
         };
         self.note_outcome(&outcome);
         self.follow_role();
@@ -326,11 +328,11 @@ impl Session {
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => {
                 self.check_outside_block("DRAIN WORKER")?;
-                self.drain_worker(name).await?
+                self.drain_worker(name, interrupt).await?
             }
             Statement::FinishUpgrade => {
                 self.check_outside_block("FINISH UPGRADE")?;
-                if !self.frontend.coordinator.finish_upgrade().await? {
+                if !self.frontend.coordinator.finish_upgrade(|| self.point_of_no_return.pass()).await? {
                     self.notices.push("the cluster has this build's feature version already".into());
                 }
                 self.convert_definitions(|_| true).await?;

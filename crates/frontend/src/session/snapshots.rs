@@ -30,11 +30,11 @@ impl Session {
                 );
             }
             SnapshotStatement::Create { name, if_not_exists } => (
-                coordinator.controller().create_snapshot(name).await,
+                coordinator.controller().create_snapshot(name, || self.point_of_no_return.pass()).await,
                 if_not_exists.then_some(Code::DuplicateObject),
             ),
             SnapshotStatement::Drop { name, if_exists } => (
-                coordinator.controller().drop_snapshot(name).await,
+                coordinator.controller().drop_snapshot(name, || self.point_of_no_return.pass()).await,
                 if_exists.then_some(Code::UndefinedObject),
             ),
         };
