@@ -6,8 +6,6 @@
 
 **Fix.** An interrupt withdraws it until the appender takes it (`drive` in `writer/src/runner.rs`).
 
-**Left.** `CREATE SNAPSHOT` is no commit, and still waits.
-
 **Test.** `test_a_commit_that_waits_for_the_keepers_obeys_its_timeout`.
 
 **Cost.** None.

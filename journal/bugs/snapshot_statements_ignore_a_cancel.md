@@ -1,7 +1,14 @@
-# A cancelled DROP SNAPSHOT waits for keepers, and commits: still open
+# A cancelled DROP SNAPSHOT waited for keepers, and committed
 
-**How it showed.** So does `CREATE SNAPSHOT`. An outside test of the catalog found it. 0.2.0 has it too.
+**How it showed.** So did `CREATE SNAPSHOT`. An outside test of the catalog found it. 0.2.0 has it too.
 
-**Cause,** by reading. They pass no interrupt to the catalog.
+**Cause.** They change the catalog outside a commit, and an error must mean that nothing has changed. So they were never interrupted. Nor were `DRAIN WORKER` and `FINISH UPGRADE`.
 
-**Test.** None yet.
+**Fix.** A cancel or a timeout ends all four until the appender asks for their change, which it does once the keepers are ready. After that they wait for the outcome, as a commit does.
+An error after `DROP SNAPSHOT` has dropped it is now `40003`.
+
+**Where else we looked.** Every other statement, and every Parse, Bind and Describe, is dropped at once.
+
+**Test.** `faults/test_cancels.py`.
+
+**Cost.** None.
