@@ -1,4 +1,4 @@
-//! DRAIN WORKER.
+//! The statements that change the cluster: DRAIN WORKER and FINISH UPGRADE.
 
 use berth_catalog::Snapshot;
 use berth_types::{QUERY_HISTORY, Result, SYSTEM, Table};
@@ -9,6 +9,15 @@ use super::{Outcome, Parameters, Session, done};
 use crate::interrupt::Interrupt;
 
 impl Session {
+    pub(super) async fn finish_upgrade(&mut self) -> Result<Outcome> {
+        self.check_outside_block("FINISH UPGRADE")?;
+        if !self.frontend.coordinator.finish_upgrade(|| self.point_of_no_return.pass()).await? {
+            self.notices.push("the cluster has this build's feature version already".into());
+        }
+        self.convert_definitions(|_| true).await?;
+        Ok(done("FINISH UPGRADE"))
+    }
+
     /// Boxed, since it may run another statement.
     pub(super) fn drain_worker<'a>(
         &'a mut self,

@@ -330,14 +330,7 @@ impl Session {
                 self.check_outside_block("DRAIN WORKER")?;
                 self.drain_worker(name, interrupt).await?
             }
-            Statement::FinishUpgrade => {
-                self.check_outside_block("FINISH UPGRADE")?;
-                if !self.frontend.coordinator.finish_upgrade(|| self.point_of_no_return.pass()).await? {
-                    self.notices.push("the cluster has this build's feature version already".into());
-                }
-                self.convert_definitions(|_| true).await?;
-                done("FINISH UPGRADE")
-            }
+            Statement::FinishUpgrade => self.finish_upgrade().await?,
             Statement::CancelQuery(id) => {
                 self.confirm_admin().await?;
                 if !self.frontend.coordinator.cancel(id, self.login.viewer()).await? {
