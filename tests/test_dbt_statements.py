@@ -1,18 +1,50 @@
 """Statements that dbt sends for an incremental model."""
 
+import pytest
+
 from cluster import ask
-from known_bugs import expect, known_bug
+from doors import log_in
+
+GRANTS = """SELECT grantee, privilege_type FROM information_schema.role_table_grants
+            WHERE grantor = current_role AND grantee != current_role AND table_schema = 'marts' AND table_name = 'm'
+            ORDER BY 1, 2"""
 
 
-@known_bug("information_schema.role_table_grants is missing")
 def test_a_models_grants_are_listed(db):
     db.execute("CREATE ROLE bi; CREATE TABLE granted (n INT); GRANT SELECT ON granted TO bi")
     listed = ask(db, "SELECT privilege_type FROM information_schema.role_table_grants WHERE grantee = 'bi'")
-    expect(listed == [("SELECT",)], listed)
+    assert listed == [("SELECT",)]
 
 
-@known_bug("a column that became the bucket key by default cannot be dropped")
-def test_a_first_column_is_replaced_by_a_wider_one(db):
-    db.execute("CREATE TABLE widened AS SELECT 'a'::varchar(8) AS name, 1 AS n")
-    db.execute("ALTER TABLE widened ADD wider VARCHAR(20); UPDATE widened SET wider = name")
-    expect(ask(db, "ALTER TABLE widened DROP name CASCADE") is None)
+def test_the_owner_is_the_grantor_and_a_stranger_sees_no_grant(cluster):
+    cluster.sql(
+        "CREATE USER etl PASSWORD 'p'; CREATE USER stranger PASSWORD 'p'; CREATE ROLE sales;"
+        "GRANT CREATE ON DATABASE berth TO etl"
+    )
+    with log_in(cluster, "etl") as etl, log_in(cluster, "stranger") as stranger:
+        etl.execute("CREATE SCHEMA marts; CREATE TABLE marts.m (n INT); GRANT SELECT, INSERT ON marts.m TO sales")
+        assert ask(etl, GRANTS) == [("sales", "INSERT"), ("sales", "SELECT")]
+        assert ask(stranger, "SELECT * FROM information_schema.table_privileges WHERE table_name = 'm'") == []
+        etl.execute("BEGIN; REVOKE INSERT ON marts.m FROM sales; GRANT SELECT ON marts.m TO PUBLIC")
+        assert ask(etl, GRANTS) == [("PUBLIC", "SELECT"), ("sales", "SELECT")]
+
+
+def widening(table):
+    return f"""ALTER TABLE {table} ADD wider VARCHAR(20); UPDATE {table} SET wider = name;
+               ALTER TABLE {table} DROP name CASCADE; ALTER TABLE {table} RENAME wider TO name"""
+
+
+@pytest.mark.parametrize("rows", [0, 1, 200_000])
+def test_a_first_column_is_replaced_by_a_wider_one(db, rows):
+    table = f"widened_{rows}"
+    db.execute(f"CREATE TABLE {table} AS SELECT n::varchar(8) AS name, n FROM generate_series(1, {rows}) n")
+    db.execute(f"BEGIN; {widening(table)}; INSERT INTO {table} (name, n) VALUES ('-1000000000', -1000000000); COMMIT")
+    assert ask(db, f"SELECT count(*), count(*) FILTER (WHERE name = n::text) FROM {table}") == [(rows + 1, rows + 1)]
+    assert ask(db, f"SELECT n FROM {table} WHERE name = '1'") == [(1,)][:rows]
+    assert "bucket_by=name" in ask(db, f"SELECT reloptions FROM pg_class WHERE relname = '{table}'")[0][0]
+
+
+def test_a_bucket_key_with_no_successor_or_in_a_primary_key_stays(db):
+    db.execute("CREATE TABLE bare (name TEXT, n INT); CREATE TABLE keyed (name VARCHAR(8) PRIMARY KEY, n INT)")
+    assert ask(db, "ALTER TABLE bare DROP name") == "0A000"
+    assert ask(db, widening("keyed")) == "0A000"

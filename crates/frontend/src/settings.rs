@@ -119,6 +119,7 @@ pub struct Settings {
     is_admin: bool,
     /// What `"$user"` means in the search path.
     current_user: Arc<str>,
+    listed_schemas: Arc<[String]>,
     /// For the queries of a session that has set no timeout.
     coordinators_timeout: Duration,
 }
@@ -182,6 +183,7 @@ impl Settings {
             idle_timeout: IDLE_MAX,
             is_admin,
             current_user: login.name.clone(),
+            listed_schemas: berth_types::SearchPath::default().schemas,
             coordinators_timeout,
         }
     }
@@ -202,7 +204,25 @@ impl Settings {
 
     fn search(&mut self, schemas: Vec<String>) {
         let meant = |schema: String| if schema == "$user" { self.current_user.to_string() } else { schema };
-        self.query.search_path_mut().schemas = schemas.into_iter().map(meant).collect();
+        self.listed_schemas = schemas.into_iter().map(meant).collect();
+        self.search_only(|_| true);
+    }
+
+    /// Those of `search_path`, whether or not the role may use them.
+    pub fn listed_schemas(&self) -> &[String] {
+        &self.listed_schemas
+    }
+
+    pub fn search_only(&mut self, is_usable: impl Fn(&String) -> bool) {
+        let listed = &self.listed_schemas;
+        self.query.search_path_mut().schemas = match listed.iter().all(&is_usable) {
+            true => listed.clone(),
+            false => listed.iter().filter(|schema| is_usable(schema)).cloned().collect(),
+        };
+    }
+
+    pub fn skips_schemas(&self) -> bool {
+        self.query.search_path().schemas.len() < self.listed_schemas.len()
     }
 
     /// That of SET ROLE.
@@ -305,7 +325,7 @@ impl Settings {
 
     /// What a clone takes, roughly.
     pub fn bytes(&self) -> usize {
-        let texts = self.changed.values().chain(self.query.search_path().schemas.iter());
+        let texts = self.changed.values().chain(self.listed_schemas.iter());
         size_of::<Settings>() + texts.map(|text| 64 + text.len()).sum::<usize>()
     }
 

@@ -81,6 +81,17 @@ impl Held {
         self.tables.get(&Name::key(schema, name)).map(|id| Object::Table(*id))
     }
 
+    /// Each grantee of a whole table, with each of its privileges. Its `owner` has all.
+    pub fn granted<'a>(
+        &'a self,
+        table: &Object,
+        owner: &'a str,
+    ) -> impl Iterator<Item = (&'a str, &'static str)> + use<'a> {
+        let grants = self.access.acl(table).grants.iter().map(|(grantee, held)| (&**grantee, *held));
+        let all = [(owner, Privileges::OF_TABLES)].into_iter().chain(grants.filter(move |it| it.0 != owner));
+        all.flat_map(|(grantee, held)| held.names().map(move |name| (grantee, name)))
+    }
+
     /// The role by this name, if there is one.
     pub fn holder<'a>(&self, name: &'a str) -> Option<Holder<'a>> {
         let made = self.access.roles.get(name);

@@ -222,6 +222,16 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
        t.typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM facts.attributes a JOIN facts.relations r ON r.oid = a.relation JOIN pg_type t ON t.oid = a.type_oid;
 
+CREATE VIEW information_schema.table_privileges AS
+SELECT pg_get_userbyid(r.owner) AS grantor, g.grantee, current_database() AS table_catalog,
+  r.schema_name AS table_schema, r.name AS table_name, g.privilege AS privilege_type,
+  CASE WHEN g.grantee = pg_get_userbyid(r.owner) THEN 'YES' ELSE 'NO' END AS is_grantable,
+  CASE WHEN g.privilege = 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM facts.grants g JOIN facts.relations r ON r.oid = g.relation;
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges;
+
 CREATE VIEW information_schema.character_sets AS
 SELECT NULL::text AS character_set_catalog, NULL::text AS character_set_schema, 'UTF8' AS character_set_name,
   'UCS' AS character_repertoire, 'UTF8' AS form_of_use;

@@ -348,6 +348,7 @@ impl Facts {
                 vec![("view", integers(&rows, |row| row.0)), ("source", integers(&rows, |row| row.1))]
             }
             "relations" => self.relation_columns(),
+            "grants" => self.grant_columns(),
             "policies" => self.policy_columns(),
             "attributes" => self.attribute_columns(),
             "users" => {
@@ -422,6 +423,20 @@ impl Facts {
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),
+        ]
+    }
+
+    fn grant_columns(&self) -> Vec<(&'static str, ArrayRef)> {
+        let of_tables = self.relations.iter().filter_map(|table| {
+            let (held, owner) = (self.held.as_ref()?, table.owner.as_deref().unwrap_or(OWNER.1));
+            let granted = held.granted(&held.table(&table.schema, &table.name)?, owner);
+            Some(granted.map(|(grantee, privilege)| (table.oid, grantee, privilege)))
+        });
+        let rows = Vec::from_iter(of_tables.flatten());
+        vec![
+            ("relation", integers(&rows, |row| row.0)),
+            ("grantee", texts(&rows, |row| if row.1 == EVERYONE { "PUBLIC" } else { row.1 })),
+            ("privilege", texts(&rows, |row| row.2)),
         ]
     }
 

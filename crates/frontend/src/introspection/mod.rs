@@ -119,7 +119,10 @@ pub fn concerns_cluster(sql: &str) -> bool {
 }
 
 fn asks_for_privileges(sql: &str) -> bool {
-    skim::lexemes(sql).any(|(lexeme, _)| lexeme.name().is_some_and(|name| name.ends_with("_privilege")))
+    let asks = |name: &str| {
+        ["_privilege", "table_privileges", "role_table_grants"].iter().any(|end| name.ends_with(end))
+    };
+    skim::lexemes(sql).any(|(lexeme, _)| lexeme.name().is_some_and(|name| asks(&name)))
 }
 
 fn lists_sessions(sql: &str) -> bool {
@@ -169,11 +172,11 @@ impl Introspection {
             version.as_ref().map_or(Ok(newest.clone()), |version| version.snapshot().as_edited(edits))?;
         let newest = newest.with_grants_for(&read);
         let snapshot = read.clone().as_seen_under(&newest, login.principal.as_ref())?;
-        let temporary = settings.query.search_path().temporary.clone();
+        let search_path = settings.query.search_path().clone();
         let mut input = Input {
-            relations: relations(&snapshot, temporary.as_deref()),
-            schemas: schemas(&snapshot, temporary.as_deref()),
-            temporary,
+            relations: relations(&snapshot, search_path.temporary.as_deref()),
+            schemas: schemas(&snapshot, search_path.temporary.as_deref()),
+            search_path,
             parameters: parameters.to_vec(),
             pid,
             times: times.unwrap_or_else(Times::now),

@@ -47,8 +47,7 @@ pub const INTROSPECTOR: Introspector = Introspector { describe, query };
 pub struct Input {
     pub relations: Vec<Relation>,
     pub schemas: Vec<Namespace>,
-    /// The session's own schema.
-    pub temporary: Option<Arc<str>>,
+    pub search_path: berth_types::SearchPath,
     pub pid: i32,
     pub times: Times,
     /// The types that the client has declared.
@@ -68,7 +67,7 @@ impl Input {
         let Input {
             relations,
             schemas,
-            temporary,
+            search_path,
             pid,
             times: _,
             parameters: _,
@@ -88,7 +87,7 @@ impl Input {
                 settings.apply(&name, &value)?;
             }
         }
-        settings.query.search_path_mut().temporary = temporary;
+        *settings.query.search_path_mut() = search_path;
         let table = |(name, rows): (String, Bytes)| Ok((name, decode(&rows)?));
         let system_tables = system_tables.into_iter().map(table).collect::<Result<_>>()?;
         Ok(Facts {

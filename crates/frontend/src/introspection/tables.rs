@@ -44,7 +44,7 @@ pub fn lists_tables(name: &str) -> bool {
             .iter()
             .any(|facts| query.contains(&format!("facts.{facts}")))
     };
-    ["regclass", "regnamespace", "regrole", "current_schema", "current_schemas", "pg_get_viewdef", "_description", "_privilege", "relation_size", "table_size", "database_size"]
+    ["regclass", "regnamespace", "regrole", "current_schema", "current_schemas", "pg_get_viewdef", "_description", "_privilege", "role_table_grants", "relation_size", "table_size", "database_size"]
         .iter()
         .any(|end| name.ends_with(end))
         // It takes only the roles' numbers from the catalog, and is most needed when that is down.

@@ -43,6 +43,10 @@ impl Session {
             return Err(Code::WrongObjectType
                 .error(format!("\"{name}\" is a {}, and can only be renamed", before.kind())));
         }
+        let before = match alterations {
+            [Alteration::DropColumn { name, .. }] => self.pass_on_bucket_key(before, name, cancel).await?,
+            _ => before,
+        };
         let (mut after, mut layout_options) = (Table::clone(&before), Vec::new());
         let mut first_days = Vec::new();
         for mut alteration in alterations.iter().cloned() {

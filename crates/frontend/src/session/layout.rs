@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_catalog::Pinned;
 use berth_coordinator::{Mode, Request, Site, WriteRecord, Writing, lost_the_rest};
-use berth_types::{ChangeKind, Code, Error, Result, Table};
+use berth_types::{ChangeKind, Code, Error, Layout, Result, Table};
 use berth_writer::{
     CopyCheck, Delegation, Effects, LayoutChange, Receipt, Rewrite, TableSpec, better_buckets, better_key,
 };
@@ -55,6 +55,37 @@ impl Session {
             true => Box::pin(self.change_layout_online(table, &change, cancel)).await,
             false => self.rewrite(table, &change, cancel).await.map(drop),
         }
+    }
+
+    /// Tools such as dbt change a column's type by adding one, filling it and dropping the old one, in one transaction.
+    /// If the `dropped` column is in the bucket key, this copies the table to one that has the added column there.
+    pub(super) async fn pass_on_bucket_key(
+        &mut self,
+        table: Arc<Table>,
+        dropped: &str,
+        cancel: &CancellationToken,
+    ) -> Result<Arc<Table>> {
+        let committed = self.frontend.coordinator.catalog().cached();
+        let (Layout::Bucketed { key, .. }, Some(earlier)) = (&table.layout, committed.table(table.id)) else {
+            return Ok(table);
+        };
+        let added =
+            Vec::from_iter(table.visible_columns().filter(|(at, _)| *at >= earlier.table.columns.len()));
+        let (Some(old), &[(new, _)]) = (table.position(dropped), &added[..]) else { return Ok(table) };
+        let is_colocated = committed.groups.get(&table.group).is_some_and(|group| group.name.is_some());
+        if !key.contains(&old)
+            || table.primary_key.contains(&old)
+            || table.sort_by.contains(&old)
+            || is_colocated
+        {
+            return Ok(table);
+        }
+        let mut change = LayoutChange::default();
+        change.named.insert("bucket_by".into());
+        change.spec.bucket_by =
+            key.iter().map(|at| table.columns[if *at == old { new } else { *at }].name.clone()).collect();
+        let copy = self.rewrite(table.clone(), &change, cancel).await?;
+        Ok(copy.map_or(table, |(copy, _)| copy))
     }
 
     /// Copies a table that has just been made of a query's rows, if what `spec` leaves open was guessed badly.

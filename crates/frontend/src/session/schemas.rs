@@ -182,7 +182,7 @@ impl Session {
 }
 
 /// Plans call their inputs `fragment.ID`.
-fn is_reserved(schema: &str) -> bool {
+pub(super) fn is_reserved(schema: &str) -> bool {
     schema.starts_with("pg_") || schema == "fragment" || SYSTEM_SCHEMAS.iter().any(|(_, own)| *own == schema)
 }
 

@@ -12,6 +12,7 @@ use crate::sql::Modes;
 impl Session {
     /// From here on, RESET goes back to the present values.
     pub fn keep_settings_as_defaults(&mut self) {
+        self.skip_unusable_schemas();
         self.defaults = self.settings.clone();
     }
 

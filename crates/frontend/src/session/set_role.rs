@@ -2,10 +2,11 @@
 //!
 //! Invariant: the setting gives no rights by itself. Before each statement the session's user is found to be a member still.
 
-use berth_catalog::{Principal, Snapshot};
+use berth_catalog::{Principal, Privileges, Snapshot};
 use berth_types::{Code, Result};
 
 use super::Session;
+use super::schemas::is_reserved;
 use crate::settings::ROLE;
 use crate::users::{Login, Role};
 
@@ -18,7 +19,28 @@ impl Session {
             None => self.user.clone(),
         };
         self.settings.follow(&self.login);
+        self.skip_unusable_schemas();
         Ok(())
+    }
+
+    /// As in PostgreSQL, names are not looked for in a schema that the role may not use. A lone schema stays, since its
+    /// refusal says more than a missing table would.
+    pub(super) fn skip_unusable_schemas(&mut self) {
+        let Some(principal) =
+            self.login.principal.as_ref().filter(|_| self.settings.listed_schemas().len() > 1)
+        else {
+            return self.settings.search_only(|_| true);
+        };
+        // If the edits or the role no longer stand, the statement says so.
+        let edited = self.frontend.coordinator.catalog().cached().as_edited(self.edits()).ok();
+        let rights = edited.as_ref().and_then(|edited| Some((edited, edited.access.rights(principal).ok()?)));
+        self.settings.search_only(|schema| {
+            rights.as_ref().is_none_or(|(edited, rights)| {
+                is_reserved(schema)
+                    || !edited.has_schema(schema)
+                    || rights.check_schema(schema, Privileges::USAGE).is_ok()
+            })
+        });
     }
 
     /// After the settings have changed, for what a protocol asks between two statements.
@@ -27,6 +49,7 @@ impl Session {
             // The next statement reports what is wrong.
             _ = self.assume_role(&self.frontend.coordinator.catalog().cached());
         }
+        self.skip_unusable_schemas();
     }
 
     pub(super) fn login_as(&self, role: Option<&str>, snapshot: &Snapshot) -> Result<Login> {
