@@ -64,3 +64,9 @@ def test_a_primary_key_keeps_its_name(db, columns):
 @known_bug("an int2vector is announced as text")
 def test_the_columns_of_an_index_are_an_int2vector(db):
     expect(db.pgconn.exec_(b"SELECT indkey FROM pg_index").ftype(0) == 22)
+
+
+@known_bug("a primary key with no name of its own is renamed with its table")
+def test_an_unnamed_primary_key_keeps_its_name(db):
+    db.execute("CREATE TABLE early (id INT PRIMARY KEY); ALTER TABLE early RENAME TO later")
+    expect(ask(db, "SELECT conname FROM pg_constraint WHERE conrelid = 'later'::regclass") == [("early_pkey",)])

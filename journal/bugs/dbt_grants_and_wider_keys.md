@@ -1,7 +1,14 @@
-# dbt's incremental models fail with grants, or a wider first column: still open
+# dbt's incremental models failed with grants, or a wider first column
 
-**How it showed.** Both get `0A000`, from the second run on. An outside test of clients found it. 0.2.0 has it too.
+**How it showed.** Both got `0A000`, from the second run on. An outside test of clients found it. 0.2.0 has it too.
 
-**Cause.** There is no `information_schema.role_table_grants`. And dbt widens a column by replacing it, while a table's first column is its bucket key by default.
+**Cause.** There was no `information_schema.role_table_grants`. And dbt widens a column by replacing it, while a table's first column is its bucket key by default.
 
-**Test.** `tests/test_dbt_statements.py`, expected to fail.
+**Fix.** That view and `table_privileges` list the grants that `system.grants` shows to the same role. A transaction that has added one column may drop one of the bucket key:
+the new one takes its place, by the same copy as `ALTER TABLE ... SET (bucket_by)`.
+
+Any other drop of a bucket key is still refused. Berth would have to guess a key, and copy a table of any size to it.
+
+**Test.** `tests/test_dbt_statements.py`.
+
+**Cost.** That drop copies the table, and conflicts with its writers. dbt has just updated every row of it.

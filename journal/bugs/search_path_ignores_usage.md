@@ -1,7 +1,15 @@
-# The search path does not skip a schema without USAGE: still open
+# The search path did not skip a schema without USAGE
 
 **How it showed.** A role got `42501` for a table that PostgreSQL finds in the next schema. An outside test of SQL found it. 0.2.0 has it too.
 
-**Cause.** Names are resolved without a role. No fix has been tried.
+**Cause.** Names were resolved without a role.
 
-**Test.** `tests/test_search_path_rights.py`, expected to fail.
+**Fix.** Before each statement, the session takes those schemas off the path that it hands on. So queries, DDL, `current_schema` and kept plans all follow one path.
+A coordinator that had not yet heard of a grant would read another table in silence, so a session that skips a schema reads the catalog first.
+A revocation needs no such read: the plan's own check refuses it.
+
+A path of one schema is left as it is. PostgreSQL says that the table is missing, and the refusal tells more.
+
+**Test.** `tests/test_search_path_rights.py`.
+
+**Cost.** One more read of the catalog for each statement of a session that skips a schema, as after `SET ROLE`. Not timed.
