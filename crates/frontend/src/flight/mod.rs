@@ -44,7 +44,11 @@ pub fn service(frontend: Arc<Frontend>) -> FlightServiceServer<Flight> {
 
 impl Flight {
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
-        Login::of(request.extensions()).and_then(|login| Session::new(self.0.clone(), login)).map_err(status)
+        let login = Login::of(request.extensions()).map_err(status)?;
+        let mut session = Session::new(self.0.clone(), login).map_err(status)?;
+        // It may describe a statement before it runs any.
+        session.skip_unusable_schemas();
+        Ok(session)
     }
 
     /// A query is left for DoGet, which a client may repeat. Anything else is run here, once.

@@ -25,7 +25,7 @@ impl Session {
 
     /// As in PostgreSQL, names are not looked for in a schema that the role may not use. A lone schema stays, since its
     /// refusal says more than a missing table would.
-    pub(super) fn skip_unusable_schemas(&mut self) {
+    pub fn skip_unusable_schemas(&mut self) {
         let Some(principal) =
             self.login.principal.as_ref().filter(|_| self.settings.listed_schemas().len() > 1)
         else {
