@@ -5,7 +5,6 @@ from decimal import Decimal
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from lakes import text
 
 
@@ -50,6 +49,5 @@ def test_files_that_all_show_their_commas_late_are_read(load):
     assert load(with_late_commas("\t")) == [(1250,)]
 
 
-@known_bug("files with commas between their fields are not searched for a late decimal comma")
 def test_late_decimal_commas_are_found_between_commas_too(load):
-    expect(load(with_late_commas(",")) == [(1250,)])
+    assert load(with_late_commas(",")) == [(1250,)]

@@ -7,8 +7,8 @@ An outside test of the fixes found it. 0.2.0 was right.
 
 **Fix.** Each file searches itself when a value is in doubt. See [Reading files together](../one-reading.md).
 
-**Elsewhere.** A second outside test found that files which all show their commas late still refused `1.250`, since each might have taken it for a fraction. Such files are now searched for a first mark. Those with commas between their fields are not, since that would cost every load of whole numbers into a `NUMERIC`: they need `DECIMAL_MARK`.
+**Elsewhere.** A second outside test found that files which all show their commas late still refused `1.250`, since each might have taken it for a fraction. Such files are now searched for a first mark. Those with commas between their fields were at first left out, to spare loads of whole numbers into a `NUMERIC`, and so were still refused.
 
 **Test.** `tests/test_files_beside_others.py` and `tests/test_mixed_files.py`.
 
-**Cost.** A worker may read such a file twice. A coordinator reads up to 256 MiB of files with tabs or bars whose fractions are all whole.
+**Cost.** A worker may read such a file twice. A coordinator reads up to 256 MiB of files whose fractions are all whole.

@@ -88,10 +88,8 @@ impl<'a> Subject<'a> {
         let mut seen = side_by_side(&sampled, |file| look(*file, bytes))?;
 
         let mut presumed = BTreeSet::from_iter(seen.iter().filter(|it| it.presumes).map(|it| it.delimiter));
-        // Files that show no mark yet would refuse 1.234 for each other's sake. Few with commas between their fields
-        // have decimal commas, so those are not searched for that.
-        let undecided =
-            neighbours(&seen, false).into_iter().filter(|it| it.0 != b',' && it.1 == Neighbours::MayPresume);
+        // Files that show no mark yet would refuse 1.234 for each other's sake.
+        let undecided = neighbours(&seen, false).into_iter().filter(|it| it.1 == Neighbours::MayPresume);
         presumed.extend(undecided.map(|(delimiter, _)| Some(delimiter)));
         let mut bytes_left = SEARCH_BYTES;
         for (file, seen) in sampled.iter().zip(&mut seen) {
