@@ -62,6 +62,26 @@ def test_a_look_at_a_long_row_counts_against_its_users_memory(db, tmp_path, kind
         assert ask(db, f"SELECT a FROM read_{kind}('{path}')") == expected
 
 
+def test_large_pages_are_counted(cluster, db, tmp_path):
+    values = pa.array([f"{n:01000}" for n in range(80_000)])
+    pages = {"use_dictionary": False, "data_page_size": 1 << 30, "write_batch_size": len(values), "compression": "zstd"}
+    path = parquet(tmp_path / "files/a.parquet", {f"c{at}": values for at in range(16)}, **pages)
+    total = " + ".join(f"sum(length(c{at}))" for at in range(16))
+    assert ask(db, f"SELECT sum(length(c0)) FROM read_parquet('{path}')") == [(80_000_000,)]
+    assert ask(db, f"SELECT {total} FROM read_parquet('{path}')") == "53200"
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_a_late_large_page_repeats_and_skips_no_row(cluster, db, tmp_path, version):
+    texts = ["x" * (6 << 20 if n % 100_000 == 77_777 else 3) for n in range(200_000)]
+    columns = {"n": range(len(texts)), "a": texts, "b": [[it, "y"] for it in texts]}
+    pages = {"use_dictionary": False, "row_group_size": 100_000, "data_page_version": version}
+    path = parquet(tmp_path / "files/a.parquet", columns, **pages)
+    weighed = sum(n * len(it) for n, it in enumerate(texts))
+    sums = f"SELECT count(*), sum(n * length(a)), sum(n * length(b[1])) FROM read_parquet('{path}')"
+    assert ask(db, sums) == [(len(texts), weighed, weighed)]
+
+
 def test_berth_load_of_a_long_value_that_a_dictionary_repeats(cluster, db, tmp_path):
     values = pa.DictionaryArray.from_arrays(pa.array([0] * 3000, pa.int32()), [" " * 200_000 + "1"])
     path = parquet(tmp_path / "files/a.parquet", {"x": values}, store_schema=False)
@@ -73,3 +93,13 @@ def test_berth_load_of_a_long_value_that_a_dictionary_repeats(cluster, db, tmp_p
             peak_kib = int(peak[1]) if peak else peak_kib
             time.sleep(0.02)
     assert ask(db, "SELECT sum(x) FROM t") == [(3000,)] and 0 < peak_kib < MOST_MIB << 10
+
+
+@pytest.mark.parametrize("shape", [str, str.encode, lambda value: {"a": [value]}, lambda value: {"a": value}])
+def test_berth_load_of_one_long_value_among_short_ones(cluster, db, tmp_path, shape):
+    values = ["7" * (2 << 20), *["7"] * 50_000]
+    path = parquet(tmp_path / "files/a.parquet", {"x": [*map(shape, values), None]})
+    db.execute("CREATE TABLE t (x TEXT)")
+    subprocess.run([BERTH, "load", "--url", cluster.url, "--table", "t", path], check=True)
+    sevens = "SELECT count(*), count(x), sum(length(x) - length(replace(x, '7', ''))) FROM t"
+    assert ask(db, sevens) == [(len(values) + 1, len(values), sum(map(len, values)))]

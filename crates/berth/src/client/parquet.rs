@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use berth_lake::formats::folders::Rival;
 use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
-use berth_lake::formats::parquet::{Conversion, Footer};
+use berth_lake::formats::parquet::{Conversion, Footer, unshared_bytes, without_views};
 use berth_lake::formats::spelling::Class;
 use indicatif::ProgressBar;
 use parquet::arrow::ProjectionMask;
@@ -26,6 +26,7 @@ use super::{Destination, Session, column_list, sources};
 
 const BATCH_ROWS_MAX: usize = 32_768;
 const BATCH_BYTES_MAX: usize = 32 << 20;
+const VIEW_BYTES: usize = 16;
 /// Bounds the footers that are in memory at once.
 pub const FILES_AT_ONCE: usize = 256;
 
@@ -35,6 +36,7 @@ struct Source {
     name: String,
     path: PathBuf,
     footer: ArrowReaderMetadata,
+    of_views: ArrowReaderMetadata,
     conversions: Arc<[Conversion]>,
     /// Of what is sent.
     schema: SchemaRef,
@@ -118,6 +120,7 @@ impl Source {
         Ok(Source {
             name: input.name.clone(),
             path: path.into(),
+            of_views: footer.reader_of_views()?,
             footer: footer.reader,
             conversions,
             schema,
@@ -127,17 +130,21 @@ impl Source {
 
     fn all_values(&self, position: usize) -> Result<impl Iterator<Item = Result<ArrayRef>>> {
         let wanted = ProjectionMask::roots(self.footer.parquet_schema(), [position]);
-        Ok(self.reader()?.with_projection(wanted).build()?.map(|batch| Ok(batch?.column(0).clone())))
+        Ok(self
+            .reader(&self.of_views)?
+            .with_projection(wanted)
+            .build()?
+            .map(|batch| Ok(batch?.column(0).clone())))
     }
 
-    fn reader(&self) -> Result<ParquetRecordBatchReaderBuilder<File>> {
-        Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, self.footer.clone()))
+    fn reader(&self, footer: &ArrowReaderMetadata) -> Result<ParquetRecordBatchReaderBuilder<File>> {
+        Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, footer.clone()))
     }
 
-    /// A dictionary holds a long value once, and a batch once for each row that has it.
-    fn batch_rows(&self, group: usize, wanted: &ProjectionMask) -> Result<usize> {
+    /// How many rows fit a batch: by what the file holds, and if every row has the longest value of each dictionary.
+    fn batch_rows(&self, group: usize, wanted: &ProjectionMask) -> Result<[usize; 2]> {
         let (group, file) = (self.footer.metadata().row_group(group), Arc::new(File::open(&self.path)?));
-        let (rows, mut bytes) = (usize::try_from(group.num_rows())?, 0usize);
+        let (rows, mut least, mut most) = (usize::try_from(group.num_rows())?, 0usize, 0usize);
         for (_, chunk) in group.columns().iter().enumerate().filter(|(leaf, _)| wanted.leaf_included(*leaf)) {
             let mut longest = 0;
             if chunk.column_type() == Physical::BYTE_ARRAY
@@ -146,10 +153,13 @@ impl Source {
             {
                 longest = longest_value(&buf);
             }
-            let unshared = longest.saturating_mul(chunk.num_values().try_into()?);
-            bytes = bytes.saturating_add(unshared.max(chunk.uncompressed_size().try_into()?));
+            let (values, stored) =
+                (usize::try_from(chunk.num_values())?, chunk.uncompressed_size().try_into()?);
+            least = least.saturating_add(longest.min(VIEW_BYTES).saturating_mul(values).max(stored));
+            most = most.saturating_add(longest.saturating_mul(values).max(stored));
         }
-        Ok((BATCH_BYTES_MAX / (bytes / rows.max(1)).max(1)).clamp(1, BATCH_ROWS_MAX))
+        Ok([least, most]
+            .map(|bytes| (BATCH_BYTES_MAX / (bytes / rows.max(1)).max(1)).clamp(1, BATCH_ROWS_MAX)))
     }
 
     fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {
@@ -158,9 +168,11 @@ impl Source {
             self.footer.parquet_schema(),
             self.conversions.iter().map(|it| it.position),
         );
-        let batch_rows = self.batch_rows(group, &wanted).with_context(damaged)?;
+        let [batch_rows, safe_rows] = self.batch_rows(group, &wanted).with_context(damaged)?;
+        // Views cost one more copy of every text.
+        let as_views = safe_rows < batch_rows;
         let batches = self
-            .reader()?
+            .reader(if as_views { &self.of_views } else { &self.footer })?
             .with_row_groups(vec![group])
             .with_projection(wanted)
             .with_batch_size(batch_rows)
@@ -170,19 +182,10 @@ impl Source {
         for batch in batches {
             let batch = batch.with_context(damaged)?;
             rows += batch.num_rows() as i64;
-            let columns = self.conversions.iter().zip(batch.columns()).map(|(conversion, values)| {
-                conversion
-                    .settle_dates(values, || self.all_values(conversion.position))
-                    .and_then(|()| conversion.apply(values))
-                    .with_context(|| format!("{}, column {}", self.name, conversion.field.name()))
-            });
-            let batch = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?;
-            for (at, class, rival) in &*self.rivals {
-                let texts = cast(batch.column(*at), &DataType::Utf8View)?;
-                let agreed = texts.as_string_view().iter().try_for_each(|text| rival.check(*class, text));
-                agreed.with_context(|| self.name.clone())?;
+            match as_views {
+                true => self.emit_in_halves(&batch, emit)?,
+                false => emit(self.converted(batch.columns())?)?,
             }
-            emit(batch)?;
         }
         ensure!(
             rows == promised.num_rows(),
@@ -192,6 +195,31 @@ impl Source {
         );
         progress.inc(promised.compressed_size().try_into()?);
         Ok(())
+    }
+
+    fn emit_in_halves(&self, views: &RecordBatch, emit: Emit) -> Result<()> {
+        let (rows, bytes) = (views.num_rows(), views.columns().iter().map(unshared_bytes).sum::<usize>());
+        if bytes > BATCH_BYTES_MAX && rows > 1 {
+            self.emit_in_halves(&views.slice(0, rows / 2), emit)?;
+            return self.emit_in_halves(&views.slice(rows / 2, rows - rows / 2), emit);
+        }
+        emit(self.converted(&views.columns().iter().map(without_views).collect::<Result<Vec<_>>>()?)?)
+    }
+
+    fn converted(&self, read: &[ArrayRef]) -> Result<RecordBatch> {
+        let columns = self.conversions.iter().zip(read).map(|(conversion, values)| {
+            conversion
+                .settle_dates(values, || self.all_values(conversion.position))
+                .and_then(|()| conversion.apply(values))
+                .with_context(|| format!("{}, column {}", self.name, conversion.field.name()))
+        });
+        let batch = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?;
+        for (at, class, rival) in &*self.rivals {
+            let texts = cast(batch.column(*at), &DataType::Utf8View)?;
+            let agreed = texts.as_string_view().iter().try_for_each(|text| rival.check(*class, text));
+            agreed.with_context(|| self.name.clone())?;
+        }
+        Ok(batch)
     }
 }
 
@@ -204,4 +232,43 @@ fn longest_value(mut page: &[u8]) -> usize {
         Some(length)
     });
     lengths.max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use ::arrow::array::StringArray;
+    use parquet::arrow::ArrowWriter;
+
+    use super::*;
+
+    #[test]
+    fn one_long_value_does_not_make_every_batch_small() -> Result<()> {
+        let long = "x".repeat(1 << 20);
+        let texts = StringArray::from_iter_values([&*long].into_iter().chain(["y"; 9_999]));
+        let (batch, file) =
+            (RecordBatch::try_from_iter([("a", Arc::new(texts) as _)])?, tempfile::NamedTempFile::new()?);
+        let mut writer = ArrowWriter::try_new(file.as_file(), batch.schema(), None)?;
+        writer.write(&batch)?;
+        writer.close()?;
+        let footer = Footer::of(file.as_file())?;
+        let conversions: Arc<[_]> =
+            Conversion::all(&footer, None, &Options::of_sql(&Default::default())?)?.into();
+        let source = Source {
+            name: String::new(),
+            path: file.path().into(),
+            of_views: footer.reader_of_views()?,
+            footer: footer.reader,
+            schema: Arc::new(Schema::new(vec![conversions[0].field.clone()])),
+            conversions,
+            rivals: Arc::default(),
+        };
+        let mut sizes = Vec::new();
+        let mut emit = |batch: RecordBatch| {
+            sizes.push(batch.num_rows());
+            Ok(())
+        };
+        source.read(0, &mut emit, &ProgressBar::hidden())?;
+        assert_eq!(sizes, [10_000]);
+        Ok(())
+    }
 }

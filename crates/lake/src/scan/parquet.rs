@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_empty_array};
-use arrow::compute::{cast, filter_record_batch, take};
+use arrow::array::{Array, ArrayRef, RecordBatch, new_empty_array};
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::DataType;
 use berth_sql::storing::convert_foreign;
-use berth_sql::values::{column_for, items_of};
+use berth_sql::values::column_for;
 use berth_types::{Code, ColumnRange};
 use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
@@ -26,11 +26,13 @@ use crate::fields::{Field, positions};
 use crate::file::Opened;
 use crate::formats::BadRow;
 use crate::formats::options::Options;
-use crate::formats::parquet::{Conversion, Footer, map_leaves};
+use crate::formats::parquet::{Conversion, Footer, unshared_bytes, without_views};
 use crate::reading::{Piece, Purpose, may_meet, value_of};
 
-/// A decoder holds a page and a dictionary of each column, and writers keep both to about a megabyte.
+/// A decoder holds a page and a dictionary of each column, and most writers keep both to about a megabyte.
 const COLUMN_BYTES: i64 = 2 << 20;
+/// At a larger page, all those of its row group are measured.
+const UNMEASURED_PAGE_BYTES_MAX: u64 = 4 << 20;
 
 /// A needed column, with where the file has it.
 struct Source<'a> {
@@ -57,11 +59,6 @@ impl Source<'_> {
     fn convert(&self, values: &ArrayRef) -> Result<ArrayRef> {
         let values = match values.data_type() {
             DataType::Utf8View => values.clone(),
-            // A slice of a list still has the items of all rows.
-            kind if kind.is_nested() => {
-                let own = take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
-                map_leaves(&own, &mut without_views)?
-            }
             _ => without_views(values)?,
         };
         self.conversion.apply(&self.as_today(&values)?)
@@ -69,29 +66,6 @@ impl Source<'_> {
 
     fn as_today(&self, values: &ArrayRef) -> Result<ArrayRef> {
         self.field.map_or(Ok(values.clone()), |field| field.as_today(values))
-    }
-}
-
-fn without_views(values: &ArrayRef) -> Result<ArrayRef> {
-    Ok(match values.data_type() {
-        DataType::Utf8View => cast(values, &DataType::Utf8)?,
-        DataType::BinaryView => cast(values, &DataType::Binary)?,
-        _ => values.clone(),
-    })
-}
-
-/// Of its texts and bytes, once each row has its own copy of what a dictionary holds once.
-fn unshared_bytes(values: &ArrayRef) -> usize {
-    let values = items_of(values);
-    match values.data_type() {
-        DataType::Utf8View => values.as_string_view().lengths().map(|it| it as usize).sum(),
-        DataType::BinaryView => values.as_binary_view().lengths().map(|it| it as usize).sum(),
-        DataType::Struct(_) => values.as_struct().columns().iter().map(unshared_bytes).sum(),
-        DataType::Map(..) => {
-            let [start, end] = [0, values.len()].map(|at| values.as_map().offsets()[at] as usize);
-            values.as_map().entries().slice(start, end - start).columns().iter().map(unshared_bytes).sum()
-        }
-        _ => 0,
     }
 }
 
@@ -129,7 +103,7 @@ pub fn read(
         let together = rest
             .split_off(..sums.take_while(|sum| *sum <= WINDOWS_BYTES).count().max(1))
             .expect("there are so many");
-        let chunks = Chunks::new(
+        let mut chunks = Chunks::new(
             file,
             together.iter().flat_map(|(group, _)| chunks_of(*group)).map(bytes_in).collect(),
         );
@@ -144,17 +118,33 @@ pub fn read(
                 + 1;
             let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX);
             let page_bytes = sizes().map(|bytes| bytes.min(COLUMN_BYTES)).sum::<i64>() as usize;
-            let held_bytes = chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes;
+            let mut held_bytes = chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes;
             output.consumer.hold(held_bytes)?;
             if at == 0 {
                 chunks.fill()?;
             }
-            let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), reader.clone())
-                .with_row_groups(vec![*group])
-                .with_projection(wanted.clone())
-                .with_batch_size(batch_rows);
-            let mut next = rows.start;
-            for batch in batches.build().context("it is damaged")? {
+            let batches_from = |chunks: &Chunks, row: u64| {
+                let all = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks.clone(), reader.clone())
+                    .with_row_groups(vec![*group])
+                    .with_projection(wanted.clone())
+                    .with_batch_size(batch_rows);
+                let rest = if row > rows.start { all.with_offset((row - rows.start) as usize) } else { all };
+                rest.build().context("it is damaged")
+            };
+            chunks.page_bytes_max = UNMEASURED_PAGE_BYTES_MAX;
+            let (mut batches, mut next) = (batches_from(&chunks, rows.start)?, rows.start);
+            while let Some(batch) = batches.next() {
+                if batch.is_err() && chunks.has_refused_a_page() {
+                    chunks.page_bytes_max = u64::MAX;
+                    batches = batches_from(&chunks, next)?;
+                    let measured = chunks_of(*group).map(|chunk| chunks.measure(chunk, count));
+                    held_bytes += measured
+                        .sum::<Result<usize, _>>()
+                        .context("it is damaged")?
+                        .saturating_sub(page_bytes);
+                    output.consumer.hold(held_bytes)?;
+                    continue;
+                }
                 let mut batch = batch.context("it is damaged")?;
                 let numbers = next..next + batch.num_rows() as u64;
                 next = numbers.end;

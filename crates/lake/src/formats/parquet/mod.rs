@@ -4,7 +4,9 @@ mod calendar;
 mod conversion;
 mod footer;
 mod nested;
+mod views;
 
 pub use self::conversion::Conversion;
 pub use self::footer::Footer;
 pub use self::nested::{as_json, bytes_as_text, map_leaves};
+pub use self::views::{unshared_bytes, without_views};
