@@ -155,17 +155,18 @@ def test_a_backup_from_before_a_cluster_was_put_back_is_not_taken_for_its_past(s
         assert (t.load(1), t.load(2), t.rows()) == (None, "42710", [1])
 
 
-@known_bug("a load through a table that its transaction makes is refused after a restore")
-def test_a_staged_load_is_stored_again(db, tmp_path):
+@pytest.mark.parametrize("kind", ["TABLE", "TEMP TABLE"])
+@pytest.mark.parametrize("first", ["RESET statement_timeout", "TRUNCATE t"])
+def test_a_staged_load_is_stored_again(db, tmp_path, kind, first):
     def job():
-        db.execute("BEGIN; CREATE TABLE stage (n INT)")
-        return t.load(1, "stage") or ask(db, "INSERT INTO t TABLE stage; DROP TABLE stage; COMMIT")
+        db.execute(f"BEGIN; CREATE {kind} stage (n INT)")
+        return t.load(1, "stage") or ask(db, f"{first}; INSERT INTO t TABLE stage; DROP TABLE stage; COMMIT")
 
     t = Loads(db, tmp_path, "label")
     t.save("snapshot", "a")
-    assert (job(), job(), t.rows()) == (None, None, [1])
-    t.restore("snapshot", "a")
-    expect((job(), t.rows()) == (None, [1]))
+    for _ in range(2):
+        assert (job(), job(), t.rows()) == (None, None, [1])
+        t.restore("snapshot", "a")
 
 
 SWAP = "ALTER TABLE t RENAME TO z; ALTER TABLE u RENAME TO t; ALTER TABLE z RENAME TO u"
@@ -224,11 +225,9 @@ def test_resume_doubles_no_file_that_has_left_its_list(db, tmp_path):
     assert (t.load(1), t.rows()) == ("42710", [1])
 
 
-MOVED = known_bug("a backup of some tables does not say which loads a restore has undone")
-
-
-@pytest.mark.parametrize("is_repeated", [True, pytest.param(False, marks=MOVED)])
-def test_a_restored_table_and_its_list_go_to_another_cluster(start_cluster, tmp_path, is_repeated):
+@pytest.mark.parametrize("is_repeated", [True, False])
+@pytest.mark.parametrize("selections", [[""], ["TABLE done", "TABLE t"]])
+def test_a_restored_table_and_its_list_go_to_another_cluster(start_cluster, tmp_path, is_repeated, selections):
     with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
         t = Loads(old, tmp_path, "resume")
         t.load(1), t.save("snapshot", "a"), t.load(2), t.save("snapshot", "b")
@@ -236,19 +235,81 @@ def test_a_restored_table_and_its_list_go_to_another_cluster(start_cluster, tmp_
         if is_repeated:
             t.load(2), t.restore("snapshot", "b"), t.load(2)
         old.execute(f"BACKUP TABLE t, done TO '{tmp_path}/some'")
-        new.execute(f"RESTORE FROM '{tmp_path}/some'")
+        for selection in selections:
+            new.execute(f"RESTORE {selection} FROM '{tmp_path}/some'")
         t.db = new
-        expect((t.load(2), t.rows()) == (None, [1, 2]), t.rows())
+        assert (t.load(2), t.rows()) == (None, [1, 2])
+        check_repeats(t, 3)
 
 
-@known_bug("a table that was never restored is taken to have every load")
-def test_loads_are_stored_again_once_the_original_table_is_swapped_back(db, tmp_path):
+def test_another_cluster_does_not_believe_a_list_that_is_newer_than_its_table(start_cluster, tmp_path):
+    with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
+        t = Loads(old, tmp_path, "resume")
+        t.load(1), t.save("backup", "a"), t.load(2)
+        old.execute(f"BACKUP TABLE done TO '{tmp_path}/b'")
+        new.execute(f"RESTORE FROM '{tmp_path}/a'; RESTORE FROM '{tmp_path}/b'")
+        t.db = new
+        check_refusal_and_mend(t)
+
+
+def check_refusal_and_mend(t):
+    assert (t.load(2), t.rows()) == ("42710", [1])
+    t.db.execute("DELETE FROM done WHERE file LIKE '%2.csv'; UPDATE done SET loaded_at = NULL")
+    check_repeats(t, 3)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize(
+    ("restore", "back"),
+    [
+        ("{as_u}; " + SWAP, "ALTER TABLE u RENAME TO t"),
+        ("ALTER TABLE t RENAME TO u; {as_t}", "ALTER TABLE u RENAME TO t"),
+        ("DROP TABLE t; {as_t}", "UNDROP TABLE t"),
+    ],
+)
+def test_loads_are_stored_again_once_the_original_table_is_back(db, tmp_path, how, source, restore, back):
+    t = Loads(db, tmp_path, how)
+    t.load(1), t.save(source, "a"), t.load(2)
+    for statement in restore.split("; "):
+        db.execute(statement.format(as_u=aside(t, source, "a", "u"), as_t=aside(t, source, "a", "t")))
+    check_repeats(t, 3)
+    db.execute(f"ALTER TABLE t RENAME TO restored; {back}")
+    assert t.rows() == [1, 2]
+    check_repeats(t, 4)
+    db.execute("DROP TABLE t; ALTER TABLE restored RENAME TO t")
+    check_repeats(t, 5)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("seed", range(4))
+def test_after_random_swaps_among_restored_tables(db, tmp_path, how, seed):
+    t, rng, loads, saved, others = Loads(db, tmp_path, how), random.Random(seed), 0, [], []
+    for at, step in enumerate(["save", *rng.choices(["load", "repeat", "save", "restore", "swap", "swap"], k=30)]):
+        if step == "load" or (step == "repeat" and loads):
+            loads += step == "load"
+            assert t.load(loads if step == "load" else rng.randint(1, loads)) is None
+        elif step == "save":
+            saved.append((rng.choice(["snapshot", "backup"]), f"s{at}"))
+            t.save(*saved[-1])
+        elif step == "restore":
+            others.append(f"u{at}")
+            db.execute(aside(t, *rng.choice(saved), others[-1]))
+        elif step == "swap" and others:
+            db.execute(SWAP.replace(" u", f" {rng.choice(others)}"))
+    check_repeats(t, loads)
+
+
+def test_a_job_that_fills_two_tables_in_turn_is_repeated_though_one_was_restored(db, tmp_path):
+    def job(day):
+        db.execute("BEGIN; TRUNCATE u")
+        return t.load(day, "u") or ask(db, f"{SWAP}; COMMIT")
+
     t = Loads(db, tmp_path, "label")
-    t.save("snapshot", "a")
-    db.execute(f"{aside(t, 'snapshot', 'a', 'u')}; {SWAP}")
-    t.load(1)
-    db.execute("DROP TABLE t; ALTER TABLE u RENAME TO t")
-    expect(t.load(1) or t.rows() == [1])
+    db.execute("CREATE TABLE u (n INT)")
+    job(1), t.save("snapshot", "a"), t.restore("snapshot", "a")
+    for day in 2, 3, 4:
+        assert (job(day), job(day), job(day - 1), t.rows()) == (None, None, None, [day])
 
 
 def test_resume_goes_on_in_a_copy_of_a_restored_table(db, tmp_path):
@@ -281,3 +342,32 @@ def test_resume_goes_on_after_a_restore_though_old_files_were_archived(db, tmp_p
     t.load(1), (tmp_path / "in/1.csv").unlink(), db.execute("DELETE FROM done")
     t.save("snapshot", "a"), t.load(2), t.restore("snapshot", "a")
     expect((t.load(2), t.rows()) == (None, [1, 2]))
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize(("lock", "outcome"), [("LOCK t;", (None, [1, 2])), ("", ("42710", [1]))])
+def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db, tmp_path, how, lock, outcome):
+    t = Loads(db, tmp_path, how)
+    t.load(1), t.save("snapshot", "a"), t.load(2), t.restore("snapshot", "a")
+    db.execute(
+        f"BEGIN; {lock} CREATE TABLE u (n INT PRIMARY KEY); INSERT INTO u TABLE t;"
+        "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT"
+    )
+    assert [(t.load(2), t.rows()) for _ in range(2)] == [outcome] * 2
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("remedy", ["add a row", "restore the table", "start again"])
+def test_a_list_that_is_restored_without_its_table_doubles_no_file(db, tmp_path, source, remedy):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a"), db.execute(f"BACKUP TABLE t, done TO '{tmp_path}/a'"), t.load(2)
+    origin = f"'{tmp_path}/a'" if source == "backup" else f"SNAPSHOT {t.schema}_a"
+    db.execute("DROP TABLE done"), db.execute(f"RESTORE TABLE {t.schema}.done FROM {origin}")
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
+    if remedy == "add a row":
+        db.execute("INSERT INTO done SELECT table_name, place || '/2.csv', 'any', place, NULL FROM done")
+    elif remedy == "restore the table":
+        t.restore(source, "a")
+    else:
+        db.execute("TRUNCATE t, done")
+    check_repeats(t, 3)

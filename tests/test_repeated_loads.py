@@ -1,5 +1,7 @@
 """A load that is sent again with LABEL or RESUME leaves its rows in the table once, or is refused."""
 
+import os
+
 import psycopg
 import pytest
 
@@ -117,6 +119,20 @@ def test_resume_knows_a_file_behind_a_link(db, tmp_path):
     assert (t.resume("link"), t.resume("in"), t.rows()) == (None, None, [1, 2])
     (tmp_path / "in/newest.csv").symlink_to("2.csv")
     assert (t.resume("in"), t.rows()) == ("58030", [1, 2])
+
+
+@pytest.mark.parametrize("link", [os.link, os.symlink])
+def test_resume_loads_no_file_under_two_names(db, tmp_path, link):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1)
+    (tmp_path / "other").mkdir()
+    link(tmp_path / "in/1.csv", tmp_path / "other/1.csv")
+    assert (t.resume("other"), t.rows()) == ("58030", [1])
+    (tmp_path / "other/1.csv").unlink()
+    (tmp_path / "other/2.csv").write_text("n\n2\n")
+    link(tmp_path / "other/2.csv", tmp_path / "other/newest.csv")
+    assert (t.resume("other"), t.rows()) == ("58030", [1])
+    assert (t.resume("other/?.csv"), t.rows()) == (None, [1, 2])
 
 
 @pytest.mark.parametrize(("place", "outcome"), [("", "58030"), ("in/*.csv", "58030"), ("i?", "58030"), ("other", None)])

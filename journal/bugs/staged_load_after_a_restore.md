@@ -1,7 +1,13 @@
-# A staged load is refused after a restore: still open
+# A staged load was refused after a restore
 
-**How it showed.** A labelled job copies into a table of its own, and inserts from there. After its lasting table was restored, its repeat gets `42710`. An outside check of the clients' record found it.
+**How it showed.** A labelled job copies into a table of its own, and inserts from there. After its lasting table was restored, its repeat got `42710`. An outside check of the clients' record found it.
 
-**Cause.** The `COPY` must decide whether to store its rows, and does not yet know which lasting tables the transaction will write. Guessing that it will write a restored one would refuse ordinary repeats after any restore.
+**Cause.** The `COPY` must decide whether to store its rows, and does not yet know which lasting tables the transaction will write.
 
-**Test.** `tests/test_loads_and_restores.py`, expected to fail.
+**Fix.** The first try knew. The catalog notes one such table's name with the label, and a `COPY` into a new or temporary table is judged by that. The commit still checks all the others.
+
+**What else was weighed.** Guessing that the job will write a restored table would refuse ordinary repeats after any restore.
+
+**Test.** `test_a_staged_load_is_stored_again` in `tests/test_loads_and_restores.py`.
+
+**Cost.** About 15 bytes for such a label. Backups lack the note, so another cluster still refuses.

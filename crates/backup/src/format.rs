@@ -6,6 +6,8 @@ use berth_catalog::{Acl, ColumnSummary, Label, Role};
 use berth_types::{Bucket, Head, Key, Name, PUBLIC, Table, Version};
 use serde::{Deserialize, Serialize};
 
+/// A backup's name begins with its time.
+pub(crate) const TIME_IN_NAMES: &str = "%Y%m%dT%H%M%S%.3fZ";
 /// Format 1 had neither labels nor markers.
 pub(crate) const FORMAT: u32 = 2;
 /// For a manifest that an earlier build must refuse: it would restore the grants without what limits them, or take
@@ -42,7 +44,7 @@ pub(crate) struct Manifest {
     pub database_acl: Acl,
     #[serde(default)]
     pub places: BTreeMap<String, berth_catalog::Grants>,
-    /// Oldest first.
+    /// Oldest first. If it is partial, only those of the parts that RESUME has loaded into its tables.
     #[serde(default)]
     pub labels: Vec<Label>,
     #[serde(default)]
@@ -70,6 +72,8 @@ pub(crate) struct SavedTable {
     /// The manifest's labels whose loads it may lack, since it had been restored.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<berth_catalog::Gap>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cuts: Vec<berth_catalog::Cut>,
     pub folder: String,
     /// For each bucket that has ever had a row.
     pub listings: Vec<(Bucket, String)>,

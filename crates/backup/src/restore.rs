@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{
-    Access, AccessEdit, Acl, BucketDelta, Catalog, EVERYONE, Edit, Object, Origin, SchemaEdit, Snapshot,
+    Access, AccessEdit, Acl, BucketDelta, Catalog, EVERYONE, Edit, Label, Object, Origin, RestoreTimes,
+    SchemaEdit, Snapshot,
 };
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
@@ -16,7 +17,7 @@ use berth_writer::{Imported, Transaction};
 use crate::Report;
 use crate::choice::{newest, read_manifest};
 use crate::dispatch::{Dispatch, Need, Stragglers};
-use crate::format::{Manifest, SavedSchema, SavedTable};
+use crate::format::{Manifest, SavedSchema, SavedTable, TIME_IN_NAMES};
 use crate::repository::Repository;
 
 /// What to restore.
@@ -64,10 +65,7 @@ pub async fn restore(
                 .into_iter()
                 .for_each(|edit| transaction.edit(edit));
         }
-        let labels = present.beside_labels(&manifest.labels, selection.table.is_none());
-        if !labels.new.is_empty() {
-            transaction.edit(Edit::Labels(labels.new.clone()));
-        }
+        let labels = std::mem::take(&mut manifest.labels);
         let mut then = Access::default();
         then.roles = std::mem::take(&mut manifest.roles);
         let is_own = manifest.cluster == present.cluster.to_string();
@@ -76,11 +74,29 @@ pub async fn restore(
         let sources =
             BTreeMap::from_iter(manifest.tables.iter().map(|it| (it.definition.id, it.definition.clone())));
         let mut tables = selected(manifest, selection, &present)?;
+        let is_part = Label::is_part_of(tables.iter().map(|saved| &sources[&saved.definition.id]));
+        let knows_parts = present.check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok();
+        let labels =
+            present.beside_labels(&labels, |it| selection.table.is_none() || knows_parts && is_part(it));
+        if !labels.new.is_empty() {
+            transaction.edit(Edit::Labels(labels.new.clone()));
+        }
+        let taken = chrono::NaiveDateTime::parse_and_remainder(&backup, TIME_IN_NAMES);
+        let times = RestoreTimes {
+            taken_us: taken.map_or(0, |(time, _)| time.and_utc().timestamp_micros()),
+            restored_us: chrono::Utc::now().timestamp_micros(),
+        };
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
         let origin = |saved: &SavedTable| {
-            present.origin_in(&labels, own_labels, &sources[&saved.definition.id], &saved.gaps)
+            present.origin_in(
+                &labels,
+                own_labels,
+                &sources[&saved.definition.id],
+                (&saved.gaps, &saved.cuts),
+                times,
+            )
         };
         let origins = tables.iter().map(origin).collect();
         restoration.restore(transaction, tables, origins, &mut report).await

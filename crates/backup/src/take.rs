@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
+use berth_catalog::{Catalog, ColumnSummary, Label, Object, Snapshot};
 use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
 use berth_types::{Bucket, Code, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
 
 use crate::choice::{Rank, by_version};
 use crate::dispatch::{Dispatch, Need, Stragglers};
-use crate::format::{FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTable, hash_of, json};
+use crate::format::{
+    FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTable, TIME_IN_NAMES, hash_of, json,
+};
 use crate::repository::Repository;
 use crate::{Report, soundness, under_way};
 
@@ -52,10 +54,8 @@ pub async fn take(
     catalog.latest().await?;
     let snapshot = catalog.pin().await?;
     scope.tables_in(&snapshot)?;
-    let (time, part) = (
-        chrono::Utc::now().format("%Y%m%dT%H%M%S%.3fZ").to_string(),
-        scope.tables.first().map_or("", |_| PARTIAL),
-    );
+    let (time, part) =
+        (chrono::Utc::now().format(TIME_IN_NAMES).to_string(), scope.tables.first().map_or("", |_| PARTIAL));
     let rank = Rank::after(&repository, &earlier, &snapshot).await?;
     // Backups that begin together have one time and one version.
     let name = format!("{time}{part}-{:08x}{rank}", rand::random::<u32>());
@@ -105,7 +105,7 @@ async fn copy(
         tables.push(saved);
     }
 
-    let manifest = manifest(snapshot, tables);
+    let manifest = manifest(snapshot, tables, scope.tables.is_empty());
     if repository.is_folder()
         && let Err(error) = soundness::check_present(repository, &manifest).await
     {
@@ -120,7 +120,7 @@ async fn copy(
     Ok(Report { backup: name, ..report })
 }
 
-fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>) -> Manifest {
+fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>, is_whole: bool) -> Manifest {
     let lasting = snapshot.schemas.iter().filter(|(_, schema)| schema.temporary_of.is_none());
     let schemas =
         lasting.map(|(name, schema)| (name.as_str(), schema.comment.clone())).chain([(PUBLIC, None)]);
@@ -131,7 +131,9 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>) -> Manifest {
     };
     let has_limits = tables.iter().any(|saved| saved.acl.row_security.is_some())
         || snapshot.access.roles.values().any(|role| role.has_later_options());
-    let gaps_of = snapshot.gaps_for_backup();
+    let is_part = Label::is_part_of(tables.iter().map(|saved| &saved.definition));
+    let has = |label| is_whole || is_part(label);
+    let gaps_of = snapshot.gaps_for_backup(&has);
     tables.iter_mut().for_each(|saved| saved.gaps = gaps_of(saved.definition.id));
     Manifest {
         format: if has_limits { FORMAT_MAX } else { FORMAT },
@@ -146,14 +148,14 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>) -> Manifest {
         resource_groups: snapshot.access.resource_groups.clone(),
         role_settings: snapshot.access.settings.clone(),
         database_acl: snapshot.access.acl(&Object::Database).clone(),
-        labels: snapshot.labels(),
+        labels: snapshot.labels().into_iter().filter(|label| has(*label)).collect(),
         label_mark: Some(snapshot.label_mark()),
     }
 }
 
 /// An earlier build must refuse it, or that would take it for a backup of everything.
 fn partial(
-    Manifest { cluster, version, tables, mut schemas, .. }: Manifest,
+    Manifest { cluster, version, tables, mut schemas, labels, .. }: Manifest,
     snapshot: &Snapshot,
 ) -> Manifest {
     let of_policies = tables.iter().flat_map(|saved| &saved.acl.row_security).flat_map(|it| it.sources());
@@ -166,6 +168,7 @@ fn partial(
     Manifest {
         format: FORMAT_MAX,
         is_partial: true,
+        labels,
         label_mark: Some(snapshot.label_mark()),
         sources,
         cluster,
@@ -191,6 +194,7 @@ fn described(snapshot: &Snapshot, state: &TableState) -> SavedTable {
         acl: snapshot.access.table(table.id).clone(),
         former_names: snapshot.former_names(table.id).to_vec(),
         gaps: Vec::new(),
+        cuts: snapshot.cuts(table.id).to_vec(),
         folder: format!("tables/{}-{}", snapshot.cluster, table.id.0),
         listings: Vec::new(),
         rows: 0,

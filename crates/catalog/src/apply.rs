@@ -112,17 +112,17 @@ impl Snapshot {
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
         self.check_unchanged(&commit.edits)?;
         commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
+        let destination = self.destination_of(commit);
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         if !commit.edits.is_empty() {
             self.note_copies(&commit.edits);
             self.check_schemas()?;
             self.settle_views()?;
-            self.follow_renames_of_restored();
-            if commit.label.is_some_and(crate::Label::is_reload) {
-                self.pass_rewinds_to_namesakes(&commit.edits);
-            }
+            self.follow_names(commit);
         }
-        commit.label.filter(|_| is_label_last).into_iter().for_each(|label| self.add_label(label));
+        if let Some(label) = commit.label.filter(|_| is_label_last) {
+            self.add_label_with(label, destination);
+        }
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
         writer.lowest_open = writer.lowest_open.max(commit.lowest_open);
         self.release_lock(commit.id.into(), &tables);
@@ -287,6 +287,7 @@ impl Snapshot {
         }
         self.feature_version = version;
         self.learn_former_names();
+        self.begin_labelling_parts();
         Ok(())
     }
 

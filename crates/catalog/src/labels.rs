@@ -9,16 +9,20 @@
 pub(crate) mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use berth_types::hash::mix;
 use berth_types::{Table, TableId, Version};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 /// How many the catalog remembers of one role, in about 30 bytes each.
 pub const LABELS_MAX: usize = 10_000;
 /// Each is in every checkpoint.
 pub(crate) const OF_ALL_ROLES_MAX: usize = 10 * LABELS_MAX;
+/// No role can have this name, so the parts of a RESUME meet no client's label, and push none out.
+const ROLE_OF_PARTS: &str = "\0resume";
+static PARTS: LazyLock<RoleDigest> = LazyLock::new(|| strong(ROLE_OF_PARTS).0);
 
 /// A client's name for a commit: its weak digest, and then its role and its strong one. Then, since feature version 6,
 /// a digest of the tables that were loaded under it. After that, since 7, the last commit with this name, if a restore has
@@ -49,6 +53,15 @@ pub(crate) struct Labels {
     pub ever: usize,
     #[serde(default, skip_serializing_if = "lineage::Lineages::is_empty")]
     pub lineages: lineage::Lineages,
+    /// The version at which the cluster began to label the parts of a RESUME.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts_labelled_since: Option<Version>,
+    /// The position of the last part of a RESUME that is forgotten.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_forgotten_part: Option<usize>,
+    /// By position: the digest of a lasting table's name, which that commit wrote beside those that it loaded.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    pub destinations: OrdMap<usize, u64>,
 }
 
 /// With its commit, how many labels there had been before it, and its tables.
@@ -69,6 +82,15 @@ impl Label {
             None,
             None,
         )
+    }
+
+    /// That of a part of a RESUME.
+    pub fn of_part(loaded_at_us: i64, place: &str) -> Label {
+        Label::new(Some(ROLE_OF_PARTS), &format!("{loaded_at_us} {place}"))
+    }
+
+    pub(crate) fn is_of_a_part(self) -> bool {
+        self.2.is_some_and(|(role, _)| role == *PARTS)
     }
 
     /// Whether it loads again what a restore has undone.
@@ -125,12 +147,24 @@ impl Labels {
             .map(move |entry| (entry.1, self.lineages.holds(table, entry.2, entry.3)))
     }
 
-    /// How many loads of this table alone it holds, among those of the label's role.
-    pub fn count_held(&self, table: &Table, label: Label) -> usize {
+    /// Of the last commit that had it.
+    pub fn destination(&self, label: Label) -> Option<u64> {
+        let (role, digest) = label.2?;
+        self.destinations.get(&self.by_role.get(&role)?.iter().rfind(|entry| entry.0 == digest)?.2).copied()
+    }
+
+    /// The positions of the parts that RESUME has loaded into this table, and that it holds.
+    pub fn parts_held(&self, table: &Table) -> Vec<usize> {
         let name = Some(lineage::digest_of(&table.name));
         let is_held =
             |entry: &&Entry| entry.3 == name && self.lineages.holds(table.id, entry.2, name) == Some(true);
-        self.of_role(label).filter(is_held).count()
+        self.by_role
+            .get(&PARTS)
+            .into_iter()
+            .flat_map(|all| all.iter())
+            .filter(is_held)
+            .map(|entry| entry.2)
+            .collect()
     }
 
     fn of_role(&self, label: Label) -> impl Iterator<Item = &Entry> {
@@ -185,8 +219,12 @@ impl Labels {
 
     fn forget_oldest(&mut self, role: RoleDigest) {
         let queue = Arc::make_mut(self.by_role.get_mut(&role).expect("it has labels"));
-        queue.pop_front();
+        let position = queue.pop_front().expect("no queue is empty").2;
         self.count -= 1;
+        self.destinations.remove(&position);
+        if role == *PARTS {
+            self.last_forgotten_part = Some(position);
+        }
         if queue.is_empty() {
             self.by_role.remove(&role);
         }

@@ -1,19 +1,35 @@
 //! What labels mean for tables that have been restored, and how that goes into a backup and comes out of one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use berth_types::{Code, Result, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::labels::lineage::{GapKind, Past};
-use crate::{Edit, Gap, Label, Origin, Snapshot};
+use crate::labels::lineage::{GapKind, Past, digest_of};
+use crate::{Commit, Cut, Edit, Gap, Label, Origin, Snapshot};
 
 /// How far a cluster's labels had come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LabelMark {
     count: usize,
     last: Option<u64>,
+    /// Every later part of a RESUME has a label.
+    #[serde(default)]
+    labels_parts: bool,
+}
+
+/// When a snapshot or a backup was taken, and when it is restored, in microseconds since 1970.
+#[derive(Clone, Copy)]
+pub struct RestoreTimes {
+    pub taken_us: i64,
+    pub restored_us: i64,
+}
+
+impl RestoreTimes {
+    fn cut(self, position: Option<usize>) -> Cut {
+        Cut { taken_us: self.taken_us, restored_us: self.restored_us, position, in_force_at: Version(0) }
+    }
 }
 
 /// The labels of another cluster's backup, beside this cluster's.
@@ -53,57 +69,99 @@ impl Snapshot {
         self.labels.lineages.is_restore(commit)
     }
 
-    pub fn origin_at(&self, table: &Table, version: Version) -> Origin {
-        let past = Past::Own { table: table.id, labels: self.labels.count_at(version) };
-        Origin { name: table.name.clone(), past, brought_gaps: Vec::new(), brought: 0 }
+    pub fn origin_at(&self, table: &Table, version: Version, times: RestoreTimes) -> Origin {
+        let labels = self.labels.count_at(version);
+        let earlier = self.cuts(table.id).iter().filter(|cut| cut.in_force_at <= version).copied();
+        let own = times.cut((Some(version) >= self.labels.parts_labelled_since).then_some(labels));
+        let (past, cuts) = (Past::Own { table: table.id, labels }, earlier.chain([own]).collect());
+        Origin { name: table.name.clone(), past, brought_gaps: Vec::new(), brought: 0, cuts }
     }
 
-    /// That of a table which a backup has with these gaps. One of this cluster was taken after so many `own` labels.
+    /// That of a table which a backup has with these gaps and cuts. One of this cluster was taken at the mark `own`.
     pub fn origin_in(
         &self,
         backup: &BackupLabels,
-        own: Option<usize>,
+        own: Option<LabelMark>,
         table: &Table,
-        gaps: &[Gap],
+        (gaps, cuts): (&[Gap], &[Cut]),
+        times: RestoreTimes,
     ) -> Origin {
-        let past = match own.filter(|_| gaps.is_empty() || self.labels.lineages.has(table.id)) {
-            Some(labels) => Past::Own { table: table.id, labels },
-            None => Past::Foreign { gaps: backup.among_known(gaps), known: backup.known },
-        };
+        let past =
+            match own.filter(|_| gaps.is_empty() && cuts.is_empty() || self.labels.lineages.has(table.id)) {
+                Some(mark) => Past::Own { table: table.id, labels: mark.count },
+                None => Past::Foreign { gaps: backup.among_known(gaps), known: backup.known },
+            };
         let among_new = |place| backup.places_of_new.partition_point(|other| *other < place);
         let brought_gaps = gaps.iter().filter_map(|gap| gap.moved(among_new)).collect();
-        Origin { name: table.name.clone(), past, brought_gaps, brought: backup.new.len() }
+        let here = |cut: &Cut| own.map_or(Cut { position: None, in_force_at: Version(0), ..*cut }, |_| *cut);
+        let last = times.cut(own.filter(|mark| mark.labels_parts).map(|mark| mark.count));
+        let cuts = cuts.iter().map(here).chain([last]).collect();
+        Origin { name: table.name.clone(), past, brought_gaps, brought: backup.new.len(), cuts }
     }
 
-    /// Whether it was restored under another name, and has not taken its source's.
-    pub fn is_restored_aside(&self, table: TableId) -> bool {
-        self.labels.lineages.is_aside(table)
+    /// Whether a rename may show that it lacks the load of `commit`: it was restored under another name, or a restored
+    /// table had taken its own.
+    pub fn is_aside(&self, table: TableId, commit: Version) -> bool {
+        self.labels.lineages.is_aside(table, commit)
     }
 
-    /// How many of the loads that the label's role has made of this table it still holds.
-    pub fn loads_held(&self, table: &Table, label: Label) -> usize {
-        self.labels.count_held(table, label)
+    pub fn cuts(&self, table: TableId) -> &[Cut] {
+        self.labels.lineages.cuts(table)
+    }
+
+    /// The restored table that this label's rows went on to, from the one that they were loaded into.
+    pub fn restored_destination(&self, label: Label) -> Option<TableId> {
+        let name = self.labels.destination(label)?;
+        let mut tables = self.tables.values().map(|state| &state.table);
+        Some(tables.find(|it| self.labels.lineages.has(it.id) && digest_of(&it.name) == name)?.id)
+    }
+
+    /// To be asked before the commit's edits are made.
+    pub(crate) fn destination_of(&self, commit: &Commit) -> Option<u64> {
+        let loaded = commit.label.filter(|label| !label.is_of_a_part())?.3?;
+        let mut written = commit.tables.iter().filter_map(|delta| Some(&self.table(delta.table)?.table));
+        let lasting = written.find(|it| !it.is_temporary() && self.tables.contains_key(&it.name))?;
+        Some(digest_of(&lasting.name)).filter(|name| *name != loaded)
+    }
+
+    pub(crate) fn add_label_with(&mut self, label: Label, destination: Option<u64>) {
+        let labels = Arc::make_mut(&mut self.labels);
+        labels.destinations.extend(destination.map(|name| (labels.ever, name)));
+        self.add_label(label);
+    }
+
+    /// To be called as the feature version rises.
+    pub(crate) fn begin_labelling_parts(&mut self) {
+        if self.count_of_labels().is_some() {
+            Arc::make_mut(&mut self.labels).parts_labelled_since.get_or_insert(self.version);
+        }
     }
 
     pub fn label_mark(&self) -> LabelMark {
         let count = self.labels.ever;
-        LabelMark { count, last: count.checked_sub(1).and_then(|last| self.labels.fingerprint(last)) }
+        let last = count.checked_sub(1).and_then(|last| self.labels.fingerprint(last));
+        LabelMark { count, last, labels_parts: self.count_of_labels().is_some() }
     }
 
-    /// How many labels there had been at a backup of this cluster. None if the cluster has been put back since, so that
+    /// How far the labels had come at a backup of this cluster. None if the cluster has been put back since, so that
     /// its labels are others. Earlier builds left no `mark`.
-    pub fn labels_at_backup(&self, version: Version, mark: Option<LabelMark>) -> Option<usize> {
-        let Some(LabelMark { count, last }) = mark else {
+    pub fn labels_at_backup(&self, version: Version, mark: Option<LabelMark>) -> Option<LabelMark> {
+        let Some(LabelMark { count, last, .. }) = mark else {
             let is_lost = self.losses.iter().any(|loss| loss.kept < version && version <= loss.seen);
-            return (version <= self.version && !is_lost).then(|| self.labels.count_at(version));
+            return (version <= self.version && !is_lost).then(|| LabelMark {
+                count: self.labels.count_at(version),
+                last: None,
+                labels_parts: false,
+            });
         };
         let own = count.checked_sub(1).and_then(|last| self.labels.fingerprint(last));
-        (count <= self.labels.ever && (own.is_none() || own == last)).then_some(count)
+        mark.filter(|_| count <= self.labels.ever && (own.is_none() || own == last))
     }
 
-    /// Gives each table's, by their places among [`Snapshot::labels`].
-    pub fn gaps_for_backup(&self) -> impl Fn(TableId) -> Vec<Gap> {
-        let (weak, strong) = (self.weak_labels.all().count(), self.labels.all());
+    /// Gives each table's, by their places among those of [`Snapshot::labels`] that the backup `has`.
+    pub fn gaps_for_backup(&self, has: &dyn Fn(Label) -> bool) -> impl Fn(TableId) -> Vec<Gap> {
+        let (weak, mut strong) = (self.weak_labels.all().filter(|it| has(*it)).count(), self.labels.all());
+        strong.retain(|(_, label)| has(*label));
         move |table| {
             let place = |position| weak + strong.partition_point(|(other, _)| *other < position);
             let gaps = self.labels.lineages.gaps(table, self.labels.ever);
@@ -111,12 +169,13 @@ impl Snapshot {
         }
     }
 
-    /// Only a restore of a whole backup `adds` its labels.
-    pub fn beside_labels(&self, backup: &[Label], adds: bool) -> BackupLabels {
+    /// A restore `adds` only some of its labels, unless it is of all tables.
+    pub fn beside_labels(&self, backup: &[Label], adds: impl Fn(Label) -> bool) -> BackupLabels {
         let mut places = HashMap::<Label, Vec<usize>>::new();
         backup.iter().enumerate().for_each(|(place, label)| places.entry(*label).or_default().push(place));
         let own = HashSet::<Label>::from_iter(self.labels());
-        let new = backup.iter().copied().enumerate().filter(|(_, label)| adds && !own.contains(label));
+        let new =
+            backup.iter().copied().enumerate().filter(|(_, label)| adds(*label) && !own.contains(label));
         let (places_of_new, new) = new.unzip();
         let (mut places_of_known, mut roles_with_later) = (Vec::new(), HashSet::new());
         for (position, label) in self.labels.all().into_iter().rev() {
@@ -148,29 +207,71 @@ impl Snapshot {
     }
 
     pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
-        if self.labels.lineages.has(old) {
+        if self.labels.lineages.has(old) || self.labels.lineages.was_renamed(old) {
             let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
             lineages.pass_on(old, new);
             lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
         }
     }
 
-    /// After a reload that has made a restored table anew, the later loads are still to be repeated.
-    pub(crate) fn pass_rewinds_to_namesakes(&mut self, edits: &[Edit]) {
-        for edit in edits {
-            if let Edit::Drop(old) = edit
-                && let Some(new) = self.labels.lineages.name_of(*old).and_then(|name| self.tables.get(name))
-                && !self.labels.lineages.has(new.table.id)
-            {
-                self.pass_rewinds_on(*old, new.table.id);
-            }
+    /// Follows the tables to which a commit's edits, which are made, have given a name.
+    pub(crate) fn follow_names(&mut self, commit: &Commit) {
+        if self.count_of_labels().is_none() {
+            return;
+        }
+        let (mut named, mut locked) = (BTreeSet::new(), HashSet::new());
+        for edit in &commit.edits {
+            let table = match edit {
+                Edit::Alter { before, after } if before.name != after.name => {
+                    let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
+                    lineages.note_former_name(before.id, &before.name);
+                    lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+                    Some(before.id)
+                }
+                Edit::Undrop(table) => Some(table.id),
+                Edit::Rewind { table, .. } | Edit::Publish(table) => Some(*table),
+                Edit::Unchanged { table, .. } => {
+                    locked.extend(self.labels.lineages.name_of(*table).cloned());
+                    None
+                }
+                _ => None,
+            };
+            named.extend(table);
+        }
+        let displacing = Vec::from_iter(named.iter().copied().filter(|table| self.follow_name(*table)));
+        displacing.into_iter().for_each(|table| self.displace_namesakes(table));
+        for table in named {
+            let lineages = &self.labels.lineages;
+            let state = self.visible_table(table).filter(|_| !lineages.is_empty() && !lineages.has(table));
+            let Some(state) = state.cloned() else { continue };
+            // A copy is made under a lock. After a reload that makes its table anew, the later loads are still to come.
+            let is_sure = state.rows == 0
+                || locked.contains(&state.table.name)
+                || commit.label.is_some_and(Label::is_reload);
+            let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
+            lineages.succeed(table, &state.table.name, is_sure);
+            lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
         }
     }
 
-    pub(crate) fn follow_renames_of_restored(&mut self) {
-        for (table, name) in self.labels.lineages.renamed(|table| Some(&self.table(table)?.table.name)) {
+    fn follow_name(&mut self, table: TableId) -> bool {
+        if !self.labels.lineages.has(table) || self.visible_table(table).is_none() {
+            return false;
+        }
+        let (labels, retained) = (Arc::make_mut(&mut self.labels), &self.retained[&table]);
+        labels.lineages.rename((table, retained.name.clone()), retained.written_at, labels.ever, self.version)
+    }
+
+    /// Any table that has had its name may get that back, by a rename or from the recycle bin.
+    fn displace_namesakes(&mut self, by: TableId) {
+        let name = &self.retained[&by].name;
+        let dropped = self.retained.iter().filter(|(id, it)| it.name == *name && self.is_recycled(**id));
+        let all = dropped.map(|(id, _)| *id).chain(self.labels.lineages.once_called(name));
+        let others =
+            all.filter(|id| *id != by).filter_map(|id| Some((id, self.retained.get(&id)?.name.clone())));
+        for other in Vec::from_iter(others) {
             let labels = Arc::make_mut(&mut self.labels);
-            labels.lineages.rename(table, name, labels.ever, self.retained[&table].written_at);
+            labels.lineages.displace(other, by, labels.ever, self.version);
         }
     }
 }
@@ -214,7 +315,7 @@ mod tests {
     fn what_a_later_backup_has_forgotten_is_in_no_doubt() {
         let mut cluster = Snapshot { feature_version: 7, ..Snapshot::default() };
         cluster.restore_labels(&parts(0..4));
-        let doubts = |backup| cluster.beside_labels(&parts(backup), true).among_known(&[]);
+        let doubts = |backup| cluster.beside_labels(&parts(backup), |_| true).among_known(&[]);
         assert_eq!(doubts(2..6), []);
         assert_eq!(doubts(0..3), [Gap { positions: 3..4, kind: GapKind::Unknown }]);
     }
@@ -225,7 +326,8 @@ mod tests {
         parts(1..3).into_iter().for_each(|label| cluster.add_label(label));
         cluster.restore_labels(&parts(0..1));
         let past = Past::Own { table: TableId(1), labels: 1 };
-        let origin = Origin { name: "t".into(), past, brought_gaps: Vec::new(), brought: 1 };
+        let origin =
+            Origin { name: "t".into(), past, brought_gaps: Vec::new(), brought: 1, cuts: Vec::new() };
         let mut lineages = cluster.labels.lineages.clone();
         lineages.add((TableId(2), "t".into()), (&origin, Vec::new()), 3, Version(9));
         assert_eq!(

@@ -8,12 +8,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use berth_types::{TableId, Version};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::digest_of_tables;
 
 /// Of tables that are gone. A backup may bring one back.
 const FORMER_TABLES_MAX: usize = 1000;
+/// Of one table.
+const FORMER_NAMES_MAX: usize = 16;
 
 /// Positions whose commits a table may lack.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,18 @@ pub(crate) enum GapKind {
     Named(u64),
 }
 
+/// A restore by the clock, for the parts of a RESUME that have no position: their labels are forgotten, or they had none.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// When the snapshot or backup was taken.
+    pub(crate) taken_us: i64,
+    pub(crate) restored_us: i64,
+    /// How many labels there had been by then, if this cluster has given one to every later part.
+    pub(crate) position: Option<usize>,
+    /// From then on, loads went to the restored table.
+    pub(crate) in_force_at: Version,
+}
+
 /// Where a restore took a table's rows from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
@@ -41,6 +56,9 @@ pub struct Origin {
     /// Among the `brought` labels that the restore has just added, counted from the first of those.
     pub(crate) brought_gaps: Vec<Gap>,
     pub(crate) brought: usize,
+    /// Its source's, and then its own.
+    #[serde(default)]
+    pub(crate) cuts: Vec<Cut>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,16 +69,19 @@ pub(crate) enum Past {
     Foreign { gaps: Vec<Gap>, known: usize },
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Lineage {
     /// Where they overlap, the first counts.
     gaps: Vec<Gap>,
     name: String,
     aside: Option<Aside>,
     restored_at: Version,
+    #[serde(default)]
+    cuts: Vec<Cut>,
 }
 
-/// Of a table that was restored under another name, until it takes its source's.
+/// Of a table while another gets the loads that are meant for it. It was restored under another name, or it was
+/// *displaced*: a restored table took its name.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct Aside {
     /// Those that its source had in the snapshot or backup, and at the restore.
@@ -68,6 +89,8 @@ struct Aside {
     since: usize,
     /// Whether it has been truncated or copied.
     is_remade: bool,
+    #[serde(default)]
+    displaced: Option<Cut>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -75,9 +98,12 @@ pub(crate) struct Lineages {
     by_table: Arc<BTreeMap<TableId, Lineage>>,
     /// Labels that restores have added. Their positions do not tell when they were committed.
     brought: Vec<Gap>,
+    /// Of every table that has been renamed, since a restored one may yet take its place.
+    #[serde(default)]
+    former_names: OrdMap<TableId, Vec<String>>,
 }
 
-pub(super) fn digest_of(name: &String) -> u64 {
+pub(crate) fn digest_of(name: &String) -> u64 {
     digest_of_tables(std::slice::from_ref(name))
 }
 
@@ -98,11 +124,26 @@ impl Gap {
 
 impl Lineages {
     pub fn is_empty(&self) -> bool {
-        self.by_table.is_empty() && self.brought.is_empty()
+        self.by_table.is_empty() && self.brought.is_empty() && self.former_names.is_empty()
     }
 
     pub fn has(&self, table: TableId) -> bool {
         self.by_table.contains_key(&table)
+    }
+
+    pub fn was_renamed(&self, table: TableId) -> bool {
+        self.former_names.contains_key(&table)
+    }
+
+    pub fn once_called(&self, name: &String) -> impl Iterator<Item = TableId> {
+        self.former_names.iter().filter(|(_, names)| names.contains(name)).map(|(table, _)| *table)
+    }
+
+    pub fn note_former_name(&mut self, table: TableId, name: &String) {
+        let names = self.former_names.entry(table).or_default();
+        names.retain(|other| other != name);
+        names.insert(0, name.clone());
+        names.truncate(FORMER_NAMES_MAX);
     }
 
     pub fn name_of(&self, table: TableId) -> Option<&String> {
@@ -131,8 +172,14 @@ impl Lineages {
         }
     }
 
-    pub fn is_aside(&self, table: TableId) -> bool {
-        self.by_table.get(&table).is_some_and(|lineage| lineage.aside.is_some())
+    /// One that was displaced counts only if that was before `commit`.
+    pub fn is_aside(&self, table: TableId, commit: Version) -> bool {
+        let aside = self.by_table.get(&table).and_then(|lineage| lineage.aside.as_ref());
+        aside.is_some_and(|aside| aside.displaced.is_none_or(|cut| cut.in_force_at < commit))
+    }
+
+    pub fn cuts(&self, table: TableId) -> &[Cut] {
+        self.by_table.get(&table).map_or(&[], |lineage| &lineage.cuts)
     }
 
     /// Those that a copy of the table has, if it was made when there had been so many `labels`.
@@ -156,13 +203,19 @@ impl Lineages {
         at: Version,
     ) {
         let first = labels.saturating_sub(origin.brought);
-        let mut aside = (origin.name != name).then_some(Aside { names, since: labels, is_remade: false });
+        let mut aside = (origin.name != name).then_some(Aside {
+            names,
+            since: labels,
+            is_remade: false,
+            displaced: None,
+        });
         let mut gaps = match &origin.past {
             Past::Own { table, labels: then } => {
                 // They are its own oldest, which it had forgotten.
                 let forgotten = self.brought.last_mut().filter(|gap| gap.positions == (first..labels));
                 forgotten.into_iter().for_each(|gap| gap.kind = GapKind::Held);
-                aside = self.remade(*table).and_then(|source| source.aside).or(aside);
+                let was_aside = |it: &Aside| it.displaced.is_none() || !it.names.contains(&origin.name);
+                aside = self.remade(*table).and_then(|source| source.aside).filter(was_aside).or(aside);
                 [self.gaps(*table, *then), self.gaps_over(*then..first, GapKind::Lacked)].concat()
             }
             Past::Foreign { gaps, known } => {
@@ -170,22 +223,25 @@ impl Lineages {
             }
         };
         gaps.extend(origin.brought_gaps.iter().filter_map(|gap| gap.moved(|position| first + position)));
-        Arc::make_mut(&mut self.by_table).insert(table, Lineage { gaps, name, aside, restored_at: at });
+        let mut cuts = origin.cuts.clone();
+        cuts.last_mut().into_iter().for_each(|own| own.in_force_at = at);
+        Arc::make_mut(&mut self.by_table).insert(table, Lineage { gaps, name, aside, restored_at: at, cuts });
     }
 
-    /// The tables that no longer have the names that it knows, with their new ones.
-    pub fn renamed<'a>(&self, name_of: impl Fn(TableId) -> Option<&'a String>) -> Vec<(TableId, String)> {
-        let new_name = |(table, lineage): (&TableId, &Lineage)| {
-            name_of(*table).filter(|name| **name != lineage.name).map(|name| (*table, name.clone()))
-        };
-        self.by_table.iter().filter_map(new_name).collect()
-    }
-
-    /// A table that takes its source's name lacks what that has got meanwhile, unless somebody has copied it over.
-    pub fn rename(&mut self, table: TableId, name: String, labels: usize, written_at: Version) {
-        let Some(mut lineage) = self.by_table.get(&table).cloned() else { return };
+    /// A table that takes its source's name, or gets its own back, lacks what was loaded there meanwhile, unless somebody
+    /// has copied that over. Says whether it displaces those that had the name.
+    pub fn rename(
+        &mut self,
+        (table, name): (TableId, String),
+        written_at: Version,
+        labels: usize,
+        at: Version,
+    ) -> bool {
+        let Some(mut lineage) = self.by_table.get(&table).cloned() else { return false };
+        let mut displaces = lineage.restored_at == at && lineage.aside.is_none();
         if let Some(aside) = lineage.aside.take_if(|aside| aside.names.contains(&name)) {
-            let kind = match aside.is_remade || written_at > lineage.restored_at {
+            let aside_at = aside.displaced.map_or(lineage.restored_at, |cut| cut.in_force_at);
+            let kind = match aside.is_remade || written_at > aside_at {
                 true => GapKind::Named(digest_of(&lineage.name)),
                 false => GapKind::Lacked,
             };
@@ -193,8 +249,39 @@ impl Lineages {
                 |gap: &&mut Gap| gap.kind == GapKind::Lacked && gap.positions.end >= aside.since;
             lineage.gaps.iter_mut().filter(is_of_its_restore).for_each(|gap| gap.kind = kind);
             lineage.gaps.extend(self.gaps_over(aside.since..labels, kind));
+            lineage.cuts.extend(aside.displaced);
+            lineage.cuts.last_mut().into_iter().for_each(|cut| cut.in_force_at = at);
+            // Or a job that fills two tables in turn would pass for a restore at every swap.
+            displaces = aside.displaced.is_none() || kind == GapKind::Lacked;
         }
         Arc::make_mut(&mut self.by_table).insert(table, Lineage { name, ..lineage });
+        displaces
+    }
+
+    /// Sets a table aside that once had the name which `by` has just taken.
+    pub fn displace(&mut self, (table, name): (TableId, String), by: TableId, labels: usize, at: Version) {
+        let taken = self.by_table[&by].name.clone();
+        let restored_us = self.cuts(by).last().map_or(0, |cut| cut.restored_us);
+        let cut = Cut { taken_us: restored_us, restored_us, position: Some(labels), in_force_at: at };
+        let lineage = Arc::make_mut(&mut self.by_table).entry(table);
+        let aside = Aside { names: vec![taken], since: labels, is_remade: false, displaced: Some(cut) };
+        lineage.or_insert(Lineage { name, ..Lineage::default() }).aside.get_or_insert(aside);
+    }
+
+    /// A table with no lineage that takes a restored one's name may be its copy. Unless it `is_sure` to lack what that
+    /// lacked, nothing tells.
+    pub fn succeed(&mut self, table: TableId, name: &String, is_sure: bool) {
+        let had_it = |(id, it): &(&TableId, &Lineage)| {
+            it.aside.is_none()
+                && (it.name == *name || self.former_names.get(*id).is_some_and(|all| all.contains(name)))
+        };
+        let Some((_, last)) = self.by_table.iter().rfind(had_it) else { return };
+        let mut lineage = Lineage { name: name.clone(), ..last.clone() };
+        let kind =
+            self.former_names.get(&table).map_or(GapKind::Unknown, |all| GapKind::Named(digest_of(&all[0])));
+        let doubted = lineage.gaps.iter_mut().filter(|gap| gap.kind == GapKind::Lacked && !is_sure);
+        doubted.for_each(|gap| gap.kind = kind);
+        Arc::make_mut(&mut self.by_table).insert(table, lineage);
     }
 
     fn remade(&self, table: TableId) -> Option<Lineage> {
@@ -204,6 +291,9 @@ impl Lineages {
     }
 
     pub fn pass_on(&mut self, old: TableId, new: TableId) {
+        if let Some(names) = self.former_names.get(&old).cloned() {
+            self.former_names.insert(new, names);
+        }
         if let Some(lineage) = self.remade(old) {
             Arc::make_mut(&mut self.by_table).insert(new, lineage);
         }
@@ -211,6 +301,9 @@ impl Lineages {
 
     /// `present` tables exist, at most.
     pub fn trim(&mut self, present: usize, exists: impl Fn(&TableId) -> bool) {
+        if self.former_names.len() > 2 * present {
+            self.former_names = self.former_names.clone().into_iter().filter(|it| exists(&it.0)).collect();
+        }
         if self.by_table.len() > present + 2 * FORMER_TABLES_MAX {
             let former = self.by_table.keys().rev().filter(|table| !exists(table));
             for table in Vec::from_iter(former.skip(FORMER_TABLES_MAX).copied()) {

@@ -37,8 +37,13 @@ impl Session {
             Some(now) => self.empty_in_place(&then, now.clone()).await?,
             None => self.create_like(&then, new_name.unwrap_or(name), (&saved, &present)).await?,
         };
-        let version = as_of.find(&committed, self.settings.time_zone())?.last_version();
-        self.writes().note_restored(into.id, committed.origin_at(&then, version));
+        let found = as_of.find(&committed, self.settings.time_zone())?;
+        let times = berth_catalog::RestoreTimes {
+            taken_us: found.unix_us,
+            restored_us: chrono::Utc::now().timestamp_micros(),
+        };
+        let version = found.last_version();
+        self.writes().note_restored(into.id, committed.origin_at(&then, version, times));
         // Again, so that it has the new table.
         let from = Arc::new(Table { columns: into.columns.clone(), ..Table::clone(&then) });
         let saved = Arc::new(self.pin_as_of(&as_of)?.redefining(&from));

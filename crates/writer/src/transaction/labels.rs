@@ -23,7 +23,10 @@ impl Transaction {
         // A job may drop its table, and make it anew.
         let committed =
             now.visible_table(self.committed_id(table.id)).or_else(|| now.tables.get(&table.name));
-        let label = now.label_after_restores(label, committed.map_or(table.id, |it| it.table.id))?;
+        // Or its rows may only pass through this one.
+        let lasting = committed.filter(|_| !table.is_temporary()).map(|it| it.table.id);
+        let judge = lasting.or_else(|| now.restored_destination(label)).unwrap_or(table.id);
+        let label = now.label_after_restores(label, judge)?;
         if self.label.get_or_insert(label).is_reload() != label.is_reload() {
             return Err(partly_restored());
         }
@@ -66,7 +69,9 @@ impl Transaction {
         let Some(label) = self.label else { return Ok(()) };
         let now = self.context().catalog.cached();
         let restores = self.edits.iter().any(|edit| match edit {
-            Edit::Alter { before, after } => before.name != after.name && now.is_restored_aside(before.id),
+            Edit::Alter { before, after } => {
+                before.name != after.name && now.is_aside(before.id, self.repeats.unwrap_or(now.version))
+            }
             _ => matches!(edit, Edit::Rewind { .. }),
         });
         if restores && (label.is_reload() || self.repeats.is_some_and(|first| !now.is_restore(first))) {

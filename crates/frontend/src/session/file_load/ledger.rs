@@ -4,17 +4,18 @@
 //! Each part's commit also has a label, which its rows in the ledger tell. By that the catalog knows whether a restore
 //! has undone the part. The rows of such a part stay, under other keys, since a later restore may bring it back.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use arrow::temporal_conversions::timestamp_us_to_datetime;
-use berth_catalog::{Label, Snapshot};
+use berth_catalog::{Label, ListedPart, Snapshot};
 use berth_coordinator::{Charge, Mode, Request, Site};
 use berth_lake::{File, Files, Place};
-use berth_types::{Code, Error, FileFormat, Name, Result, Table, batch_bytes};
+use berth_types::{Code, Error, FileFormat, Name, Result, Table, TableId, batch_bytes};
 
 use super::{Loading, literal};
 use crate::rows::Rows;
@@ -26,6 +27,8 @@ const COLUMNS: &str = "table_name TEXT, file TEXT, version TEXT NOT NULL, place 
 /// Follows the version of a file whose part had no rows.
 const EMPTY: &str = " (no rows)";
 const EMPTY_SINCE_FEATURE_VERSION: u32 = 7;
+/// In a row that the user has added.
+const ANY_VERSION: &str = "any";
 /// Follows the address of a file whose part was once undone, and precedes that part's time.
 const UNDONE: &str = " -- undone, loaded at ";
 
@@ -58,7 +61,10 @@ impl Session {
             return Err(lacks_rows(&row.table));
         }
         listed.retain(|row| row.table == *name);
-        let undone = undone_parts(&listed, &loading.table, &snapshot)?;
+        let list = self.table_named(&snapshot, ledger)?.id;
+        let is_asked = !listed.is_empty() || !snapshot.cuts(list).is_empty();
+        let has_rows = is_asked && self.has_rows(loading).await?;
+        let undone = undone_parts(&listed, (&loading.table, has_rows), list, &snapshot)?;
         // A part that is back can have its keys only once the others have given them up.
         let superseded = superseded_parts(&listed, &undone);
         let marked = format!("file || '{UNDONE}' || loaded_at::text");
@@ -78,7 +84,7 @@ impl Session {
             }
         }
         listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
-        if listed.iter().any(|row| !row.version.ends_with(EMPTY)) && !self.has_rows(loading).await? {
+        if listed.iter().any(|row| !row.version.ends_with(EMPTY)) && !has_rows {
             return Err(lacks_rows(name));
         }
         let (place, ledger) = (loading.place().to_owned(), ledger.clone());
@@ -109,7 +115,7 @@ impl Session {
         };
         let (mut listed, mut charge) = (Vec::new(), self.quota.empty_charge());
         while let Some(batch) = rows.next(u64::MAX).await? {
-            charge.grow(batch_bytes(&batch))?;
+            charge.wait_to_grow(batch_bytes(&batch)).await?;
             let times = batch.column(4).as_primitive_opt::<TimestampMicrosecondType>();
             for row in 0..batch.num_rows() {
                 let [table, file, version, place] = [0, 1, 2, 3].map(|at| {
@@ -173,7 +179,7 @@ impl Session {
         let listed = std::mem::take(&mut self.transaction.listed_writes);
         self.run_own(&sql, &Parameters::default(), loading.interrupt).await?;
         if now.check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok()
-            && self.writes().set_label(label_of_part(time_us, loading.place()), &loading.table)?
+            && self.writes().set_label(Label::of_part(time_us, loading.place()), &loading.table)?
         {
             return Err(Code::Conflict.error("another load of this place is running"));
         }
@@ -186,36 +192,33 @@ impl Session {
     }
 }
 
-/// Of a role that cannot exist, so that it meets no client's label and pushes none out.
-fn label_of_part(loaded_at_us: i64, place: &str) -> Label {
-    Label::new(Some("\0resume"), &format!("{loaded_at_us} {place}"))
-}
-
 /// The times of the listed parts whose rows a restore has taken from the table.
-fn undone_parts(listed: &[Listed], table: &Table, now: &Snapshot) -> Result<BTreeSet<i64>> {
-    let in_doubt = || {
+fn undone_parts(
+    listed: &[Listed],
+    (table, has_rows): (&Table, bool),
+    ledger: TableId,
+    now: &Snapshot,
+) -> Result<BTreeSet<i64>> {
+    let parts = listed.iter().filter_map(|row| {
+        Some(ListedPart { loaded_at_us: row.loaded_at_us?, place: &row.place, was_undone: row.was_undone })
+    });
+    let parts = parts.collect();
+    if has_rows
+        && now.is_list_behind(table, ledger, &parts, listed.iter().any(|row| row.loaded_at_us.is_none()))
+    {
+        return Err(Code::DuplicateObject.error(format!(
+            "the list has been restored, and lacks files that \"{}\" has: restore both to one moment, or add a row for \
+             each such file, with the version '{ANY_VERSION}' and a NULL for loaded_at",
+            table.name
+        )));
+    }
+    now.undone_parts(table, ledger, &parts).ok_or_else(|| {
         Code::DuplicateObject.error(format!(
             "\"{}\" has been restored, and RESUME cannot tell which files it has: in the list, delete the rows of those \
              that it lacks, and set loaded_at to NULL in the others",
             table.name
         ))
-    };
-    let (mut undone, mut held, mut newly_undone) = (BTreeSet::new(), 0, None);
-    let parts = listed.iter().filter_map(|it| Some((it.loaded_at_us?, &it.place, it.was_undone)));
-    for (time, place, was_undone) in BTreeSet::from_iter(parts) {
-        let label = now.label_after_restores(label_of_part(time, place), table.id).map_err(|_| in_doubt())?;
-        let is_held = now.committed_as(label).is_some();
-        held += usize::from(is_held);
-        if label.is_reload() || was_undone && !is_held {
-            undone.insert(time);
-            newly_undone = newly_undone.or((!was_undone).then_some(label));
-        }
-    }
-    // The table may have the same files by parts that have left the list.
-    if newly_undone.is_some_and(|label| now.loads_held(table, label) > held) {
-        return Err(in_doubt());
-    }
-    Ok(undone)
+    })
 }
 
 /// Those that count as held, though a later part has one of their files too. A copy of a restored table has such.
@@ -247,7 +250,9 @@ fn unlisted(
     for row in listed {
         let address = spellings.of_file(&row.file);
         match present.get(&address) {
-            Some(file) if version_of(file) == row.version.trim_end_matches(EMPTY) => {
+            Some(file)
+                if row.version == ANY_VERSION || version_of(file) == row.version.trim_end_matches(EMPTY) =>
+            {
                 _ = left.remove(&*file.address)
             }
             Some(_) => return Err(refusal(format!("{} has changed since it was loaded", row.file))),
@@ -262,21 +267,31 @@ fn unlisted(
             None => {}
         }
     }
-    // Some stores link equal files to one copy, so a link to a loaded file may or may not stand for new rows.
-    let by_version: HashMap<&str, &Listed> =
-        listed.iter().map(|row| (row.version.trim_end_matches(EMPTY), row)).collect();
-    let target = |address: &str| Some(Path::new(address)).filter(|it| it.is_absolute())?.canonicalize().ok();
-    for file in left.values() {
-        if let Some(row) = by_version.get(&*version_of(file))
-            && target(&file.address).is_some_and(|own| Some(own) == target(&row.file))
-        {
-            return Err(refusal(format!(
-                "{} is the same file as {}, which was loaded",
-                file.address, row.file
+    // Some stores link equal files to one copy, so a link to a file may or may not stand for new rows.
+    let new = files.only(|file| left.contains_key(&*file.address));
+    let contents = HashSet::<String>::from_iter(new.files().map(|it| content_of(&version_of(it)).to_owned()));
+    let alike = listed.iter().filter(|row| contents.contains(content_of(&row.version)));
+    let loaded: HashMap<_, _> = alike.filter_map(|row| Some((inode_of(&row.file)?, &row.file))).collect();
+    let mut seen = HashMap::new();
+    for File { address, .. } in new.files().filter(|file| file.bytes > 0) {
+        let Some(inode) = inode_of(address) else { continue };
+        if let Some(other) = loaded.get(&inode) {
+            return Err(refusal(format!("{address} is the same file as {other}, which was loaded")));
+        }
+        // A table's own list of files leaves no doubt.
+        if let Some(other) = seen.insert(inode, address).filter(|_| !is_whole_table) {
+            return Err(Code::FileError.error(format!(
+                "{address} is the same file as {other}: leave one out, or make it a copy if both are meant"
             )));
         }
     }
-    Ok(files.only(|file| left.contains_key(&*file.address)))
+    Ok(new)
+}
+
+/// With its device. None in S3.
+fn inode_of(address: &str) -> Option<(u64, u64)> {
+    let metadata = Some(Path::new(address)).filter(|path| path.is_absolute())?.metadata().ok()?;
+    Some((metadata.dev(), metadata.ino()))
 }
 
 /// Gives each address one spelling, without doubled slashes or links to folders.
@@ -313,6 +328,11 @@ impl Spellings {
 
 fn version_of(file: &File) -> String {
     format!("{} {}", file.bytes, file.version)
+}
+
+/// The size and the time of the last write, without the time that a new link changes.
+fn content_of(version: &str) -> &str {
+    version.match_indices(' ').nth(1).map_or(version, |(end, _)| &version[..end])
 }
 
 fn time_literal(unix_us: i64) -> String {
