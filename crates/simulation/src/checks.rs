@@ -13,7 +13,9 @@ use crate::scenario::FaultMode;
 pub const FREED_WITHIN: Duration = Duration::from_secs(10);
 /// From a query's arrival. There is no statement timeout here, which would hide a hang.
 pub const ENDED_WITHIN: Duration = Duration::from_secs(60);
-/// Of that time. A query that was drawn more computing than this gets the excess too.
+/// A query that is late is followed for so long, to tell whether it ever ends.
+pub const FOLLOWED_FOR: Duration = Duration::from_secs(600);
+/// Of `ENDED_WITHIN`. A query that was drawn more computing than this gets the excess too.
 const COMPUTING_WITHIN: Duration = Duration::from_secs(30);
 /// With one worker failed, a query may run this many attempts for each that it needs.
 const ATTEMPTS_FOR_EACH_MAX: u64 = 12;
@@ -27,6 +29,8 @@ pub enum Violation {
     /// It failed though the faults left a way to answer it.
     NeedlessError(usize, String),
     Hang(usize),
+    /// It ended rightly, but only so long after it came.
+    Late(usize, Duration),
     Storm {
         query: usize,
         attempts: u64,

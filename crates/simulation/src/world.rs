@@ -6,7 +6,7 @@ use std::time::Duration;
 use berth_types::Code;
 use rand::prelude::*;
 
-use crate::checks::{self, Counts, ENDED_WITHIN, FREED_WITHIN, Outcome, Violation};
+use crate::checks::{self, Counts, ENDED_WITHIN, FOLLOWED_FOR, FREED_WITHIN, Outcome, Violation};
 use crate::coordinator::{self, Coordinator};
 use crate::network::{Envelope, Message, Network};
 use crate::scenario::{FaultKind, FaultMode, Node, Scenario};
@@ -65,13 +65,19 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Counts, Violation> {
-        let mut checked = Duration::ZERO;
+        let (mut checked, mut late) = (Duration::ZERO, None);
         loop {
             self.step();
             if self.network.now - checked >= CHECK_EVERY {
                 checked = self.network.now;
-                if self.all_have_ended()? & self.all_is_freed()? {
-                    return self.judge();
+                late = late.or(self.overdue_by(Duration::ZERO));
+                if let Some(position) = self.overdue_by(FOLLOWED_FOR) {
+                    return Err(Violation::Hang(position));
+                }
+                if self.all_is_freed()? && self.network.endings.len() == self.scenario.queries.len() {
+                    let took = |at: usize| self.network.endings[&at].at - self.scenario.queries[at].arrives;
+                    let late = late.map(|position| Violation::Late(position, took(position)));
+                    return self.judge().and_then(|counts| late.map_or(Ok(counts), Err));
                 }
             }
         }
@@ -92,16 +98,11 @@ impl World {
         }
     }
 
-    fn all_have_ended(&self) -> Result<bool, Violation> {
+    fn overdue_by(&self, excess: Duration) -> Option<usize> {
         let Network { now, endings, computing, .. } = &self.network;
         let queries = &self.scenario.queries;
         let mut unended = (0..queries.len()).filter(|position| !endings.contains_key(position));
-        match unended
-            .find(|&position| *now > queries[position].arrives + computing[position].must_end_within())
-        {
-            Some(position) => Err(Violation::Hang(position)),
-            None => Ok(endings.len() == queries.len()),
-        }
+        unended.find(|&at| *now > queries[at].arrives + computing[at].must_end_within() + excess)
     }
 
     /// A paused worker can free nothing, so its time starts when it resumes.
