@@ -16,8 +16,11 @@ A second copy of each such input would double the traffic of its shuffle.
 Digests now go when the result is whole, and are not kept for rows that will be withheld to the end.
 Each such result also waited 7 s for a disk that was known to hang. Now only those wait that meet it first.
 
-**Left.** Results beyond the limit. Without one, a cursor over a huge result would make all of it for the first row.
+The limit was at first 1 GiB, which a plain export passes. It now goes by the coordinator's disk and the statement's timeout (`execution/withholding.rs`).
+
+**Left.** Results beyond that limit. Rows that have been sent cannot be taken back, and those that fit with them are lost with the worker. So such a result needs a second copy somewhere, or else can fail.
+Without the limit it would always fail, for want of disk or of time.
 
 **Test.** `faults/test_withheld_results.py`; the simulation's `--stress withheld`. `faults/test_results.py` turns withholding off, to test what happens beyond its limit.
 
-**Cost.** The first row of such a result comes only when all of it is made, or 1 GiB. Each byte is written to the coordinator's disk and read back. `berth.withheld_bytes` changes the limit.
+**Cost.** The first row of such a result comes only when all of it is made, or the limit. Each byte is written to the coordinator's disk and read back. `berth.withheld_bytes` changes the limit.

@@ -9,7 +9,7 @@ An outside test of the scheduler found it at c10d57bf.
 
 **Not chosen.** Shuffling a union's arms would give it waves, but would move every row once more, and would not help a sort by one worker or one huge bucket.
 
-**Left.** A rest of over 1 GiB is passed on as before.
+**Left.** A rest that is too large to withhold is passed on as before.
 
 **Test.** `faults/test_withheld_results.py`, `faults/test_single_faults.py`.
 

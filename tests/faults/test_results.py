@@ -250,7 +250,7 @@ def test_a_sort_by_long_keys_leaves_its_sample_on_no_worker(cluster, db):
     assert all(one[1] <= other[1] for one, other in itertools.pairwise(rows))
 
 
-@known_bug("one kill fails a result of over 1 GiB that depends on ties, or on a sum of floats in a subquery")
+@known_bug("one kill fails a result that is too large to withhold, if it depends on ties or on a sum of floats")
 def test_a_subquerys_sums_of_floats_are_made_again(cluster, db):
     sql = """SELECT k, repeat(body, 4), total FROM notes
         JOIN (SELECT n % 60000 AS k, sum(sqrt(n::FLOAT8)) AS total FROM notes GROUP BY 1) sums ON n = k ORDER BY k"""

@@ -88,3 +88,16 @@ def test_results_that_lie_on_disk_leave_their_user_room_for_more(cluster, db):  
         db.execute("DECLARE c CURSOR FOR SELECT n, random() FROM narrow; FETCH 1 FROM c")
         wait_until(lambda: reserved() < 40 << 20, "the digests of its rows to go", 20)
         assert db.execute("MOVE ALL IN c").rowcount == 3_999_999
+
+
+def test_a_result_of_over_a_gibibyte_outlives_each_worker(cluster, db):  # noqa: F811
+    places = "SELECT n, row_number() OVER (PARTITION BY (random() * 5000)::INT ORDER BY n) AS place FROM notes"
+    db.execute("SET berth.always_split = on; SET berth.inline_bytes = 0; SET statement_timeout = '30min'")
+    with db.transaction():
+        db.execute(f"DECLARE c CURSOR FOR SELECT n, repeat(md5((n + place)::TEXT), 200) FROM ({places}) places")
+        assert db.execute("MOVE 10 IN c").rowcount == 10
+        for node in cluster.workers:
+            node.restart()
+            # A client that reads nothing for a minute loses its result.
+            assert db.execute("MOVE 1 IN c").rowcount == 1
+        assert db.execute("MOVE ALL IN c").rowcount == ROWS - 10 - len(cluster.workers)

@@ -466,6 +466,7 @@ impl Coordinator {
             permit,
             self.quota(user),
             is_profiled,
+            self.timeout(request),
         );
         execution.write = write;
         Ok(Admitted { execution, pinned, _plan_charge })

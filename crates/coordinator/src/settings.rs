@@ -29,11 +29,9 @@ pub struct Settings {
     pub(crate) files: Option<Arc<StatementFiles>>,
     /// None goes by size.
     writes_on_workers: Option<bool>,
-    withheld_bytes: Option<u64>,
+    /// None goes by the disk and the timeout.
+    pub(crate) withheld_bytes: Option<u64>,
 }
-
-/// A client waits for its first row while so much is made, which takes a few seconds at most.
-const WITHHELD_BYTES: u64 = 1 << 30;
 
 const TIME_UNITS_US: &[(&str, f64)] =
     &[("", 1e3), ("us", 1.0), ("ms", 1e3), ("s", 1e6), ("min", 6e7), ("h", 3.6e9), ("d", 8.64e10)];
@@ -191,8 +189,8 @@ const ALL: &[Setting] = &[
     },
     Setting {
         name: "berth.withheld_bytes",
-        set: |all, value| size_bytes(value).map(|bytes| all.withheld_bytes = Some(bytes)),
-        show: |all| all.withheld_bytes_max().to_string(),
+        set: |all, value| unless_auto(value, size_bytes).map(|bytes| all.withheld_bytes = bytes),
+        show: |all| or_auto(all.withheld_bytes),
     },
     // On 60 workers `direct` shuffled 1,280 MB in 518 ms, and `relayed` in 963; on 600, one query took 2.3 to
     // 5.0 s `direct`, and under 0.3 s over relays. So the default goes by cost. Force one in tests and
@@ -221,10 +219,6 @@ const ALL: &[Setting] = &[
 ];
 
 impl Settings {
-    pub(crate) fn withheld_bytes_max(&self) -> u64 {
-        self.withheld_bytes.unwrap_or(WITHHELD_BYTES)
-    }
-
     /// For one statement.
     pub fn with_files(mut self, files: Option<Arc<StatementFiles>>) -> Settings {
         if let Some(files) = &files {

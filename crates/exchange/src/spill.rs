@@ -81,6 +81,10 @@ impl SpillDisk {
         })
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
     /// Whether a call that was abandoned has yet to return.
     pub fn is_hung(&self) -> bool {
         self.calls.is_hung()

@@ -25,6 +25,7 @@ use super::QueryExecution;
 use super::delivered::{Delivered, Digest, Tally, digests};
 use super::pages::{Page, Pages, USUAL_PAGE_BYTES, Unread, excess};
 use super::row_queue::{RowQueue, size_bytes};
+use super::withholding::Withholding;
 use crate::{Charge, Quota};
 
 /// Nothing more is read while this much waits for the client.
@@ -64,7 +65,7 @@ pub struct Outbox {
     /// Set while the rest of the present delivery is.
     rest_start: Option<Checkpoint>,
     withheld_bytes: u64,
-    withheld_bytes_max: u64,
+    withholding: Withholding,
     has_finished_a_delivery: bool,
     is_finished: bool,
     /// Rows have gone out, so the query can no longer wait for memory by starting anew.
@@ -100,7 +101,7 @@ impl Outbox {
         graph: &Graph,
         quota: &Quota,
         disk: Option<Arc<SpillDisk>>,
-        withheld_bytes_max: u64,
+        withholding: Withholding,
     ) -> Outbox {
         let (result, inputs) = graph.fragments.split_last().expect("a graph has a result fragment");
         // After a new sample, a replay would have other rows in its partitions.
@@ -128,7 +129,7 @@ impl Outbox {
             result_start: None,
             rest_start: None,
             withheld_bytes: 0,
-            withheld_bytes_max,
+            withholding,
             has_finished_a_delivery: false,
             is_finished: false,
             has_begun: Arc::default(),
@@ -306,7 +307,7 @@ impl Outbox {
                 self.rest_start = Some(self.checkpoint());
             }
         }
-        let will_fit = self.withheld_bytes.saturating_add(likely_bytes_left) < self.withheld_bytes_max;
+        let will_fit = self.withheld_bytes.saturating_add(likely_bytes_left) < self.withholding.bytes_max();
         if self.rest_start.is_some() && will_fit && self.queue.has_spooled_rows() {
             self.delivered.stop_adding();
         }
@@ -387,7 +388,7 @@ impl Outbox {
         self.is_finished |= self.assembly.fetch == Some(0);
         let goes_on_withholding = self.withheld_from().is_some()
             && !self.is_finished
-            && self.withheld_bytes <= self.withheld_bytes_max
+            && self.withheld_bytes <= self.withholding.bytes_max()
             && (self.queue.memory_bytes() < READY_BYTES_MAX || self.queue.spool());
         if !goes_on_withholding {
             (self.result_start, self.rest_start, self.withheld_bytes) = (None, None, 0);

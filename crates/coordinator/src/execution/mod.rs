@@ -6,6 +6,7 @@ mod forward;
 mod inquest;
 mod pages;
 mod row_queue;
+mod withholding;
 
 pub use delivery::lost_the_rest;
 
@@ -39,6 +40,7 @@ use self::delivery::Outbox;
 use self::forward::Forwarder;
 use self::inquest::Inquest;
 use self::pages::Paging;
+use self::withholding::Withholding;
 use crate::admission::{Permit, check_trivial};
 use crate::fleet::Reservation;
 use crate::plans::Planned;
@@ -112,16 +114,19 @@ impl QueryExecution {
         permit: Permit,
         quota: Quota,
         is_profiled: bool,
+        timeout: Duration,
     ) -> QueryExecution {
         let mut sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
         let caching = advise_on_caching(&workers, &planned, &mut sizes);
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // A write is run again if it loses the rest of its rows.
-        let withheld_bytes_max = if live.is_write { 0 } else { workers.settings.withheld_bytes_max() };
+        let asked = if live.is_write { Some(0) } else { workers.settings.withheld_bytes };
         let disk = workers.coordinator.memory.disk();
+        let time_left = timeout.saturating_sub(Duration::from_micros(live.elapsed_us()));
+        let withholding = Withholding::new(asked, disk.as_deref(), time_left);
         QueryExecution {
-            outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota, disk, withheld_bytes_max),
+            outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota, disk, withholding),
             write: None,
             pagings: FxHashMap::default(),
             activity: Activity::working(Duration::from_micros(live.elapsed_us())),
