@@ -118,3 +118,42 @@ def test_a_lone_update_is_run_again(cluster, db, connect, way):
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(add, [connect() for _ in range(4)]))
     assert ask(db, "SELECT n FROM t") == [(80,)]
+
+
+def flushed_and_overtaken(db, statements, rival):
+    """The tag of each statement, which is waited for, and the SQLSTATE of the Sync that follows `rival()`."""
+    raw, outcomes = db.pgconn, []
+    raw.nonblocking = 0
+    raw.enter_pipeline_mode()
+    for sql in statements:
+        raw.send_query_params(sql.encode(), [b"1"] if "$1" in sql else [])
+        raw.send_flush_request()
+        outcomes += [result.command_status.decode() for result in iter(raw.get_result, None)]
+    rival()
+    raw.pipeline_sync()
+    while not (result := raw.get_result()) or result.status != pq.ExecStatus.PIPELINE_SYNC:
+        outcomes += [result.error_field(ord("C")).decode()] if result else []
+    raw.exit_pipeline_mode()
+    return outcomes
+
+
+@pytest.mark.parametrize(
+    ("statements", "outcomes", "rows"),
+    [
+        (["UPDATE t SET n = n + $1"], ["UPDATE 1"], [(1, 11)]),
+        (["DELETE FROM t WHERE k = $1"], ["DELETE 1"], []),
+        (["INSERT INTO t VALUES ($1, 0) ON CONFLICT (k) DO UPDATE SET n = t.n + 1"], ["INSERT 0 1"], [(1, 11)]),
+        # What the client was told of these would not hold of a second run.
+        (["UPDATE t SET n = $1 WHERE n = 0"], ["UPDATE 1", "40001"], [(1, 10)]),
+        (["UPDATE t SET n = n + $1 RETURNING n"], ["UPDATE 1", "40001"], [(1, 10)]),
+        (
+            ["INSERT INTO t VALUES (2)", "UPDATE t SET n = 1 WHERE k = $1"],
+            ["INSERT 0 1", "UPDATE 1", "40001"],
+            [(1, 10)],
+        ),
+        (["UPDATE t SET n = n + $1", "TABLE t"], ["UPDATE 1", "SELECT 1", "40001"], [(1, 10)]),
+    ],
+)
+def test_a_lone_change_is_run_again_after_its_tag_was_sent(db, connect, statements, outcomes, rows):
+    assert flushed_and_overtaken(db, statements, lambda: connect().execute("UPDATE t SET n = 10")) == outcomes
+    assert ask(db, "TABLE t") == rows

@@ -10,7 +10,9 @@
 - A request of PostgreSQL's protocol is charged whole, by its header, before it is read. If it is refused it is skipped, and the connection stays.
 - Users who wait may together hold no more than one user may, so they never wait for each other. One more is refused at once.
 
-**Left.** What a transaction keeps, a list of files, Flight SQL's parameters and the input of a query of system tables are still refused at once.
+That fix left out what a transaction keeps, a list of files, the parameters of Flight SQL and HTTP, the defaults of a `COPY`, the text of a prepared statement and the input of a query of system tables. They now wait too.
+
+**Left.** The names of a result's columns do not wait. They take a few kilobytes.
 
 **Test.** `faults/test_hostile_clients.py`.
 

@@ -17,7 +17,6 @@ import psycopg
 import pytest
 
 from cluster import BERTH, Cluster, ask, wait_until
-from known_bugs import expect, known_bug
 
 MEMORY_MIB = 256
 # The process itself, pages on their way, and what the allocator keeps.
@@ -217,16 +216,13 @@ def test_a_load_waits_for_what_one_neighbour_holds(cluster, stack):
     beside_one_neighbour(cluster, load)
 
 
-@known_bug("what a transaction keeps does not wait for a coordinator's memory")
 def test_savepoints_wait_for_what_one_neighbour_holds(cluster, stack):
     def save(db):
         # Each savepoint keeps the settings.
         db.execute("SET search_path = public," + ",".join(f"s{number}" for number in range(150)))
         return next(filter(None, (ask(db, "SAVEPOINT s") for _ in range(900))), None)
 
-    error = beside_one_neighbour(cluster, save)
-    assert error in (None, "53000")
-    expect(error is None)
+    assert beside_one_neighbour(cluster, save) is None
 
 
 def test_a_request_that_finds_no_room_leaves_its_connection_open(cluster, stack):

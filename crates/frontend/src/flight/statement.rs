@@ -93,14 +93,16 @@ impl Handle {
 
     pub async fn bind(mut self, session: &Session, mut upload: Upload) -> Result<Handle> {
         let (mut messages, mut rows) = (Messages::default(), 0);
-        let (mut dictionaries, mut charge) = (session.quota.empty_charge(), session.quota.empty_charge());
+        let (mut dictionaries, mut _charge) = (session.quota.empty_charge(), session.quota.empty_charge());
         self.parameters.clear();
         while let Some(batch) = next_batch(&mut upload, &mut messages, &mut dictionaries).await? {
             rows += batch.num_rows();
             match rows {
                 0 => {}
                 1 if batch.num_rows() == 0 => {}
-                1 => self.parameters = row_as_text(&batch, 0, &mut charge)?,
+                1 => {
+                    (self.parameters, _charge) = session.with_charge(|it| row_as_text(&batch, 0, it)).await?
+                }
                 _ => return Err(not_one_row()),
             }
         }
@@ -124,10 +126,9 @@ impl Handle {
             return Err(not_one_row());
         }
         let (statement, interrupt) = (self.statement().await?, session.interrupt());
-        let mut charge = session.quota.empty_charge();
+        let (parameters, _charge) = session.with_charge(|it| values(&self.parameters, it)).await?;
         if matches!(statement, Statement::Query(_) | Statement::Show(_))
-            && let Outcome::Rows(rows) =
-                session.run(&statement, &values(&self.parameters, &mut charge)?, &interrupt).await?
+            && let Outcome::Rows(rows) = session.run(&statement, &parameters, &interrupt).await?
         {
             return Ok(rows);
         }
@@ -145,7 +146,7 @@ impl Handle {
         session.settings.drops_notices = true;
         let (mut messages, mut count) = (Messages::default(), 0);
         let mut dictionaries = session.quota.empty_charge();
-        let _parsed = session.quota.charge(statement.bytes(&self.sql))?;
+        let _parsed = session.with_charge(|it| it.grow(statement.bytes(&self.sql))).await?;
         // Each row waits for the next, since the last may turn out to be a transaction by itself.
         let mut last: Option<(Parameters, Charge)> = None;
         while let Some(upload) = &mut upload
@@ -157,14 +158,12 @@ impl Handle {
                     // Flight SQL has no way to pass them on.
                     session.notices.clear();
                 }
-                let mut charge = session.quota.empty_charge();
-                last = Some((values(&row_as_text(&batch, row, &mut charge)?, &mut charge)?, charge));
+                last = Some(session.with_charge(|it| values(&row_as_text(&batch, row, it)?, it)).await?);
             }
         }
         if !has_columns(&messages) && !self.has_no_row {
             self.use_parameters(&session, used)?;
-            let mut charge = session.quota.empty_charge();
-            last = Some((values(&self.parameters, &mut charge)?, charge));
+            last = Some(session.with_charge(|it| values(&self.parameters, it)).await?);
         }
         if let Some((parameters, _charge)) = last {
             count += row_count(
@@ -229,7 +228,8 @@ async fn next_batch(
         if let Some(batch) = messages.read(&data.data_header, &data.data_body)? {
             return Ok(Some(batch));
         }
-        dictionaries.resize(messages.dictionary_bytes())?;
+        let bytes = messages.dictionary_bytes();
+        dictionaries.quota().clone().patiently(|| dictionaries.resize(bytes)).await?;
     }
     Ok(None)
 }

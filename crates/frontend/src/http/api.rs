@@ -94,13 +94,12 @@ pub async fn sql(
         reply.run_all(&request.sql).await.map_err(|error| reply.as_reported(error))?;
     } else {
         let prepared = Prepared::new(&request.sql, &[]).await?;
-        let mut charge = reply.session.quota.charge(prepared.bytes)?;
-        let values = parameters(
-            prepared.parameter_types(&reply.session).await?,
-            &request.parameters,
-            reply.session.settings.time_zone(),
-            &mut charge,
-        )?;
+        let (session, types) = (&reply.session, prepared.parameter_types(&reply.session).await?);
+        let read = |charge: &mut Charge| {
+            charge.grow(prepared.bytes)?;
+            parameters(types, &request.parameters, session.settings.time_zone(), charge)
+        };
+        let (values, _charge) = session.with_charge(read).await?;
         reply
             .run(
                 prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?,

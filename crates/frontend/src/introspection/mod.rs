@@ -200,7 +200,7 @@ impl Introspection {
         let (input, mut charge) =
             (postcard::to_stdvec(&input), self.coordinator.quota(&login.name).empty_charge());
         let input = input.map_err(Error::internal)?;
-        charge.grow(COPIES_OF_AN_INPUT * input.len())?;
+        charge.wait_to_grow(COPIES_OF_AN_INPUT * input.len()).await?;
         Ok((input.into(), charge))
     }
 

@@ -134,7 +134,7 @@ impl CopyIn {
     async fn write_the_rest(mut self, session: &mut Session) -> Result<u64> {
         self.ended = true;
         self.drain(session).await?;
-        session.charge_kept(0)?;
+        session.charge_kept(0).await?;
         if self.mode == Mode::Insert && !self.table.primary_key.is_empty() {
             session.note_new_keys(false).await?;
         }
@@ -161,8 +161,10 @@ impl CopyIn {
         let mut done = 0;
         while let Some(draw) = draws.next(u64::MAX).await? {
             let mut piece = batch.slice(done, draw.num_rows()).columns().to_vec();
+            let table = &self.table;
             for ((position, column), values) in self.drawn.iter().zip(draw.columns()) {
-                piece[*position] = session.stored_column(&self.table, column, values)?;
+                piece[*position] =
+                    session.quota.patiently(|| session.stored_column(table, column, values)).await?;
             }
             done += draw.num_rows();
             self.write(session, RecordBatch::try_new(batch.schema(), piece).map_err(Error::internal)?)

@@ -59,7 +59,7 @@ impl Session {
         let mut files =
             Files::to_load(place, load.from.format, options, columns, zone, self.memory_of_looks()).await?;
         self.notices.extend_from_slice(files.notices());
-        let _charge = self.quota.charge(files.memory_bytes())?;
+        let _charge = self.quota.wait_for(files.memory_bytes()).await?;
         let mut loading =
             Loading { load, table, columns: names, interrupt, shown: String::new(), rows: 0, rejected: 0 };
         let (all_files, all_bytes) = (files.files().len(), files.bytes());

@@ -63,7 +63,7 @@ impl Session {
                     self.memory_of_looks(),
                 )
                 .await?;
-                all.charge.grow(files.memory_bytes())?;
+                all.charge.wait_to_grow(files.memory_bytes()).await?;
                 all.read.push((call, files));
             }
         }

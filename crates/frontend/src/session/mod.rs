@@ -217,7 +217,7 @@ impl Session {
             statement,
             Statement::Change(_) | Statement::Execute { .. } | Statement::CreateTable { .. }
         ) {
-            self.charge_kept(0)?;
+            self.charge_kept(0).await?;
         }
         Ok(outcome)
     }

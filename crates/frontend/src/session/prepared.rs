@@ -149,6 +149,17 @@ impl Prepared {
     }
 }
 
+impl Session {
+    /// What `make` gives, and what it has charged for that. It starts again while other users have the memory.
+    pub async fn with_charge<T>(&self, make: impl Fn(&mut Charge) -> Result<T>) -> Result<(T, Charge)> {
+        let attempt = || {
+            let mut charge = self.quota.empty_charge();
+            Ok((make(&mut charge)?, charge))
+        };
+        self.interrupt().guard(self.quota.patiently(attempt)).await
+    }
+}
+
 /// A longer parameter would hold up the thread's other sessions, so those are handed over first.
 const READ_INLINE_BYTES_MAX: usize = 100 << 10;
 

@@ -184,7 +184,11 @@ impl Session {
     }
 
     /// Charges what the transaction keeps between statements, and as much as is `coming`.
-    pub(super) fn charge_kept(&mut self, coming_bytes: usize) -> Result<()> {
+    pub(super) async fn charge_kept(&mut self, coming_bytes: usize) -> Result<()> {
+        self.quota.clone().patiently(|| self.try_charge_kept(coming_bytes)).await
+    }
+
+    fn try_charge_kept(&mut self, coming_bytes: usize) -> Result<()> {
         let Transaction { writes, savepoints, kept_charge, .. } = &mut self.transaction;
         let rows_bytes = writes.as_ref().map_or(0, berth_writer::Transaction::kept_bytes);
         let bytes = rows_bytes + savepoints.last().map_or(0, |last| last.bytes) + coming_bytes;
@@ -372,7 +376,7 @@ impl Session {
                 self.roll_back();
                 done("ROLLBACK")
             }
-            Control::Savepoint(name) => match self.make_savepoint(name) {
+            Control::Savepoint(name) => match self.make_savepoint(name, interrupt).await {
                 // A rollback to that name would undo statements that the client means to keep.
                 Err(error) if self.transaction.savepoint(name).is_ok() => {
                     return Err(self.transaction.lose_savepoints(error));
@@ -391,7 +395,7 @@ impl Session {
         })
     }
 
-    fn make_savepoint(&mut self, name: &str) -> Result<()> {
+    async fn make_savepoint(&mut self, name: &str, interrupt: &Interrupt) -> Result<()> {
         if self.transaction.savepoints.len() == SAVEPOINTS_MAX {
             return Err(Code::TooComplex.error(format!("a transaction may hold {SAVEPOINTS_MAX} savepoints")));
         }
@@ -399,7 +403,9 @@ impl Session {
         let settings = [&self.settings].into_iter().chain(&self.transaction.settings_after);
         let own_bytes = size_of::<Savepoint>() - size_of::<Settings>() + name.len();
         let bytes = own_bytes + settings.map(Settings::bytes).sum::<usize>();
-        self.charge_kept(bytes)?;
+        if self.try_charge_kept(bytes).is_err() {
+            interrupt.guard(self.charge_kept(bytes)).await?;
+        }
         let (writes, transaction) = (self.transaction.save_writes(), &mut self.transaction);
         transaction.savepoints.push(Savepoint {
             bytes: bytes + transaction.savepoints.last().map_or(0, |last| last.bytes),

@@ -14,7 +14,7 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::results::{Formats, row_tag};
-use super::{Connection, Started};
+use super::{Connection, LoneChange, Started};
 use crate::COPIES_OF_A_REQUEST;
 use crate::interrupt::Interrupt;
 use crate::introspection::may_have_effects;
@@ -118,7 +118,7 @@ impl Connection {
         let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        self.make_room_for(prepared)?;
+        self.make_room_for(prepared).await?;
         self.registration.begins(&prepared.excerpt);
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
@@ -175,7 +175,7 @@ impl Connection {
         let named = self.statements.get(name)?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        self.make_room_for(prepared)?;
+        self.make_room_for(prepared).await?;
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
@@ -190,7 +190,7 @@ impl Connection {
             return self.send_columns(&schema, &Formats::default());
         }
         let mut portal = self.portals.take(&name)?;
-        self.make_room_for(&portal.named.prepared)?;
+        self.make_room_for(&portal.named.prepared).await?;
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
@@ -235,7 +235,7 @@ impl Connection {
             self.session.check_allowed(statement)?;
         }
         if let State::Bound(parameters) = &mut state {
-            self.make_room_for(&named.prepared)?;
+            self.make_room_for(&named.prepared).await?;
             if name.is_empty() && self.gather(&named, parameters).await? {
                 return self
                     .portals
@@ -243,13 +243,22 @@ impl Connection {
             }
         }
         self.note_fetch(statement);
-        let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
+        let is_first = self.session.may_commit_early(statement);
+        let ends_request = is_first && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
-            State::Bound(parameters) => self
-                .start(statement, Some(&named), &parameters, ends_request, &interrupt)
-                .await
-                .map_err(|error| named.prepared.located(error))?,
+            State::Bound(parameters) => {
+                let started =
+                    self.start(statement, Some(&named), &parameters, ends_request, &interrupt).await;
+                if let (Ok(Started::Done(tag)), Statement::Change(_)) = (&started, statement)
+                    && (is_first && !ends_request)
+                    && let Some(Ok(rows)) = tag.rsplit(' ').next().map(str::parse)
+                    && let Ok(_charge) = self.session.quota.charge(charge.bytes())
+                {
+                    self.lone_change = Some(LoneChange { named: named.clone(), parameters, rows, _charge });
+                }
+                started.map_err(|error| named.prepared.located(error))?
+            }
             State::Described(rows, earlier) => {
                 interrupt = self.resume(earlier);
                 Started::Rows(rows)
@@ -290,9 +299,13 @@ impl Connection {
     }
 
     /// To run or describe a prepared statement copies its text, as if it had just been sent.
-    fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
+    async fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
         let query = prepared.statement.as_ref().and_then(Statement::query);
-        self.wire.make_room((COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len()))
+        let bytes = (COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len());
+        if self.wire.make_room(bytes).is_ok() {
+            return Ok(());
+        }
+        self.wire.patiently(&self.interrupt(), |wire| wire.make_room(bytes)).await
     }
 
     fn check_allowed(&self, prepared: &Prepared) -> Result<()> {
