@@ -10,6 +10,7 @@ use datafusion::common::{
     DFSchema, JoinConstraint, JoinType, NullEquality, Result, TableReference, internal_err,
 };
 use datafusion::datasource::provider_as_source;
+use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::{
     self as logical, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, SkipType, Union,
 };
@@ -17,6 +18,9 @@ use datafusion::logical_expr::{
 use super::{Lowerer, Open, names, numbered, one_row, output, outputs, with_alias};
 use crate::functions::{self, Value};
 use crate::tree::{Body, Column, Expr, Query, SetOperator, With};
+
+/// The one field of a row that stands for a `bpchar`.
+const BOXED: &str = "f1";
 
 impl<'a> Lowerer<'a> {
     /// The plan's columns are the query's.
@@ -88,6 +92,11 @@ impl<'a> Lowerer<'a> {
         });
         let forms = Vec::from_iter(forms);
         let first = self.in_forms(first, &forms, columns)?;
+        // Rounds are compared by their forms, and only that of a row can say that last spaces do not count.
+        let is_boxed = |value: &Value| !keeps_duplicates && functions::has_key(value);
+        let boxed = |value| functions::row(vec![(BOXED.into(), value)]);
+        let unboxed = |value: Value| Ok(Value::new(get_field(value.expr, BOXED), value.of));
+        let first = self.with_changed(first, columns, is_boxed, boxed)?;
         let fields = first
             .schema()
             .fields()
@@ -97,12 +106,32 @@ impl<'a> Lowerer<'a> {
             name,
             Arc::new(Schema::new(Vec::from_iter(fields))),
         )));
-        self.with_queries
-            .insert(with.id, LogicalPlanBuilder::scan(TableReference::bare(name), round, None)?.build()?);
+        let round = LogicalPlanBuilder::scan(TableReference::bare(name), round, None)?.build()?;
+        let round = self.with_changed(round, columns, is_boxed, unboxed)?;
+        self.with_queries.insert(with.id, round);
         let last = self.query(last)?;
         let last = self.in_forms(last, &forms, columns)?;
-        RecursiveQuery::try_new(name.to_owned(), Arc::new(first), Arc::new(last), !keeps_duplicates)
-            .map(LogicalPlan::RecursiveQuery)
+        let last = self.with_changed(last, columns, is_boxed, boxed)?;
+        let all =
+            RecursiveQuery::try_new(name.to_owned(), Arc::new(first), Arc::new(last), !keeps_duplicates)?;
+        self.with_changed(LogicalPlan::RecursiveQuery(all), columns, is_boxed, unboxed)
+    }
+
+    fn with_changed(
+        &mut self,
+        plan: LogicalPlan,
+        columns: &[Column],
+        is_changed: impl Fn(&Value) -> bool,
+        change: impl Fn(Value) -> Result<Value>,
+    ) -> Result<LogicalPlan> {
+        let values = outputs(&plan, columns);
+        if !values.iter().any(&is_changed) {
+            return Ok(plan);
+        }
+        let values =
+            values.into_iter().map(|value| if is_changed(&value) { change(value) } else { Ok(value) });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        self.project(plan, names(columns).zip(values))
     }
 
     /// The inputs of a set operation, with one form for each column.
