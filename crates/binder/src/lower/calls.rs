@@ -70,7 +70,7 @@ impl<'a> Lowerer<'a> {
                     .then_some(NullTreatment::IgnoreNulls),
                 ..call.params
             };
-            Ok(Transformed::yes(self.made(Stage::Window, call.into(), None)))
+            self.window_value(call).map(Transformed::yes)
         });
         Ok(Value { expr: expr.data()?, ..value })
     }

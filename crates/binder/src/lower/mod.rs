@@ -11,6 +11,7 @@ mod expr;
 mod frames;
 mod from;
 mod grouping;
+mod infinite_frames;
 mod query;
 mod row_lists;
 mod samples;
