@@ -119,6 +119,9 @@ fn needed_by_table(table: &Table) -> u32 {
     let of_modifier = |column: &Column| match column.modifier {
         Some(Modifier::Digits { .. }) => Textual::SCALES_SINCE_FEATURE_VERSION,
         Some(Modifier::Bpchar) => Modifier::BPCHAR_SINCE_FEATURE_VERSION,
+        Some(Modifier::Places(_)) if matches!(column.textual, Some(Time | Interval)) => {
+            Modifier::TIME_PLACES_SINCE_FEATURE_VERSION
+        }
         None
         | Some(Modifier::Varchar(_) | Modifier::Char(_) | Modifier::Places(_) | Modifier::Unrounded(_)) => {
             FEATURE_VERSION_MIN

@@ -66,7 +66,7 @@ impl Type {
             }
             (Bpchar, None) => Some(Modifier::Bpchar),
             (Bpchar, Some(TypeModifier::Length(length))) => Some(Modifier::Char(length)),
-            (Timestamp | Timestamptz, Some(TypeModifier::Places(places @ ..6))) => {
+            (Time | Timestamp | Timestamptz | Interval, Some(TypeModifier::Places(places @ ..6))) => {
                 Some(Modifier::Places(places.into()))
             }
             _ => None,

@@ -217,7 +217,7 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
        CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typcategory = 'N' THEN 2 END::int AS numeric_precision_radix,
        CASE WHEN t.typname = 'numeric' THEN (nullif(a.modifier, -1) - 4) % 65536
             WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END::int AS numeric_scale,
-       CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory = 'D' THEN coalesce(nullif(a.modifier, -1), 6) END::int AS datetime_precision,
+       CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory IN ('D', 'T') THEN coalesce(nullif(a.modifier, -1) % 65536, 6) END::int AS datetime_precision,
        NULL::text AS collation_name, NULL::text AS domain_name, 'pg_catalog' AS udt_schema,
        t.typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM facts.attributes a JOIN facts.relations r ON r.oid = a.relation JOIN pg_type t ON t.oid = a.type_oid;

@@ -201,6 +201,10 @@ pub fn declared_type(column: &Column) -> (Type, i32) {
         Some(Modifier::Varchar(length)) => (either(Type::VARCHAR, Type::VARCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Char(length)) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Bpchar) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), -1),
+        // The upper half says that it has all its fields.
+        Some(Modifier::Places(places)) if column.textual == Some(berth_types::Textual::Interval) => {
+            (Type::INTERVAL, 0x7fff << 16 | places as i32)
+        }
         Some(Modifier::Places(places)) => (pg_type(&column.data_type()), places as i32),
         Some(Modifier::Digits { precision, scale }) => {
             (pg_type(&column.data_type()), (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4)

@@ -10,7 +10,7 @@ pub enum Modifier {
     Varchar(u32),
     /// The same, and spaces at the end mean nothing. They are not stored.
     Char(u32),
-    /// A timestamp is rounded to so many places of a second, which are fewer than six.
+    /// A timestamp, a time or an interval is rounded to so many places of a second, which are fewer than six.
     Places(u32),
     /// A decimal of this scale refuses a value with more places. Nobody declared the scale: the column stands in for a
     /// plain numeric, or an earlier build's query computed in it.
@@ -23,6 +23,8 @@ pub enum Modifier {
 
 impl Modifier {
     pub const BPCHAR_SINCE_FEATURE_VERSION: u32 = 6;
+    /// Earlier builds can round a timestamp, but no time or interval.
+    pub const TIME_PLACES_SINCE_FEATURE_VERSION: u32 = 6;
 
     /// A `varchar` without a length, which unlike `text` loses its last spaces beside a `char`. No text is so long, and
     /// PostgreSQL's `typmod`, which is four more, comes to its -1 for none. So earlier builds read it rightly.
