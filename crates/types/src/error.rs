@@ -121,6 +121,8 @@ pub enum Code {
     JsonNumberNotFound,
     JsonObjectNotFound,
     UndefinedSavepoint,
+    InvalidSubstring,
+    ProgramLimit,
 }
 
 impl Code {
@@ -157,6 +159,8 @@ impl Code {
             Code::InvalidPower => "2201F",
             Code::InvalidRegex => "2201B",
             Code::Cardinality => "21000",
+            Code::InvalidSubstring => "22011",
+            Code::ProgramLimit => "54000",
             Code::TooComplex => "54001",
             Code::Unsupported => "0A000",
             Code::Forbidden => "42501",

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::tokens::{QUALIFIED_OPERATOR, is_word};
+use super::tokens::{QUALIFIED_OPERATOR, continues_query, is_word};
 use crate::ast::{binary, cast};
 use berth_sql::reference::has_type;
 
@@ -171,6 +171,10 @@ impl Dialect for Postgres {
                     })
                 }))
             }
+            // It knows a subquery only by a first word, which `((SELECT 1) UNION ...)` lacks.
+            Token::LParen if after_inner_brackets(parser, 0).is_some_and(continues_query) => {
+                Some(subquery(parser))
+            }
             Token::AtSign => Some(prefixed(parser, UnaryOperator::PGAbs)),
             Token::PGSquareRoot => Some(prefixed(parser, UnaryOperator::PGSquareRoot)),
             Token::PGCubeRoot => Some(prefixed(parser, UnaryOperator::PGCubeRoot)),
@@ -317,28 +321,32 @@ fn either_way(between: Expr) -> Expr {
 /// At the IN of `IN ((SELECT ...), ...)` or `IN ((SELECT ...) + 1)`, where sqlparser takes the first item for
 /// the whole list.
 fn starts_list_with_subquery(parser: &Parser) -> bool {
-    use Keyword::{EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, UNION};
+    after_inner_brackets(parser, 1).is_some_and(|next| *next != Token::RParen && !continues_query(next))
+}
+
+/// If two brackets open after the `skipped` tokens, the token that follows the inner pair.
+fn after_inner_brackets<'a>(parser: &'a Parser, skipped: usize) -> Option<&'a Token> {
     let ahead = (parser.index()..).map(|index| &parser.token_at(index).token);
-    let mut ahead = ahead.take_while(|token| **token != Token::EOF);
-    let mut next = || ahead.find(|token| !matches!(token, Token::Whitespace(_)));
-    if [next(), next(), next()][1..] != [Some(&Token::LParen); 2] {
-        return false;
+    let ahead = ahead.take_while(|token| **token != Token::EOF);
+    let mut ahead = ahead.filter(|token| !matches!(token, Token::Whitespace(_))).skip(skipped);
+    if [ahead.next()?, ahead.next()?] != [&Token::LParen; 2] {
+        return None;
     }
     let mut open = 1;
     while open > 0 {
-        match next() {
-            Some(Token::LParen) => open += 1,
-            Some(Token::RParen) => open -= 1,
-            Some(_) => {}
-            None => return false,
+        match ahead.next()? {
+            Token::LParen => open += 1,
+            Token::RParen => open -= 1,
+            _ => {}
         }
     }
-    match next() {
-        Some(Token::Word(word)) => {
-            ![EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, UNION].contains(&word.keyword)
-        }
-        after => after != Some(&Token::RParen),
-    }
+    ahead.next()
+}
+
+fn subquery(parser: &mut Parser) -> Parsed {
+    parser.expect_token(&Token::LParen)?;
+    let query = parser.parse_query()?;
+    parser.expect_token(&Token::RParen).map(|_| Expr::Subquery(query))
 }
 
 fn list(parser: &mut Parser) -> Result<Vec<Expr>, ParserError> {

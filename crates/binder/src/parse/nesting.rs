@@ -78,7 +78,7 @@ pub fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>) -> Re
 }
 
 pub(super) fn raw_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    super::strings::tokens(sql).map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
+    super::strings::tokens(sql)
 }
 
 fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {

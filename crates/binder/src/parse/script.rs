@@ -85,8 +85,8 @@ fn respelt(sql: &str, tokens: &[TokenWithSpan]) -> String {
         let (text, has_escapes) = match without_bare_dollar(token.clone()) {
             Token::SingleQuotedString(text)
             | Token::DollarQuotedString(DollarQuotedString { value: text, .. })
-            | Token::UnicodeStringLiteral(text)
-            | Token::NationalStringLiteral(text) => (format!("'{}", string_end(&text, false)), Some(false)),
+            | Token::UnicodeStringLiteral(text) => (format!("'{}", string_end(&text, false)), Some(false)),
+            Token::NationalStringLiteral(text) => (format!("N'{}", string_end(&text, false)), Some(false)),
             Token::EscapedStringLiteral(text) => (format!("E'{}", string_end(&text, true)), Some(true)),
             Token::Word(word) if word.quote_style.is_some() => (quoted(&word.value), None),
             _ => (sql[place].to_owned(), None),

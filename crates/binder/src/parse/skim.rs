@@ -41,6 +41,14 @@ pub(super) fn escaped_continuations(sql: &str) -> impl Iterator<Item = Range<usi
     with_continuations(sql).filter_map(|(_, place, is_one)| is_one.then_some(place))
 }
 
+/// Those, and each `E'...'` itself.
+pub(super) fn escaped_strings(sql: &str) -> impl Iterator<Item = Range<usize>> {
+    with_continuations(sql).filter_map(|(lexeme, place, continues)| {
+        (continues || lexeme == Lexeme::Literal && sql[place.clone()].starts_with(['e', 'E']))
+            .then_some(place)
+    })
+}
+
 fn with_continuations(sql: &str) -> impl Iterator<Item = (Lexeme<'_>, Range<usize>, bool)> {
     let (mut at, mut has_escapes) = (0, false);
     std::iter::from_fn(move || {

@@ -2,6 +2,8 @@
 //!
 //! Upstream gap: sqlparser lacks forms such as `trim(BOTH FROM x)`.
 
+use std::collections::HashMap;
+
 use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Whitespace, Word};
@@ -106,8 +108,17 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             // The binder takes fewer kinds of string, and in fewer places.
             Token::DollarQuotedString(DollarQuotedString { value: text, .. })
-            | Token::UnicodeStringLiteral(text)
-            | Token::NationalStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
+            | Token::UnicodeStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
+            Token::NationalStringLiteral(text) => {
+                let of = (!done.ends_with(&["escape"])).then(|| Token::make_word("bpchar", None));
+                of.into_iter().chain([Token::SingleQuotedString(text.clone())]).collect()
+            }
+            // It takes an empty select list only before FROM.
+            word if is_word(word, "select") && done.expects_query() && follows_from(next) => {
+                let (keyword, alias) = (Token::make_keyword, Token::make_word("one row", Some('"')));
+                let row = [Token::LParen, keyword("SELECT"), keyword("NULL"), Token::RParen, alias];
+                [token, keyword("FROM")].into_iter().chain(row).collect()
+            }
             // It would read the name `U&"a"` as `u & a`. This makes it stop here.
             Token::Ampersand if done.ends_with(&["u"]) && is_unicode_name(done.0.last(), span, ahead) => {
                 vec![Token::Char('&')]
@@ -119,7 +130,69 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         };
         done.0.extend(tokens.into_iter().map(|token| TokenWithSpan { token, span }));
     }
-    super::as_of::with_match_conditions(with_sides_of_trims(done.0))
+    super::as_of::with_match_conditions(with_more_brackets(with_sides_of_trims(done.0)))
+}
+
+/// Whether a query in brackets is only the start of a longer one, if this comes next.
+pub fn continues_query(next: &Token) -> bool {
+    let words = ["except", "fetch", "for", "intersect", "limit", "offset", "order", "union"];
+    words.iter().any(|word| is_word(next, word))
+}
+
+fn follows_from(next: &Token) -> bool {
+    *next == Token::RParen
+        || continues_query(next)
+        || ["where", "group", "having"].iter().any(|word| is_word(next, word))
+}
+
+/// The parser takes the inner bracket of `ROLLUP ((n / 5) * 5)` for that of a list of keys, and that of
+/// `ANY ((SELECT 1) UNION ...)` for the whole operand. Each gets a pair around all of it.
+fn with_more_brackets(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    #[derive(Default)]
+    struct Bracket {
+        at: usize,
+        has_keys: bool,
+        is_quantified: bool,
+        /// Where its present item starts, if that needs brackets.
+        item: Option<usize>,
+    }
+    let (mut open, mut added) = (Vec::<Bracket>::new(), HashMap::new());
+    for (at, each) in tokens.iter().enumerate() {
+        let follows = |words: [&str; 3]| at > 0 && words.iter().any(|it| is_word(&tokens[at - 1].token, it));
+        if matches!(each.token, Token::Comma | Token::RParen)
+            && let Some(around) = open.last_mut().filter(|it| it.has_keys || each.token == Token::RParen)
+            && let Some(start) = around.item.take()
+        {
+            added.extend([(start, Token::LParen), (at, Token::RParen)]);
+        }
+        match each.token {
+            Token::LParen => open.push(Bracket {
+                at,
+                has_keys: follows(["rollup", "cube", "sets"]),
+                is_quantified: follows(["any", "some", "all"]),
+                item: None,
+            }),
+            Token::LBracket => open.push(Bracket { at, ..Bracket::default() }),
+            Token::RParen | Token::RBracket => {
+                if let (Some(closed), Some(around), Some(next)) =
+                    (open.pop(), open.last_mut(), tokens.get(at + 1))
+                    && matches!(tokens[closed.at - 1].token, Token::LParen | Token::Comma)
+                    && (around.has_keys && !matches!(next.token, Token::Comma | Token::RParen)
+                        || around.is_quantified && closed.at == around.at + 1 && continues_query(&next.token))
+                {
+                    around.item = Some(closed.at);
+                }
+            }
+            _ => {}
+        }
+    }
+    if added.is_empty() {
+        return tokens;
+    }
+    let with_added = |(at, each): (usize, TokenWithSpan)| {
+        added.remove(&at).map(|token| TokenWithSpan { token, span: each.span }).into_iter().chain([each])
+    };
+    tokens.into_iter().enumerate().flat_map(with_added).collect()
 }
 
 /// The parser forgets the side in `trim(LEADING text, characters)`, so that becomes `ltrim(text, characters)`.

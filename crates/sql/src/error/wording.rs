@@ -53,6 +53,8 @@ const MISTAKES: &[(&str, Code)] = &[
 /// What is said of a value.
 const VALUES: &[(&str, Code)] = &[
     ("more than one row", Code::Cardinality),
+    ("negative count not allowed", Code::InvalidSubstring),
+    ("invalid Unicode scalar value", Code::ProgramLimit),
     ("ivide by zero", Code::DivisionByZero),
     ("ivision by zero", Code::DivisionByZero),
     ("square root of a negative", Code::InvalidPower),

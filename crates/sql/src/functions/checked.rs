@@ -203,7 +203,7 @@ impl ScalarUDFImpl for Checked {
             ("chr", [codes])
                 if codes.to_array(1)?.as_primitive::<Int64Type>().iter().any(|code| code == Some(0)) =>
             {
-                return Err(wrap(Code::InvalidEncoding.error("null character not permitted")));
+                return Err(wrap(Code::ProgramLimit.error("null character not permitted")));
             }
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
             ("array_append", [array, _]) | ("array_prepend", [_, array]) => {

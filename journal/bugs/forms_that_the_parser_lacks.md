@@ -1,0 +1,12 @@
+# `N'ab '` was a text, and some valid forms were refused
+
+**How it showed.** `N'ab ' = 'ab'` was false. `= ANY ((SELECT ...) UNION ...)`, `E'\xc3\xa9'`, `(SELECT WHERE ...)` and `ROLLUP ((n / 5) * 5)` got errors.
+A negative length in `substr`, and `chr(0)`, had other codes than PostgreSQL's. Outside comparisons with PostgreSQL found them.
+
+**Cause.** The `N` was dropped. sqlparser decides what a bracket opens by its first token, and reads each escape as a whole character.
+
+**Fix.** `N'...'` is a `bpchar`. The other forms are repaired among the tokens (`binder/src/parse`). The same mistake refused `((SELECT 1) UNION ...)` as a value.
+
+**Test.** `tests/slt/rare_spellings.slt`.
+
+**Cost.** As in PostgreSQL, `N'2026-01-01'` now needs a cast to be compared with a date.
