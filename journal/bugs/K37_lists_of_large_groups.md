@@ -6,7 +6,9 @@
 
 **Fix.** For a large group, `mode` comes from an aggregate that counts each value. Intervals and long numerics go by ranges, as other percentiles do (`planner/src/distribute/percentile.rs`).
 
-**What is left.** A group that the planner takes for small, as one of `generate_series`, still gets a list. So do other types, grouping sets and volatile values.
+A series of over a million rows counts as large. A `uuid`, a `bytea`, a `jsonb` and a time go by a key that is in their order.
+
+**What is left.** Any other group that the planner takes for small still gets a list. So do arrays, rows, grouping sets and volatile values.
 
 **Test.** `tests/sql/test_stored_forms.py` and `tests/slt/distributed/modes_and_percentiles.slt`.
 

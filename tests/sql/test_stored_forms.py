@@ -8,7 +8,6 @@ import pytest
 
 import stored_forms
 from cluster import ask, wait_until
-from known_bugs import expect, known_bug
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -85,8 +84,10 @@ ordered_aggregates = pytest.mark.parametrize(
         ("SELECT percentile_disc(1) WITHIN GROUP (ORDER BY n::text) FROM {}", "999999"),
         ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY n * INTERVAL '1 s') FROM {}", timedelta(seconds=1)),
         ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n::numeric(50, 1)) FROM {}", 2_000_000),
+        ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY to_jsonb(n)) FROM {}", 2_000_000),
+        ("SELECT right((mode() WITHIN GROUP (ORDER BY lpad(n::text, 32, '0')::uuid))::text, 8) FROM {}", "00000001"),
     ],
-    ids=["mode", "text", "interval", "long numeric"],
+    ids=["mode", "text", "interval", "long numeric", "jsonb", "uuid"],
 )
 
 
@@ -96,9 +97,7 @@ def test_an_ordered_aggregate_of_a_table_of_millions_of_values(db, sql, expected
     assert ask(db, sql.format("millions")) == [(expected,)]
 
 
-@known_bug("a group that was thought to be small gets a list of its values, which is refused at about three million")
 @ordered_aggregates
 def test_an_ordered_aggregate_of_millions_of_values(db, sql, expected):
     rows = ask(db, sql.format("generate_series(1, 4000000) g (n)"))
-    expect(rows != "53200")
     assert rows == [(expected,)]

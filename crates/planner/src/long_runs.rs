@@ -11,9 +11,13 @@ const FEW_ROWS_MAX: usize = 1_000_000;
 pub fn may_run_long(tree: &Node) -> bool {
     tree.nodes().iter().any(|node| match &node.op {
         Op::Opaque { plan: LogicalPlan::RecursiveQuery(_), .. } => true,
-        Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } => first_rows(scan) > Some(FEW_ROWS_MAX),
+        Op::Opaque { plan: LogicalPlan::TableScan(_), .. } => is_long_series(node),
         _ => node.rows() > FEW_ROWS_MAX as f64,
     })
+}
+
+pub fn is_long_series(node: &Node) -> bool {
+    matches!(&node.op, Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } if first_rows(scan) > Some(FEW_ROWS_MAX))
 }
 
 /// A series does not tell its length, so its start is counted.

@@ -16,9 +16,11 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use berth_sql::functions::aggregate::counts_by_value::{COUNTS_BY_VALUE, INTERPOLATE, PERCENTILE, can_count};
 use berth_sql::functions::datetime::intervals::{INTERVAL, SPAN};
-use berth_sql::functions::keys::{CANONICAL, ORDER_KEY, has_order_key, is_told_apart};
+use berth_sql::functions::keys::{CANONICAL, ORDER_KEY, has_order_key, has_parts, is_told_apart};
 use berth_sql::functions::number::casts::CAST;
+use berth_sql::functions::text::print::AS_TEXT;
 use berth_sql::session::SESSION;
+use berth_types::Textual;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -27,6 +29,7 @@ use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cas
 use super::positions::{Positioned, Selection};
 use super::ranges::{choose, key_has_ranges};
 use super::{Distributor, Placed};
+use crate::long_runs::is_long_series;
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
 
 /// However large a group is, so many different values are merged in less time than reading its rows again takes.
@@ -199,10 +202,16 @@ impl Distributor<'_> {
         let rows = &input.inputs[0];
         let is_list = |(_, call): &&(Col, Expr)| self.listed(call).is_some();
         let lists: ColSet = aggregate.calls.iter().filter(is_list).map(|(column, _)| *column).collect();
-        if lists.is_empty()
-            || !self.has_large_groups(rows.rows(), input.rows())
+        if lists.is_empty() {
+            return None;
+        }
+        // No estimate knows the length of a series.
+        let (series, others): (Vec<_>, Vec<_>) = rows.nodes().into_iter().partition(|it| is_long_series(it));
+        let count = if series.is_empty() { rows.rows() } else { f64::INFINITY };
+        if !self.has_large_groups(count, input.rows())
             || !groups.iter().all(|group| key_has_ranges(self.columns.kind(*group)))
-            || !rows.is_repeatable(self.columns)
+            || !(rows.is_repeatable(self.columns)
+                || others.iter().all(|it| it.op.is_repeatable(self.columns)))
         {
             return None;
         }
@@ -247,7 +256,8 @@ impl Distributor<'_> {
         let Expr::AggregateFunction(list @ AggregateFunction { func, params }) = call else { return None };
         let is_plain = func.name() == "array_agg" && !params.distinct && params.order_by.is_empty();
         let kind = self.columns.kind_of(params.args.first().filter(|_| is_plain && !call.is_volatile())?)?;
-        (key_has_ranges(&kind) || kind == INTERVAL).then_some(list)
+        let key = self.columns.kind_of(&order_key(params.args[0].clone(), &kind))?;
+        (key_has_ranges(&key) && !has_parts(&kind)).then_some(list)
     }
 
     /// `value` with each percentile of one of `lists` taken from its deciding items instead, and added to `found`.
@@ -335,7 +345,10 @@ impl Distributor<'_> {
     ) -> Placed {
         let call = |name: &str, argument| SESSION.aggregate_functions()[name].call(vec![argument]);
         let (count, shown) = (self.columns.add("count", &DataType::Int64), self.columns.add_copy(value));
-        let calls = vec![(count, call("count", lit(1i64))), (shown, call("min", value.expr()))];
+        let kind = self.columns.kind(value);
+        let one =
+            call(if key_has_ranges(kind) || *kind == INTERVAL { "min" } else { "first_value" }, value.expr());
+        let calls = vec![(count, call("count", lit(1i64))), (shown, one)];
         let counts = Node::new(Op::Aggregate(Aggregate::new([groups, &[key]].concat(), calls)), vec![rows]);
 
         let order = vec![count.expr().sort(false, false), key.expr().sort(!modes[0].is_descending, false)];
@@ -354,6 +367,9 @@ impl Distributor<'_> {
 fn order_key(value: Expr, kind: &DataType) -> Expr {
     match kind {
         &INTERVAL => cast(SPAN.call(vec![value]), DataType::Int64),
+        DataType::Time64(_) => cast(value, DataType::Int64),
+        // Their hexadecimal digits are in their order.
+        _ if [Textual::Uuid.arrow(), Textual::Bytea.arrow()].contains(kind) => AS_TEXT.call(vec![value]),
         _ if has_order_key(kind) => ORDER_KEY.call(vec![value]),
         _ if is_told_apart(kind) => CANONICAL.call(vec![value]),
         _ => value,
