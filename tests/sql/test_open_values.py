@@ -61,7 +61,6 @@ def test_a_subquery_in_an_outer_join_may_repeat_its_key(db):
     assert ask(db, f"SELECT b.n FROM legs a LEFT JOIN legs b ON {condition} ORDER BY a.n") == [(None,), (1,)]
 
 
-@known_bug("rare forms differ from PostgreSQL's")
 @pytest.mark.parametrize(
     "holds",
     [
@@ -74,13 +73,12 @@ def test_a_subquery_in_an_outer_join_may_repeat_its_key(db):
     ],
 )
 def test_a_rare_form(db, holds):
-    expect(ask(db, f"SELECT {holds}") == [(True,)])
+    assert ask(db, f"SELECT {holds}") == [(True,)]
 
 
-@known_bug("CREATE TABLE AS drops the precision of a time or an interval")
 def test_a_table_from_a_query_keeps_the_precision_of_a_time(db):
     db.execute("CREATE TEMP TABLE calls AS SELECT NULL::time(1) AS at LIMIT 0; INSERT INTO calls VALUES ('1:00:00.26')")
-    expect(ask(db, "SELECT at::text FROM calls") == [("01:00:00.3",)])
+    assert ask(db, "SELECT at::text FROM calls") == [("01:00:00.3",)]
 
 
 @known_bug("a shuffle can part a row's items, and bring the parts in another order")
@@ -101,11 +99,10 @@ def test_no_column_is_altered_to_refuse_its_own_default(db):
     assert ask(db, "INSERT INTO thirds VALUES (1) RETURNING part") == [(Decimal("0.25"),)]
 
 
-@known_bug("a correlated subquery in a CASE is also run on NULLs, for which a count is 0")
 def test_a_subquery_in_an_arm_may_divide_by_its_count(db):
     db.execute("CREATE TEMP TABLE days AS SELECT generate_series(1, 2) AS d")
     share = "SELECT CASE WHEN d > 1 THEN (SELECT 100 / count(*) FROM days p WHERE p.d <= o.d) END FROM days o"
-    expect(ask(db, f"{share} ORDER BY d") == [(None,), (50,)])
+    assert ask(db, f"{share} ORDER BY d") == [(None,), (50,)]
 
 
 def test_widening_to_numeric_conflicts_with_no_insert(cluster, db):

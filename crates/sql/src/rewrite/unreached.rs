@@ -105,18 +105,41 @@ fn may_refuse(part: &Expr, schema: &DFSchema) -> bool {
 
 /// Gives each uncorrelated subquery in a choice an argument that is true, so that it too can be guarded.
 fn with_switches(choice: Expr) -> Result<Expr> {
-    let switched = choice.transform_down(|part| match SubqueryCall::of(&part) {
+    let choice = choice.transform_down(|part| match SubqueryCall::of(&part) {
         _ if Draw::of(&part).is_some() => Ok(Transformed::new(part, false, TreeNodeRecursion::Jump)),
         Some((call, [])) if !call.may_differ() && needs_guard(&part)? && can_be_correlated(&call.plan)? => {
-            let (kinds, signature) =
-                (vec![DataType::Boolean], Signature::user_defined(call.signature.volatility));
-            let plan = call.plan.clone().transform_up(only_if_asked).data()?;
-            let call = ScalarUDF::from(SubqueryCall { plan, kinds, signature, ..call.clone() });
-            Ok(Transformed::yes(call.call(vec![lit(true)])))
+            let plan = call.plan.clone().transform_up(|operator| only_if_asked(operator, 1)).data()?;
+            Ok(Transformed::yes(switched(call, plan, &[])))
         }
         _ => Ok(Transformed::no(part)),
     });
-    switched.data()
+    choice.data()
+}
+
+/// A call of `plan`, which takes one more argument than that of `call`.
+fn switched(call: &SubqueryCall, plan: LogicalPlan, arguments: &[Expr]) -> Expr {
+    let kinds = [&call.kinds[..], &[DataType::Boolean]].concat();
+    let signature = Signature::user_defined(call.signature.volatility);
+    let call = ScalarUDF::from(SubqueryCall { plan, kinds, signature, ..call.clone() });
+    call.call([arguments, &[lit(true)]].concat())
+}
+
+/// NULLs for arguments still leave the one row of an aggregate, whose count is then 0. So what is computed from that
+/// row is made to depend on the argument with this `number`. None if `plan` has no such row.
+fn with_totals_asked(plan: &LogicalPlan, number: usize) -> Result<Option<Transformed<LogicalPlan>>> {
+    use LogicalPlan::*;
+    match plan {
+        Aggregate(totals) if totals.group_expr.is_empty() => Ok(Some(Transformed::no(plan.clone()))),
+        EmptyRelation(_) => Ok(Some(Transformed::no(plan.clone()))),
+        Projection(_) | Filter(_) | SubqueryAlias(_) => {
+            let Some(input) = with_totals_asked(plan.inputs()[0], number)? else { return Ok(None) };
+            let plan = plan
+                .clone()
+                .map_children(|_| Ok(Transformed::new_transformed(input.data.clone(), input.transformed)))?;
+            plan.transform_data(|plan| only_if_asked(plan, number)).map(Some)
+        }
+        _ => Ok(None),
+    }
 }
 
 /// The planner carries no argument through these.
@@ -129,13 +152,13 @@ fn can_be_correlated(plan: &LogicalPlan) -> Result<bool> {
     Ok(!any_operator(plan, is_closed)?)
 }
 
-/// Makes what may fail in it depend on the first argument. A join's keys would no longer be keys.
-fn only_if_asked(operator: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// Makes what may fail in it depend on the argument with this `number`. A join's keys would no longer be keys.
+fn only_if_asked(operator: LogicalPlan, number: usize) -> Result<Transformed<LogicalPlan>> {
     if !matches!(operator, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_)) {
         return Ok(Transformed::no(operator));
     }
     let field = Field::new("", DataType::Boolean, true);
-    let is_asked = Expr::Placeholder(Placeholder::new_with_field("$1".into(), Some(field.into())));
+    let is_asked = Expr::Placeholder(Placeholder::new_with_field(format!("${number}"), Some(field.into())));
     let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
     operator.map_expressions(|expr| {
         let name = names.save(&expr);
@@ -159,6 +182,13 @@ fn under(mut expr: Expr, reached: &Reached) -> Result<Expr> {
     }
     let mut reached = reached.clone();
     let is_guarded = needs_guard(&expr)?;
+    if let Some((call, arguments @ [_, ..])) = SubqueryCall::of(&expr).filter(|_| is_guarded)
+        && arguments != [lit(true)]
+        && !reached.tests_for(arguments).is_empty()
+        && let Some(plan) = with_totals_asked(&call.plan, arguments.len() + 1)?.filter(|it| it.transformed)
+    {
+        expr = switched(call, plan.data, arguments);
+    }
     match &mut expr {
         Expr::Case(case) => {
             if let Some(operand) = &mut case.expr {
