@@ -55,6 +55,31 @@ def test_disks_from_before_the_first_worker_wait_for_those_with_data(start_clust
     assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
+def test_a_disk_from_between_the_word_and_the_first_start_begins_no_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    (coordinator,), (empty, *sound) = cluster.coordinators, cluster.workers
+    cut_power(cluster.nodes)
+    for node in cluster.nodes:
+        node.wipe()
+    config = Path(coordinator.argv[-1])
+    config.write_text(re.sub("established.*", "", config.read_text()))
+    vouch([coordinator])
+    disk = coordinator.copy_disk(tmp_path / "told")
+    start(cluster.nodes)
+    wait_until(lambda: answer(cluster, "SELECT count(*) FROM system.keepers") == [(3,)], "three keepers")
+    commit(cluster, "s")
+
+    cut_power(cluster.nodes)
+    coordinator.restore_disk(disk)
+    empty.wipe()
+    complaints = coordinator.log.read_text().count(EMPTY)
+    start([coordinator, empty])
+    wait_until(lambda: empty.is_healthy() or coordinator.log.read_text().count(EMPTY) > complaints, "its call")
+    assert answer(cluster, SCHEMA) in ["58000", "lost"]
+    start(sound)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
 def test_a_running_coordinator_repairs_etcd_that_goes_back_to_the_middle_of_a_repair(start_cluster, tmp_path):
     cluster = start_cluster(workers=3, coordinators=2)
     member = cluster.catalogs[0]

@@ -62,7 +62,7 @@ pub struct Args {
     /// as that coordinator's error says
     #[arg(long, value_name = "VERSION")]
     accept_loss_after: Option<u64>,
-    /// Let the coordinator on this --data-dir begin a new cluster, whether it is waiting or yet to start, and exit
+    /// Let the coordinator on this --data-dir begin a new cluster, if it is waiting or starts within ten minutes, and exit
     #[arg(long)]
     vouch: Option<founding::Vouch>,
     #[command(flatten)]
@@ -76,9 +76,13 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", loss::accept(&args.node.data_dir, Version(kept))?);
         return Ok(());
     }
-    if let Some(founding::Vouch::New) = args.vouch {
-        args.node.make_data_dir()?;
-        return founding::Word::in_folder(&args.node.data_dir).give();
+    match args.vouch {
+        Some(founding::Vouch::New) => {
+            args.node.make_data_dir()?;
+            return founding::Word::in_folder(&args.node.data_dir).give();
+        }
+        Some(founding::Vouch::Hold) => return founding::hold(),
+        None => {}
     }
     args.node.begin("coordinator", &args.providers.ldap_bind_password_file)?;
     let threads = args.threads.map_or_else(host::cores, usize::from);
