@@ -32,3 +32,14 @@ The same holds if the workers never stop, since 0.1.0 does without them after a 
 Nothing that this build can store makes 0.1.0 wait longer: it decides that by the kind of its catalog alone.
 
 `tests/faults/test_unwitnessed_commits.py` has both histories, as known bugs.
+
+## Why a coordinator of 0.1.0 cannot be stopped
+
+One zone of three has been upgraded, and is switched off. The other two run only 0.1.0, and have two members of etcd, a coordinator and two workers, so they serve.
+
+1. Their disks are snapshotted.
+2. The workers are cut off for a second, and the coordinator confirms a `REVOKE` without them.
+3. Those nodes stop, the snapshot is put back, and they start. The role reads the table again.
+
+No instruction of a later build runs in any step. It could only have left something behind beforehand that keeps 0.1.0 from confirming in step 2, or from starting in step 3. But step 3 has the same disks as a plain restart of
+those zones, and a rollback needs both that and their commits. So the loss can be closed only by giving up rolling upgrades and rollbacks from that release.
