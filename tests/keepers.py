@@ -102,3 +102,8 @@ def enlarge_catalog(cluster, table="wide"):
     """By about a megabyte."""
     columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(3500).hex()}'" for n in range(128))
     cluster.sql(f"CREATE TABLE {table} ({', '.join(columns)}) WITH (buckets = 1)")
+
+
+def copies_kept_by(worker):
+    """It rises whenever the worker writes its log whole, as it does in a repair."""
+    return max(int.from_bytes(file.read_bytes()[8:16], "little") for file in worker.data_dir.glob("kept-log-*"))

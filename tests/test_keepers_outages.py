@@ -11,10 +11,23 @@ from types import SimpleNamespace
 import psycopg
 import pytest
 
-from cluster import Cluster, ask, wait_until
+from cluster import Cluster, ask, comes_true, free_port, wait_until
 from faults import machines
-from keepers import SCHEMA, answer, commit, cut_power, enlarge_catalog, first_rows, keepers_of, paused, snapshot, start
+from keepers import (
+    SCHEMA,
+    answer,
+    commit,
+    copies_kept_by,
+    cut_power,
+    enlarge_catalog,
+    first_rows,
+    keepers_of,
+    paused,
+    snapshot,
+    start,
+)
 from known_bugs import expect, known_bug
+from test_etcd import etcdctl
 
 
 @pytest.mark.root
@@ -37,6 +50,69 @@ def test_statements_wait_for_a_slow_copy_of_the_catalog_that_is_made_once(tmp_pa
         with concurrent.futures.ThreadPoolExecutor() as pool:
             list(pool.map(lambda at: wait_until(lambda: is_back(at), "the repair", 200), range(coordinators)))
         assert repairs() == before + 1
+
+
+@pytest.mark.root
+def test_statements_wait_for_the_heir_of_a_coordinator_that_dies_in_a_slow_copy(tmp_path):
+    with machines.own_network(), Cluster(tmp_path, 5, 2) as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
+        (dying, heir), restarted = cluster.coordinators, cluster.workers[0]
+        enlarge_catalog(cluster)
+        wait_until(lambda: len(keepers_of(cluster)) == 5, "five keepers")
+        dying.kill()
+        machines.throttle(SimpleNamespace(host="127.0.0.0/8"), cluster.workers, "8mbit")
+        # So the heir knows that repairs are slow here.
+        repairs = lambda: heir.log.read_text().count("the catalog is up to date")
+        before = repairs()
+        restarted.restart(wait=False)
+        wait_until(lambda: repairs() > before, "its own repair", 200)
+        dying.start()
+        note = lambda: wait_until(
+            lambda: re.findall(r'"kvs".*', etcdctl(cluster.catalogs[0], "get", "/berth/progress").stdout), "a note"
+        )
+        wait_until(lambda: (last := note()) and not comes_true(lambda: note() != last, 4), "the last copies", 200)
+        with paused([heir]):
+            last = note()
+            restarted.restart(wait=False)
+            wait_until(lambda: note() != last, "the other's copy")
+        created = pool.submit(answer, cluster, "CREATE SCHEMA s", 1)
+        concurrent.futures.wait([created], 2)
+        dying.kill()
+        assert created.result() is None
+        assert answer(cluster, SCHEMA, 1) == [(1,)]
+
+
+@pytest.mark.root
+def test_an_embedded_catalog_answers_with_one_keeper_after_a_copy_that_was_cut_short(start_cluster):
+    cluster = start_cluster(workers=3)
+    dead, restarted, running = cluster.workers
+    enlarge_catalog(cluster)
+    commit(cluster, "s")
+    cut_power([dead, restarted])
+    copies = copies_kept_by(running)
+    with machines.dropping([f"ip daddr {restarted.host} meta length > 5000"]):
+        restarted.start(wait=False)
+        wait_until(lambda: copies_kept_by(running) > copies, "the repair")
+        restarted.kill()
+    assert not comes_true(lambda: answer(cluster, SCHEMA) != [(1,)], 20)
+
+
+@pytest.mark.root
+def test_a_keeper_that_moved_just_before_a_power_cut_moves_back(start_cluster):
+    cluster = start_cluster(workers=3)
+    moved, log = cluster.workers[0], cluster.coordinators[0].log
+    enlarge_catalog(cluster)
+    moved.kill()
+    repairs, argv = log.read_text().count("the catalog is up to date"), moved.argv
+    moved.argv = [*argv, "--node-port", str(free_port())]
+    with machines.dropping([f"ip daddr {moved.host} meta length > 5000"]):
+        moved.start(wait=False)
+        wait_until(lambda: log.read_text().count("the catalog is up to date") > repairs, "its new seat")
+        commit(cluster, "s")
+        cut_power(cluster.nodes)
+    moved.argv = argv
+    start(cluster.nodes)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    commit(cluster, "later")
 
 
 @contextlib.contextmanager

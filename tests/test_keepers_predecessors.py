@@ -11,8 +11,7 @@ import pytest
 
 from cluster import ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
-from keepers import SCHEMA, answer, commit, cut_power, first_rows, paused, snapshot, start
-from known_bugs import expect, known_bug
+from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
 
 
 @pytest.fixture
@@ -175,18 +174,41 @@ def test_an_embedded_catalog_answers_with_one_keeper_and_lists_its_workers_with_
     assert answer(cluster, "SELECT count(*) FROM system.workers") == [(3,)]
 
 
+def start_copy_and_replacement(cluster, twin):
+    """Of the coordinator and the first worker, which have stopped or hang."""
+    (first,) = cluster.coordinators
+    cluster.nodes.append(second := twin(first))
+    second.restore_disk(first.data_dir)
+    new = twin(cluster.workers[0])
+    new.argv += ["--coordinators", f"{second.host}:{second.argv[second.argv.index('--node-port') + 1]}"]
+    start([second, new])
+    return second, new
+
+
 @pytest.mark.root
-@known_bug("a deposed copy of an embedded catalog believes a replaced keeper, if it reaches no other")
 def test_a_deposed_copy_that_reaches_only_a_replaced_keeper_gives_no_stale_answer(start_cluster, twin):
     cluster = start_cluster(workers=3)
     (first,), (old, *others) = cluster.coordinators, cluster.workers
     commit(cluster, "earlier")
-    cluster.nodes.append(second := twin(first))
+    confirms = lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None
     with paused([first, old]):
-        second.restore_disk(first.data_dir)
-        new = twin(old)
-        new.argv += ["--coordinators", f"{second.host}:{second.argv[second.argv.index('--node-port') + 1]}"]
-        start([second, new])
-        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
-        cut_power([second, new, *others])
-    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 120))
+        second, new = start_copy_and_replacement(cluster, twin)
+        assert not comes_true(confirms, 20), "the first copy and the replaced keeper would answer without that"
+        assert "make sure that the last coordinator has stopped" in way_on(second)[1]
+        new.kill()
+        old.resume()
+        wait_until(confirms, "the copy to commit")
+        cut_power([second, *others])
+    assert [answer(cluster, SCHEMA) for _ in range(2)] == ["58000"] * 2
+
+
+def test_an_operator_replaces_an_embedded_catalogs_coordinator_together_with_a_keeper(start_cluster, twin):
+    cluster = start_cluster(workers=3)
+    commit(cluster, "s")
+    cut_power([*cluster.coordinators, cluster.workers[0]])
+    second, _ = start_copy_and_replacement(cluster, twin)
+    version, _ = wait_until(lambda: "gives up nothing" in (found := way_on(second))[1] and found, "the question")
+    assert "nothing was given up" in accept_loss(second, version).stdout
+    assert first_rows(cluster, SCHEMA, 1) == [(1,)]
+    assert first_rows(cluster, "SELECT count(*) FROM system.losses", 1) == [(0,)]
+    assert answer(cluster, "CREATE SCHEMA later", 1) is None

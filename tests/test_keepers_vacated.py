@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from cluster import comes_true, wait_until
+from cluster import comes_true, free_port, wait_until
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, snapshot, start
 
 
@@ -18,6 +18,7 @@ def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path, d
     new.argv = [*hung.argv, "--data-dir", str(folder), "--log-file", str(log), "--listen", stopped.host]
     commit(cluster, "earlier")
     restore = snapshot(control, tmp_path)
+    argv = stopped.argv
     stopped.kill()
     hung.pause()
     if disk == "copied":
@@ -25,16 +26,21 @@ def test_the_two_that_were_away_bear_out_no_old_store(start_cluster, tmp_path, d
     try:
         new.start(wait=False)
         confirms = lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None
-        is_confirmed = wait_until(confirms, "a commit") if disk == "copied" else comes_true(confirms, 20)
+        if disk == "empty":
+            assert not comes_true(confirms, 20), "one old disk, the third keeper's, could hide that commit"
+            stopped.argv = [*argv, "--node-port", str(free_port()), "--http-port", str(free_port())]
+            stopped.start(wait=False)
+        wait_until(confirms, "a commit")
     finally:
-        cut_power([*control, new, knowing])
+        cut_power([*control, new, knowing, stopped])
+        stopped.argv = argv
         hung.resume()
     restore()
     start([stopped, *control])
-    assert not (comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15) and is_confirmed), "a stale read"
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "a stale read"
     # Only the replacement's disk can show that the third keeper's is not an old one.
     hung.kill()
     hung.restore_disk(folder)
     start([hung, knowing])
-    assert first_rows(cluster, SCHEMA) == [(1,)] or not is_confirmed
+    assert first_rows(cluster, SCHEMA) == [(1,)]
     commit(cluster, "later")

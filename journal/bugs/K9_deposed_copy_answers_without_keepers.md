@@ -6,12 +6,30 @@
 
 **Fix.** It answers only within a second of a keeper's word (`standing` in `keepers/src/outage.rs`). A copy takes over from every keeper, so one that has kept running is enough, or any half. It still waits for half if they answer.
 
-**What failed.** Seed 27 broke the first attempt. The coordinator's own unfinished repair had changed the keepers, and the copy took over only from the new ones. So one keeper is enough only if no later ballot was claimed here, and none counts that has seen another list.
+**What failed.** Seed 27 broke the first attempt. The coordinator's own unfinished repair had changed the keepers, and the copy took over only from the new ones. So a keeper does not count once a repair here [has begun to unseat it](repair_cut_short_stops_embedded_queries.md).
 Refusing heartbeats too left workers whose disks had all failed out of service for good, so those are still answered.
 
 **Test.** `copies_of_an_embedded_store_confirm_one_history` in the simulation. `test_a_deposed_copy_that_reaches_no_keeper_gives_no_stale_answer`.
 
 **Cost.** Availability. With every keeper down, an embedded catalog gives `58000` for listings, cached results and roles' logins too. `system.workers` and the users of `users.toml` still work.
 
-**Left.** The first copy may be cut off together with a keeper that was replaced during the takeover. It sees just what it would if the other two workers had died, and a query that needs only one replica must be answered then.
-`test_a_deposed_copy_that_reaches_only_a_replaced_keeper_gives_no_stale_answer` shows that, as a known bug.
+## Beside a keeper that was replaced
+
+The first copy could still be cut off together with w0, while the second took over from w1, w2 and an empty w0 at another address. The old w0 then bore the first copy out, and its answers were stale.
+
+The first copy sees just what it would if w1 and w2 had died. The second sees just what it would if the first and w0 had. So one of them must wait.
+
+| Who waits | Why not, or why |
+|---|---|
+| The first, for half of the keepers | Not built. A query that needs one replica must be answered when two workers have died |
+| The first, if it has been paused | Not built. A cut needs no pause |
+| The second, unless the old address refuses connections | Not built. A firewall can refuse for a worker that runs |
+| **The second, for the old w0, a worker at its address or with its disk, or an operator** | It takes a coordinator and a keeper that both move at once, and an operator is at work then |
+
+The error asks the operator to make sure that the last coordinator has stopped. `--accept-loss-after` then goes on, and begins no era (`check_fence` in `keepers/src/verdict.rs`).
+
+**Elsewhere.** A takeover that stopped halfway looked like the coordinator's own ballot at the next try. That try now makes the same check, and waits out the first copy's second too.
+
+**Test.** `a_copy_of_an_embedded_store_takes_over_from_no_replacement` in the simulation, as a script and with seeds. `test_a_deposed_copy_that_reaches_only_a_replaced_keeper_gives_no_stale_answer`, and the test after it.
+
+**Cost.** That command. A start on an old or empty file takes 1.25 s longer.

@@ -1,9 +1,12 @@
-# Open: after a repair that was cut short, an embedded catalog needs half of its keepers to answer
+# After a repair that was cut short, an embedded catalog needed half of its keepers to answer
 
-**How it showed.** An outside test killed two of three workers, started one, and killed it again during its repair. Queries got `58000`, though the third had kept running. 0.2.0 answers. Nothing is lost.
+**How it showed.** An outside test killed two of three workers, started one, and killed it again during its repair. Queries got `58000`, though the third had kept running. No release had it, and nothing was lost.
 
-**Cause, as read.** In `standing`, any unfinished claim makes `is_last` false, even one that changed no keeper. No repair can finish without a majority.
+**Cause.** One keeper's word [proves that no copy has taken over](K9_deposed_copy_answers_without_keepers.md) only if a copy would have needed that keeper. `standing` doubted that after any unfinished repair, even one that changed no keeper.
 
-**Why it is open.** That check keeps a deposed copy from giving stale answers. To relax it takes proof that the unfinished repair gave no keeper another list. Until then, start a second keeper.
+**Fix.** Before a repair sends a term, it notes each keeper that has no seat in it. Only those keepers' word stops counting. So it also answers if the repair was about to drop the dead worker.
 
-**Test.** None: the second kill meets the repair only by timing.
+**Test.** `one_keeper.rs` in the simulation has both repairs, and the stale read that comes of believing an unseated keeper.
+`test_an_embedded_catalog_answers_with_one_keeper_after_a_copy_that_was_cut_short` holds the copy up by dropping large packets.
+
+**Cost.** None.

@@ -73,6 +73,8 @@ pub(crate) struct Site {
     pub published_ballot: Mutex<Ballot>,
     /// The last ballot that was claimed here, and the outer key of that moment.
     last_claim: Mutex<Option<(Ballot, OuterKey)>>,
+    /// By name, the last ballot in which a repair here has sent a term without that keeper.
+    unseated: Mutex<BTreeMap<String, Ballot>>,
     /// The last ballot of an earlier build that served from this embedded store, at this address.
     predecessor: OnceLock<Ballot>,
 }
@@ -91,6 +93,7 @@ impl Site {
             may_outbid: false.into(),
             published_ballot: Mutex::default(),
             last_claim: Mutex::default(),
+            unseated: Mutex::default(),
             predecessor: OnceLock::new(),
         }
     }
@@ -104,6 +107,10 @@ impl Site {
             let _ = self.predecessor.set(ballot);
         }
         Ok(())
+    }
+
+    pub fn has_claimed_after(&self, earlier: Ballot) -> bool {
+        self.last_claim.lock().is_some_and(|(ballot, _)| ballot > earlier)
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -148,6 +155,7 @@ impl Site {
             Obstacle::Tie => {
                 "the catalog's keepers have two changes for its last version: start them all".into()
             }
+            Obstacle::Unfenced(seats) => return describe_unfenced(&seats, found.unwrap_or_default()),
             Obstacle::Fork(fork) => return describe_fork(fork),
             Obstacle::NoKeeper => {
                 "no worker runs this build, so none can keep the catalog's log: upgrade the workers of one zone".into()
@@ -337,8 +345,12 @@ impl berth_keepers::Site for Site {
         Ok(ballot)
     }
 
-    fn has_claimed_after(&self, earlier: Ballot) -> bool {
-        self.last_claim.lock().is_some_and(|(ballot, _)| ballot > earlier)
+    fn note_unseated(&self, seat: &Seat, ballot: Ballot) {
+        self.unseated.lock().insert(seat.name.clone(), ballot);
+    }
+
+    fn was_unseated_after(&self, seat: &Seat, earlier: Ballot) -> bool {
+        self.unseated.lock().get(&seat.name).is_some_and(|ballot| *ballot > earlier)
     }
 
     async fn claimed(&self) -> Result<Ballot> {
@@ -456,6 +468,15 @@ fn describe_fork(Fork { stored, kept, common }: Fork) -> Error {
     Code::Unavailable.error(format!(
         "{cause}: stop that build's coordinators, and choose. {}",
         ways[usize::from(stored == kept)..].join(". ")
+    ))
+}
+
+fn describe_unfenced(seats: &[Seat], found: Version) -> Error {
+    Code::Unavailable.error(format!(
+        "the catalog's last coordinator ran elsewhere, and may still answer from there beside a worker that was replaced: start \
+         {}. If that cannot be, make sure that the last coordinator has stopped. Then `berth coordinator --config FILE \
+         --accept-loss-after {found}` goes on from version {found}, and gives up nothing",
+        seats.iter().map(|seat| format!("{} at {}", seat.name, seat.address)).join(", ")
     ))
 }
 

@@ -5,10 +5,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Chain, Held, Position, Reply, Request, Status, Term};
 
+/// It may start many times before a term next reaches it. Then a few will do.
+const STARTS_MAX: usize = 1024;
+const STARTS_ONCE_SEATED: usize = 8;
+
 /// All that a keeper knows, but for the sealed bytes.
 #[derive(Debug, Clone)]
 pub struct Keeper {
     start: Incarnation,
+    /// See [`Status::starts`].
+    starts: Vec<Incarnation>,
     promised: Ballot,
     seen: Version,
     term: Option<Term>,
@@ -26,6 +32,9 @@ pub struct Record {
     seen: Version,
     /// None if it stays.
     term: Option<Term>,
+    /// Empty if they stay.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    starts: Vec<Incarnation>,
     pub chain: Chain,
     /// Nothing of the earlier records is left. Otherwise a checkpoint replaces only the entries up to it.
     pub is_whole: bool,
@@ -41,6 +50,9 @@ impl Record {
             self.chain.checkpoint = Some(checkpoint);
         }
         self.chain.entries.extend(next.chain.entries);
+        if !next.starts.is_empty() {
+            self.starts = next.starts;
+        }
         Record { promised: next.promised, seen: next.seen, term: next.term.or(self.term), ..self }
     }
 }
@@ -50,6 +62,7 @@ impl Keeper {
     pub fn new(start: Incarnation) -> Keeper {
         Keeper {
             start,
+            starts: Vec::new(),
             promised: Ballot::default(),
             seen: Version(0),
             term: None,
@@ -57,6 +70,18 @@ impl Keeper {
             sizes: Vec::new(),
             entries_bytes: 0,
         }
+    }
+
+    /// What to sync before this run first answers, and so before any term can seat it.
+    pub fn note_start(&self) -> Option<Record> {
+        (self.term.is_some() && !self.starts.contains(&self.start)).then(|| {
+            let starts = [self.last_starts(STARTS_MAX - 1), &[self.start]].concat();
+            Record { promised: self.promised, seen: self.seen, starts, ..Record::default() }
+        })
+    }
+
+    fn last_starts(&self, count: usize) -> &[Incarnation] {
+        &self.starts[self.starts.len().saturating_sub(count)..]
     }
 
     /// What to sync and [apply](Keeper::apply) before the reply.
@@ -95,6 +120,11 @@ impl Keeper {
             // Whoever began the ballot has taken that into account.
             seen: if own.is_some() { self.seen } else { Version(0) },
             term: (replacing.is_some() || own != Some(newest)).then(|| newest.clone()),
+            starts: if replacing.is_some() {
+                self.last_starts(STARTS_ONCE_SEATED).to_vec()
+            } else {
+                Vec::new()
+            },
             chain: Chain { checkpoint, entries },
             is_whole: replacing.is_some(),
         };
@@ -104,6 +134,9 @@ impl Keeper {
     pub fn apply(&mut self, record: &Record) {
         (self.promised, self.seen) = (record.promised, record.seen);
         self.term = record.term.clone().or(self.term.take());
+        if !record.starts.is_empty() {
+            self.starts.clone_from(&record.starts);
+        }
         if let Some(checkpoint) = &record.chain.checkpoint {
             self.positions.retain(|it| !record.is_whole && it.version > checkpoint.position.version);
             self.sizes.drain(..self.sizes.len() - self.positions.len());
@@ -126,8 +159,9 @@ impl Keeper {
             entries_bytes: self.entries_bytes,
             tip,
         });
+        let (start, starts) = (self.start, self.starts.clone());
         let status =
-            Status { start: self.start, promised: self.promised, seen: self.seen, held, ..Status::default() };
+            Status { start, starts, promised: self.promised, seen: self.seen, held, ..Status::default() };
         let holds = match request {
             Request::Keep { term, tip, .. } => {
                 term.seats_start(self.start)

@@ -108,6 +108,9 @@ pub struct Status {
     /// If its disk is full, how much its log can still take.
     #[serde(default)]
     pub room_bytes: Option<u64>,
+    /// The last runs that have had this disk.
+    #[serde(default)]
+    pub starts: Vec<Incarnation>,
     /// Its build keeps nothing, and has declined the call.
     #[serde(skip)]
     pub has_declined: bool,

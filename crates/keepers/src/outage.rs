@@ -17,7 +17,7 @@ pub const STANDING_LASTS: Duration = Duration::from_secs(1);
 pub enum Standing {
     /// Half still follow it, so no copy of its store has taken over.
     Followed,
-    /// Fewer do. That proves the same unless those were replaced, since a copy takes over from every keeper.
+    /// Fewer do. That proves the same, since a copy takes over from every keeper, unless an operator says that this one has ended.
     FollowedByFew,
     /// A copy may have taken over.
     InDoubt,
@@ -28,22 +28,23 @@ pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Stand
     let (mut answers, list) = (ask_all(site, term), &term.lists[0]);
     let are_half = |some: usize| !is_majority(list.len() - some, list);
     // An unfinished repair may have changed the keepers, and a copy takes over only from the last.
-    let is_last = !site.has_claimed_after(term.ballot);
+    let stays = |seat| !site.was_unseated_after(seat, term.ballot) || !site.follows(Rule::DistrustUnseated);
     // Of half that have restarted, one has a sound disk.
-    let are_enough = |heard, following| is_last && (following > 0 || are_half(heard));
+    let are_enough = |heard, following| following > 0 || are_half(heard);
     let is_same = |other: &Vec<Seat>| have_same_places(other, list);
-    let (mut heard, mut following) = (0, 0);
+    let (mut heard, mut following, mut unchanged) = (0, 0, 0);
     while let Some((seat, status)) = answers.next().await {
         let Some(status) = status.filter(|it| !it.has_declined) else { continue };
         let mut ballots = status.held.iter().map(|held| held.term.ballot).chain([status.promised]);
         if ballots.any(|ballot| ballot > term.ballot && ballot.owner != term.ballot.owner) {
             return Standing::InDoubt;
         }
-        heard += 1;
-        following += usize::from(
+        heard += usize::from(stays(seat));
+        following += usize::from(stays(seat) && status.counts_for(seat));
+        unchanged += usize::from(
             status.counts_for(seat) && status.held.iter().flat_map(|it| &it.term.lists).all(is_same),
         );
-        if are_half(following) {
+        if are_half(unchanged) {
             return Standing::Followed;
         }
         if are_silent && are_enough(heard, following) {

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use crate::messages::Answers;
-use crate::{Status, Term};
+use crate::{Seat, Status, Term};
 
 /// What a survey has found out about workers that may share a name.
 #[derive(Default)]
@@ -29,8 +29,11 @@ impl Namesakes {
                 // Unlike an empty worker it was a member, and has heard nothing since this term began.
                 None => status.promised < term.ballot && status.seen.0 > 0 && Some(status.seen) < base,
             };
+            // A keeper may move back before its disk has heard of its seat elsewhere.
+            let has_had_seat =
+                |seat: &Seat| seat.start == status.start || status.starts.contains(&seat.start);
             was_here_before
-                && seat.is_some_and(|seat| seat.address != *address && seat.start != status.start)
+                && seat.is_some_and(|seat| seat.address != *address && !has_had_seat(seat))
                 && !self.members.iter().any(|it| it.0 == name && it.1 == *address)
         };
         let successor = |(name, answer): (&String, _)| {

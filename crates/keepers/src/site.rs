@@ -40,10 +40,18 @@ pub enum Rule {
     RecordChanges,
     /// A keeper at a new address is a new keeper, since the old one may still run.
     DistrustMoves,
+    /// A silent keeper is not waited for if another has moved to its address.
+    PassOverVacated,
+    /// An empty worker there does not end that wait.
+    VacateOnlyWithDisk,
     /// A worker that was replaced does not answer for its successor.
     PassOverPredecessors,
     /// A sole writer at a new home needs every keeper, since the old one may still run.
     TakeOverFromAll,
+    /// It needs them themselves, and not their replacements.
+    TakeOverFromNoReplacement,
+    /// A sole writer does not go by a keeper that it has begun to replace.
+    DistrustUnseated,
     /// A sole writer that reaches no keeper answers nothing.
     AnswerOnlyIfFollowed,
     /// Only a store that is unbroken is read without the keepers.
@@ -146,8 +154,11 @@ pub trait Site {
     /// Records in the store a ballot that is at least this one, and later than any recorded there.
     async fn claim(&self, ballot: Ballot) -> Result<Ballot>;
 
-    /// Whether this coordinator has claimed a later ballot.
-    fn has_claimed_after(&self, ballot: Ballot) -> bool;
+    /// Notes that this coordinator is about to send a term of this ballot, in which that keeper has no seat.
+    fn note_unseated(&self, seat: &Seat, ballot: Ballot);
+
+    /// Whether it has noted that of a later ballot.
+    fn was_unseated_after(&self, seat: &Seat, ballot: Ballot) -> bool;
 
     /// The last ballot that the store has recorded.
     async fn claimed(&self) -> Result<Ballot>;

@@ -24,6 +24,8 @@ pub enum Obstacle {
     Silent(Vec<String>),
     /// No majority of keepers has a log, and most workers, which could know of later keepers, do not answer.
     FewWorkers,
+    /// The last sole writer may still run beside these keepers, which were replaced at other addresses and cannot be told.
+    Unfenced(Vec<Seat>),
     /// Two changes took one version, and either may have been confirmed.
     Tie,
     Fork(Fork),
@@ -70,6 +72,8 @@ pub(crate) struct Evidence<'a> {
     pub shared: Option<&'a Shared>,
     /// All members of a shared store have answered already.
     pub has_heard_all: bool,
+    /// An operator has said to go on from this version.
+    pub accepted: Option<Version>,
 }
 
 impl Claim {
@@ -162,10 +166,25 @@ impl Evidence<'_> {
             self.answers.values().filter(|it| Claim::of(&it.1).as_ref() == Some(claim)).count()
         };
         let is_lost = self.highest_seen() > first.tip.version;
-        (
-            Some(best.into_iter().max_by_key(holders).unwrap_or(first)),
-            obstacle.or(is_lost.then_some(Obstacle::Lost)),
-        )
+        let obstacle =
+            obstacle.or(is_lost.then_some(Obstacle::Lost)).or_else(|| self.check_fence(site, &first));
+        (Some(best.into_iter().max_by_key(holders).unwrap_or(first)), obstacle)
+    }
+
+    /// A sole writer answers on the word of [one keeper](crate::standing), so its successor must leave none that follows it.
+    fn check_fence(&self, site: &impl Site, claim: &Claim) -> Option<Obstacle> {
+        // The first step of a takeover has a list for each keeper.
+        let is_first_step = |term: &Term| term.lists.len() > 1 && term.lists[0].len() == 1 && term.step == 0;
+        let is_unfinished =
+            site.is_store_exclusive() && !self.is_own_whole && claim.term.iter().any(is_first_step);
+        let is_due = (is_unfinished || is_takeover(site, self.ballot, claim))
+            && self.accepted != Some(claim.tip.version)
+            && site.follows(Rule::TakeOverFromNoReplacement);
+        let is_replaced = |seat: &&Seat| {
+            has_moved(site, self.answers, seat) && self.status(seat).is_some_and(|it| !it.has_disk_of(seat))
+        };
+        let replaced = Vec::from_iter(claim.term.iter().flat_map(Term::seats).filter(is_replaced).cloned());
+        (is_due && !replaced.is_empty()).then_some(Obstacle::Unfenced(replaced))
     }
 
     fn status(&self, seat: &Seat) -> Option<&Status> {
@@ -219,9 +238,11 @@ impl Evidence<'_> {
         let is_vacated = |seat: &Seat| {
             let mut moved = list.iter().filter(|it| has_moved(site, self.answers, it));
             trusts_restarts
+                && site.follows(Rule::PassOverVacated)
                 && moved.any(|it| {
                     let (address, status) = &self.answers[&it.name];
-                    *address == seat.address && status.has_disk_of(it)
+                    *address == seat.address
+                        && (status.has_disk_of(it) || !site.follows(Rule::VacateOnlyWithDisk))
                 })
         };
         let settled = list

@@ -9,7 +9,7 @@ use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk, MakeRoom, Remember};
 use berth_rpc::Router;
 use berth_types::{ClusterId, Code, Error, Incarnation, Result};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::Replicas;
 use crate::kept_log::KeptLog;
@@ -23,6 +23,8 @@ pub(crate) struct Keeping {
     waiting: Semaphore,
     /// What the log could still take after the last write, if the disk was full.
     room_bytes: Mutex<Option<u64>>,
+    /// Set after one try at [noting the start](Keeper::note_start). A disk that cannot take it must still be heard.
+    start_noted: OnceCell<()>,
 }
 
 impl Keeping {
@@ -36,6 +38,7 @@ impl Keeping {
             log: Arc::new(log.into()),
             waiting: Semaphore::new(WAITING_MAX),
             room_bytes: None.into(),
+            start_noted: OnceCell::new(),
         }
     }
 
@@ -65,6 +68,19 @@ impl Keeping {
         }
         let chain = if matches!(request, Request::Fetch) { log.read()?.chain } else { Chain::default() };
         Ok(Reply { chain, ..self.synced.lock().1.reply(request) })
+    }
+
+    /// Blocks.
+    fn note_start(&self, log: &mut KeptLog) -> io::Result<()> {
+        let due = {
+            let (cluster, keeper) = &*self.synced.lock();
+            cluster.zip(keeper.note_start())
+        };
+        if let Some((cluster, record)) = due {
+            log.write(cluster, &record)?;
+            self.synced.lock().1.apply(&record);
+        }
+        Ok(())
     }
 
     /// As after a restart with an empty disk.
@@ -108,6 +124,11 @@ impl Replicas {
             || self.identity.cluster().or(kept_cluster).is_some_and(|own| own != cluster)
         {
             return Err(Code::Unavailable.error(format!("{} has its address now", self.config.name)));
+        }
+        // Only a cluster that asks has the feature version at which logs note starts.
+        if asks_room {
+            let note = async || _ = self.clone().with_kept_log(Keeping::note_start).await;
+            self.keeping.start_noted.get_or_init(note).await;
         }
         let mut reply = match self.keeping.answer_at_once(cluster, &request) {
             Some(reply) => reply,

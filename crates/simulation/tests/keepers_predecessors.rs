@@ -3,7 +3,8 @@
 
 use berth_keepers::Rule;
 use berth_simulation::keeping::{
-    Hazard, forget_a_replacement, run_with, upgrade_without_a_keeper, wake_a_deposed_copy,
+    Hazard, cut_a_repair_short, forget_a_replacement, move_and_move_back, move_to_a_lost_keepers_address,
+    run_with, take_over_from_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy,
     wake_a_replaced_keeper, wake_a_replaced_keeper_beside_an_old_disk,
 };
 use rayon::prelude::*;
@@ -71,4 +72,38 @@ fn a_replaced_worker_that_runs_on_is_no_bad_disk() {
 #[test]
 fn one_old_disk_does_not_hide_a_replacement() {
     assert_eq!([true, false].map(forget_a_replacement), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_copy_of_an_embedded_store_takes_over_from_no_replacement() {
+    for (begun, rule) in [(false, Rule::TakeOverFromNoReplacement), (true, Rule::DistrustUnseated)] {
+        assert_eq!(take_over_from_a_replacement(begun, None), Ok(()));
+        assert_eq!(take_over_from_a_replacement(begun, Some(rule)), Err("a stale read".into()));
+    }
+    run_seeds(Hazard::EmbeddedCopiesBesideReplacedWorkers, "reads without a majority");
+}
+
+#[test]
+fn an_embedded_store_answers_with_one_keeper_after_a_repair_that_was_cut_short() {
+    assert_eq!([false, true].map(cut_a_repair_short), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_keeper_that_moves_back_is_not_its_own_predecessor() {
+    assert_eq!(move_and_move_back(), Ok(()));
+}
+
+#[test]
+fn addresses_that_are_used_again_lose_nothing() {
+    run_seeds(Hazard::ReusedAddresses, "addresses taken over");
+}
+
+#[test]
+fn a_keeper_at_a_lost_ones_address_ends_the_wait_for_it() {
+    let without = Some(Rule::PassOverVacated);
+    assert_eq!(move_to_a_lost_keepers_address(None), Ok(()));
+    assert_eq!(move_to_a_lost_keepers_address(without), Err("commits did not go on".into()));
+    let run = |seed, without| run_with(seed, without, Some(Hazard::ReusedAddresses));
+    let reaching = (0..100).into_par_iter().filter(|&seed| run(seed, None) != run(seed, without)).count();
+    assert!(reaching >= 10, "only {reaching} seeds reach the rule");
 }

@@ -20,8 +20,10 @@ const NOTES_SINCE_FEATURE_VERSION: u32 = 7;
 const SLOW_AFTER: Duration = Duration::from_millis(250);
 /// By then a coordinator that renews nothing is suspected.
 const NOTE_LASTS: Duration = Duration::from_secs(3);
-/// Statements wait a little longer, for the repair that was put off.
+/// Statements wait so long after a copy, for the rest of its repair.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// And as long after another's note has lapsed, for the repair that was put off.
+const PATIENCE_FOR_AN_HEIR: Duration = NOTE_LASTS.saturating_add(PATIENCE);
 /// A repair ends with a majority. Its copies to the others still fill the link, and count for so many times as long as it took.
 const TRAILING_COPIES_FACTOR: u32 = 2;
 
@@ -53,7 +55,12 @@ struct State {
 
 impl Progress {
     pub fn begin(&self) {
-        self.state.lock().repair = Some((Instant::now(), None));
+        let state = &mut *self.state.lock();
+        state.repair = Some((Instant::now(), None));
+        // Those who have waited for a coordinator that died in its copy now wait for this one's.
+        if state.others_at.is_some_and(|at| at.elapsed() < PATIENCE_FOR_AN_HEIR) {
+            state.own_at = Some(Instant::now());
+        }
     }
 
     /// It does nothing for a repair that has claimed no ballot. One that was outbid `goes_on` elsewhere.
@@ -69,7 +76,17 @@ impl Progress {
     pub fn is_being_made(&self) -> bool {
         self.is_copying();
         let state = self.state.lock();
-        state.own_at.max(state.others_at).is_some_and(|at| at.elapsed() < PATIENCE)
+        state.own_at.is_some_and(|at| at.elapsed() < PATIENCE)
+            || state.others_at.is_some_and(|at| at.elapsed() < PATIENCE_FOR_AN_HEIR)
+    }
+
+    /// How long another coordinator's repair may be slow and not be heard of, if the last one here `took` so long.
+    pub fn unheard_for(took: Duration, snapshot: &Snapshot) -> Duration {
+        if snapshot.feature_version >= NOTES_SINCE_FEATURE_VERSION {
+            took.min(SLOW_AFTER) * 2
+        } else {
+            took * 2
+        }
     }
 
     pub fn is_another_copying(&self) -> bool {

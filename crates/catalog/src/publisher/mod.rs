@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use self::outage::Expiry;
 use crate::cipher::Key;
 use crate::inquiry::{Finding, Inquiries};
-use crate::log::{Applied, Found, Log, rewritten, under_repair};
+use crate::log::{Applied, Found, Log, Progress, rewritten, under_repair};
 use crate::site::{EMPTY, Site, outcome_unknown};
 use crate::store::Transaction;
 use crate::watch::Watch;
@@ -32,7 +32,7 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(4);
 const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
 /// An in-doubt compare-and-swap is sent again.
 const SWAP_TRIES: usize = 3;
-/// For another coordinator's repair, besides twice as long as the last one here took. A slow one has [said so](crate::log::Progress) by then.
+/// For another coordinator's repair. A slow one has [said so](Progress) by then.
 const RIVAL_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A repair that took longer was paused.
 const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);
@@ -454,9 +454,8 @@ impl Publisher {
             }
             let promised = state.rival.map_or(promised, |(rival, _)| rival.max(promised));
             let has_rival = promised > known && promised.owner != ballot.owner && !is_exclusive;
-            if has_rival
-                && self.note_rival(state, promised).elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took
-            {
+            let unheard_for = Progress::unheard_for(state.last_repair_took, &self.site.log.cached());
+            if has_rival && self.note_rival(state, promised).elapsed() < RIVAL_WAIT_MAX + unheard_for {
                 return busy();
             }
             self.site

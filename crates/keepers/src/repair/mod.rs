@@ -193,6 +193,7 @@ impl<S: Site> Repair<'_, S> {
             has_heard_most,
             shared,
             has_heard_all,
+            accepted: self.plan.accepted,
         })
     }
 
@@ -315,7 +316,12 @@ impl<S: Site> Repair<'_, S> {
             self.stored = self.site.read().await?;
         }
         let term = self.install(lists, wanted, &catalog).await?;
-        if is_takeover(self.site, self.plan.ballot, &best) {
+        // An earlier try at a takeover may have stopped just here, and left the keepers a ballot that the store lacks.
+        let stored = self.stored.as_ref().and_then(|it| it.term.as_ref());
+        let may_resume = self.site.is_store_exclusive()
+            && !self.plan.is_sole_writer
+            && stored.is_none_or(|it| it.ballot != found.ballot);
+        if may_resume || is_takeover(self.site, self.plan.ballot, &best) {
             self.site.sleep(STANDING_LASTS.mul_f32(1.25)).await;
         }
         self.write(&term, &catalog).await?;
@@ -332,7 +338,7 @@ impl<S: Site> Repair<'_, S> {
     ) -> Vec<Vec<Seat>> {
         let has_moved = |seat: &Seat| has_moved(self.site, promised, seat);
         let has_promised = |seat: &&Seat| seat_of(promised, &seat.name).is_some();
-        let mut lists = Vec::new();
+        let mut lists: Vec<Vec<Seat>> = Vec::new();
         for list in best.term.iter().flat_map(|term| &term.lists) {
             let present = refreshed(list);
             if is_takeover(self.site, self.plan.ballot, best) {
@@ -346,7 +352,13 @@ impl<S: Site> Repair<'_, S> {
             let stayed =
                 Vec::from_iter(in_place.iter().filter(|it| has_promised(it) && !has_moved(it)).cloned());
             match is_majority(stayed.len(), list) || !list.iter().any(has_moved) {
-                true => lists.push(in_place),
+                true => {
+                    // A keeper's last seat in a term must be its newest, or it would pass for its own predecessor.
+                    let has_newer =
+                        lists.iter().flatten().any(|it| present.contains(it) && !in_place.contains(it));
+                    lists.push(in_place);
+                    lists.extend(has_newer.then_some(present));
+                }
                 false => {
                     // Or one old disk could hide a replacement from those that have moved with theirs.
                     let is_replaced =
@@ -447,6 +459,10 @@ impl<S: Site> Repair<'_, S> {
             let is_change = term.lists.iter().any(|list| !have_same_places(list, &term.lists[0]));
             if is_change && !self.site.record_change((term.ballot, step)).await? {
                 return Err(interrupted());
+            }
+            let published = self.plan.published.iter().flat_map(|(term, _)| term).flat_map(Term::seats);
+            for seat in published.filter(|seat| term.seats().all(|it| it.place() != seat.place())) {
+                self.site.note_unseated(seat, term.ballot);
             }
             let chain = Chain { checkpoint: has_newcomer.then(|| checkpoint.clone()), entries: Vec::new() };
             if !spread(self.site, &term, chain, catalog, catalog).await {

@@ -1,6 +1,7 @@
 //! What a coordinator does around the protocol, and the checks on all that it publishes.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(super) struct Coordinator {
     /// An embedded store and its last claim, in the place of the world's.
     own_store: Option<Rc<RefCell<(Store, Claimed)>>>,
     is_deposed: Cell<bool>,
+    unseated: RefCell<BTreeMap<String, Ballot>>,
     /// The owner of ballots that name no home, and were claimed at this one's.
     predecessor: Option<u64>,
 }
@@ -46,6 +48,7 @@ impl Coordinator {
             ballot: Some(ballot).into(),
             own_store: None,
             is_deposed: false.into(),
+            unseated: RefCell::default(),
             predecessor: None,
         }
     }
@@ -78,16 +81,20 @@ impl Coordinator {
     pub async fn keep_reading_without_majority(self: Rc<Self>) {
         loop {
             self.rest(300).await;
-            let floor = self.world.borrow().newest.len();
-            let Some((term, published)) = self.published.borrow().clone() else { continue };
-            let catalog = match self.is_store_exclusive() {
-                true => (standing(&*self, &term, true).await != Standing::InDoubt).then_some(published),
-                false => read_in_outage(&*self, &term, position(&published)).await.ok().flatten(),
-            };
-            let Some(catalog) = catalog.map(|catalog| self.publish(term, catalog)) else { continue };
-            self.world.borrow_mut().require(catalog.len() >= floor, "a stale read");
-            self.world.borrow_mut().count("reads without a majority");
+            self.read_without_majority().await;
         }
+    }
+
+    pub async fn read_without_majority(&self) {
+        let floor = self.world.borrow().newest.len();
+        let Some((term, published)) = self.published.borrow().clone() else { return };
+        let catalog = match self.is_store_exclusive() {
+            true => (standing(self, &term, true).await != Standing::InDoubt).then_some(published),
+            false => read_in_outage(self, &term, position(&published)).await.ok().flatten(),
+        };
+        let Some(catalog) = catalog.map(|catalog| self.publish(term, catalog)) else { return };
+        self.world.borrow_mut().require(catalog.len() >= floor, "a stale read");
+        self.world.borrow_mut().count("reads without a majority");
     }
 
     pub async fn keep_tending(self: Rc<Self>) {
@@ -196,6 +203,7 @@ impl Coordinator {
         if keep(self, &term, &stored).await && self.is_still_stored(&stored.tip, continuity).await {
             self.publish(term, stored.tip);
             self.world.borrow_mut().count("commits");
+            self.world.borrow_mut().admit_joiners();
         }
     }
 
@@ -308,7 +316,7 @@ impl Site for Coordinator {
 
     /// A replacement counts as having joined at once.
     fn is_member(&self, _: &Catalog, name: &str, address: SocketAddr) -> bool {
-        self.workers().contains(&(name.into(), address))
+        self.world.borrow().workers[name.parse::<usize>().expect("it is a number")].is_member_at(address)
     }
 
     /// All, since a store without a term says nothing of which workers are keepers.
@@ -360,10 +368,12 @@ impl Site for Coordinator {
         .await
     }
 
-    fn has_claimed_after(&self, ballot: Ballot) -> bool {
-        self.own_store
-            .as_ref()
-            .is_none_or(|own| self.own_claim.get().unwrap_or(own.borrow().1.ballot) > ballot)
+    fn note_unseated(&self, seat: &Seat, ballot: Ballot) {
+        self.unseated.borrow_mut().insert(seat.name.clone(), ballot);
+    }
+
+    fn was_unseated_after(&self, seat: &Seat, earlier: Ballot) -> bool {
+        self.unseated.borrow().get(&seat.name).is_some_and(|ballot| *ballot > earlier)
     }
 
     async fn claimed(&self) -> Result<Ballot> {

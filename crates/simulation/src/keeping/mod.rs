@@ -8,6 +8,8 @@ mod coordinator;
 mod forgotten_change;
 mod forgotten_promise;
 mod half_of_two;
+mod moves;
+mod one_keeper;
 mod predecessors;
 mod resumed_store;
 mod slow_keepers;
@@ -25,6 +27,8 @@ use self::coordinator::Coordinator;
 pub use self::forgotten_change::forget_a_change_of_keepers;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
+pub use self::moves::{move_and_move_back, move_to_a_lost_keepers_address};
+pub use self::one_keeper::{cut_a_repair_short, take_over_from_a_replacement};
 pub use self::predecessors::{
     forget_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
     wake_a_replaced_keeper_beside_an_old_disk,
@@ -51,6 +55,10 @@ pub enum Hazard {
     ReplacedWorkersBesideBadDisks,
     /// Each coordinator starts on its own copy of an embedded store.
     EmbeddedCopies,
+    /// The same, while workers are replaced and go on running.
+    EmbeddedCopiesBesideReplacedWorkers,
+    /// Workers move with their disks or are replaced, also to addresses that they or others have had.
+    ReusedAddresses,
 }
 
 /// The promise that was broken, if any.
@@ -61,7 +69,8 @@ pub fn run(seed: u64, without: Option<Rule>) -> Result<Tally, String> {
 pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Result<Tally, String> {
     let world = World::new(seed, without);
     world.borrow_mut().hazard = hazard;
-    let is_embedded = hazard == Some(Hazard::EmbeddedCopies);
+    let is_embedded =
+        matches!(hazard, Some(Hazard::EmbeddedCopies | Hazard::EmbeddedCopiesBesideReplacedWorkers));
     let start = |home: usize| match is_embedded {
         // Until the first commit there is no cluster to copy.
         true if home > 0 && world.borrow().newest.len() == 1 => Running(Vec::new()),
@@ -85,6 +94,10 @@ pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Res
         // A late message of another copy would depose the one that is left.
         coordinators.clear();
         (0..STEPS_WITH_FAULTS).try_for_each(|_| step(&world, &mut coordinators))?;
+        if hazard == Some(Hazard::EmbeddedCopiesBesideReplacedWorkers) {
+            // An operator says that the others have ended.
+            world.borrow_mut().without = Some(Rule::TakeOverFromNoReplacement);
+        }
         coordinators.push(start(0));
     }
     let count = |what| world.borrow().tally.get(what).copied().unwrap_or(0);

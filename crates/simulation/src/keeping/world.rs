@@ -84,8 +84,17 @@ pub(super) struct Worker {
     pub down_until: Duration,
     /// Its disk has gone back, and it has not been given the chain since.
     pub is_bad: bool,
+    /// Where the catalog has it, if it has moved since the last commit.
+    pub joined_at: Option<SocketAddr>,
     /// What it has learned as a member. Only one that was replaced tells of it.
     seen: Version,
+}
+
+impl Worker {
+    /// An old disk at an old address cannot be told from a predecessor's, so an operator sees to that one.
+    pub fn is_member_at(&self, address: SocketAddr) -> bool {
+        self.joined_at.filter(|_| !self.is_bad).unwrap_or(self.address) == address
+    }
 }
 
 pub(super) fn position(catalog: &Catalog) -> Position {
@@ -102,6 +111,7 @@ impl World {
             disks: vec![Record::default()],
             down_until: Duration::ZERO,
             is_bad: false,
+            joined_at: None,
             seen: Version(0),
         };
         let forgets_claims = seed % 4 == 3;
@@ -259,6 +269,11 @@ impl World {
         let worker = namesakes
             .chain([&mut self.workers[index]])
             .find(|worker| worker.address == address && worker.down_until <= self.now)?;
+        if let Some(record) = worker.keeper.note_start() {
+            worker.keeper.apply(&record);
+            let disk = worker.disks.pop().expect("it has one");
+            worker.disks.push(disk.then(record));
+        }
         let disk = worker.disks.last().expect("it has one").clone();
         let record = worker.keeper.decide(request);
         if let Some(record) = &record {
@@ -298,7 +313,7 @@ impl World {
             }
             1..4 => self.take_down(victim),
             // Always the same one, since any two may come to be on one list.
-            4..7 if self.hazard == Some(Hazard::ReplacedWorkers)
+            4..7 if self.are_replacements_bad()
                 && self.replaced.iter().all(|it| it.0 == victim)
                 && self.bears_a_bad_disk(victim) =>
             {
@@ -313,8 +328,54 @@ impl World {
                 self.take_down(victim);
                 self.replace(victim);
             }
+            4..8 if self.hazard == Some(Hazard::ReusedAddresses) => self.reuse_an_address(victim),
             _ => self.restart(victim),
         }
+    }
+
+    /// Whoever has that address has stopped, and will start at another.
+    fn reuse_an_address(&mut self, index: usize) {
+        let hosts = 1..=(self.workers.len() + self.replaced.len() + 2) as u8;
+        let mut addresses = Vec::from_iter(hosts.map(|host| SocketAddr::from(([127, 0, 0, host], 1))));
+        let own = self.workers[index].address;
+        addresses.retain(|it| *it != own && self.replaced.iter().all(|(_, other)| other.address != *it));
+        let address = *addresses.choose(&mut self.dice).expect("two are free");
+        let may_replace =
+            self.newest.len() > 2 && !self.workers[index].is_bad && self.bears_a_bad_disk(index);
+        if may_replace && self.dice.random_ratio(1, 3) {
+            self.take_down(index);
+            self.replace(index);
+            (self.workers[index].address, self.workers[index].joined_at) = (address, None);
+        } else {
+            self.move_to(index, address);
+            addresses.push(own);
+        }
+        if let Some(lost) =
+            (0..self.workers.len()).find(|&it| it != index && self.workers[it].address == address)
+        {
+            addresses.retain(|it| self.workers.iter().all(|other| other.address != *it));
+            let address = *addresses.choose(&mut self.dice).expect("two are free");
+            self.move_to(lost, address);
+            self.workers[lost].down_until =
+                self.now + Duration::from_millis(self.dice.random_range(0..10_000));
+            self.count("addresses taken over");
+        }
+    }
+
+    /// Starts it there with its disk.
+    pub fn move_to(&mut self, index: usize, address: SocketAddr) {
+        self.restart_without(index, 0);
+        let worker = &mut self.workers[index];
+        worker.joined_at.get_or_insert(std::mem::replace(&mut worker.address, address));
+    }
+
+    /// Those that run have joined with the last commit.
+    pub fn admit_joiners(&mut self) {
+        self.workers.iter_mut().filter(|it| it.down_until <= self.now).for_each(|it| it.joined_at = None);
+    }
+
+    fn are_replacements_bad(&self) -> bool {
+        matches!(self.hazard, Some(Hazard::ReplacedWorkers | Hazard::EmbeddedCopiesBesideReplacedWorkers))
     }
 
     fn roll_store_back(&mut self) {
@@ -333,8 +394,9 @@ impl World {
 
     /// Whether a replacement counts as a bad disk. It is an empty one at least until it has its seat.
     fn is_unsettled(&self, index: usize) -> bool {
-        self.hazard == Some(Hazard::ReplacedWorkers)
-            || self.newest_term.seats().all(|seat| seat.address != self.workers[index].address)
+        let is_own =
+            |seat: &Seat| seat.name == index.to_string() && seat.address == self.workers[index].address;
+        self.are_replacements_bad() || !self.newest_term.seats().any(is_own)
     }
 
     fn bears_a_bad_disk(&self, index: usize) -> bool {
