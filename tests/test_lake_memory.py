@@ -11,6 +11,7 @@ import pyarrow as pa
 import pytest
 
 from cluster import BERTH, ask, memory_limit, settings
+from known_bugs import expect, known_bug
 from lakes import failure, parquet, text
 
 ROWS, MOST_MIB = 10_000, 1024
@@ -60,6 +61,31 @@ def test_a_look_at_a_long_row_counts_against_its_users_memory(db, tmp_path, kind
     for megabytes, expected in (40, "53200"), (12, [(1,)]), (13, [(1,)]):
         path = text(tmp_path / f"files/{megabytes}.gz", gzip.compress(row.format("x" * (megabytes << 20)).encode(), 1))
         assert ask(db, f"SELECT a FROM read_{kind}('{path}')") == expected
+
+
+PREFIXES = known_bug("texts that share long prefixes are counted as the file holds them")
+
+
+@pytest.mark.parametrize("shared", [pytest.param("prefixes", marks=PREFIXES), "names"])
+def test_what_a_file_holds_once_for_many_rows(cluster, db, tmp_path, shared):
+    if shared == "prefixes":
+        values = pa.chunked_array([pa.array(["x" * 200_000] * 100)] * 70)
+        options = {"use_dictionary": False, "column_encoding": "DELTA_BYTE_ARRAY"}
+    else:
+        values, options = pa.array([[{"k" * 4000: 1}] * 100] * 1600), {}
+    path = parquet(tmp_path / "files/a.parquet", {"x": values}, **options)
+    with memory_limit(cluster.workers, 512 + 256) as killed:
+        rows = ask(db, f"SELECT count(x) FROM read_parquet('{path}')")
+    expect((killed, rows) == ({}, [(len(values),)]), (killed, rows))
+
+
+def test_large_footers_are_not_all_decoded_at_once(cluster, db, tmp_path):
+    path = parquet(tmp_path / "files/a.parquet", {f"c{at}": range(400) for at in range(400)}, row_group_size=1)
+    for at in range(31):
+        (tmp_path / f"files/{at}.parquet").hardlink_to(path)
+    with memory_limit(cluster.coordinators, 512 + 256) as killed:
+        rows = ask(db, f"SELECT c0 FROM read_parquet('{tmp_path}/files') LIMIT 0")
+    assert (killed, rows) == ({}, [])
 
 
 def test_large_pages_are_counted(cluster, db, tmp_path):

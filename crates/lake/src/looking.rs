@@ -1,4 +1,4 @@
-//! A look at the start of a file, before its statement runs. Only its long rows are charged to a quota.
+//! A look at the start of a file, before its statement runs. Only its long rows and large footers are charged to a quota.
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::io::Read;
@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use berth_types::Result;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 use crate::file::{File, Opened, Reach};
 use crate::formats::{Gate, Readable};
@@ -22,6 +22,9 @@ pub const FILES_AT_ONCE: usize = 256;
 static LONG_ROWS: Mutex<()> = Mutex::const_new(());
 /// As it is written, as it is parsed, and in a sample for each delimiter.
 const COPIES_OF_ROW: usize = 6;
+/// For the footers of all looks together. One that is larger is read alone, and charged for the rest.
+const FOOTERS_BYTES: usize = 96 << 20;
+static FOOTERS: Semaphore = Semaphore::const_new(FOOTERS_BYTES);
 
 /// What was seen, by a version of a file and a digest of how it was read. Drivers describe a statement before each run.
 pub struct Looks<T> {
@@ -87,6 +90,23 @@ impl<T> Looks<T> {
     }
 }
 
+impl Looked {
+    pub fn room_for_footer(&self, bytes: usize) -> Result<SemaphorePermit<'static>> {
+        if bytes > FOOTERS_BYTES {
+            hold_in_turn(&self.io, &self.turn, bytes - FOOTERS_BYTES)
+                .map_err(|error| error.at("its footer is very large"))?;
+        }
+        Ok(self.io.wait(FOOTERS.acquire_many(bytes.min(FOOTERS_BYTES) as u32))?.expect("it is never closed"))
+    }
+}
+
+fn hold_in_turn(io: &Io, turn: &OnceLock<Turn>, bytes: usize) -> Result<()> {
+    if turn.get().is_none() {
+        _ = turn.set(Turn { _guard: io.wait(LONG_ROWS.lock())?, io: io.clone() });
+    }
+    io.memory.iter().try_for_each(|it| it.lock().grow_to(bytes))
+}
+
 impl Readable for Looked {
     fn stream(&self) -> anyhow::Result<Box<dyn Read + Send>> {
         self.file.stream()
@@ -95,10 +115,7 @@ impl Readable for Looked {
     fn long_row_gate(&self) -> Gate {
         let (io, turn) = (self.io.clone(), self.turn.clone());
         Box::new(move |row_bytes| {
-            if turn.get().is_none() {
-                _ = turn.set(Turn { _guard: io.wait(LONG_ROWS.lock())?, io: io.clone() });
-            }
-            let held = io.memory.iter().try_for_each(|it| it.lock().grow_to(COPIES_OF_ROW * row_bytes));
+            let held = hold_in_turn(&io, &turn, COPIES_OF_ROW * row_bytes);
             Ok(held.map_err(|error| error.at("a row is very long, or a quote in it is never closed"))?)
         })
     }

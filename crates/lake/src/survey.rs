@@ -17,7 +17,7 @@ use crate::formats::options::Options;
 use crate::formats::parquet::Conversion;
 use crate::looking::{FILES_AT_ONCE, Looked, Looks, sample_bytes};
 use crate::reading::Reading;
-use crate::scan::{check_text, footer_of};
+use crate::scan::{check_text, footer_bytes, footer_of};
 use crate::threads::side_by_side;
 
 static LOOKS: LazyLock<Looks<Sighting>> = LazyLock::new(|| {
@@ -129,6 +129,7 @@ fn look_at(
 ) -> anyhow::Result<Sighting> {
     let file = &looked.file;
     if !format.is_text() {
+        let _room = looked.room_for_footer(footer_bytes(file)?)?;
         let footer = footer_of(file)?;
         let column = |it: &Conversion| {
             let kind = if *it.field.data_type() == DataType::UInt64 {

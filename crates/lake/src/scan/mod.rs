@@ -12,7 +12,7 @@ use arrow::array::RecordBatch;
 use berth_types::{DealtFiles, Error, FileFormat, FileScan, Result};
 
 use self::output::Output;
-pub use self::parquet::footer_of;
+pub use self::parquet::{footer_bytes, footer_of};
 pub use self::text::check_text;
 use crate::formats::folders;
 use crate::reading::{Piece, Reading};

@@ -33,6 +33,7 @@ use crate::reading::{Piece, Purpose, may_meet, value_of};
 const COLUMN_BYTES: i64 = 2 << 20;
 /// At a larger page, all those of its row group are measured.
 const UNMEASURED_PAGE_BYTES_MAX: u64 = 4 << 20;
+const COPIES_OF_FOOTER: usize = 6;
 
 /// A needed column, with where the file has it.
 struct Source<'a> {
@@ -69,6 +70,16 @@ impl Source<'_> {
     }
 }
 
+/// About what it takes once it is decoded. Its length is at the file's end.
+pub fn footer_bytes(file: &Opened) -> Result<usize> {
+    let end = file.file().bytes;
+    let length = match file.range(end.saturating_sub(8)..end)?[..] {
+        [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
+        _ => 0,
+    };
+    Ok(if u64::from(length) < end { COPIES_OF_FOOTER * length as usize } else { 0 })
+}
+
 pub fn footer_of(file: &Opened) -> Result<Footer> {
     Footer::of(&Chunks::new(file, Vec::new())).context("it is cut short, or is no Parquet file")
 }
@@ -79,6 +90,8 @@ pub fn read(
     options: &Options,
     output: &mut Output,
 ) -> Result<()> {
+    let footer_bytes = footer_bytes(file)?;
+    output.consumer.hold(footer_bytes)?;
     let footer = footer_of(file)?;
     let (sources, reader) = (sources(&footer, options, output)?, footer.reader_of_views()?);
     let wanted =
@@ -118,7 +131,7 @@ pub fn read(
                 + 1;
             let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX);
             let page_bytes = sizes().map(|bytes| bytes.min(COLUMN_BYTES)).sum::<i64>() as usize;
-            let mut held_bytes = chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes;
+            let mut held_bytes = footer_bytes + chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes;
             output.consumer.hold(held_bytes)?;
             if at == 0 {
                 chunks.fill()?;

@@ -14,7 +14,7 @@ use crate::formats::json_lines;
 use crate::formats::names::{Kinship, Names, kinship};
 use crate::formats::options::Settled;
 use crate::looking::{Looked, Looks, sample_bytes};
-use crate::scan::footer_of;
+use crate::scan::{footer_bytes, footer_of};
 use crate::threads::side_by_side;
 
 /// So much is searched for a name of IGNORE, if the starts of the files have only a column that is akin to it.
@@ -151,6 +151,7 @@ impl Subject<'_> {
                 }
             }
             FileFormat::Parquet | FileFormat::Iceberg => {
+                let _room = looked.room_for_footer(footer_bytes(&looked.file)?)?;
                 let schema = footer_of(&looked.file)?.reader.schema().clone();
                 seen.add(self, &Vec::from_iter(schema.fields().iter().map(|it| it.name())), &folders)
             }

@@ -30,7 +30,11 @@ pub fn unshared_bytes(values: &ArrayRef) -> usize {
     match values.data_type() {
         DataType::Utf8View => values.as_string_view().lengths().map(|it| it as usize).sum(),
         DataType::BinaryView => values.as_binary_view().lengths().map(|it| it as usize).sum(),
-        DataType::Struct(_) => values.as_struct().columns().iter().map(unshared_bytes).sum(),
+        // As JSON, each has the names of its fields.
+        DataType::Struct(fields) => {
+            let names: usize = fields.iter().map(|field| field.name().len()).sum();
+            names * values.len() + values.as_struct().columns().iter().map(unshared_bytes).sum::<usize>()
+        }
         DataType::Map(..) => {
             let [start, end] = [0, values.len()].map(|at| values.as_map().offsets()[at] as usize);
             values.as_map().entries().slice(start, end - start).columns().iter().map(unshared_bytes).sum()
