@@ -81,6 +81,7 @@ struct Voter {
     is_busy: bool,
     /// If its last call did.
     failed_at: Option<Instant>,
+    is_full: bool,
 }
 
 impl Dispatch<'_> {
@@ -226,6 +227,17 @@ impl<T> State<T> {
         open
     }
 
+    /// On a majority of its voters. A backup's own place is full for all of them alike.
+    fn has_room_for(&self, bucket: Bucket) -> bool {
+        let task = &self.tasks[&bucket];
+        let with_room = self.workers.iter().filter(|(worker, voter)| {
+            Some(**worker) != task.learner
+                && voter.buckets.contains(&bucket)
+                && (!voter.is_full || task.done_by.contains(worker))
+        });
+        self.need == Need::Majority && with_room.count() >= self.needed
+    }
+
     /// Fails only if no other worker, and no later try, could do better.
     fn record(
         &mut self,
@@ -236,8 +248,10 @@ impl<T> State<T> {
         buckets.iter().for_each(|bucket| self.task(*bucket).claimed_at = None);
         let voter = self.voter(worker);
         (voter.is_busy, voter.failed_at) = (false, reply.is_err().then(Instant::now));
+        voter.is_full = reply.as_ref().is_err_and(|error| error.code == Code::DiskFull);
+        let can_be_spared = voter.is_full && buckets.iter().all(|bucket| self.has_room_for(*bucket));
         let progress = match reply {
-            Err(error) if matches!(error.code, Code::Unavailable | Code::Busy) => {
+            Err(error) if can_be_spared || matches!(error.code, Code::Unavailable | Code::Busy) => {
                 tracing::debug!(%error, "a worker cannot copy its buckets now");
                 self.last_failure = Some(error);
                 return Ok(());
