@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use berth_catalog::{AccessEdit, Cause, Edit, Object, Pinned, Snapshot};
 use berth_coordinator::{AsOf, lost_the_rest};
-use berth_types::{Code, Modifier, Name, RelationKind, Result, Table};
+use berth_sql::values::fitted;
+use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table};
 use tokio_util::sync::CancellationToken;
 
 use super::change::RERUNS_AFTER_LOSS_MAX;
@@ -53,7 +54,15 @@ impl Session {
     /// As TRUNCATE does, so the table keeps today's definition, grants and views.
     async fn empty_in_place(&mut self, then: &Table, mut now: Arc<Table>) -> Result<Arc<Table>> {
         let mut columns = then.columns.iter().zip(&now.columns);
+        // The restored rows get the default that a later column was added with.
+        let fits = |column: &Column| {
+            let added = column.conform(None, 1);
+            added.is_ok_and(|added| fitted(added.clone(), column).is_ok_and(|it| *it == *added))
+        };
+        let mut later =
+            now.columns.iter().skip(then.columns.len()).filter(|it| !it.is_dropped && it.missing.is_some());
         if !now.holds(then)
+            || !later.all(fits)
             || columns.any(|(then, now)| {
                 now.is_dropped != then.is_dropped || Modifier::narrows(then.modifier, now.modifier)
             })

@@ -55,6 +55,7 @@ impl<F: Fn() -> Result<(), Error> + Send + Sync> ChargeCpu for F {}
 pub enum Meter {
     Running(Running),
     Folding { bytes_left: usize, steps_left: f64, began: Instant },
+    Storing { bytes_max: usize },
 }
 
 pub struct Running {
@@ -123,6 +124,12 @@ pub fn folding<T>(plan: impl FnOnce() -> T) -> T {
     if METER.with_borrow(Option::is_some) { plan() } else { during(&mut Some(Meter::for_folding()), plan) }
 }
 
+/// Runs the conversion of `given_bytes` of values to a column's type. Outside a query, its caller has charged for those.
+pub fn storing<T>(given_bytes: usize, convert: impl FnOnce() -> T) -> T {
+    let meter = Meter::Storing { bytes_max: UNRESERVED_BYTES + 4 * given_bytes };
+    if METER.with_borrow(Option::is_some) { convert() } else { during(&mut Some(meter), convert) }
+}
+
 /// Puts `meter` on this thread while `work` runs.
 pub fn during<T>(meter: &mut Option<Meter>, work: impl FnOnce() -> T) -> T {
     struct Lent<'a>(&'a mut Option<Meter>);
@@ -156,6 +163,10 @@ pub fn admit(bytes: usize, steps: f64) -> Result<()> {
             *steps_left -= steps;
             Ok(())
         }
+        Meter::Storing { .. } if bytes > FOLDING_BYTES_MAX || steps > FOLDING_STEPS_MAX => {
+            Err(too_large_to_store())
+        }
+        Meter::Storing { .. } => Ok(()),
     })
 }
 
@@ -170,6 +181,10 @@ pub fn hold(result: Option<&ArrayRef>, bytes: usize, given_bytes: usize) -> Resu
                 let added_bytes = bytes.saturating_sub(given_bytes + super::sizes::SLOT_BYTES * 4);
                 *bytes_left = bytes_left.checked_sub(added_bytes).ok_or_else(too_large_to_fold)?;
             }
+            Meter::Storing { bytes_max } if bytes > *bytes_max + given_bytes => {
+                return Err(too_large_to_store());
+            }
+            Meter::Storing { .. } => {}
         }
         Ok(())
     })
@@ -204,7 +219,7 @@ pub fn check() -> Result<()> {
     with_meter(|meter| match meter {
         Meter::Running(running) => running.check(),
         Meter::Folding { began, .. } if began.elapsed() > FOLDING_TIME_MAX => Err(too_large_to_fold()),
-        Meter::Folding { .. } => Ok(()),
+        Meter::Folding { .. } | Meter::Storing { .. } => Ok(()),
     })
 }
 
@@ -225,6 +240,10 @@ fn cpu_time() -> Duration {
 
 fn too_large_to_fold() -> DataFusionError {
     wrap(Code::OutOfMemory.error("the statement's constants are too costly to compute while it is planned"))
+}
+
+fn too_large_to_store() -> DataFusionError {
+    wrap(Code::OutOfMemory.error("these values grow too large in their column's type: store fewer at once"))
 }
 
 impl Meter {

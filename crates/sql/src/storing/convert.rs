@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::bounds::meter;
 use crate::functions::text::print::printed;
 use crate::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
 use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text, unpacked_texts};
@@ -31,6 +32,10 @@ pub struct Misfit {
 
 /// Strings are read as COPY reads text. Numbers round to a float or a decimal, but never to an integer.
 pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
+    meter::storing(values.get_buffer_memory_size(), || converted(values, column, zone))
+}
+
+fn converted(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
     check_unrounded(values, column).map_err(|error| {
         let row = (0..values.len()).position(|row| check_unrounded(&values.slice(row, 1), column).is_err());
         Misfit { row: row.unwrap_or(0), error }
