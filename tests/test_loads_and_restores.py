@@ -358,8 +358,11 @@ def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 @pytest.mark.parametrize("remedy", ["add a row", "restore the table", "start again"])
-def test_a_list_that_is_restored_without_its_table_doubles_no_file(db, tmp_path, source, remedy):
+@pytest.mark.parametrize("was_restored", [False, True])
+def test_a_list_that_is_restored_without_its_table_doubles_no_file(db, tmp_path, source, remedy, was_restored):
     t = Loads(db, tmp_path, "resume")
+    if was_restored:
+        t.save(source, "early"), t.restore(source, "early")
     t.load(1), t.save("snapshot", "a"), db.execute(f"BACKUP TABLE t, done TO '{tmp_path}/a'"), t.load(2)
     origin = f"'{tmp_path}/a'" if source == "backup" else f"SNAPSHOT {t.schema}_a"
     db.execute("DROP TABLE done"), db.execute(f"RESTORE TABLE {t.schema}.done FROM {origin}")

@@ -43,7 +43,6 @@ impl Snapshot {
         let is_written = self.retained.get(&list).is_some_and(|list| list.written_at > cut.in_force_at);
         if has_timeless_row && is_written
             || parts.last().is_some_and(|part| part.loaded_at_us > cut.restored_us)
-            || self.cuts(table.id).last().is_some_and(|own| own.taken_us <= cut.taken_us)
         {
             return false;
         }
@@ -52,7 +51,10 @@ impl Snapshot {
             let label = Label::of_part(part.loaded_at_us, part.place);
             self.labels.commits_in(table.id, label).any(|(_, is_held)| is_held == Some(true))
         };
-        held.iter().any(|at| lineages.is_brought(*at) || lineages.holds(list, *at, None) != Some(true))
+        // The list's lineage says nothing of the labels that came with the table's backup.
+        let is_newer = self.cuts(table.id).last().is_none_or(|own| own.taken_us > cut.taken_us);
+        held.iter()
+            .any(|at| is_newer && lineages.is_brought(*at) || lineages.holds(list, *at, None) != Some(true))
             && held.len() > parts.iter().filter(is_held).count()
     }
 
