@@ -170,6 +170,14 @@ def test_a_staged_load_is_stored_again(db, tmp_path, kind, first):
 
 
 SWAP = "ALTER TABLE t RENAME TO z; ALTER TABLE u RENAME TO t; ALTER TABLE z RENAME TO u"
+RENAME_BACK = "ALTER TABLE u RENAME TO t"
+
+
+def copy_of(table):
+    return (
+        f"BEGIN; LOCK {table}; CREATE TABLE IF NOT EXISTS u (n INT NOT NULL); INSERT INTO u TABLE {table};"
+        f"DROP TABLE {table}; ALTER TABLE u RENAME TO {table}; COMMIT"
+    )
 
 
 def test_tables_that_were_once_restored_may_exchange_their_names(db, tmp_path):
@@ -345,15 +353,42 @@ def test_resume_goes_on_after_a_restore_though_old_files_were_archived(db, tmp_p
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
-@pytest.mark.parametrize(("lock", "outcome"), [("LOCK t;", (None, [1, 2])), ("", ("42710", [1]))])
-def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db, tmp_path, how, lock, outcome):
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [copy_of("t")],
+        ["CREATE TABLE u AS TABLE t", "DROP TABLE t", RENAME_BACK],
+        pytest.param(
+            ["ALTER TABLE t RENAME TO u", "CREATE TABLE t (n INT)", "INSERT INTO t TABLE u"],
+            marks=known_bug("a copy has no lineage if its source was renamed beforehand"),
+        ),
+    ],
+)
+def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db, tmp_path, how, steps):
     t = Loads(db, tmp_path, how)
     t.load(1), t.save("snapshot", "a"), t.load(2), t.restore("snapshot", "a")
-    db.execute(
-        f"BEGIN; {lock} CREATE TABLE u (n INT PRIMARY KEY); INSERT INTO u TABLE t;"
-        "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT"
-    )
-    assert [(t.load(2), t.rows()) for _ in range(2)] == [outcome] * 2
+    for step in steps:
+        db.execute(step)
+    expect([(t.load(2), t.rows()) for _ in range(2)] == [("42710", [1])] * 2)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["RESTORE TABLE other {}", copy_of("other"), "CREATE TABLE u (n INT)", copy_of("t")],
+        ["RESTORE TABLE other {}", copy_of("t")],
+        ["ALTER TABLE t RENAME TO u", "RESTORE TABLE t {}", "DROP TABLE t PURGE", RENAME_BACK, copy_of("t")],
+        ["CREATE TABLE u AS TABLE t", "RESTORE TABLE t {}", f"BEGIN; LOCK t; DROP TABLE t; {RENAME_BACK}; COMMIT"],
+    ],
+)
+def test_a_table_that_has_every_load_takes_no_gap_from_another(db, tmp_path, how, steps):
+    t = Loads(db, tmp_path, how)
+    db.execute("ALTER TABLE t RENAME TO other; CREATE TABLE t (n INT)")
+    t.load(1), t.save("snapshot", "a"), t.load(2)
+    for step in steps:
+        db.execute(step.format(f"FROM SNAPSHOT {t.schema}_a"))
+    check_repeats(t, 3)
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
@@ -374,3 +409,11 @@ def test_a_list_that_is_restored_without_its_table_doubles_no_file(db, tmp_path,
     else:
         db.execute("TRUNCATE t, done")
     check_repeats(t, 3)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_a_restored_table_that_is_made_anew_from_an_earlier_copy_doubles_no_load(db, tmp_path, how):
+    t = Loads(db, tmp_path, how)
+    t.load(1), t.save("snapshot", "a"), t.load(2), db.execute("CREATE TABLE u AS TABLE t"), t.restore("snapshot", "a")
+    db.execute("DROP TABLE t; CREATE TABLE t (n INT)"), db.execute("INSERT INTO t TABLE u")
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])

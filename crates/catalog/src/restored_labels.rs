@@ -219,19 +219,22 @@ impl Snapshot {
         if self.count_of_labels().is_none() {
             return;
         }
-        let (mut named, mut locked) = (BTreeSet::new(), HashSet::new());
+        let (mut named, mut given_up) = (BTreeSet::new(), HashMap::new());
         for edit in &commit.edits {
             let table = match edit {
                 Edit::Alter { before, after } if before.name != after.name => {
                     let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
                     lineages.note_former_name(before.id, &before.name);
                     lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+                    given_up.entry(before.name.clone()).or_insert(before.id);
                     Some(before.id)
                 }
                 Edit::Undrop(table) => Some(table.id),
                 Edit::Rewind { table, .. } | Edit::Publish(table) => Some(*table),
-                Edit::Unchanged { table, .. } => {
-                    locked.extend(self.labels.lineages.name_of(*table).cloned());
+                Edit::Drop(table) => {
+                    if let Some(dropped) = self.retained.get(table) {
+                        given_up.entry(dropped.name.clone()).or_insert(*table);
+                    }
                     None
                 }
                 _ => None,
@@ -244,14 +247,22 @@ impl Snapshot {
             let lineages = &self.labels.lineages;
             let state = self.visible_table(table).filter(|_| !lineages.is_empty() && !lineages.has(table));
             let Some(state) = state.cloned() else { continue };
-            // A copy is made under a lock. After a reload that makes its table anew, the later loads are still to come.
-            let is_sure = state.rows == 0
-                || locked.contains(&state.table.name)
-                || commit.label.is_some_and(Label::is_reload);
+            let (name, written_at) = (&state.table.name, self.retained[&table].written_at);
+            let at_once = given_up.get(name).copied();
+            let Some(old) = at_once.or_else(|| self.last_dropped_as(name)) else { continue };
             let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
-            lineages.succeed(table, &state.table.name, is_sure);
+            // After a reload that makes its table anew, the later loads are still to be repeated.
+            match at_once.is_some() && commit.label.is_some_and(Label::is_reload) {
+                true => lineages.pass_on(old, table),
+                false => lineages.pass_doubts_on(old, (table, name.clone()), written_at),
+            }
             lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
         }
+    }
+
+    fn last_dropped_as(&self, name: &str) -> Option<TableId> {
+        let namesakes = self.retained.iter().filter(|(_, it)| it.name == name);
+        namesakes.filter_map(|(id, it)| Some((it.dropped.as_ref()?.0, *id))).max().map(|(_, id)| id)
     }
 
     fn follow_name(&mut self, table: TableId) -> bool {

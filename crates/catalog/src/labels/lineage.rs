@@ -146,10 +146,6 @@ impl Lineages {
         names.truncate(FORMER_NAMES_MAX);
     }
 
-    pub fn name_of(&self, table: TableId) -> Option<&String> {
-        Some(&self.by_table.get(&table)?.name)
-    }
-
     pub fn is_restore(&self, commit: Version) -> bool {
         self.by_table.values().any(|lineage| lineage.restored_at == commit)
     }
@@ -268,20 +264,18 @@ impl Lineages {
         lineage.or_insert(Lineage { name, ..Lineage::default() }).aside.get_or_insert(aside);
     }
 
-    /// A table with no lineage that takes a restored one's name may be its copy. Unless it `is_sure` to lack what that
-    /// lacked, nothing tells.
-    pub fn succeed(&mut self, table: TableId, name: &String, is_sure: bool) {
-        let had_it = |(id, it): &(&TableId, &Lineage)| {
-            it.aside.is_none()
-                && (it.name == *name || self.former_names.get(*id).is_some_and(|all| all.contains(name)))
+    /// A table that takes a restored one's name may be its copy, if it was written since. Its rows may also be from
+    /// anywhere else, so nothing tells of the loads that the `old` one lacked.
+    pub fn pass_doubts_on(&mut self, old: TableId, (new, name): (TableId, String), written_at: Version) {
+        let may_be_copied = |it: &Lineage| {
+            let since = it.cuts.last().map_or(it.restored_at, |cut| cut.in_force_at);
+            written_at > since && it.aside.as_ref().is_none_or(|aside| aside.displaced.is_none())
         };
-        let Some((_, last)) = self.by_table.iter().rfind(had_it) else { return };
-        let mut lineage = Lineage { name: name.clone(), ..last.clone() };
+        let Some(mut lineage) = self.remade(old).filter(may_be_copied) else { return };
         let kind =
-            self.former_names.get(&table).map_or(GapKind::Unknown, |all| GapKind::Named(digest_of(&all[0])));
-        let doubted = lineage.gaps.iter_mut().filter(|gap| gap.kind == GapKind::Lacked && !is_sure);
-        doubted.for_each(|gap| gap.kind = kind);
-        Arc::make_mut(&mut self.by_table).insert(table, lineage);
+            self.former_names.get(&new).map_or(GapKind::Unknown, |all| GapKind::Named(digest_of(&all[0])));
+        lineage.gaps.iter_mut().filter(|gap| gap.kind == GapKind::Lacked).for_each(|gap| gap.kind = kind);
+        Arc::make_mut(&mut self.by_table).insert(new, Lineage { name, ..lineage });
     }
 
     fn remade(&self, table: TableId) -> Option<Lineage> {
