@@ -68,7 +68,6 @@ def hung_member_that_alone_has_commits(cluster, tmp_path):
         yield forgetful, lagging
 
 
-@known_bug("after --vouch present, a member that was only cut off keeps the history that was given up")
 def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(cluster, tmp_path):
     with hung_member_that_alone_has_commits(cluster, tmp_path) as others:
         cut_power(cluster.coordinators)
@@ -79,7 +78,20 @@ def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(c
     # No coordinator runs, so only a copy of the others' history could make the tips equal.
     tip = lambda member: json.loads(etcdctl(member, "get", "--consistency=s", "/berth/tip").stdout or "{}").get("kvs")
     theirs = wait_until(lambda: tip(others[0]), "the others' tip")
-    expect(comes_true(lambda: tip(cluster.catalogs[0]) == theirs, 20))
+    hung = cluster.catalogs[0]
+
+    def has_their_tip():
+        # As `Restart=always` does, in the unit that Berth comes with.
+        if not hung.is_running():
+            hung.start(wait=False)
+        return tip(hung) == theirs
+
+    assert comes_true(has_their_tip, 20)
+    hung.wait_healthy()
+    others[0].kill()
+    start(cluster.coordinators)
+    assert first_rows(cluster, "SELECT obj_description('s'::regnamespace, 'pg_namespace')") == [("299",)]
+    commit(cluster, "later")
 
 
 def test_a_member_that_hung_while_another_got_an_old_disk_rejoins(cluster, tmp_path):

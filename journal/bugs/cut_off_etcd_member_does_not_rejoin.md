@@ -14,4 +14,15 @@ A probe that ends its own etcd leaves a time in which that votes and answers fro
 
 **Cost.** With one member down, a restart of another still stops the catalog. `test_a_member_restarts_while_another_is_down` shows that, as a known bug.
 
-**Left.** After `--vouch present`, a third member that was only cut off may need a restart. The same file shows that, as a known bug.
+## After `--vouch present`
+
+An operator can still have two members go on while the third is only cut off. That one then stayed unhealthy until somebody restarted it.
+
+Its probe now compares the histories, as a start does, whenever its etcd commits nothing. If both others have a quorum in another history, the probe says so and ends the member.
+systemd starts it again, and it copies their data. It cannot mend itself in place, since the process has become etcd. Under `berth up`, nothing restarts a node.
+In the seconds before that, the keepers guard every read, as after any election.
+
+A restart alone, which the manual had advised, turned out not to help. The member had acknowledged its own commit index to the leader, which then sent it entries after one that does not exist, and etcd panicked on every copy.
+So a member that finds its history given up first has the other two change their leader.
+
+`test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins` restarts the member only if it has ended by itself. It then needs its tip, its health, and a commit for which it must vote.

@@ -109,6 +109,9 @@ impl<'a> Survey<'a> {
         );
         let logs = others.iter().map(|&(member, log)| (Some(member), log)).chain(own.map(|own| (None, own)));
         let logs = histories::prevailing(members, disk, &Vec::from_iter(logs)).await?;
+        if own.is_some() && logs.iter().all(|(member, _)| member.is_some()) {
+            histories::clear_acknowledgements(members).await?;
+        }
         let own = logs.iter().find(|(member, _)| member.is_none()).map(|(_, log)| *log);
         let others = Vec::from_iter(logs.iter().filter_map(|&(member, log)| Some((member?, log))));
         let logs = Vec::from_iter(logs.into_iter().map(|(_, log)| log));

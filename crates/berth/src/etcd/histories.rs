@@ -5,11 +5,12 @@
 //! Any one history will do, since the keepers make up for what it lacks.
 
 use anyhow::{Context, Result};
+use etcd_client::StatusResponse;
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 
 use super::disk::Disk;
-use super::members::{Member, Members};
+use super::members::{Member, Members, in_time};
 use super::raft::{Entry, Summary};
 use super::reports::ask_for_whole_log;
 use super::wal::Wal;
@@ -35,6 +36,37 @@ pub async fn prevailing<'a>(members: &Members, disk: &Disk, logs: &[Log<'a>]) ->
     let newest =
         best.into_iter().flat_map(agreeing).max_by_key(|&a| (logs[a].1.last, logs[a].1.identity.member));
     Ok(newest.into_iter().flat_map(agreeing).map(|a| logs[a]).collect())
+}
+
+/// Whether all other members have a quorum in one history, and this member's log is of another.
+pub async fn is_own_given_up(members: &Members, disk: &Disk) -> Result<bool> {
+    // Its own first, so that the others' logs have all that it had committed in their history.
+    let own = Wal::read_end(&disk.files().wal())?.context("it has no log")?.summary();
+    let whole = async |member| anyhow::Ok((Some(member), ask_for_whole_log(members, member).await?));
+    let mut logs = try_join_all(members.others().iter().map(whole)).await?;
+    logs.push((None, own));
+    let prevailing = prevailing(members, disk, &logs).await?;
+    Ok(prevailing.len() == members.others().len() && prevailing.iter().all(|(member, _)| member.is_some()))
+}
+
+/// A member that ran in another history has acknowledged its commit index to the leader, which would go on from there for as
+/// long as it leads. So the others change their leader, if they have one.
+pub async fn clear_acknowledgements(members: &Members) -> Result<()> {
+    let Ok(statuses) = try_join_all(members.others().iter().map(|member| members.status(member))).await
+    else {
+        return Ok(());
+    };
+    let id = |status: &StatusResponse| status.header().map(|header| header.member_id());
+    let (leaders, followers): (Vec<_>, Vec<_>) =
+        members.others().iter().zip(statuses).partition(|(_, status)| id(status) == Some(status.leader()));
+    if let Some(((leader, _), heir)) =
+        leaders.first().zip(followers.iter().find_map(|(_, status)| id(status)))
+    {
+        in_time(members.connect(leader).await?.move_leader(heir)).await.context(
+            "this disk is of an earlier history, so the member waits for the others to change their leader",
+        )?;
+    }
+    Ok(())
 }
 
 /// This needs no overlap of the logs: a running quorum has all that its own history has committed.

@@ -1,6 +1,6 @@
 //! A small child of an etcd member, which lives exactly as long. It does what the wrapper cannot once that
 //! has become etcd: it is the [`Donor`], keeps [room](space), replaces a leader that has [stalled](stall),
-//! and serves `/healthz` and `/metrics` as other nodes do.
+//! ends a member whose history was given up, and serves `/healthz` and `/metrics` as other nodes do.
 
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -8,17 +8,21 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use axum::http::StatusCode;
 use axum::routing::get;
+use rustix::process::{Signal, getppid, kill_process};
 use tokio::sync::watch;
 
 use super::disk::Disk;
 use super::donor::{Donor, Waiting};
 use super::members::Members;
-use super::{Args, relay, space, stall};
+use super::{Args, histories, relay, space, stall};
 use crate::http;
+
+const COMPARE_HISTORIES_EVERY: Duration = Duration::from_secs(2);
 
 /// The wrapper's end.
 pub struct Probe {
@@ -79,6 +83,7 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
     tokio::spawn(space::keep_compacting(members.clone()));
     tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
+    tokio::spawn(end_if_given_up(members.clone(), Disk(args.node.data_dir.clone()), waiting.clone()));
 
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
     let check = async move || {
@@ -91,6 +96,31 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     let metrics = async move || http::get(etcd_metrics, "/metrics").await.map_err(unavailable);
     let routes = axum::Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
     Ok(axum::serve(args.node.bind(args.http_port, "--http-port")?, routes).await?)
+}
+
+/// The others may have gone on at an operator's word while this member was only cut off. Raft cannot bring it back, and its files
+/// cannot be replaced under a running etcd. Its next start copies theirs.
+async fn end_if_given_up(members: Arc<Members>, disk: Disk, waiting: watch::Receiver<Option<Waiting>>) {
+    let (etcd, mut last_commit) = (getppid(), None);
+    loop {
+        tokio::time::sleep(COMPARE_HISTORIES_EVERY).await;
+        if waiting.borrow().is_some() {
+            continue;
+        }
+        let commit = members.status(members.own()).await.ok().map(|status| status.raft_index());
+        if std::mem::replace(&mut last_commit, commit) == commit
+            && members.in_quorum(members.own()).await.is_err()
+            && histories::is_own_given_up(&members, &disk).await.unwrap_or(false)
+        {
+            break;
+        }
+    }
+    tracing::error!(
+        "the other members have given up this one's history, so it ends. At its next start it copies theirs"
+    );
+    if let Some(etcd) = etcd.filter(|_| getppid() == etcd) {
+        let _ = kill_process(etcd, Signal::KILL);
+    }
 }
 
 /// The wrapper's last reason for waiting, until it becomes etcd.
