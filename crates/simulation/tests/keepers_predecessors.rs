@@ -107,3 +107,10 @@ fn a_keeper_at_a_lost_ones_address_ends_the_wait_for_it() {
     let reaching = (0..100).into_par_iter().filter(|&seed| run(seed, None) != run(seed, without)).count();
     assert!(reaching >= 10, "only {reaching} seeds reach the rule");
 }
+
+/// A known bug.
+#[test]
+#[should_panic(expected = "commits did not go on")]
+fn a_replacement_whose_seating_was_cut_short_counts_after_a_power_cut() {
+    run_with(3283, None, Some(Hazard::ReusedAddresses)).unwrap();
+}
