@@ -71,7 +71,8 @@ fn a_replaced_worker_that_runs_on_is_no_bad_disk() {
 
 #[test]
 fn one_old_disk_does_not_hide_a_replacement() {
-    assert_eq!([true, false].map(forget_a_replacement), [Ok(()), Ok(())]);
+    assert_eq!([true, false].map(|it| forget_a_replacement(it, None)), [Ok(()), Ok(())]);
+    assert_eq!(forget_a_replacement(true, Some(Rule::VacateOnlyWithDisk)), Err("a stale read".into()));
 }
 
 #[test]

@@ -75,8 +75,8 @@ pub fn upgrade_without_a_keeper() -> Result<(), String> {
 
 /// Keeper 1 hangs and is replaced, and keeper 0 is not told: it is down and has `lost_its_address` to the replacement, or else it
 /// has moved and is slow. Then the store and keeper 2 are put back, and only the new keeper 1 is away.
-pub fn forget_a_replacement(lost_its_address: bool) -> Result<(), String> {
-    let world = World::of_three(None);
+pub fn forget_a_replacement(lost_its_address: bool, without: Option<Rule>) -> Result<(), String> {
+    let world = World::of_three(without);
     let (first, later) = (Coordinator::new(world.clone(), 1), Coordinator::new(world.clone(), 2));
     drive(&world, pin!(first.commit()));
     drive(&world, pin!(first.commit()));
