@@ -76,6 +76,7 @@ def test_statements_wait_for_the_heir_of_a_coordinator_that_dies_in_a_slow_copy(
             wait_until(lambda: note() != last, "the other's copy")
         created = pool.submit(answer, cluster, "CREATE SCHEMA s", 1)
         concurrent.futures.wait([created], 2)
+        assert not created.done(), "it has not waited for the copy"
         dying.kill()
         assert created.result() is None
         assert answer(cluster, SCHEMA, 1) == [(1,)]

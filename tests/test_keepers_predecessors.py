@@ -12,6 +12,7 @@ import pytest
 from cluster import ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
 from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -174,12 +175,14 @@ def test_an_embedded_catalog_answers_with_one_keeper_and_lists_its_workers_with_
     assert answer(cluster, "SELECT count(*) FROM system.workers") == [(3,)]
 
 
-def start_copy_and_replacement(cluster, twin):
+def start_copy_and_replacement(cluster, twin, copies_disk=False):
     """Of the coordinator and the first worker, which have stopped or hang."""
     (first,) = cluster.coordinators
     cluster.nodes.append(second := twin(first))
     second.restore_disk(first.data_dir)
     new = twin(cluster.workers[0])
+    if copies_disk:
+        new.restore_disk(cluster.workers[0].data_dir)
     new.argv += ["--coordinators", f"{second.host}:{second.argv[second.argv.index('--node-port') + 1]}"]
     start([second, new])
     return second, new
@@ -212,3 +215,15 @@ def test_an_operator_replaces_an_embedded_catalogs_coordinator_together_with_a_k
     assert first_rows(cluster, SCHEMA, 1) == [(1,)]
     assert first_rows(cluster, "SELECT count(*) FROM system.losses", 1) == [(0,)]
     assert answer(cluster, "CREATE SCHEMA later", 1) is None
+
+
+@known_bug("a deposed copy of an embedded catalog believes a keeper that was replaced from a copy of its disk")
+def test_a_deposed_copy_beside_a_keeper_whose_disk_was_copied_gives_no_stale_answer(start_cluster, twin):
+    cluster = start_cluster(workers=3)
+    (first,), (old, *others) = cluster.coordinators, cluster.workers
+    commit(cluster, "earlier")
+    with paused([first, old]):
+        second, new = start_copy_and_replacement(cluster, twin, copies_disk=True)
+        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
+        cut_power([second, new, *others])
+    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 120))

@@ -33,3 +33,7 @@ The error asks the operator to make sure that the last coordinator has stopped. 
 **Test.** `a_copy_of_an_embedded_store_takes_over_from_no_replacement` in the simulation, as a script and with seeds. `test_a_deposed_copy_that_reaches_only_a_replaced_keeper_gives_no_stale_answer`, and the test after it.
 
 **Cost.** That command. A start on an old or empty file takes 1.25 s longer.
+
+**Left.** An outside test replaced w0 from a *copy* of its disk. That passes for a keeper that has moved, so nobody is asked, and the old w0 still bears the first copy out.
+To ask for every keeper that has moved would close it, but would stop each cluster whose nodes all get new addresses. That has not been tried.
+`test_a_deposed_copy_beside_a_keeper_whose_disk_was_copied_gives_no_stale_answer` shows it, as a known bug.

@@ -5,12 +5,14 @@ use std::pin::pin;
 
 use berth_keepers::{Request, Rule};
 
+use super::Hazard;
 use super::coordinator::Coordinator;
 use super::world::{World, drive};
 
 /// Keeper 0 joins and is seated elsewhere, but its disk never hears of that. After a power cut it starts at its first address.
 pub fn move_and_move_back() -> Result<(), String> {
     let world = World::of_three(None);
+    world.borrow_mut().hazard = Some(Hazard::ReusedAddresses);
     let coordinator = Coordinator::new(world.clone(), 1);
     drive(&world, pin!(coordinator.commit()));
     world.borrow_mut().settle();

@@ -269,7 +269,10 @@ impl World {
         let worker = namesakes
             .chain([&mut self.workers[index]])
             .find(|worker| worker.address == address && worker.down_until <= self.now)?;
-        if let Some(record) = worker.keeper.note_start() {
+        // The other runs do without, as keepers do in an upgrade.
+        if let Some(record) =
+            worker.keeper.note_start().filter(|_| self.hazard == Some(Hazard::ReusedAddresses))
+        {
             worker.keeper.apply(&record);
             let disk = worker.disks.pop().expect("it has one");
             worker.disks.push(disk.then(record));
