@@ -95,9 +95,11 @@ impl Snapshot {
         }
         let last_run_us = parts.iter().map(|part| part.loaded_at_us).rfind(|time| !undone.contains(time));
         let listed_at = self.retained.get(&list).map(|list| list.written_at);
+        // A snapshot from among the forgotten parts gets this position too.
+        let first_remembered = self.labels.last_forgotten_part.map(|last| last + 1);
         let casts_doubt = |cut: &Cut| {
             let is_listed_since = last_run_us > Some(cut.restored_us) && listed_at > Some(cut.in_force_at);
-            if is_listed_since || cut.position > self.labels.last_forgotten_part {
+            if is_listed_since || cut.position > first_remembered {
                 return false;
             }
             let same = self.cuts(list).iter().rfind(|other| other.taken_us == cut.taken_us);
