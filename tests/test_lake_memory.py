@@ -76,7 +76,10 @@ def test_what_a_file_holds_once_for_many_rows(cluster, db, tmp_path, shared):
     path = parquet(tmp_path / "files/a.parquet", {"x": values}, **options)
     with memory_limit(cluster.workers, 512 + 256) as killed:
         rows = ask(db, f"SELECT count(x) FROM read_parquet('{path}')")
-    expect((killed, rows) == ({}, [(len(values),)]), (killed, rows))
+    expect(not killed, killed)
+    assert rows == [(len(values),)]
+    peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{cluster.workers[0].pid}/status").read_text())[1]
+    expect(int(peak_kib) < MOST_MIB << 10, peak_kib)
 
 
 def test_large_footers_are_not_all_decoded_at_once(cluster, db, tmp_path):

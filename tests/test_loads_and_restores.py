@@ -308,6 +308,15 @@ def test_after_random_swaps_among_restored_tables(db, tmp_path, how, seed):
     check_repeats(t, loads)
 
 
+def test_loads_are_stored_again_once_the_original_table_is_swapped_back(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    t.save("snapshot", "a")
+    db.execute(f"{aside(t, 'snapshot', 'a', 'u')}; {SWAP}")
+    t.load(1)
+    db.execute("DROP TABLE t; ALTER TABLE u RENAME TO t")
+    assert (t.load(1), t.rows()) == (None, [1])
+
+
 def test_a_job_that_fills_two_tables_in_turn_is_repeated_though_one_was_restored(db, tmp_path):
     def job(day):
         db.execute("BEGIN; TRUNCATE u")
