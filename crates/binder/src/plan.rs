@@ -88,7 +88,7 @@ pub fn bind_for(
 ) -> Result<Statement> {
     let mut environment = environment.clone();
     if environment.parameters.is_empty() {
-        environment.parameters = parameters.iter().map(declared).collect();
+        environment.parameters = parameters.iter().map(type_of_parameter).collect();
     }
     let is_list_for = |(value, of): (&ScalarValue, &Option<Type>)| {
         matches!(value, ScalarValue::List(_)) && of.is_some_and(|of| !of.form().is_list())
@@ -162,7 +162,7 @@ pub fn describe(statement: &ast::Statement, environment: &Environment) -> Result
 }
 
 /// The type that a parameter's value shows. Text is read as whatever it stands beside.
-fn declared(value: &ScalarValue) -> Option<Type> {
+pub fn type_of_parameter(value: &ScalarValue) -> Option<Type> {
     let form = value.data_type();
     (!form.is_null() && !form.is_string()).then(|| Type::of_form(&form).unmodified())
 }

@@ -2,16 +2,19 @@
 
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use berth_binder::plan::type_of_parameter;
+use berth_binder::types::{self, TypeModifier};
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, arrow_type, foreign, pg_type};
 use berth_types::{Code, DATABASE, Error, Name, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
+use datafusion::scalar::ScalarValue;
 use futures::TryStreamExt;
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
@@ -22,7 +25,7 @@ use crate::http::REQUEST_BYTES_MAX;
 use crate::rows::Rows;
 use crate::session::{Outcome, Parameters, Prepared, Session, charged_parameter, columns_for};
 use crate::settings::IDLE_MAX;
-use crate::sql::{self, Change, Statement};
+use crate::sql::{self, Change, Reads, Statement};
 
 /// As the PostgreSQL protocol would carry it: a type's id, and the value as text.
 type Parameter = (u32, Option<String>);
@@ -126,7 +129,10 @@ impl Handle {
             return Err(not_one_row());
         }
         let (statement, interrupt) = (self.statement().await?, session.interrupt());
-        let (parameters, _charge) = session.with_charge(|it| values(&self.parameters, it)).await?;
+        let (mut parameters, _charge) = session.with_charge(|it| values(&self.parameters, it)).await?;
+        if matches!(&statement, Statement::Query(query) if query.reads != Reads::SystemTables) {
+            parameters.declared = parameters.values.iter().zip(&self.parameters).map(with_scale).collect();
+        }
         if matches!(statement, Statement::Query(_) | Statement::Show(_))
             && let Outcome::Rows(rows) = session.run(&statement, &parameters, &interrupt).await?
         {
@@ -172,6 +178,23 @@ impl Handle {
         }
         session.sync(&session.interrupt()).await.map(|()| count as i64)
     }
+}
+
+/// A parameter's type. What is computed from a decimal would go out as text, unless that has its scale.
+fn with_scale((value, (_, text)): (&ScalarValue, &Parameter)) -> Option<types::Type> {
+    let of = type_of_parameter(value)?;
+    let digits = digits(text.as_deref().unwrap_or("0")).filter(|_| of == types::Type::NUMERIC);
+    Some(digits.map_or(of, |digits| of.modified(digits)))
+}
+
+/// The narrowest `DECIMAL` that has a number as it is written.
+fn digits(number: &str) -> Option<TypeModifier> {
+    let unsigned = number.strip_prefix('-').unwrap_or(number);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let precision = whole.len() + fraction.len();
+    let fits = (1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision);
+    (fits && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit()))
+        .then_some(TypeModifier::Digits { precision: precision as u16, scale: fraction.len() as i16 })
 }
 
 /// An upload whose schema has columns gives the parameters, even if no row follows.
