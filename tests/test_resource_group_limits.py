@@ -180,3 +180,19 @@ def test_groups_and_settings_come_back_from_a_backup_or_from_their_sql(cluster, 
     for (statement,) in dump:
         other.sql(statement)
     assert (other.sql(GROUPS), other.sql(SETTINGS)) == expected
+
+
+def test_a_query_whose_timeout_would_pass_in_the_queue_is_refused_as_busy(cluster):
+    """An identical one that has more time waits on."""
+    cluster.sql("ALTER RESOURCE GROUP batch SET (concurrency = 1, wait = '5 min')")
+    sql = "SELECT count(*) FROM t WHERE x <> 53000"
+    with log_in(cluster, "ann") as hasty, log_in(cluster, "ann") as patient, ThreadPoolExecutor() as pool:
+        hasty.execute("SET berth.query_cache = on; SET statement_timeout = '20s'")
+        patient.execute("SET berth.query_cache = on")
+        hasty.execute(f"EXPLAIN {sql}")
+        with endless_job(cluster):
+            refusal = pool.submit(ask, hasty, sql)
+            wait_for(cluster, 1, 1)
+            answer = pool.submit(ask, patient, sql)
+            assert refusal.result() == "53000"
+        assert answer.result() == [(2000,)]

@@ -17,6 +17,8 @@ use crate::group_metrics::{GroupMeter, GroupMetrics};
 
 const TRIVIAL_US_MAX: u64 = 500_000;
 const NOT_TRIVIAL: &str = "the query must wait for its resource group after all";
+const OUT_OF_TIME: &str =
+    "busy: the wait for admission took nearly all of the statement's timeout; try again in 5 s";
 
 pub struct Admission {
     pub metrics: GroupMetrics,
@@ -50,6 +52,10 @@ pub fn was_not_trivial(error: &Error) -> bool {
     error.code == Code::Busy && error.message == NOT_TRIVIAL
 }
 
+pub fn has_run_out_of_time(error: &Error) -> bool {
+    error.code == Code::Busy && error.message == OUT_OF_TIME
+}
+
 impl Admission {
     pub fn new(limits: AdmissionLimits, coordinator: Incarnation) -> Arc<Admission> {
         let state = State { queue: AdmissionQueue::new(limits, coordinator), waiters: FxHashMap::default() };
@@ -63,6 +69,7 @@ impl Admission {
         (group, share): (&str, Share),
         estimate: Estimate,
         wait_max: Duration,
+        timeout: Duration,
     ) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
         let meter = self.metrics.arrive(group);
@@ -81,8 +88,11 @@ impl Admission {
                 resumption: None,
             }
         };
-        let verdict = match tokio::time::timeout(wait_max, verdict).await {
+        // It is refused before its timeout, which would not tell the client that the cluster is busy.
+        let time_max = timeout - timeout / 10;
+        let verdict = match tokio::time::timeout(wait_max.min(time_max), verdict).await {
             Ok(verdict) => verdict.expect("a waiter is kept until its verdict"),
+            Err(_) if time_max < wait_max => Err(Code::Busy.error(OUT_OF_TIME)),
             Err(_) => Err(wait_ran_out(wait_max)),
         };
         verdict.inspect_err(|_| permit.meter.refuse())?;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::admission::was_not_trivial;
+use crate::admission::{has_run_out_of_time, was_not_trivial};
 use crate::client_memory::is_crowded_out;
 use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
@@ -399,7 +399,9 @@ impl Coordinator {
         let planned_us = live.record().planned_us;
         let permit = self.enter(live.id.sequence, request, estimate).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
-        flight.inspect(|flight| flight.leaves_queue(permit.as_ref().err()));
+        // Those who wait for its rows may have more time.
+        let is_own_refusal = permit.as_ref().is_err_and(has_run_out_of_time);
+        flight.filter(|_| !is_own_refusal).inspect(|flight| flight.leaves_queue(permit.as_ref().err()));
         let permit = permit?;
         live.record().state = QueryState::Running;
 

@@ -48,8 +48,9 @@ impl Coordinator {
             group.filter(|_| !passes).unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
         // The queue lets a costly write wait on. It must be refused while it could still finish in time.
         let wait = share.1.limits.wait.unwrap_or(self.limits.admission.wait_max);
-        let wait_max = (self.timeout(request) / 2).max(wait);
-        let mut permit = self.admission.enter(ticket, share, estimate, wait_max).await?;
+        let timeout = self.timeout(request);
+        let wait_max = (timeout / 2).max(wait);
+        let mut permit = self.admission.enter(ticket, share, estimate, wait_max, timeout).await?;
         permit.has_passed_its_group = passes;
         Ok(permit)
     }
