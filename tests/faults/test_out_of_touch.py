@@ -14,6 +14,8 @@ from cluster import ask, settings, wait_until
 from keepers import first_rows, keepers_of
 
 NUMBERS = itertools.count()
+# How long a query waits for a bucket that has no replica within reach.
+WAIT_FOR_WORKERS_S = 4
 COUNT = "SELECT count(*) FROM t WHERE x <= 200"
 
 
@@ -75,6 +77,7 @@ def held_up_answer(cluster):
     cluster.sql(f"DELETE FROM {table} WHERE k = 0")
     running = "SELECT 1 FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT count(*), sum(fee)%'"
     with cluster.connect(1) as reader, concurrent.futures.ThreadPoolExecutor() as pool:
+        began = time.monotonic()
         with machines.cut(cluster.coordinators[1:], workers):
             answer = pool.submit(ask, reader, f"SELECT count(*), sum(fee) FROM {table}")
             wait_until(lambda: cluster.sql(running, coordinator=1), "the query to have its version")
@@ -83,4 +86,5 @@ def held_up_answer(cluster):
             earlier = seals()
             cluster.sql(f"VACUUM {table}")
             wait_until(lambda: all(map(operator.gt, seals(), earlier)), "the new files")
+        assert answer.result() != "58000" or time.monotonic() - began > WAIT_FOR_WORKERS_S, "it gave up early"
         return answer.result()
