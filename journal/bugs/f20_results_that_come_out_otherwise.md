@@ -17,6 +17,8 @@ Digests now go when the result is whole, and are not kept for rows that will be 
 Each such result also waited 7 s for a disk that was known to hang. Now only those wait that meet it first.
 
 The limit was at first 1 GiB, which a plain export passes. It now goes by the coordinator's disk and the statement's timeout (`execution/withholding.rs`).
+An outside test of that change found that digests were dropped on the strength of the higher limit, which falls as time passes. One kill then failed a result that came out the same.
+They are now dropped only for what fits the lower limit. No test shows this, since it takes a timeout that is fitted to the machine's speed.
 
 **Left.** Results beyond that limit. Rows that have been sent cannot be taken back, and those that fit with them are lost with the worker. So such a result needs a second copy somewhere, or else can fail.
 Without the limit it would always fail, for want of disk or of time.

@@ -307,7 +307,7 @@ impl Outbox {
                 self.rest_start = Some(self.checkpoint());
             }
         }
-        let will_fit = self.withheld_bytes.saturating_add(likely_bytes_left) < self.withholding.bytes_max();
+        let will_fit = self.withheld_bytes.saturating_add(likely_bytes_left) < self.withholding.bytes_min;
         if self.rest_start.is_some() && will_fit && self.queue.has_spooled_rows() {
             self.delivered.stop_adding();
         }

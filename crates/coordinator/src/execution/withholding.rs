@@ -8,7 +8,8 @@ use berth_exchange::SpillDisk;
 const BYTES_MIN: u64 = 1 << 30;
 
 pub struct Withholding {
-    bytes_min: u64,
+    /// So much may be withheld however long it takes.
+    pub bytes_min: u64,
     bytes_max: u64,
     until: Instant,
 }
