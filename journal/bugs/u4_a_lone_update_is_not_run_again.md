@@ -6,11 +6,11 @@
 
 **Fix.** The connection looks past Flush and Close for a Sync that has arrived. A Flush before such a Sync no longer sends the tag ahead of the commit. Flight holds each row back until it knows whether another follows.
 
-A client that waits for its Flush before it sends Sync may yet send more, so nothing can be committed for it. If Sync then comes and the commit conflicts, the change is run again.
-That run is committed only if it has the count that the client was told.
+**What is left.** A client that waits for its Flush before it sends Sync may yet send more, so nothing can be committed for it.
 
-**What is left.** With another count, or with `RETURNING`, such a client gets `40001`, since it has seen what no longer holds.
+**What failed.** We ran such a change again at its Sync, if that gave the count that the client had been told. An outside test showed that this overwrote a rival's commit after a pipeline's read,
+and that a `DELETE` took a row which was inserted after its answer. An equal count does not mean the same rows, so we undid it. Only locks on rows could spare this client its `40001`.
 
-**Test.** `tests/test_pipelines.py`: `test_a_lone_update_is_run_again`, `test_a_lone_change_is_run_again_after_its_tag_was_sent`.
+**Test.** `tests/test_pipelines.py`: `test_a_lone_update_is_run_again`.
 
 **Cost.** None.

@@ -59,43 +59,6 @@ impl Session {
         if !self.may_commit_early(statement) {
             return self.run(statement, parameters, interrupt).await;
         }
-        let check = |outcome: &Outcome| match outcome {
-            Outcome::Rows(rows) => check_columns(&rows.schema),
-            _ => Ok(()),
-        };
-        self.run_until_committed(statement, parameters, &check, interrupt).await
-    }
-
-    /// Comes before [`Session::sync`], if the transaction has turned out to be one change, and the client has been told
-    /// only that it changed so many `rows`. After a conflict, another run with that count is as good.
-    pub async fn commit_lone_change(
-        &mut self,
-        statement: &Statement,
-        parameters: &Parameters,
-        rows: u64,
-        interrupt: &Interrupt,
-    ) -> Result<()> {
-        let (writes, listed) = (self.take_writes(), std::mem::take(&mut self.transaction.listed_writes));
-        let record = listed.running.clone();
-        let conflict = match self.commit_writes(writes, listed, interrupt).await {
-            Err(error) if error.code == Code::Conflict => error,
-            outcome => return outcome,
-        };
-        self.start_again(self.notices.len(), record);
-        let check = |outcome: &Outcome| match outcome {
-            Outcome::Done { rows: now, .. } if *now == Some(rows) => Ok(()),
-            _ => Err(conflict.clone()),
-        };
-        self.run_until_committed(statement, parameters, &check, interrupt).await.map(drop)
-    }
-
-    async fn run_until_committed(
-        &mut self,
-        statement: &Statement,
-        parameters: &Parameters,
-        check: &(dyn Fn(&Outcome) -> Result<()> + Sync),
-        interrupt: &Interrupt,
-    ) -> Result<Outcome> {
         let (frontend, notices) = (self.frontend.clone(), self.notices.len());
         let (mut give_up_at, mut turn, mut has_queued) = (None, None, false);
         self.contended_row = None;
@@ -121,7 +84,9 @@ impl Session {
                 }
                 continue;
             }
-            outcome.iter().try_for_each(check)?;
+            if let Ok(Outcome::Rows(rows)) = &outcome {
+                check_columns(&rows.schema)?;
+            }
             let committed = match outcome {
                 // There is nothing to commit, as after the EXECUTE of a query.
                 Ok(outcome) if self.transaction.writes.is_none() => return Ok(outcome),

@@ -14,7 +14,7 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::results::{Formats, row_tag};
-use super::{Connection, LoneChange, Started};
+use super::{Connection, Started};
 use crate::COPIES_OF_A_REQUEST;
 use crate::interrupt::Interrupt;
 use crate::introspection::may_have_effects;
@@ -243,22 +243,13 @@ impl Connection {
             }
         }
         self.note_fetch(statement);
-        let is_first = self.session.may_commit_early(statement);
-        let ends_request = is_first && self.wire.next_is_sync().await?;
+        let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
-            State::Bound(parameters) => {
-                let started =
-                    self.start(statement, Some(&named), &parameters, ends_request, &interrupt).await;
-                if let (Ok(Started::Done(tag)), Statement::Change(_)) = (&started, statement)
-                    && (is_first && !ends_request)
-                    && let Some(Ok(rows)) = tag.rsplit(' ').next().map(str::parse)
-                    && let Ok(_charge) = self.session.quota.charge(charge.bytes())
-                {
-                    self.lone_change = Some(LoneChange { named: named.clone(), parameters, rows, _charge });
-                }
-                started.map_err(|error| named.prepared.located(error))?
-            }
+            State::Bound(parameters) => self
+                .start(statement, Some(&named), &parameters, ends_request, &interrupt)
+                .await
+                .map_err(|error| named.prepared.located(error))?,
             State::Described(rows, earlier) => {
                 interrupt = self.resume(earlier);
                 Started::Rows(rows)

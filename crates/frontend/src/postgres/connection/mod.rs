@@ -5,13 +5,11 @@ mod copy;
 mod extended;
 mod results;
 
-use std::sync::Arc;
-
 use self::extended::Portals;
 use self::results::{Formats, row_tag};
 use arrow::datatypes::Schema;
 use berth_binder::parse::skim;
-use berth_coordinator::{Charge, Registration};
+use berth_coordinator::Registration;
 use berth_protocol::coordinators::SessionState;
 use berth_types::{Code, Error, Result};
 use futures::FutureExt;
@@ -36,7 +34,6 @@ pub struct Connection {
     statements: Statements,
     portals: Portals,
     gathered: Option<batch::Gathered>,
-    lone_change: Option<LoneChange>,
     /// The last statement's tag waits here, in case a commit follows that fails: some drivers take the tag
     /// for the confirmation.
     unconfirmed: Option<String>,
@@ -54,15 +51,6 @@ pub struct Connection {
     reported: Vec<String>,
 }
 
-/// A change that is its whole transaction if Sync follows, which had not come when it ran.
-struct LoneChange {
-    named: Arc<NamedStatement>,
-    parameters: Parameters,
-    rows: u64,
-    /// For the parameters.
-    _charge: Charge,
-}
-
 /// A statement that has begun.
 enum Started {
     Rows(Rows),
@@ -78,7 +66,6 @@ impl Connection {
             statements: Statements::default(),
             portals: Portals::default(),
             gathered: None,
-            lone_change: None,
             unconfirmed: None,
             is_committing: false,
             fetching: None,
@@ -167,9 +154,6 @@ impl Connection {
         let ends_request = matches!(message, Received::Query(_) | Received::Sync(_));
         if std::mem::take(&mut self.is_answered) {
             self.registration.begins_request();
-        }
-        if !matches!(message, Received::Sync(_) | Received::Flush(_) | Received::Close(_)) {
-            self.lone_change = None;
         }
         if self.ends_batch(&message) {
             let result = self.run_gathered().await;
@@ -377,15 +361,7 @@ impl Connection {
         let interrupt = self.interrupt();
         {
             // It is never dropped, so that its outcome is the true one. A quick one answers a half-closed socket too.
-            let mut syncing = std::pin::pin!(async {
-                if let Some(LoneChange { named, parameters, rows, _charge }) = self.lone_change.take()
-                    && let Some(statement) = &named.prepared.statement
-                {
-                    Box::pin(self.session.commit_lone_change(statement, &parameters, rows, &interrupt))
-                        .await?;
-                }
-                self.session.sync(&interrupt).await
-            });
+            let mut syncing = std::pin::pin!(self.session.sync(&interrupt));
             let gone = async {
                 tokio::time::sleep(std::time::Duration::from_secs(1)).await;
                 self.wire.watch(std::future::pending::<Result<()>>()).await
@@ -420,7 +396,6 @@ impl Connection {
             self.session.fail_cursor(&cursor);
         }
         self.session.fail();
-        self.lone_change = None;
         self.portals.close_after(self.session.last_savepoint());
         (self.unconfirmed, self.is_committing) = (None, false);
         self.send_notices();
