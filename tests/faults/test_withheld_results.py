@@ -1,5 +1,6 @@
 """Rows that could not be made the same again wait on the coordinator until no loss can spoil them."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -91,6 +92,7 @@ def test_results_that_lie_on_disk_leave_their_user_room_for_more(cluster, db):  
 
 
 def test_a_result_of_over_a_gibibyte_outlives_each_worker(cluster, db):  # noqa: F811
+    assert shutil.disk_usage(cluster.coordinators[0].data_dir).free > 7 << 30, "too little disk to withhold 1.5 GB"
     places = "SELECT n, row_number() OVER (PARTITION BY (random() * 5000)::INT ORDER BY n) AS place FROM notes"
     db.execute("SET berth.always_split = on; SET berth.inline_bytes = 0; SET statement_timeout = '30min'")
     with db.transaction():
