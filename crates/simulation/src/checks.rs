@@ -29,8 +29,12 @@ pub enum Violation {
     /// It failed though the faults left a way to answer it.
     NeedlessError(usize, String),
     Hang(usize),
-    /// It ended rightly, but only so long after it came.
-    Late(usize, Duration),
+    /// It ended as it may, but too long after it came.
+    Late {
+        query: usize,
+        took: Duration,
+        is_answered: bool,
+    },
     Storm {
         query: usize,
         attempts: u64,

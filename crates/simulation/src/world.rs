@@ -75,8 +75,11 @@ impl World {
                     return Err(Violation::Hang(position));
                 }
                 if self.all_is_freed()? && self.network.endings.len() == self.scenario.queries.len() {
-                    let took = |at: usize| self.network.endings[&at].at - self.scenario.queries[at].arrives;
-                    let late = late.map(|position| Violation::Late(position, took(position)));
+                    let late = late.map(|query: usize| Violation::Late {
+                        query,
+                        took: self.network.endings[&query].at - self.scenario.queries[query].arrives,
+                        is_answered: matches!(self.network.endings[&query].outcome, Outcome::Answer(_)),
+                    });
                     return self.judge().and_then(|counts| late.map_or(Ok(counts), Err));
                 }
             }

@@ -85,9 +85,12 @@ fn a_result_does_not_go_out_in_thousands_of_waves() {
 
 /// A known bug: both queries are late. Their results are made again and again, on networks that lose many messages.
 #[test]
-fn a_result_that_is_often_replayed_ends_with_the_right_rows() {
-    for seed in [2328, 2719] {
-        assert!(matches!(simulate(seed, None), Ok(_) | Err(Violation::Late(..))), "seed {seed}");
+fn a_result_that_is_often_replayed_ends_though_late() {
+    for (seed, answered) in [(2328, false), (2719, true)] {
+        assert!(
+            matches!(simulate(seed, None), Err(Violation::Late { is_answered, .. }) if is_answered == answered),
+            "seed {seed}"
+        );
     }
 }
 
