@@ -4,6 +4,7 @@ import pytest
 
 from cluster import ask
 from doors import log_in
+from known_bugs import expect, known_bug
 
 GRANTS = """SELECT grantee, privilege_type FROM information_schema.role_table_grants
             WHERE grantor = current_role AND grantee != current_role AND table_schema = 'marts' AND table_name = 'm'
@@ -48,3 +49,17 @@ def test_a_bucket_key_with_no_successor_or_in_a_primary_key_stays(db):
     db.execute("CREATE TABLE bare (name TEXT, n INT); CREATE TABLE keyed (name VARCHAR(8) PRIMARY KEY, n INT)")
     assert ask(db, "ALTER TABLE bare DROP name") == "0A000"
     assert ask(db, widening("keyed")) == "0A000"
+
+
+def test_a_plain_owner_widens_a_first_column_beside_a_new_one(cluster):
+    cluster.sql("CREATE USER modeller PASSWORD 'p'; GRANT CREATE ON DATABASE berth TO modeller")
+    with log_in(cluster, "modeller") as db:
+        db.execute("CREATE SCHEMA own; CREATE TABLE own.m AS SELECT 'a'::varchar(8) AS name, 1 AS n")
+        assert ask(db, f"BEGIN; ALTER TABLE own.m ADD extra INT; {widening('own.m')}; COMMIT") is None
+        assert ask(db, "SELECT name, n, extra FROM own.m") == [("a", 1, None)]
+
+
+@known_bug("DROP COLUMN ... CASCADE does not drop the views that read the column")
+def test_a_column_under_a_view_is_replaced(db):
+    db.execute("CREATE TABLE viewed (n INT, name VARCHAR(8)); CREATE VIEW over_it AS TABLE viewed")
+    expect(ask(db, widening("viewed")) is None)

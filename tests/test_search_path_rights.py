@@ -52,3 +52,16 @@ def test_a_grant_through_another_coordinator_counts_at_once(start_cluster):
             # A coordinator that has not yet heard of it finds out when it checks the plan.
             assert ask(bi, "TABLE orders") in ([(2,)], "42501")
             assert ask(bi, "TABLE orders") == [(2,)]
+
+
+def test_what_names_no_table_needs_no_catalog(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    cluster.sql(SCHEMAS)
+    with log_in(cluster, "bi") as bi:
+        bi.execute("SET search_path = staging, marts")
+        assert cluster.catalogs
+        for member in cluster.catalogs:
+            member.kill()
+        assert ask(bi, "SELECT 1") == [(1,)]
+        assert ask(bi, "SELECT count(*) >= 0 FROM system.queries") == [(True,)]
+        assert ask(bi, "SET search_path = marts") is None

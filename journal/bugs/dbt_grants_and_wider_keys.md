@@ -4,10 +4,14 @@
 
 **Cause.** There was no `information_schema.role_table_grants`. And dbt widens a column by replacing it, while a table's first column is its bucket key by default.
 
-**Fix.** That view and `table_privileges` list the grants that `system.grants` shows to the same role. A transaction that has added one column may drop one of the bucket key:
-the new one takes its place, by the same copy as `ALTER TABLE ... SET (bucket_by)`.
+**Fix.** That view and `table_privileges` list the grants that `system.grants` shows to the same role. A transaction that has added columns may drop one of the bucket key:
+the last new one takes its place, by the same copy as `ALTER TABLE ... SET (bucket_by)`.
 
 Any other drop of a bucket key is still refused. Berth would have to guess a key, and copy a table of any size to it.
+
+**What failed.** The first fix worked only for admins, since the copy had no owner when its `ALTER` was checked, and only with one added column. An outside test with dbt found both.
+
+**What is left.** `DROP COLUMN ... CASCADE` gets `2BP01` if a view reads the column, where PostgreSQL drops the view.
 
 **Test.** `tests/test_dbt_statements.py`.
 

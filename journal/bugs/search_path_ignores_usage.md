@@ -10,6 +10,8 @@ A revocation needs no such read: the plan's own check refuses it.
 
 A path of one schema is left as it is. PostgreSQL says that the table is missing, and the refusal tells more.
 
+**What failed.** At first every statement made that read, so `SET` and `pg_cancel_backend` failed while the catalog was down. An outside test of the fix found it.
+
 **Test.** `tests/test_search_path_rights.py`.
 
-**Cost.** One more read of the catalog for each statement of a session that skips a schema, as after `SET ROLE`. Not timed.
+**Cost.** One more read of the catalog for each statement that may name a table, in a session that skips a schema. Not timed.

@@ -296,7 +296,12 @@ impl Rights<'_> {
                 }
             }),
             Edit::Alter { before: old, after } => {
-                check_move(old, after)?;
+                // A copy that the statement has just made has no owner yet but its original's.
+                let original = statement.iter().find_map(|edit| match edit {
+                    Edit::Replace { old: original, new } if *new == old.id => Some(original),
+                    _ => None,
+                });
+                check_move(original.unwrap_or(old), after)?;
                 // A view that is replaced needs what a new one does.
                 let replacing = after.plain_view.as_ref().filter(|_| after.plain_view != old.plain_view);
                 if replacing.is_some() && !self.may_act_as_owner(old) {

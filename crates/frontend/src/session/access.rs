@@ -56,11 +56,6 @@ impl Session {
         let is_fresh = is_exact || is_role && has_set_role;
         let snapshot = if is_fresh { catalog.sync().await? } else { catalog.cached() };
         self.assume_role(&snapshot)?;
-        // Nor whether a skipped schema has just been granted, by which a name would mean another table.
-        if !is_fresh && self.settings.skips_schemas() {
-            self.frontend.coordinator.catalog().sync().await?;
-            self.skip_unusable_schemas();
-        }
         self.transaction.seen.extend(is_exact.then_some(snapshot));
         Ok(())
     }

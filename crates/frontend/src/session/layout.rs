@@ -58,7 +58,7 @@ impl Session {
     }
 
     /// Tools such as dbt change a column's type by adding one, filling it and dropping the old one, in one transaction.
-    /// If the `dropped` column is in the bucket key, this copies the table to one that has the added column there.
+    /// If the `dropped` column is in the bucket key, this copies the table to one that has the last added column there.
     pub(super) async fn pass_on_bucket_key(
         &mut self,
         table: Arc<Table>,
@@ -69,9 +69,8 @@ impl Session {
         let (Layout::Bucketed { key, .. }, Some(earlier)) = (&table.layout, committed.table(table.id)) else {
             return Ok(table);
         };
-        let added =
-            Vec::from_iter(table.visible_columns().filter(|(at, _)| *at >= earlier.table.columns.len()));
-        let (Some(old), &[(new, _)]) = (table.position(dropped), &added[..]) else { return Ok(table) };
+        let added = table.visible_columns().filter(|(at, _)| *at >= earlier.table.columns.len()).last();
+        let (Some(old), Some((new, _))) = (table.position(dropped), added) else { return Ok(table) };
         let is_colocated = committed.groups.get(&table.group).is_some_and(|group| group.name.is_some());
         if !key.contains(&old)
             || table.primary_key.contains(&old)

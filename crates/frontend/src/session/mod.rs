@@ -205,6 +205,7 @@ impl Session {
         } else if !matches!(statement, Statement::Control(_) | Statement::DiscardAll) {
             self.refresh_login(statement.operation().is_some() || matches!(statement, Statement::Access(_)))
                 .await?;
+            self.confirm_skipped_schemas(statement).await?;
             self.check_standing().await?;
         }
         let first_edit = self.edits().len();

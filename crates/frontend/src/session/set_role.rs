@@ -2,13 +2,37 @@
 //!
 //! Invariant: the setting gives no rights by itself. Before each statement the session's user is found to be a member still.
 
+use berth_binder::parse::skim;
 use berth_catalog::{Principal, Privileges, Snapshot};
 use berth_types::{Code, Result};
 
 use super::Session;
 use super::schemas::is_reserved;
+use crate::introspection::lists_tables;
 use crate::settings::ROLE;
+use crate::sql::{Query, Reads, Statement};
 use crate::users::{Login, Role};
+
+/// Whether it may look a name up on the search path. Others must work while the catalog is down.
+fn may_search(statement: &Statement) -> bool {
+    match statement {
+        Statement::Query(Query { reads: Reads::SystemTables, text, .. }) => lists_tables(text),
+        Statement::Query(Query { text, .. }) => {
+            skim::lexemes(text).any(|(word, _)| word.name().is_some_and(|it| it == "from" || it == "table"))
+        }
+        Statement::Set { .. }
+        | Statement::SetDefaultModes(_)
+        | Statement::ResetAll
+        | Statement::Show(_)
+        | Statement::Fetch { .. }
+        | Statement::Move { .. }
+        | Statement::Close(_)
+        | Statement::Deallocate(_)
+        | Statement::Idle(_)
+        | Statement::CancelQuery(_) => false,
+        _ => true,
+    }
+}
 
 impl Session {
     /// Takes the rights of the role that the settings name, or else those of the session's user.
@@ -41,6 +65,15 @@ impl Session {
                     || rights.check_schema(schema, Privileges::USAGE).is_ok()
             })
         });
+    }
+
+    /// One may just have been granted through another coordinator, by which a name would mean another table.
+    pub(super) async fn confirm_skipped_schemas(&mut self, statement: &Statement) -> Result<()> {
+        if self.settings.skips_schemas() && may_search(statement) {
+            self.frontend.coordinator.catalog().sync().await?;
+            self.skip_unusable_schemas();
+        }
+        Ok(())
     }
 
     /// After the settings have changed, for what a protocol asks between two statements.
