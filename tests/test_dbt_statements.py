@@ -48,6 +48,8 @@ def test_a_first_column_is_replaced_by_a_wider_one(db, rows):
 def test_a_bucket_key_with_no_successor_or_in_a_primary_key_stays(db):
     db.execute("CREATE TABLE bare (name TEXT, n INT); CREATE TABLE keyed (name VARCHAR(8) PRIMARY KEY, n INT)")
     assert ask(db, "ALTER TABLE bare DROP name") == "0A000"
+    db.execute("ALTER TABLE bare ADD wider TEXT")
+    assert ask(db, "ALTER TABLE bare DROP name") == "0A000"
     assert ask(db, widening("keyed")) == "0A000"
 
 

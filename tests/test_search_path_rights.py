@@ -37,7 +37,7 @@ def test_the_path_follows_the_role(cluster):
 def test_a_roles_own_path_is_the_same_through_each_door(cluster):
     cluster.sql("ALTER ROLE bi SET search_path = staging, marts")
     for door in [over_http, over_flight]:
-        assert door(cluster, "bi", "SELECT n FROM orders") == door(cluster, "bi", "SELECT 2 AS n")
+        assert door(cluster, "bi", "SELECT n FROM orders") == [(2,)]
 
 
 def test_a_grant_through_another_coordinator_counts_at_once(start_cluster):

@@ -13,6 +13,6 @@ Any other drop of a bucket key is still refused. Berth would have to guess a key
 
 **What is left.** `DROP COLUMN ... CASCADE` gets `2BP01` if a view reads the column, where PostgreSQL drops the view.
 
-**Test.** `tests/test_dbt_statements.py`.
+**Test.** `tests/test_dbt_statements.py`. The open bug's test dropped the column in a transaction of its own, which dbt does not do, and which is still refused.
 
 **Cost.** That drop copies the table, and conflicts with its writers. dbt has just updated every row of it.
