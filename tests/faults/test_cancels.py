@@ -87,3 +87,16 @@ def test_statements_that_wait_for_the_keepers_obey_a_timeout_and_a_cancel(start_
     commit(cluster, "later")
     assert first_rows(cluster, "SELECT name FROM system.snapshots WHERE name IN ('earlier', 'later')") == [("earlier",)]
     wait_until(lambda: cluster.sql("SELECT state FROM system.workers WHERE name = 'w3'") == [("up",)], "w3 to serve")
+
+
+def test_a_drain_that_times_out_leaves_the_history_its_replicas(start_cluster):
+    cluster, notices = start_cluster(workers=3), []
+    with cluster.connect() as db:
+        db.execute("SELECT count(*) FROM system.query_history")
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        for step in itertools.count(1):
+            ask(db, f"SET statement_timeout = {step + int(1.1**step)}")
+            if (outcome := ask(db, "DRAIN WORKER w2")) != "57014":
+                break
+            notices.clear()
+    assert outcome is None and any("replicas = 2" in notice for notice in notices)

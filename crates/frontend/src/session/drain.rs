@@ -32,6 +32,8 @@ impl Session {
                 // Outside this session's transaction, as the drain is.
                 let mut apart = Session::new(self.frontend.clone(), self.login.clone())?;
                 let statement = crate::sql::parse_off_thread(&sql).await?;
+                // That statement obeys the interrupt for as long as it can commit nothing.
+                self.point_of_no_return.pass();
                 apart.run_last(&statement, &Parameters::default(), &|_| Ok(()), interrupt).await?;
                 apart.sync(interrupt).await?;
                 self.notices.push(format!("so that fewer workers can hold it, this has been run: {sql}"));
