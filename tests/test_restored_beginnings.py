@@ -10,7 +10,6 @@ import pytest
 
 from cluster import BERTH, berth, wait_until
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, keepers_of, snapshot, start
-from known_bugs import expect, known_bug
 from test_etcd import etcdctl
 
 EMPTY = "the catalog is empty"
@@ -118,10 +117,9 @@ def test_a_running_coordinator_repairs_etcd_that_goes_back_to_the_middle_of_a_re
     commit(cluster, "later")
 
 
-@known_bug("under umask 077, a coordinator of another user cannot take --vouch new")
 def test_a_coordinator_of_another_user_can_open_the_word(tmp_path):
     subprocess.run([BERTH, "coordinator", "--data-dir", tmp_path, "--vouch", "new"], umask=0o077, check=True)
     word = tmp_path / "new-cluster"
     mode = word.stat().st_mode
     word.unlink()
-    expect(mode & 0o044 == 0o044)
+    assert mode & 0o044 == 0o044

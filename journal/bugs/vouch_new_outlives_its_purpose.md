@@ -17,4 +17,4 @@ On paper: an expiry, or the machine's boot id, leaves a time in which a restored
 
 **Cost.** Five looks for a file each second. A coordinator must be told again if it starts over ten minutes later, after a reboot or in another container, or if it restarts before the first worker has joined. Its log says so.
 
-**Left.** An outside test gave the word as root under umask 077. A coordinator of another user cannot open that file, and so never takes it. The same file has a test of that, as a known bug.
+**What the fix broke.** An outside test gave the word as root under umask 077. A coordinator of another user could not open that file, and so never took it. The file is now readable whatever the umask.

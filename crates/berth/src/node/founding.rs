@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -43,6 +43,8 @@ impl Word {
             // It is locked before a coordinator can find it.
             let draft = self.file.with_added_extension(std::process::id().to_string());
             let file = File::create(&draft)?;
+            // The coordinator may be another user's, and must open it to see the lock.
+            file.set_permissions(fs::Permissions::from_mode(0o644))?;
             file.lock()?;
             fs::rename(draft, &self.file)?;
             let mut holder = Command::new("/proc/self/exe");
