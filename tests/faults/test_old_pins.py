@@ -7,7 +7,6 @@ import time
 import pytest
 
 from cluster import ask, comes_true, settings, wait_until
-from known_bugs import expect, known_bug
 
 SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ"
 COMMITS = 150
@@ -121,16 +120,13 @@ def test_a_snapshot_outlives_voters_whose_places_read_replicas_take(start_cluste
         assert ask(db, "SELECT count(*), sum(v) FROM t") == [(50, 1)]
 
 
-SQUARE = known_bug("beside a feed to the same bucket, n INSERTs, or n changes of one row, take room by the square of n")
-
-
 @pytest.mark.parametrize(
     "change",
     [
         "UPDATE t SET v = 1 WHERE k = %s",
         "DELETE FROM t WHERE k = %s",
-        pytest.param("UPDATE t SET v = %s WHERE k = 1", marks=SQUARE),
-        pytest.param("INSERT INTO t VALUES (1000 + %s, 1)", marks=SQUARE),
+        "UPDATE t SET v = %s WHERE k = 1",
+        "INSERT INTO t VALUES (1000 + %s, 1)",
     ],
 )
 @pytest.mark.without_history
@@ -147,4 +143,4 @@ def test_a_long_transaction_beside_a_feed_takes_room_by_its_length(start_cluster
             if k % 100 == 0:
                 written.append(cluster.workers[0].metric("berth_written_bytes_total"))
         assert ask(block, "COMMIT") is None
-        expect(written[3] - written[2] < 1.5 * (written[1] - written[0]), written)
+        assert written[3] - written[2] < 1.5 * (written[1] - written[0]), written

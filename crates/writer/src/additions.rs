@@ -87,10 +87,9 @@ impl Additions {
                 continue;
             }
             let mut names = Vec::new();
-            for Segment { bucket, rows, arrow_bytes, bytes } in segments {
+            for Segment { bucket, rows, arrow_bytes, bytes, .. } in segments {
                 let key = ReplicaKey { table: table.id, bucket };
-                let made = self.ordinals.entry(key).or_default();
-                let ordinal = std::mem::replace(made, *made + 1);
+                let ordinal = self.next_ordinal(key);
                 numbered.push(StagedSegment { key, ordinal, bytes });
                 let is_delete = write.is_delete();
                 names.push(SegmentName { bucket, ordinal, is_delete, rows, arrow_bytes });
@@ -105,6 +104,16 @@ impl Additions {
             );
         }
         numbered
+    }
+
+    pub fn next_ordinal(&mut self, key: ReplicaKey) -> u64 {
+        let made = self.ordinals.entry(key).or_default();
+        std::mem::replace(made, *made + 1)
+    }
+
+    pub fn segment_count(&self, key: ReplicaKey) -> usize {
+        let bucket = self.tables.get(&key.table).and_then(|table| table.buckets.get(&key.bucket));
+        bucket.map_or(0, |bucket| bucket.segments.len())
     }
 
     /// Adds segments that have their ordinals. Those of one bucket are in the order in which they take effect, but that

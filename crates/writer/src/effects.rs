@@ -68,7 +68,7 @@ impl Effects {
         let mut staged = Vec::new();
         for Encoded { write, segments, columns, .. } in segments::encode_in_turn(rows).await? {
             merge_summaries(&mut receipt.columns, &columns);
-            for Segment { bucket, rows, arrow_bytes, bytes } in segments {
+            for Segment { bucket, rows, arrow_bytes, bytes, .. } in segments {
                 let (ordinal, is_delete) = (next_ordinal(), write.is_delete());
                 receipt.segments.push(SegmentName { bucket, ordinal, is_delete, rows, arrow_bytes });
                 staged.push(StagedSegment { key: ReplicaKey { table: table.id, bucket }, ordinal, bytes });

@@ -25,6 +25,7 @@ mod ids;
 mod layout;
 mod load;
 mod memory;
+mod net_changes;
 mod pacing;
 mod readable;
 mod readout;

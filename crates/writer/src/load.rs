@@ -19,9 +19,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
 use crate::additions::{Additions, Imported, Origin};
+use crate::commit::BucketWrite;
 use crate::delegation::Delegation;
 use crate::ids::OpenCommit;
 use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
+use crate::net_changes::{Change, NetChanges};
 use crate::pacing::await_seals;
 use crate::receipt::Receipt;
 use crate::rows::Rows;
@@ -54,6 +56,7 @@ pub(crate) struct BulkLoad {
     open: Option<(Arc<OpenCommit>, VersionGuard)>,
     flushes_begun: u32,
     private_heads: PrivateHeads,
+    net_changes: NetChanges,
     series: Arc<AtomicU64>,
     savepoints: Savepoints,
     /// Why some of its rows are missing for good.
@@ -122,6 +125,7 @@ impl BulkLoad {
             open: None,
             flushes_begun: 0,
             private_heads: PrivateHeads::default(),
+            net_changes: NetChanges::default(),
             series: Arc::default(),
             savepoints,
             loss: None,
@@ -204,6 +208,7 @@ impl BulkLoad {
         let additions = &mut self.staged.lock().await.additions;
         additions.retract(*rollback.statement);
         additions.undo(rollback.drafts.clone());
+        self.net_changes.retract(|key| additions.segment_count(key));
         self.buffer.retract(*rollback.statement);
         self.private_heads.move_to(rollback.branch);
         // They were made in the order of the runs, at most one for each.
@@ -216,9 +221,11 @@ impl BulkLoad {
         self.flush_all_but_a_little().await?;
         let rows = self.buffer.clone().kept_apart_at(self.savepoints.statements());
         let (encoded, flush) = (self.context.small_encoder.encode(rows).await?, self.next_flush());
+        let changes = Change::all_of(&encoded)?;
         let additions = &mut self.staged.lock().await.additions;
         (self.buffer, self.reserved) = Default::default();
         let entered = additions.enter(flush, encoded);
+        self.net_changes.note(&entered, changes);
         additions.unsent.extend(entered);
         Ok(())
     }
@@ -229,9 +236,14 @@ impl BulkLoad {
         let open = self.open.as_ref().expect("its rows were entered").0.clone();
         let additions = &mut self.staged.lock().await.additions;
         let mut heads = self.private_heads.clone();
-        let writes = heads.advance(open.id, base, additions.writes(Vec::new()));
+        let mut writes = additions.writes(Vec::new());
+        for write @ &mut BucketWrite { key, .. } in &mut writes {
+            self.net_changes.shorten(write, base, || additions.next_ordinal(key))?;
+        }
+        let writes = heads.advance(open.id, base, writes);
         runner::link_privately(&self.context, open.id, writes, base.clone()).await?;
         self.private_heads = heads;
+        self.net_changes.note_linked(base, |key| additions.segment_count(key));
         // A table that another has dropped may come back before the commit.
         additions.unsent.retain(|segment| base.table(segment.key.table).is_none());
         self.private_heads.overlay(
@@ -240,6 +252,11 @@ impl BulkLoad {
             &additions.deltas(base, self.context.clock.deletes_at_s(base)),
         )?;
         Ok(open)
+    }
+
+    /// Of the rows that it keeps outside the loads' memory.
+    pub fn kept_bytes(&self) -> usize {
+        self.net_changes.bytes()
     }
 
     pub async fn commit(

@@ -31,6 +31,8 @@ const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 const PARTITION_BYTES_MIN: u64 = 2 << 20;
 /// A bucket that gets many smaller deletes is sealed for being fed.
 const COUNTED_TOMBSTONE_BYTES_MIN: usize = 64 << 10;
+const SMALL_ROWS_MAX: usize = 512;
+const SMALL_BYTES_MAX: usize = 64 << 10;
 
 /// Some of one table's rows.
 pub(crate) struct Encoded {
@@ -48,6 +50,8 @@ pub(crate) struct Segment {
     pub rows: u64,
     pub arrow_bytes: u64,
     pub bytes: Bytes,
+    /// What it was made of, if that is little, and has no versions.
+    pub small: Option<(Operation, RecordBatch)>,
 }
 
 pub(crate) struct Encoder {
@@ -111,7 +115,7 @@ pub(crate) fn encode_times(run: &Run, operation: Operation, times: &RecordBatch)
         table.partitioning.iter().map(|it| KeyColumn { position: it.column, missing: None }).collect();
     let bytes =
         segment::encode_change(&table, Effect { operation, key: Key { columns, ..Key::of(&table) } }, times)?;
-    let segment = |bucket| Segment { bucket, rows: 0, arrow_bytes: 0, bytes: bytes.clone() };
+    let segment = |bucket| Segment { bucket, rows: 0, arrow_bytes: 0, bytes: bytes.clone(), small: None };
     Ok(Encoded {
         segments: (0..table.buckets()).map(segment).collect(),
         table,
@@ -219,7 +223,11 @@ impl<'a> Stripe<'a> {
                 take_record_batch(&self.rows, &UInt32Array::from(rows.clone())).map_err(Error::internal)?
             }
         };
-        encode_chunk(self.run, *bucket, &batch)
+        let mut segments = encode_chunk(self.run, *bucket, &batch)?;
+        if self.rows.num_rows() > SMALL_ROWS_MAX {
+            segments.iter_mut().for_each(|segment| segment.small = None);
+        }
+        Ok(segments)
     }
 
     /// `segments` are those of its chunks.
@@ -264,16 +272,28 @@ fn cut_evenly(row_bytes: impl Iterator<Item = u64> + Clone) -> Vec<Range<usize>>
     segment::cut_by_bytes(row_bytes, even.min(SEGMENT_BYTES_MAX))
 }
 
-fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBatch) -> Result<Vec<Segment>> {
+pub(crate) fn encode_chunk(
+    Run { table, write, .. }: &Run,
+    bucket: Bucket,
+    rows: &RecordBatch,
+) -> Result<Vec<Segment>> {
     let encode = |effect: Option<Effect>, rows: &RecordBatch| {
         let adds_rows = effect.as_ref().is_none_or(|effect| effect.operation != Operation::Delete);
         let (count, arrow_bytes) =
             if adds_rows { (rows.num_rows(), bytes_of(rows)) } else { (0, tombstone_bytes(rows)) };
+        let operation = effect.as_ref().map_or(Operation::Insert, |effect| effect.operation);
+        let has_versions = effect.as_ref().is_some_and(|effect| effect.key.version.is_some());
         let bytes = match effect {
             Some(effect) => segment::encode_change(table, effect, rows)?,
             None => segment::encode(table, rows)?,
         };
-        Ok(Segment { bucket, rows: count as u64, arrow_bytes: arrow_bytes as u64, bytes })
+        Ok(Segment {
+            bucket,
+            rows: count as u64,
+            arrow_bytes: arrow_bytes as u64,
+            bytes,
+            small: if_small(operation, rows).filter(|_| !has_versions),
+        })
     };
     let effect = |operation, key| Some(Effect { operation, key });
     match write {
@@ -282,7 +302,13 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
         // Workers, which are told of no version, write only in clusters that know digests.
         Write::Delete(read) if read.iter().all(|it| it.feature_version >= DIGESTS_SINCE_FEATURE_VERSION) => {
             let (arrow_bytes, bytes) = (tombstone_bytes(rows) as u64, encode_tombstones(table, rows)?);
-            Ok(vec![Segment { bucket, rows: 0, arrow_bytes, bytes }])
+            Ok(vec![Segment {
+                bucket,
+                rows: 0,
+                arrow_bytes,
+                bytes,
+                small: if_small(Operation::Delete, rows),
+            }])
         }
         Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
         Write::Expire | Write::DropPartitions(_) => unreachable!("times go to every bucket"),
@@ -294,6 +320,11 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
             changes.map(|(operation, rows)| encode(effect(operation, key.clone()), &rows)).collect()
         }
     }
+}
+
+fn if_small(operation: Operation, rows: &RecordBatch) -> Option<(Operation, RecordBatch)> {
+    (rows.num_rows() <= SMALL_ROWS_MAX && bytes_of(rows) <= SMALL_BYTES_MAX)
+        .then(|| (operation, rows.clone()))
 }
 
 /// What they add to their tail's size. Until they are sealed, a worker that starts looks them all up again.

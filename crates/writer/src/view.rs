@@ -68,7 +68,12 @@ impl PrivateHeads {
         let advance = |mut write: BucketWrite| {
             let base = base.table(write.key.table)?.buckets[write.key.bucket as usize].head;
             let segments = write.segments.len();
-            let head = base.then_privately(commit, segments).on_branch(self.branch);
+            // Its changes may have cancelled each other.
+            let head = if segments == 0 {
+                base
+            } else {
+                base.then_privately(commit, segments).on_branch(self.branch)
+            };
             let before = self.newest.insert(write.key, PrivateHead { head, base, segments });
             // A statement's segments come after those of the statements before it.
             let before = before.filter(|before| before.base == base);

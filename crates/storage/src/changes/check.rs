@@ -16,6 +16,7 @@ use berth_types::{
     CommitId, Effect, Head, Link, Operation, ReplicaKey, Result, SegmentId, Step, Unseen, Violation,
 };
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
 
 use super::apply::Derivation;
 use crate::replica::Replica;
@@ -42,14 +43,22 @@ pub struct CheckedLink {
     contents: Contents,
 }
 
-/// The segments of the commits that one step's statement has not seen.
+/// The commits up to one head, as far back as the steps of a link have needed them.
 #[derive(Default)]
-struct Missed {
-    /// Of a table with a key: all but the expiries.
-    unseen: Vec<Arc<Segment>>,
-    expiries: Vec<Arc<Segment>>,
-    /// Of a table without one, with the rows that the statement read.
-    tombstones: Vec<Arc<Segment>>,
+struct History {
+    /// Newest first.
+    segments: Vec<Arc<Segment>>,
+    /// For each head on the way, how many of those came after it.
+    counts: FxHashMap<Head, usize>,
+    oldest: Option<Head>,
+}
+
+/// What one step's statement has not seen.
+#[derive(Default)]
+struct Missed<'a> {
+    /// Of a table without a key, only tombstones and expiries.
+    segments: &'a [Arc<Segment>],
+    /// For such tombstones, the rows that the statement read.
     read: Contents,
     /// For a drop of its partitions, the rows after those commits: no record tells of rows that were only added.
     newest: Contents,
@@ -81,18 +90,30 @@ impl Store {
         else {
             return Verdict::Incomplete;
         };
-        let missed =
-            steps.iter().zip(&segments).map(|(step, segment)| match (step.unseen, &segment.effect) {
-                (Some(unseen), Some(effect)) => Missed::of(replica, unseen, effect.key.is_unique),
-                _ => Some(Missed::default()),
-            });
-        let Some(mut missed) = missed.collect::<Option<Vec<_>>>() else { return Verdict::Abstains };
+        let mut histories = FxHashMap::<Head, History>::default();
+        for (step, segment) in steps.iter().zip(&segments) {
+            if let (Some(unseen), Some(effect)) = (step.unseen, &segment.effect)
+                && histories
+                    .entry(unseen.newest)
+                    .or_default()
+                    .reach(replica, unseen, effect.key.is_unique)
+                    .is_none()
+            {
+                return Verdict::Abstains;
+            }
+        }
         drop(replicas);
+        let missed_by = |step: &Step| {
+            let Unseen { read, newest } = step.unseen?;
+            let History { segments, counts, .. } = histories.get(&newest)?;
+            Some(Missed { segments: &segments[..*counts.get(&read)?], ..Missed::default() })
+        };
+        let mut missed = Vec::from_iter(steps.iter().map(|step| missed_by(step).unwrap_or_default()));
         for ((missed, step), segment) in missed.iter_mut().zip(steps).zip(&segments) {
             let Some(unseen) = step.unseen else { continue };
-            let must_count =
-                segment.is_expiry() && segment.effect.as_ref().is_some_and(|it| !it.key.is_unique);
-            if must_count || !missed.tombstones.is_empty() {
+            let lacks_key = segment.effect.as_ref().is_some_and(|it| !it.key.is_unique);
+            let must_count = segment.is_expiry() && lacks_key;
+            if must_count || lacks_key && missed.segments.iter().any(|other| !other.is_expiry()) {
                 let Some(read) = self.contents(key, unseen.read) else { return Verdict::Abstains };
                 missed.read = read;
             }
@@ -129,17 +150,20 @@ impl Store {
         Ok(self.lacking(heads).into_iter().map(|(key, _)| key).collect())
     }
 
-    fn apply_checked(
+    fn apply_checked<'a>(
         &self,
         below: &Contents,
-        inputs: impl Iterator<Item = (Arc<Segment>, Missed)>,
+        inputs: impl Iterator<Item = (Arc<Segment>, Missed<'a>)>,
     ) -> Result<Result<Contents, Violation>> {
         let mut derivation = Derivation::new(self, below);
-        for (segment, Missed { unseen, expiries, tombstones, read, newest }) in inputs {
+        for (segment, Missed { segments, read, newest }) in inputs {
             let Some(effect) = segment.effect.as_deref() else {
                 derivation.apply(&segment)?;
                 continue;
             };
+            let (expiries, others): (Vec<_>, Vec<_>) = segments.iter().partition(|other| other.is_expiry());
+            let (unseen, tombstones) =
+                if effect.key.is_unique { (others, Vec::new()) } else { (Vec::new(), others) };
             for expiry in &expiries {
                 if self.expires_any(expiry, &segment)? {
                     return Ok(Err(Violation::Conflict));
@@ -187,7 +211,7 @@ impl Store {
         &self,
         segment: &Arc<Segment>,
         effect: &Effect,
-        others: &[Arc<Segment>],
+        others: &[&Arc<Segment>],
         read: &Contents,
     ) -> Result<bool> {
         if others.is_empty() {
@@ -213,28 +237,21 @@ impl Store {
     }
 }
 
-impl Missed {
+impl History {
     /// None unless the replica knows all of these commits.
-    fn of(replica: &Replica, Unseen { read, newest }: Unseen, has_key: bool) -> Option<Missed> {
-        let (mut missed, mut head) = (Missed::default(), newest);
-        let mut records = replica.written.path(newest);
-        while head != read {
+    fn reach(&mut self, replica: &Replica, Unseen { read, newest }: Unseen, has_key: bool) -> Option<()> {
+        let mut records = replica.written.path(self.oldest.unwrap_or(newest));
+        while read != newest && !self.counts.contains_key(&read) {
             let record = records.next()?;
             // As a restore's, whose files have no effects.
             if has_key && record.segments.is_empty() {
                 return None;
             }
             for id in &record.segments {
-                let segment = replica.segment(*id)?;
-                let kind = match segment.is_expiry() {
-                    true => &mut missed.expiries,
-                    false if has_key => &mut missed.unseen,
-                    false => &mut missed.tombstones,
-                };
-                kind.push(segment.clone());
+                self.segments.push(replica.segment(*id)?.clone());
             }
-            head = record.parent;
+            self.counts.insert(*self.oldest.insert(record.parent), self.segments.len());
         }
-        Some(missed)
+        Some(())
     }
 }

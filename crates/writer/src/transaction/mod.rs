@@ -115,8 +115,12 @@ impl Transaction {
 
     /// Of the rows that it keeps outside the loads' memory.
     pub fn kept_bytes(&self) -> usize {
+        let of_load = match &self.state {
+            State::Loading(tended) => tended.load.try_lock().map_or(0, |load| load.kept_bytes()),
+            State::Small => 0,
+        };
         // Rows that came one by one take more than they count, for the schema of each.
-        2 * self.first_bytes + self.own_keys.bytes
+        2 * self.first_bytes + self.own_keys.bytes + of_load
     }
 
     /// The tables that it has added rows to, and not dropped since.

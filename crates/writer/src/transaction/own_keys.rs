@@ -1,7 +1,7 @@
 //! The keys that a transaction has written, so that a statement about other keys need not read its changes.
 //!
-//! Each time that another has committed to a bucket, a [view](crate::view) links all of the transaction's segments
-//! again. A long run of changes by key would so cost the square of its length.
+//! Each time that another has committed to a bucket, a [view](crate::view) links the transaction's changes
+//! again. A long run of changes by key is spared that.
 //!
 //! Invariant: a view lacks the transaction's changes only if each scan skips every row that has one of their keys.
 
