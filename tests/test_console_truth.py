@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from cluster import ask, comes_true, settings, wait_until
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from test_console import ENDLESS, browser, call, endless, figure, log_in, page, run, states  # noqa: F401
 
 
@@ -86,11 +86,11 @@ def test_a_cancelled_fragment_waited_for_those_that_still_ran(cluster, page):  #
     assert f"waiting for {reply['workers'][0]['name']}" in page.locator(".findings").inner_text()
 
 
-@known_bug("the console counts deleted rows until the next seal")
 def test_a_tables_rows_leave_out_the_deleted(db, api):
     db.execute("CREATE TABLE thinned AS SELECT generate_series(1, 100) AS n")
-    db.execute("DELETE FROM thinned WHERE n = 1")
-    expect([table["rows"] for table in api("tables") if table["name"] == "thinned"] == [99])
+    for change in "DELETE FROM thinned WHERE n = 1", "VACUUM thinned", "UPDATE thinned SET n = -n":
+        db.execute(change)
+        assert [table["rows"] for table in api("tables") if table["name"] == "thinned"] == [99]
 
 
 def test_a_timeout_is_shown_as_one(cluster, db, api):

@@ -11,6 +11,7 @@ mod columns;
 mod compilations;
 mod coordinator;
 mod costs;
+mod counts;
 mod dashboards;
 mod definitions;
 mod descriptions;

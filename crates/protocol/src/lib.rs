@@ -7,6 +7,7 @@
 
 pub mod backups;
 pub mod coordinators;
+pub mod counts;
 pub mod data;
 pub mod keepers;
 pub mod members;

@@ -21,6 +21,7 @@
 
 mod checks;
 mod commit;
+mod counts;
 mod desired_state;
 mod disk;
 mod download;
@@ -177,6 +178,7 @@ impl Replicas {
 
     pub fn route(self: &Arc<Self>, router: &mut Router) {
         self.route_commits(router);
+        self.route_counts(router);
         self.route_gaps(router);
         self.route_pulls(router);
         self.route_transfers(router);

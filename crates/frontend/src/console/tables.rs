@@ -1,4 +1,4 @@
-//! What the page of tables shows. All of it is in the catalog, so no worker is asked.
+//! What the page of tables shows. All of it is in the catalog, but for the rows that were deleted lately.
 
 use std::sync::Arc;
 
@@ -17,20 +17,32 @@ use crate::users::Login;
 const BARS: usize = 48;
 
 pub async fn list(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
-    let snapshot = frontend.coordinator.catalog().latest().await?.as_seen_by(login.principal.as_ref())?;
+    let pinned = frontend.coordinator.catalog().pin().await?;
+    let snapshot = pinned.snapshot().clone().as_seen_by(login.principal.as_ref())?;
+    let deleted = frontend.coordinator.deleted_rows(&snapshot).await;
+    drop(pinned);
     // It sorts every bucket of every table.
     let shown = tokio::task::spawn_blocking(move || {
         let tables = snapshot.users_tables().filter(|state| state.table.kind() == RelationKind::Table);
         let is_sized = sized_tables(&login, &snapshot)?;
         Ok::<Value, berth_types::Error>(
-            tables.map(|it| show(it, &snapshot, is_sized(&it.table.name))).collect(),
+            tables
+                .map(|it| {
+                    show(
+                        it,
+                        deleted.get(&it.table.id).map_or(0, |rows| *rows),
+                        &snapshot,
+                        is_sized(&it.table.name),
+                    )
+                })
+                .collect(),
         )
     });
     Ok(Json(shown.await.map_err(berth_types::Error::internal)??))
 }
 
 /// Unless it `is_sized`, a policy hides its sizes from the user.
-fn show(state: &TableState, snapshot: &Snapshot, is_sized: bool) -> Value {
+fn show(state: &TableState, deleted_rows: u64, snapshot: &Snapshot, is_sized: bool) -> Value {
     let (table, group) = (&state.table, &snapshot.groups[&state.table.group]);
     let mut sizes = Vec::from_iter(state.buckets.iter().map(|bucket| bucket.bytes).zip(0u32..));
     sizes.sort_unstable_by(|a, b| b.cmp(a));
@@ -42,7 +54,7 @@ fn show(state: &TableState, snapshot: &Snapshot, is_sized: bool) -> Value {
     json!({
         "name": table.name,
         "owner": snapshot.access.table(table.id).owner,
-        "rows": is_sized.then_some(state.rows),
+        "rows": is_sized.then_some(state.rows.saturating_sub(deleted_rows)),
         "bytes": is_sized.then_some(state.bytes),
         "buckets": sizes.len(),
         "bucket_by": bucket_by,

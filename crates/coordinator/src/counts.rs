@@ -1,0 +1,86 @@
+//! Tables' live rows. The catalog counts deleted and replaced ones until their bucket is sealed, so its replicas are asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use berth_catalog::Snapshot;
+use berth_protocol::counts::CountRows;
+use berth_protocol::data::Addressee;
+use berth_types::{BucketState, ReplicaKey, TableId, TableState, WorkerId};
+use futures::future::join_all;
+
+use crate::Coordinator;
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Uncounted<'a> {
+    key: ReplicaKey,
+    state: BucketState,
+    unasked: &'a [WorkerId],
+}
+
+impl Coordinator {
+    /// By table, how many of the catalog's rows are deleted. It misses those of a bucket that no replica answers for.
+    /// The caller keeps the version pinned.
+    pub async fn deleted_rows(&self, snapshot: &Snapshot) -> BTreeMap<TableId, u64> {
+        let mut left = Vec::from_iter(snapshot.users_tables().flat_map(|state| uncounted(snapshot, state)));
+        let (mut deleted, mut silent) = (BTreeMap::new(), Vec::new());
+        while !left.is_empty() {
+            let mut by_worker = BTreeMap::<WorkerId, Vec<_>>::new();
+            for bucket in std::mem::take(&mut left) {
+                if let Some(at) = bucket.unasked.iter().position(|worker| !silent.contains(worker)) {
+                    let unasked = &bucket.unasked[at + 1..];
+                    by_worker.entry(bucket.unasked[at]).or_default().push(Uncounted { unasked, ..bucket });
+                }
+            }
+            let calls = Vec::from_iter(
+                by_worker.iter().map(|(worker, buckets)| self.count_on(*worker, buckets, snapshot)),
+            );
+            for (counts, (worker, buckets)) in join_all(calls).await.into_iter().zip(by_worker) {
+                silent.extend(counts.is_empty().then_some(worker));
+                for (at, bucket) in buckets.into_iter().enumerate() {
+                    match counts.get(at).copied().flatten() {
+                        Some(live) => {
+                            *deleted.entry(bucket.key.table).or_default() +=
+                                bucket.state.rows.saturating_sub(live)
+                        }
+                        None => left.push(bucket),
+                    }
+                }
+            }
+        }
+        deleted
+    }
+
+    /// Empty if it does not answer.
+    async fn count_on(
+        &self,
+        worker: WorkerId,
+        buckets: &[Uncounted<'_>],
+        snapshot: &Snapshot,
+    ) -> Vec<Option<u64>> {
+        let heads = buckets.iter().map(|bucket| (bucket.key, bucket.state.head)).collect();
+        let call = CountRows { to: Addressee { cluster: snapshot.cluster, worker }, heads };
+        let peer = self.network.peer(snapshot.workers[worker.index()].address);
+        match tokio::time::timeout(2 * TIMEOUT, peer.call(&call, TIMEOUT)).await {
+            Ok(Ok(Ok(counts))) => counts,
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn uncounted<'a>(snapshot: &'a Snapshot, state: &TableState) -> Vec<Uncounted<'a>> {
+    let (table, map) = (state.table.id, &snapshot.groups[&state.table.group].map);
+    if snapshot.deleted_since_s(table).is_none() && snapshot.buckets_to_purge(table) == 0 {
+        return Vec::new();
+    }
+    let buckets = (0..).zip(&state.buckets).zip(snapshot.seal_states(table));
+    buckets
+        .filter(|((_, state), seal)| state.head != seal.seals().base)
+        .map(|((bucket, &state), _)| Uncounted {
+            key: ReplicaKey { table, bucket },
+            state,
+            unasked: map.voters(bucket),
+        })
+        .collect()
+}
