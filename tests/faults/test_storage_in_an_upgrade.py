@@ -5,7 +5,6 @@ import pytest
 import releases
 from cluster import BERTH
 from keepers import first_rows, start
-from known_bugs import expect, known_bug
 from test_equal_rows import COUNT, change_and_merge
 from test_named_snapshots import notices_of
 from test_snapshots import as_of, take_automatic
@@ -94,11 +93,10 @@ def test_a_new_backup_takes_no_revived_row_from_one_of_the_earlier_release(start
         assert (cluster.sql(COUNT.replace("FROM t", f"FROM {name}")) == right) == (binary == BERTH)
 
 
-@known_bug("before FINISH UPGRADE, nothing remembers the VACUUM of a truncated table")
 @pytest.mark.without_history
 def test_truncated_rows_go_with_the_named_snapshot_that_a_vacuum_spared(upgrading):
     with upgrading.connect() as db:
         automatic = take_automatic(db)
         for statement in "CREATE SNAPSHOT named", "TRUNCATE t", "VACUUM t", "DROP SNAPSHOT named":
             db.execute(statement)
-        expect(as_of(db, automatic, "TABLE t") == "72000")
+        assert as_of(db, automatic, "TABLE t") == "72000"

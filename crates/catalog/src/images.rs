@@ -9,7 +9,7 @@ use berth_types::{Code, RelationKind, Result, TableId, TableState};
 
 use crate::room::encoded_bytes;
 use crate::saved::{Cause, Image, Past, SPARING_SINCE_FEATURE_VERSION, SavedChange, SavedVersion};
-use crate::{Change, Edit, Snapshot};
+use crate::{Change, Edit, Label, Snapshot};
 
 /// Of each cause. A further named one is refused, and any other takes the place of the oldest.
 const VERSIONS_MAX: usize = 200;
@@ -51,13 +51,23 @@ impl Snapshot {
             .filter(move |it| it.deleted_since_s.is_some() || was_emptied(it.state.table.id))
     }
 
-    /// Whether a purge of its table has begun since the deletes that it notes.
-    pub fn has_begun_purge_of(&self, image: &Image) -> bool {
-        let id = image.state.table.id;
-        let present = self.saved.pasts[&id].successor.unwrap_or(id);
-        let has_had_one = |id| self.purges(id) > 0 || self.buckets_to_purge(id) > 0;
-        [id, present].iter().all(|id| self.deleted_since_s(*id) != image.deleted_since_s)
-            && [id, present].into_iter().any(has_had_one)
+    /// What VACUUM commits first, to mark the images that it spares. Before feature version 7, a label is the only mark
+    /// that every build keeps and none acts on.
+    pub fn labels_of_vacuum(&self, table: TableId) -> impl Iterator<Item = Label> {
+        let spared =
+            self.images_with_lost_rows(table).filter(|it| !self.spares_images() && self.is_named(it));
+        spared.filter(|image| !self.was_spared(image)).map(|image| self.label_of(image))
+    }
+
+    /// By such a label.
+    pub fn was_spared(&self, image: &Image) -> bool {
+        self.committed_as(self.label_of(image)).is_some()
+    }
+
+    fn label_of(&self, image: &Image) -> Label {
+        let (table, number) = image.name();
+        // No role can have this name.
+        Label::new(Some("\0vacuum"), &format!("{} {} {number}", self.cluster, table.0))
     }
 
     /// Of the snapshots that keep rows which a VACUUM was to erase. An automatic one that shares them with a named one

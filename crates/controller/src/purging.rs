@@ -36,6 +36,9 @@ impl Controller {
     /// Whether `purge-after` has passed for its deleted rows. An early erasure is a loss, so a delete that a wrong clock
     /// has dated counts from the next snapshot with a sound date, or else from when this coordinator `started`.
     pub(crate) fn is_overdue(&self, snapshot: &Snapshot, image: &Image, started: Instant) -> bool {
+        if image.has_rows() && snapshot.was_spared(image) {
+            return true;
+        }
         let (Some(earliest), Some(latest), Some(deleted_s)) =
             (self.clock.earliest(), self.clock.latest(), image.deleted_since_s.filter(|_| image.has_rows()))
         else {
@@ -49,14 +52,12 @@ impl Controller {
         }
     }
 
-    /// The images that a VACUUM has spared only for the named snapshot `number`. Before feature version 7 it leaves no
-    /// mark, but nothing else begins a purge that is not yet due.
+    /// The images that a VACUUM has spared only for the named snapshot `number`. From feature version 7 on, the
+    /// drop itself erases them.
     pub(crate) fn spared_for(&self, snapshot: &Snapshot, number: u64) -> Vec<(TableId, u64)> {
         let was_spared = |image: &&Image| {
             let named = snapshot.saved_with(image).iter().filter(|saved| saved.cause == Cause::Named);
-            named.map(|saved| saved.number).eq([number])
-                && snapshot.has_begun_purge_of(image)
-                && image.deleted_since_s.is_some_and(|since_s| !self.is_purge_due(snapshot, since_s))
+            named.map(|saved| saved.number).eq([number]) && snapshot.was_spared(image)
         };
         snapshot.images().filter(|it| it.has_rows()).filter(was_spared).map(Image::name).collect()
     }
