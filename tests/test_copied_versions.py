@@ -108,3 +108,22 @@ def test_a_deleted_key_that_the_copy_cannot_hold_stands_for_no_other(db):
     db.execute(f"CREATE TABLE t {VERSIONED.replace('k INT', 'k DECIMAL(3,0)')}; INSERT INTO t TABLE old")
     copy(db, "t", "MODE upsert", [(1, 5), (2, 5)])
     assert ask(db, "TABLE t") == [(2, 5)]
+
+
+@pytest.mark.parametrize(
+    "shop, filling",
+    [
+        ("BIGINT", "SELECT *, 9 FROM old"),
+        ("TEXT", "SELECT *, '9' FROM old"),
+        ("NUMERIC", "SELECT *, 9::numeric FROM old"),
+        ("SMALLINT DEFAULT 9", "TABLE old"),
+    ],
+)
+def test_a_copy_whose_key_gains_a_constant_keeps_deletes_for_that_value(db, shop, filling):
+    make_original(db)
+    db.execute(f"""
+        CREATE TABLE t (k INT, at INT, shop {shop}, PRIMARY KEY (shop, k)) WITH (version_by = 'at');
+        INSERT INTO t {filling}
+    """)
+    copy(db, "t", "MODE upsert", [(1, 4, 9), (1, 4, 8)])
+    assert ask(db, "SELECT k, shop::int FROM t ORDER BY 1") == [(1, 8), (2, 9), (3, 9)]

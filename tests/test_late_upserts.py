@@ -26,3 +26,21 @@ def test_nor_in_a_copy_with_a_wider_key(db):
     db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
     copy(db, "t", "MODE upsert", [(1, 4, 9)])
     expect(ask(db, "TABLE t") == [])
+
+
+def test_an_older_export_is_loaded_in_the_place_of_deleted_rows(db):
+    """The very requests of the first test, so only one of the two can pass."""
+    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
+    db.execute("DELETE FROM t")
+    copy(db, "t", "MODE upsert", [(1, 4)])
+    assert ask(db, "TABLE t") == [(1, 4)]
+
+
+def test_a_new_shop_takes_a_number_that_another_has_deleted(db):
+    """Likewise those of the second."""
+    db.execute("CREATE TABLE old (k INT PRIMARY KEY, at INT, shop INT) WITH (version_by = 'at')")
+    copy(db, "old", "MODE delete", [(1, 6)])
+    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
+    copy(db, "t", "MODE upsert", [(1, 4, 9)])
+    assert ask(db, "TABLE t") == [(1, 4, 9)]

@@ -3,24 +3,29 @@
 use std::collections::BTreeSet;
 
 use berth_sql::change::Original;
-use berth_types::{Column, ColumnType, Table};
+use berth_sql::literals::Zone;
+use berth_sql::storing::convert;
+use berth_types::{Column, ColumnType, Constant, Table};
 
 use crate::tree::{Body, FromItem, Kind, Query, Source};
 use crate::types::Type;
 
 /// `query` gives the `filled` columns of `copy`. None unless the key and the version are those of the one table that it reads.
+/// The key may gain columns in which all rows get one value.
 pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<Original> {
     let Body::Select(select) = &query.body else { return None };
     let FromItem::Relation(relation) = select.from.as_ref()? else { return None };
     let Source::Table(state) = &relation.source else { return None };
     let table = &state.0.table;
-    let source_of = |at: usize| {
+    let value_of = |at: usize| {
         let value = &select.values[filled.iter().position(|it| *it == at)?];
-        let value = match &value.kind {
-            Kind::Cast(inner, _) if value.of.base == Type::of_column(&copy.columns[at]).base => inner,
+        Some(match &value.kind {
+            Kind::Cast(inner, _) if value.of.base == Type::of_column(&copy.columns[at]).base => &**inner,
             _ => value,
-        };
-        let Kind::Column(id) = value.kind else { return None };
+        })
+    };
+    let source_of = |at: usize| {
+        let Kind::Column(id) = value_of(at)?.kind else { return None };
         Some((at, relation.columns.iter().position(|column| column.id == id)?))
     };
     // Text has another order than what it spells.
@@ -28,7 +33,19 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
     let version = source_of(copy.version_by?).filter(|&(at, from)| {
         table.version_by == Some(from) && is_text(&table.columns[from]) == is_text(&copy.columns[at])
     })?;
-    let key = copy.primary_key.iter().map(|at| source_of(*at)).collect::<Option<Vec<_>>>()?;
+    let constant_of = |&at: &usize| {
+        let (Some(value), column) = (value_of(at), &copy.columns[at]) else { return Some((at, None)) };
+        let Kind::Constant(constant) = &value.kind else { return None };
+        // That would depend on the session's zone.
+        if column.kind.arrow().is_temporal() && value.of.base != Type::of_column(column).base {
+            return None;
+        }
+        let stored = convert(&constant.to_array().ok()?, column, &Zone::default()).ok()?;
+        Some((at, Some(Constant::first_of(&stored).ok()??)))
+    };
+    let key = Vec::from_iter(copy.primary_key.iter().filter_map(|at| source_of(*at)));
+    let gained = copy.primary_key.iter().filter(|at| source_of(**at).is_none());
+    let gained = gained.map(constant_of).collect::<Option<_>>()?;
     let is_same_key =
         BTreeSet::from_iter(key.iter().map(|(_, from)| from)) == BTreeSet::from_iter(&table.primary_key);
     let is_whole = [&select.filter, &select.having, &select.qualify, &query.limit, &query.offset]
@@ -36,5 +53,10 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
         .all(|it| it.is_none())
         && select.distinct.is_none()
         && relation.sample.is_none();
-    is_same_key.then(|| Original { table: table.id, columns: [key, vec![version]].concat(), is_whole })
+    is_same_key.then(|| Original {
+        table: table.id,
+        columns: [key, vec![version]].concat(),
+        gained,
+        is_whole,
+    })
 }

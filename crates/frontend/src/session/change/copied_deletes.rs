@@ -6,12 +6,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::kernels::cmp::not_distinct;
 use arrow::compute::{and, cast, concat, filter_record_batch, is_not_null};
+use arrow::error::ArrowError;
 use berth_coordinator::WriteRecord;
 use berth_sql::change::Original;
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
 use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 use berth_writer::View;
+use tokio_util::sync::CancellationToken;
 
 use crate::session::Session;
 
@@ -22,12 +24,25 @@ impl Session {
         original: &Original,
         copy: &Arc<Table>,
         view: Option<View>,
+        cancel: &CancellationToken,
     ) -> Result<()> {
         // Some of a table's rows are no copy of it, unless it is locked in order to be replaced.
         if !self.writes().is_yet_to_fill(copy.id)
             || !(original.is_whole || self.writes().has_locked(original.table))
         {
             return Ok(());
+        }
+        let mut gained = Vec::new();
+        for (at, constant) in &original.gained {
+            let mut column = Column { missing: constant.clone(), ..copy.columns[*at].clone() };
+            if constant.is_none() {
+                let default = self.stored_defaults(&[&column], cancel).await?.remove(0);
+                column.missing = default.value.filter(|_| !default.is_volatile);
+            }
+            if column.missing.is_none() {
+                return Ok(());
+            }
+            gained.push((*at, column));
         }
         let view = match view {
             Some(view) => view,
@@ -42,7 +57,8 @@ impl Session {
         })?;
         let zone = self.settings.time_zone().clone();
         let arrange = |markers| {
-            arranged(&markers, [&from.table, copy], &original.columns, &zone).map_err(Error::internal)
+            arranged(&markers, [&from.table, copy], &original.columns, &gained, &zone)
+                .map_err(Error::internal)
         };
         let listed_writes = &self.transaction.listed_writes;
         let writes = self.transaction.writes.as_mut().expect("it has created the copy");
@@ -60,10 +76,14 @@ fn arranged(
     markers: &RecordBatch,
     [from, copy]: [&Table; 2],
     columns: &[(usize, usize)],
+    gained: &[(usize, Column)],
     zone: &Zone,
 ) -> arrow::error::Result<RecordBatch> {
     let rows = markers.num_rows();
     let mut all = Vec::from_iter(copy.columns.iter().map(|it| ("", new_null_array(&it.kind.arrow(), rows))));
+    for (at, column) in gained {
+        all[*at].1 = column.conform(None, rows).map_err(|error| ArrowError::ExternalError(error.into()))?;
+    }
     let mut kept = BooleanArray::from(vec![true; rows]);
     for &(at, source) in columns {
         let (old, new) = (&from.columns[source], &copy.columns[at]);
