@@ -131,7 +131,17 @@ def test_lookups_in_a_wide_table_leave_little_behind(small):
     assert size_after(range(200, 1400)) - warm < 60
 
 
-@known_bug("each replica takes up to 4 kB beyond a worker's limits")
+def test_the_cache_makes_room_for_many_replicas(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(worker="cache=256MiB"))
+    taken_mib = lambda: cluster.workers[0].metric("berth_cache_bytes") / 2**20
+    for n in range(3):
+        cluster.sql(f"CREATE TABLE t{n} WITH (buckets = 8192) AS SELECT generate_series(1, 30000) AS id")
+    wait_until(lambda: taken_mib() > 64, "the replicas to be counted")
+    cluster.sql("DROP TABLE t0, t1, t2 PURGE")
+    wait_until(lambda: taken_mib() < 8, "their room to be given back")
+
+
+@known_bug("replicas that outgrow half of a worker's cache take up to 4 kB each beyond its limits")
 def test_replicas_count_against_a_workers_memory(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(worker="memory=64MiB cache=16MiB"))
     for n in range(16):

@@ -227,6 +227,8 @@ impl Replica {
                 position
             }
         };
+        // Most have one link, and a vector would begin with room for four.
+        self.entries.reserve_exact(usize::from(self.entries.len() < 2));
         self.entries.insert(position, entry);
         self.prove_from(position + 1)
     }

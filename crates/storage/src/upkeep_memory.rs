@@ -11,6 +11,15 @@ impl Store {
         Loan::of(self.cache.clone())
     }
 
+    /// The cache gives up to half of its room for what the replicas now take. Returns the rest of that.
+    pub fn make_room_for_replicas(&self, bytes: usize) -> usize {
+        let given = bytes.min(self.cache.capacity_bytes / 2);
+        self.cache.uncharge(self.cache.replicas_bytes.swap(given, Relaxed));
+        self.cache.used_bytes.fetch_add(given, Relaxed);
+        self.cache.evict();
+        bytes - given
+    }
+
     /// From now on, upkeep fails with `OutOfMemory` where it would need more than this to read one row.
     pub fn limit_rows(&self, bytes: usize) {
         self.cache.row_bytes_max.store(bytes as u64, Relaxed);

@@ -42,9 +42,9 @@ pub(crate) struct Record {
     pub is_unread: bool,
 }
 
-/// By head.
+/// By head. They are boxed, since most replicas have one, and a table has room for four at least.
 #[derive(Default)]
-pub(crate) struct Written(FxHashMap<Head, Record>);
+pub(crate) struct Written(FxHashMap<Head, Box<Record>>);
 
 /// Whether it is a record, and no link to any head.
 pub fn is_record(link: &Link) -> bool {
@@ -129,7 +129,7 @@ impl Written {
         if let Some(old) = self.0.get(&record.head) {
             (record.committed_by, record.is_unread) = (old.committed_by, old.is_unread);
         }
-        self.0.insert(record.head, record);
+        self.0.insert(record.head, Box::new(record));
     }
 
     pub fn has(&self, head: Head) -> bool {
@@ -141,11 +141,11 @@ impl Written {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Record> {
-        self.0.values()
+        self.0.values().map(Box::as_ref)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Record> {
-        self.0.values_mut()
+        self.0.values_mut().map(Box::as_mut)
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &SegmentId> {
@@ -154,7 +154,7 @@ impl Written {
 
     /// From `head` down, as far as the records go.
     pub fn path(&self, head: Head) -> impl Iterator<Item = &Record> {
-        std::iter::successors(self.0.get(&head), |record| self.0.get(&record.parent))
+        std::iter::successors(self.0.get(&head), |record| self.0.get(&record.parent)).map(Box::as_ref)
     }
 
     pub fn leads(&self, from: Head, down_to: Head) -> bool {

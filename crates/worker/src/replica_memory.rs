@@ -1,12 +1,16 @@
-//! What replicas take outside a worker's `memory` and `cache`. No query is to blame for it, or can give it back.
+//! What replicas take of a worker's memory. No query is to blame for it, or can give it back.
 
 use crate::worker::Worker;
 
 const REPLICA_BYTES: usize = 4 << 10;
+/// So many are part of the program's own state, and cost the cache nothing.
+const UNCOUNTED_REPLICAS: usize = 4096;
 
 impl Worker {
-    /// It visits each replica.
+    /// Has the cache make room for them, and returns what they take beyond that. It visits each replica.
     pub fn replicas_bytes(&self) -> usize {
-        self.resources.replicas.store().usage().replicas as usize * REPLICA_BYTES
+        let store = self.resources.replicas.store();
+        let counted = (store.usage().replicas as usize).saturating_sub(UNCOUNTED_REPLICAS);
+        store.make_room_for_replicas(counted * REPLICA_BYTES)
     }
 }

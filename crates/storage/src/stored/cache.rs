@@ -28,6 +28,8 @@ const ALWAYS_ADMITTED_BYTES: u64 = 16 << 10;
 pub(crate) struct Cache {
     pub capacity_bytes: usize,
     pub used_bytes: AtomicUsize,
+    /// The part of that which replicas themselves take.
+    pub replicas_bytes: AtomicUsize,
     pub misses: AtomicU64,
     /// The most that upkeep may take to read one row.
     pub row_bytes_max: AtomicU64,
@@ -74,8 +76,17 @@ impl Drop for Loan {
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
-        let (used_bytes, misses, disk, readers, ring) = Default::default();
-        Cache { capacity_bytes, used_bytes, misses, row_bytes_max: u64::MAX.into(), disk, readers, ring }
+        let (used_bytes, replicas_bytes, misses, disk, readers, ring) = Default::default();
+        Cache {
+            capacity_bytes,
+            used_bytes,
+            replicas_bytes,
+            misses,
+            row_bytes_max: u64::MAX.into(),
+            disk,
+            readers,
+            ring,
+        }
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
@@ -151,7 +162,7 @@ impl Cache {
         self.used_bytes.fetch_add(cached.bytes() - before, Relaxed);
     }
 
-    fn evict(&self) {
+    pub fn evict(&self) {
         if self.has_room(0) {
             return;
         }
