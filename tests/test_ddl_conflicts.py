@@ -125,6 +125,12 @@ def test_a_drop_takes_no_table_that_has_another_name_by_now(scene):
     assert scene.run("A TABLE kept") == [(1, "10")]
 
 
+def test_a_drop_does_not_pass_over_a_copy_that_was_swapped_in(scene):
+    scene.run("A BEGIN; DROP TABLE t", "B CREATE TABLE c AS TABLE t; DROP TABLE t; ALTER TABLE c RENAME TO t")
+    assert scene.error("A COMMIT") == "40001"
+    scene.run("A BEGIN; DROP TABLE t", "B DROP TABLE t", "A COMMIT")
+
+
 def test_a_new_view_reads_nothing_else_than_it_was_defined_on(scene):
     scene.run("A BEGIN; CREATE VIEW v AS SELECT n FROM t", "B DROP TABLE t; CREATE TABLE t (id INT, other TEXT)")
     assert scene.error("A COMMIT") == "40001"
@@ -184,6 +190,35 @@ def test_a_change_of_grants_is_not_lost_with_a_truncated_table(scene, edit):
 def test_a_grant_is_not_lost_with_a_table_that_another_made_first(scene):
     scene.run("A BEGIN; CREATE TABLE IF NOT EXISTS x (n INT); GRANT SELECT ON x TO {u}", "B CREATE TABLE x (n INT)")
     assert scene.error("A COMMIT") == "42P07"
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "ALTER TABLE x ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY few ON x USING (n > 0)",
+        "GRANT SELECT (n) ON x TO {u}",
+        "DELETE FROM x",
+        "UPDATE x SET n = 2",
+        "SELECT count(*) FROM x",
+        "LOCK x",
+        "TRUNCATE x",
+        "DROP TABLE x",
+    ],
+)
+def test_nor_is_any_other_use_of_such_a_table(scene, use):
+    scene.run("A BEGIN; CREATE TABLE IF NOT EXISTS x (n INT)", "B CREATE TABLE x AS SELECT 1 AS n", f"A {use}")
+    assert scene.error("A COMMIT") == "42P07"
+    scene.run("B DROP TABLE x", f"A BEGIN; CREATE TABLE IF NOT EXISTS x (n INT); {use}; COMMIT")
+
+
+@pytest.mark.parametrize("removal", ["TRUNCATE t", "DROP TABLE t PURGE", "ALTER TABLE t DROP n"])
+def test_a_table_that_was_read_is_locked_though_the_transaction_brings_it_back(scene, removal):
+    copy = "A BEGIN; CREATE TABLE old AS TABLE t"
+    scene.run(copy, "B INSERT INTO t VALUES (2, '20')", "B DROP TABLE t")
+    assert scene.error(f"A UNDROP TABLE t; {removal}; COMMIT") == "40001"
+    scene.run("A ROLLBACK", "B UNDROP TABLE t", copy, "B DROP TABLE t", f"A UNDROP TABLE t; {removal}; COMMIT")
+    assert scene.run("B SELECT count(*) FROM old") == [(2,)]
 
 
 @pytest.mark.parametrize("truncations", [1, 18])

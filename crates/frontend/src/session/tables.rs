@@ -28,7 +28,7 @@ const FIRST_PLACES: i8 = 10;
 /// The rows of a CREATE TABLE AS, when their columns are known.
 enum Filling {
     Rows(Rows),
-    Answer(Answer),
+    Answer(Box<Answer>),
     /// It runs once the table is there.
     OnWorkers(Box<Request>),
 }
@@ -331,9 +331,10 @@ impl Session {
                     estimated_rows = rows.max(1);
                     (columns, Filling::OnWorkers(Box::new(request)))
                 }
-                None => {
-                    self.answer_to_query(request).await.map(|it| (it.schema.clone(), Filling::Answer(it)))?
-                }
+                None => self
+                    .answer_to_query(request)
+                    .await
+                    .map(|it| (it.schema.clone(), Filling::Answer(it.into())))?,
             }
         };
         let names = column_names(&columns, spec.columns.iter().map(|column| &column.name))?;
@@ -359,7 +360,7 @@ impl Session {
                 let effects = Effects { table: table.clone(), kind: target.kind(), is_checked: false };
                 self.write_here(rows, (&target, &effects, None), false, usize::MAX).await?
             }
-            Filling::Answer(answer) => self.write_answer(answer, &table, form, false).await?,
+            Filling::Answer(answer) => self.write_answer(*answer, &table, form, false).await?,
             Filling::OnWorkers(request) => {
                 let (site, version) = (Site::NewTable { table: fitting, columns }, self.pinned_version());
                 let answer = self.answer(Request { site, version, ..*request }).await?;
