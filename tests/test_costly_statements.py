@@ -144,7 +144,7 @@ def test_the_cache_makes_room_for_many_replicas(start_cluster):
 @known_bug("replicas that outgrow half of a worker's cache take up to 4 kB each beyond its limits")
 def test_replicas_count_against_a_workers_memory(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(worker="memory=64MiB cache=16MiB"))
-    for n in range(16):
+    for n in range(24):
         cluster.sql(f"CREATE TABLE t{n} WITH (buckets = 8192) AS SELECT generate_series(1, 30000) AS id")
     expect((mib := cluster.workers[0].anonymous_mib()) < 64 + 16 + 256, mib)
 

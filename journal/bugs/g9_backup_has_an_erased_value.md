@@ -1,18 +1,20 @@
-# The catalog kept the greatest value of an erased row
+# The catalog kept the values of erased rows (K19)
 
-**How it showed.** The manual admitted it. An outside test of rights found a deleted phone number in a backup from after the `VACUUM`.
+**How it showed.** An outside test of rights found a deleted phone number in a backup from after the `VACUUM`. The catalog's file also had every number of a row that had been committed alone.
 
-**Cause.** A column's range only grows, and its ends are exact.
+**Cause.** A column's range only grew. Each commit's entry has the ranges of its rows, and a quiet cluster trims its log only after thousands of entries.
 
-**Fix.** A purge rounds both ends outwards, to the bins that the column's sample has anyway, and to five digits at most. The partition column goes to
-whole days, so that expiry decides as before.
+**Fix.** The voter that builds a purge's seal also measures it, from its zones, and by reading its floats. The catalog joins those ranges with the ranges of all commits since the purge began,
+and takes the result when the last seal is published. If a seal was not measured, or lost commits were adopted meanwhile, the old ranges stay: expiry goes by them, so they must hold every live row.
 
-**What else was weighed.** Working the range out anew needs a scan of every file, since zones do not rank floats. Rounding at each commit would change
-every plan's estimates.
+Two checkpoints follow, 15 s apart, which trim the log. The keepers then get a checkpoint too. An embedded catalog is copied to a new file, since redb's free pages keep their bytes.
 
-**What is left.** A small number or a date at either end can still be told. Older entries of the log have the value until a checkpoint replaces them.
-A dropped column is still not purged.
+**What failed.** The first fix rounded the ends outwards, which left dates and small numbers as they were.
 
-**Test.** `tests/test_erased_values.py`.
+**Elsewhere.** One `NaN` or infinity made a commit forget the range of the finite values beside it. The log is also trimmed when a replaced table or a snapshot goes that had outlasted a purge.
 
-**Cost.** Estimates of a purged table go by a slightly wider range. It needs feature version 7.
+**What is left.** etcd's write-ahead log and free pages keep deleted entries until etcd reuses them. So does a keeper's spare file, encrypted, until its next checkpoint. A column's sample may keep 16 bits of the hash of an erased value within the range.
+
+**Test.** `tests/test_erased_values.py`, `crates/catalog/tests/purges.rs`. None looks at the keepers' files.
+
+**Cost.** One replica of each bucket reads its directories and its columns of floats in each purge. That was not timed. It needs feature version 7, and a table that was purged before needs a `VACUUM`.

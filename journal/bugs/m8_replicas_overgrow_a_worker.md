@@ -9,6 +9,10 @@ An outside test of limits found it at c10d57bf.
 
 **Test.** `test_costly_statements.py`.
 
-**Cost.** A pass over the replicas. They still take memory beyond `memory` and `cache`.
+**Cost.** A pass over the replicas.
+
+**Since then.** A replica's lists no longer begin with room for four links and records. Beyond 4,096 replicas, the cache gives up 4 kB for each, up to half of its room, so a worker of the usual size stays within its limits.
+
+**Still open.** 128,000 replicas take a worker with 64 + 16 MiB to 365 MiB. Keeping those within its limits would take replicas that are paged out, or refusing tables that work today.
 
 **What failed.** Sparing queries that hold little, as in [m21](m21_top_of_arrays.md), mended the sum. A query of a few megabytes still waited until its timeout.

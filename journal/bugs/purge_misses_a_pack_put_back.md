@@ -6,7 +6,7 @@
 
 **Fix.** At each purge it looks for packs that it does not list, and sets them aside. So they go only once it lacks nothing. Another worker's pack, or one of a later format, stays.
 
-**Elsewhere.** A sealed file that is put back, and that no link lists any more, is still found only at the next start.
+**Elsewhere.** A sealed file that was put back, and that no link listed any more, was found only at the next start. A purge now lists those too, and they go by the same rules as after a start.
 
 **Test.** `tests/faults/test_files_put_back.py`.
 

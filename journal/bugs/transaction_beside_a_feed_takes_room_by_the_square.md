@@ -1,13 +1,13 @@
-# Beside a feed, a transaction takes room by the square of its length (K27): still open
+# The commit of a long transaction took memory by the square of its length
 
-**How it showed.** 300 one-row `INSERT`s, each after another's commit to the bucket, write ever more bytes.
+**How it showed.** It was found by reading the code, while [its statements](m20_transaction_beside_a_feed.md) were mended.
 
-**Cause.** A private head stands on a committed one. Once that moves, the next statement links all of the transaction's segments again, and the replica checks them again.
+**Cause.** Each of a commit's n tombstones got a list of its own of the commits that it had not seen, of which a feed has made about n.
 
-**Fix.** None was built.
+**Fix.** They share one list, of which each takes a beginning.
 
-**What was weighed.** Storing runs of ordinals would pass the test, and leave time and memory as they are. Checking an `INSERT` on the old head would report a duplicate late, which is u1. Merging a transaction's own segments would do, but each keeps the head that it read and its place among savepoints.
+**What is left.** Each tombstone is still compared with each of those commits, once, at the commit.
 
-**Test.** `tests/faults/test_old_pins.py`, expected to fail.
+**Test.** None measures this memory. `crates/storage/tests/changes` checks the verdicts against a model.
 
 **Cost.** None.

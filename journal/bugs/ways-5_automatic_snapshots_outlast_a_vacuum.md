@@ -6,9 +6,11 @@
 
 **Fix.** `VACUUM` marks the deletes of the images that it spares as due at once. Dropping the last named snapshot of such an image erases it.
 
-**Before `FINISH UPGRADE`** the log must apply as in 0.2.0, so there is no mark. But only a `VACUUM` begins a purge before it is due, and `DROP SNAPSHOT` goes by that.
-It cannot tell after a `TRUNCATE`, for deletes that were due anyway, or if another delete came in the same second. So until then `VACUUM` names the automatic snapshots too.
-Erasing at every such drop would take tables that nobody had vacuumed. `tests/faults/test_storage_in_an_upgrade.py` has both.
+**Before `FINISH UPGRADE`** the log must apply as in 0.2.0. There `VACUUM` commits a label for each image that it spares, under a name that no role can have. Every build keeps labels, and 0.2.0 does nothing about these.
+`tests/faults/test_storage_in_an_upgrade.py` tests it.
+
+**What failed.** At first `DROP SNAPSHOT` guessed the `VACUUM` from a purge that had begun before it was due. That missed truncated rows, and deletes that were due anyway.
+Erasing at every such drop would take tables that nobody had vacuumed.
 
 **Test.** `test_a_vacuum_reaches_automatic_snapshots_once_the_last_named_one_is_dropped` in `tests/test_named_snapshots.py`.
 
