@@ -27,7 +27,7 @@ const FIRST_PLACES: i8 = 10;
 
 /// The rows of a CREATE TABLE AS, when their columns are known.
 enum Filling {
-    Rows(Rows),
+    Rows(Box<Rows>),
     Answer(Box<Answer>),
     /// It runs once the table is there.
     OnWorkers(Box<Request>),
@@ -321,7 +321,7 @@ impl Session {
         let mut estimated_rows = u64::from(!if_not_exists);
         let (columns, filling) = if query.reads == Reads::SystemTables {
             let rows = self.rows(query, parameters, cancel).await?;
-            (rows.schema.clone(), Filling::Rows(rows))
+            (rows.schema.clone(), Filling::Rows(rows.into()))
         } else {
             self.writes();
             // Made now, so that the query's names never mean the new table.
@@ -358,7 +358,7 @@ impl Session {
             Filling::Rows(rows) => {
                 let target = Target { form, zone: self.settings.time_zone().clone() };
                 let effects = Effects { table: table.clone(), kind: target.kind(), is_checked: false };
-                self.write_here(rows, (&target, &effects, None), false, usize::MAX).await?
+                self.write_here(*rows, (&target, &effects, None), false, usize::MAX).await?
             }
             Filling::Answer(answer) => self.write_answer(*answer, &table, form, false).await?,
             Filling::OnWorkers(request) => {
