@@ -135,3 +135,11 @@ def test_a_backup_lacks_a_dropped_columns_default(db, tmp_path, has_view, then):
     assert "hush-hush" not in manifest.read_text()
     db.execute("DELETE FROM filled; INSERT INTO filled VALUES (2)")
     assert ask(db, "TABLE counts" if has_view else "SELECT id, 1 FROM filled") == [(2, 1)]
+
+
+def test_a_backup_lacks_a_small_greatest_value_once_that_is_erased(db, tmp_path):
+    db.execute("CREATE TABLE two AS SELECT unnest(ARRAY[1, 487]) AS n")
+    db.execute("DELETE FROM two WHERE n = 487")
+    db.execute("VACUUM two")
+    db.execute(f"BACKUP TABLE two TO '{tmp_path}'")
+    assert not [path for path in tmp_path.rglob("*") if path.is_file() and b"487.0" in path.read_bytes()]
