@@ -79,10 +79,13 @@ def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(c
     tip = lambda member: json.loads(etcdctl(member, "get", "--consistency=s", "/berth/tip").stdout or "{}").get("kvs")
     theirs = wait_until(lambda: tip(others[0]), "the others' tip")
     hung = cluster.catalogs[0]
+    first_pid = hung.pid
 
     def has_their_tip():
         # As `Restart=always` does, in the unit that Berth comes with.
         if not hung.is_running():
+            assert hung.pid == first_pid, "it has ended again"
+            assert "given up this one's history" in hung.log.read_text(), "it has crashed"
             hung.start(wait=False)
         return tip(hung) == theirs
 
