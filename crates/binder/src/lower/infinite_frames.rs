@@ -5,13 +5,20 @@
 
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, WindowFrame, WindowFrameBound, WindowFrameUnits, lit, when};
+use datafusion::logical_expr::{
+    Expr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, lit, when,
+};
 
 use super::calls::kernel;
 use super::{Lowerer, Stage};
 
 impl Lowerer<'_> {
     pub(super) fn window_value(&mut self, mut call: WindowFunction) -> Result<Expr> {
+        let has_frame = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_))
+            || ["first_value", "last_value", "nth_value"].iter().any(|it| call.fun.name().starts_with(it));
+        if !has_frame {
+            return Ok(self.made(Stage::Window, call.into(), None));
+        }
         let exceptions = [true, false].map(|comes_first| for_infinity(&call, comes_first));
         // A frame's start never moves back, so a NaN there would spoil the frames of all later rows too.
         if let Some((is_infinity, _)) = &exceptions[0]
