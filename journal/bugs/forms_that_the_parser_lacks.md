@@ -7,6 +7,10 @@ A negative length in `substr`, and `chr(0)`, had other codes than PostgreSQL's. 
 
 **Fix.** `N'...'` is a `bpchar`. The other forms are repaired among the tokens (`binder/src/parse`). The same mistake refused `((SELECT 1) UNION ...)` as a value.
 
+**What failed.** A cast among the tokens also changed the views and defaults that 0.1.0 stored as written, as an outside test of the fix found. The binder now gives the type, and not in those (`binder/tests/earlier_views.rs`).
+
+**What is left.** Definitions and `PREPARE` still refuse `E'\xc3\xa9'`.
+
 **Test.** `tests/slt/rare_spellings.slt`.
 
 **Cost.** As in PostgreSQL, `N'2026-01-01'` now needs a cast to be compared with a date.

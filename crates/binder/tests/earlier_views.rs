@@ -117,6 +117,7 @@ fn what_only_earlier_builds_took_is_converted() {
         reprinted(&earlier, &beside_call(&earlier), Zone::default()).unwrap().plain_view.unwrap().sql
     };
     for (written, meant) in [
+        ("n + N'1'", r#""call".n + 1"#),
         ("n::text[]", r#"ARRAY["call".n::text]"#),
         ("n::float8::bigint[]", r#"ARRAY[trunc("call".n::double precision)::bigint]"#),
         ("TRY_CAST(n AS smallint[])", r#"ARRAY[TRY_CAST("call".n AS smallint)]"#),

@@ -109,9 +109,10 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             // The binder takes fewer kinds of string, and in fewer places.
             Token::DollarQuotedString(DollarQuotedString { value: text, .. })
             | Token::UnicodeStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
-            Token::NationalStringLiteral(text) => {
-                let of = (!done.ends_with(&["escape"])).then(|| Token::make_word("bpchar", None));
-                of.into_iter().chain([Token::SingleQuotedString(text.clone())]).collect()
+            Token::NationalStringLiteral(text)
+                if done.ends_with(&["escape|date|time|timestamp|interval"]) =>
+            {
+                vec![Token::SingleQuotedString(text.clone())]
             }
             // It takes an empty select list only before FROM.
             word if is_word(word, "select") && done.expects_query() && follows_from(next) => {
@@ -316,7 +317,9 @@ impl Done {
     fn continues_string(&mut self, token: &Token, span: Span) -> bool {
         let (Token::SingleQuotedString(more), Some(last)) = (token, self.0.last_mut()) else { return false };
         match &mut last.token {
-            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)
+            Token::SingleQuotedString(text)
+            | Token::EscapedStringLiteral(text)
+            | Token::NationalStringLiteral(text)
                 if last.span.end.line < span.start.line =>
             {
                 text.push_str(more)

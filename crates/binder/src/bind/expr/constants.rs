@@ -28,6 +28,13 @@ impl Binder<'_> {
             Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text) => {
                 Bound::Unknown(Unknown::Quoted(text.clone(), written.span))
             }
+            Value::NationalStringLiteral(text) => {
+                let quoted = Bound::Unknown(Unknown::Quoted(text.clone(), written.span));
+                match self.is_earlier() {
+                    true => quoted,
+                    false => self.coerce(quoted, Type::BPCHAR, Context::Implicit)?.into(),
+                }
+            }
             Value::Placeholder(name) => self.parameter(name)?,
             Value::HexStringLiteral(_) | Value::SingleQuotedByteStringLiteral(_) => {
                 return Err(unsupported("bit strings"));
