@@ -6,6 +6,8 @@
 
 **Fix.** What may fail above the aggregate depends on one more argument, which is NULL for those rows. Conditions below stay as they are, so they are still a join's keys.
 
+**What is left.** A subquery with a `LIMIT` or a `DISTINCT` above its aggregate is not guarded.
+
 **Test.** `tests/slt/distributed/unreached_totals.slt`.
 
 **Cost.** None that showed in one run over a million rows.

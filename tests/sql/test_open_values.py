@@ -81,7 +81,6 @@ def test_a_table_from_a_query_keeps_the_precision_of_a_time(db):
     assert ask(db, "SELECT at::text FROM calls") == [("01:00:00.3",)]
 
 
-@known_bug("a shuffle can part a row's items, and bring the parts in another order")
 def test_items_keep_their_order_through_a_shuffle(db):
     rows = "SELECT n, ARRAY[n % 7, 13, n % 5, 11, n] AS calls FROM generate_series(1, 20000) n"
     db.execute(f"CREATE TEMP TABLE rounds WITH (buckets = 8) AS {rows}")
@@ -89,7 +88,7 @@ def test_items_keep_their_order_through_a_shuffle(db):
     items = "rounds r, unnest(r.calls) c JOIN rounds port ON port.n = c + 1"
     gathered = f"SELECT r.calls, array_agg(c) AS again FROM {items} WHERE r.n < 20000 GROUP BY r.n, r.calls"
     [(mixed,)] = db.execute(f"SELECT count(*) FROM ({gathered}) q WHERE calls <> again")
-    expect(mixed == 0, mixed)
+    assert mixed == 0
 
 
 def test_no_column_is_altered_to_refuse_its_own_default(db):
@@ -111,3 +110,38 @@ def test_widening_to_numeric_conflicts_with_no_insert(cluster, db):
     cluster.sql("INSERT INTO fed_parts VALUES (1, 0.5)")
     db.execute("COMMIT")
     assert ask(db, "TABLE fed_parts") == [(1, Decimal("0.5"))]
+
+
+def test_a_full_join_on_false_tests_no_pairs(db):
+    db.execute("CREATE TEMP TABLE sales AS SELECT generate_series(1, 9) AS n")
+    assert "join" not in str(ask(db, "EXPLAIN SELECT * FROM sales a FULL JOIN sales b ON a.n = b.n AND false"))
+    assert ask(db, "SELECT count(*) FROM sales a FULL JOIN sales b ON a.n = b.n AND %s", [False]) == [(18,)]
+    assert ask(db, "SELECT count(*) FROM sales a FULL JOIN sales b ON a.n = b.n AND %s", [True]) == [(9,)]
+
+
+@known_bug("a subquery in an outer join's ON also runs for rows that join nothing")
+def test_a_subquery_in_an_outer_join_runs_only_for_pairs(db):
+    db.execute("CREATE TEMP TABLE stops AS SELECT generate_series(0, 2) AS n")
+    condition = "a.n + 1 = b.n AND a.n < (SELECT max(c.n / b.n) FROM stops c)"
+    expect(
+        ask(db, f"SELECT b.n FROM stops a LEFT JOIN stops b ON {condition} ORDER BY a.n") == [(1,), (None,), (None,)]
+    )
+
+
+@known_bug("json_agg gets 53200 for a result of over about 11 MB")
+def test_json_agg_gives_a_long_document(db):
+    gathered = "SELECT length(json_agg(repeat('a', 996))::text) FROM generate_series(1, 14000)"
+    expect(ask(db, gathered) == [(14_000_000,)])
+
+
+@known_bug("a correlated subquery with a LIMIT in a CASE is also run on NULLs, for which a count is 0")
+def test_a_subquery_with_a_limit_in_an_arm_may_divide_by_its_count(db):
+    db.execute("CREATE TEMP TABLE days AS SELECT generate_series(1, 2) AS d")
+    share = "CASE WHEN d > 1 THEN (SELECT 100 / count(*) FROM days p WHERE p.d <= o.d LIMIT 1) END"
+    expect(ask(db, f"SELECT {share} FROM days o ORDER BY d") == [(None,), (50,)])
+
+
+@known_bug("outside queries and changes, the escapes of a character's bytes are refused")
+def test_a_definition_may_escape_a_characters_bytes(db):
+    ask(db, r"CREATE TEMP TABLE accents AS SELECT E'\xc3\xa9' AS letter")
+    expect(ask(db, "TABLE accents") == [("é",)])

@@ -176,8 +176,11 @@ fn distributed(
     let outputs = Output::all(&statement.query);
     let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;
     let (mut columns, tables) = (Columns::default(), &options.without_stale_ranges(tables));
-    let Relation { tree, columns: mut result } =
-        import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
+    let Relation { tree, columns: mut result } = match options.for_export {
+        true => import(&bound, &mut columns, &|_, _| None, Some(tables)),
+        false => import::import_to_run(&bound, &mut columns, tables),
+    }
+    .map_err(planning_error)?;
     let is_named = |view: &Candidate| bound.tables.iter().any(|named| named.name == view.name);
     let usable = views.iter().filter(|view| !options.for_export && (options.view_rewrite || is_named(view)));
     let mut rewriter = views::Rewriter::new(usable.cloned(), &mut columns).naming(&bound.tables, tables);

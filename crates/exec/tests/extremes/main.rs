@@ -132,6 +132,8 @@ fn every_scalar_function_keeps_to_its_bound() {
         ("duration_in_days", "TIMESTAMP '200000-01-01' - TIMESTAMP '0001-01-01'"),
         ("as_difference", "as_difference(INTERVAL '2000000000 days 23:59:59')"),
         ("items_at_zone", "items_at_zone(ARRAY[TIMESTAMP '9999-12-31 23:59:59.9', NULL], 'Europe/Oslo')"),
+        ("items_by_serial", "items_by_serial(ARRAY[ROW(id::text, 2::bigint), ROW(id::text, 1::bigint)])"),
+        ("text_by_serial", "text_by_serial(ARRAY[ROW(id::text, 2::bigint), ROW(id::text, 1::bigint)])"),
         ("numeric_ceil", "ceil(repeat('9', 999)::numeric + 0.5)"),
         ("numeric_fit", "(repeat('9', 500)::numeric + 0.5)::numeric(1000, 400)"),
         ("numeric_floor", "floor(-repeat('9', 999)::numeric - 0.5)"),

@@ -22,7 +22,8 @@ use berth_sql::source::Source;
 use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{
-    DFSchema, DataFusionError, JoinType, NullEquality, Result, TableReference, internal_err, not_impl_err,
+    DFSchema, DataFusionError, JoinType, NullEquality, Result, ScalarValue, TableReference, internal_err,
+    not_impl_err,
 };
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
@@ -52,6 +53,21 @@ pub fn import(
     other_leaf: OtherLeaf,
     tables: Option<&Tables>,
 ) -> Result<Relation> {
+    import_with(bound, columns, other_leaf, tables, false)
+}
+
+/// For a query that is to run as it is planned. Only there are [`items`] numbered, which SQL cannot say.
+pub fn import_to_run(bound: &Bound, columns: &mut Columns, tables: &Tables) -> Result<Relation> {
+    import_with(bound, columns, &|_, _| None, Some(tables), true)
+}
+
+fn import_with(
+    bound: &Bound,
+    columns: &mut Columns,
+    other_leaf: OtherLeaf,
+    tables: Option<&Tables>,
+    numbers_items: bool,
+) -> Result<Relation> {
     let repeated = if tables.is_some() { repeated::find(&bound.plan)? } else { Vec::new() };
     let mut importer = Importer {
         columns,
@@ -63,6 +79,9 @@ pub fn import(
         evaluated: HashSet::new(),
         outer: Vec::new(),
         is_order_seen: false,
+        numbers_items,
+        is_gathered: false,
+        sorted_lists: HashSet::new(),
     };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
@@ -86,6 +105,10 @@ struct Importer<'a> {
     outer: Vec<Outer>,
     /// Whether an aggregate or a window takes the rows of the present operator in the order that it gives them.
     is_order_seen: bool,
+    numbers_items: bool,
+    /// Whether a sort of the present operator would rise to an aggregate that shows it, such as `array_agg`.
+    is_gathered: bool,
+    sorted_lists: HashSet<datafusion::common::Column>,
 }
 
 /// An operator's input while its expressions are imported, which may add to it.
@@ -115,10 +138,12 @@ impl<'a> Scope<'a> {
 
 impl Importer<'_> {
     fn operator(&mut self, plan: &LogicalPlan) -> Result<Relation> {
-        let above = self.is_order_seen;
-        self.is_order_seen = items::sees_order(plan, above);
+        let above = (self.is_order_seen, self.is_gathered);
+        self.is_order_seen = items::sees_order(plan, self.is_order_seen);
+        items::note_sorted_lists(plan, &mut self.sorted_lists)?;
+        self.is_gathered = self.numbers_items && items::gathers(plan, self.is_gathered, &self.sorted_lists);
         let relation = self.by_its_kind(plan);
-        self.is_order_seen = above;
+        (self.is_order_seen, self.is_gathered) = above;
         relation
     }
 
@@ -141,6 +166,7 @@ impl Importer<'_> {
                 self.filter(split_conjunction(&filter.predicate), &mut scope)?;
                 Ok(Relation { tree: scope.tree, columns: scope.columns })
             }
+            LogicalPlan::Join(join) if stacks_its_sides(join) => self.stacked(join),
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
             LogicalPlan::Window(window) => self.window(window),
@@ -156,20 +182,7 @@ impl Importer<'_> {
                 let arms = union.inputs.iter().map(|arm| self.renamed(arm, &columns));
                 Ok(Relation { tree: Node::new(Op::Union, arms.collect::<Result<_>>()?), columns })
             }
-            LogicalPlan::Unnest(unnest) => {
-                let (from, mut to) = (self.number(unnest.input.schema()), self.number(&unnest.schema));
-                // DataFusion finds the columns that it only repeats by their names.
-                for (column, source) in to.iter_mut().zip(&unnest.dependency_indices) {
-                    if !unnest.list_type_columns.iter().any(|list| list.0 == *source)
-                        && !unnest.struct_type_columns.contains(source)
-                    {
-                        *column = from[*source];
-                    }
-                }
-                let input = self.renamed(&unnest.input, &from)?;
-                let op = Op::Unnest { plan: unnest.clone(), from, to: to.clone() };
-                Ok(Relation { tree: Node::new(op, vec![input]), columns: to })
-            }
+            LogicalPlan::Unnest(unnest) => self.unnest(unnest),
             LogicalPlan::Values(_) if let Some(relation) = self.values_for_each_row(plan)? => Ok(relation),
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => self.opaque(plan),
             LogicalPlan::RecursiveQuery(_) => self.recursive(plan),
@@ -200,6 +213,32 @@ impl Importer<'_> {
             LogicalPlan::Subquery(_) => not_impl_err!("this LATERAL subquery; write it as a join"),
             other => not_impl_err!("{} in a query", other.display()),
         }
+    }
+
+    fn unnest(&mut self, unnest: &logical::Unnest) -> Result<Relation> {
+        let (mut from, mut columns) = (self.number(unnest.input.schema()), self.number(&unnest.schema));
+        // DataFusion finds the columns that it only repeats by their names.
+        for (column, source) in columns.iter_mut().zip(&unnest.dependency_indices) {
+            if !unnest.list_type_columns.iter().any(|list| list.0 == *source)
+                && !unnest.struct_type_columns.contains(source)
+            {
+                *column = from[*source];
+            }
+        }
+        let input = self.relation(&unnest.input)?;
+        let (mut rows, mut order) = (self.with_copies(input, &from), Vec::new());
+        if self.is_gathered && !items::is_of_one_row(&rows) {
+            let numbered = items::numbered(&rows, self.columns);
+            (rows, order) = (numbered.unsorted(), numbered.order());
+        }
+        let keys = order.iter().map(|key| key.column);
+        from.extend(keys.clone());
+        let (rows, to) = (rows.keep(&from.iter().copied().collect()), columns.iter().copied().chain(keys));
+        let mut tree = Node::new(Op::Unnest { plan: unnest.clone(), from, to: to.collect() }, vec![rows]);
+        if !order.is_empty() {
+            tree = items::numbered(&items::sorted(tree, order), self.columns);
+        }
+        Ok(Relation { tree, columns })
     }
 
     /// `plan`, as a use of a relation that is evaluated once for all.
@@ -235,13 +274,18 @@ impl Importer<'_> {
 
     /// A tree whose output is exactly `names`.
     fn renamed(&mut self, plan: &LogicalPlan, names: &[Col]) -> Result<Tree> {
-        let Relation { tree, columns } = self.relation(plan)?;
+        let relation = self.relation(plan)?;
+        Ok(self.with_copies(relation, names).keep(&names.iter().copied().collect()))
+    }
+
+    /// Its tree, which also has its columns as `names`.
+    fn with_copies(&self, Relation { tree, columns }: Relation, names: &[Col]) -> Tree {
         let value = |(name, column): (&Col, Col)| match self.columns.kind(*name) {
             kind if kind == self.columns.kind(column) => (*name, column.expr()),
             kind => (*name, logical::cast(column.expr(), kind.clone())),
         };
         let values = names.iter().zip(columns).map(value).collect();
-        Ok(Node::compute(tree, values).keep(&names.iter().copied().collect()))
+        Node::compute(tree, values)
     }
 
     /// The column that holds `expr`, which is computed if none does.
@@ -332,6 +376,20 @@ impl Importer<'_> {
         scope.tree = prune::filter(scope.tree.clone(), early, self.columns);
         let is_copied = late.iter().filter(|condition| condition.is_volatile()).count() > 1;
         late.into_iter().try_for_each(|condition| self.filter_by_subquery(condition, is_copied, scope))
+    }
+
+    /// The rows of each side, with NULLs for the other. As a join without keys, it would test every pair.
+    fn stacked(&mut self, join: &logical::Join) -> Result<Relation> {
+        let columns = self.number(&join.schema);
+        let (left, right) = columns.split_at(join.left.schema().fields().len());
+        let mut arms = Vec::new();
+        for (side, own, other) in [(&join.left, left, right), (&join.right, right, left)] {
+            let null = |it: &Col| Ok((*it, logical::lit(ScalarValue::try_from(self.columns.kind(*it))?)));
+            let nulls = other.iter().map(null).collect::<Result<_>>()?;
+            let rows = self.renamed(side, own)?;
+            arms.push(Node::compute(rows, nulls).keep(&columns.iter().copied().collect()));
+        }
+        Ok(Relation { tree: Node::new(Op::Union, arms), columns })
     }
 
     /// A null-aware anti join is taken as a plain one: `sql::membership` has added what it lacks.
@@ -431,16 +489,28 @@ impl Importer<'_> {
                 }
             }
         }
+        let (is_by_serials, mut in_order) = (items::is_by_serials(&scope.tree, &order), Vec::new());
         for call in &plan.aggr_expr {
             let mut call = self.expr(call, &mut scope)?;
-            if let (true, Expr::AggregateFunction(call)) = (takes_rows_in_order(&call), &mut call) {
-                call.params.order_by = order.iter().map(SortKey::expr).collect();
-            }
             let column = self.columns.add_for(&call)?;
             columns.push(column);
+            if let (true, Expr::AggregateFunction(call)) = (takes_rows_in_order(&call), &mut call) {
+                if is_by_serials && let Some((list, value)) = items::with_serials(call, &order, self.columns)?
+                {
+                    aggregate.calls.push(list);
+                    in_order.push((column, self.columns.cast(value, self.columns.kind(column))));
+                    continue;
+                }
+                call.params.order_by = order.iter().map(SortKey::expr).collect();
+            }
             aggregate.calls.push((column, call));
         }
-        Ok(Relation { tree: Node::new(Op::Aggregate(aggregate), vec![scope.finish()]), columns })
+        let groups = Node::new(Op::Aggregate(aggregate), vec![scope.finish()]);
+        let tree = match in_order.is_empty() {
+            true => groups,
+            false => Node::compute(groups, in_order).keep(&columns.iter().copied().collect()),
+        };
+        Ok(Relation { tree, columns })
     }
 
     fn window(&mut self, plan: &logical::Window) -> Result<Relation> {
@@ -508,6 +578,12 @@ fn must_stay_above(filter: &logical::Filter) -> Result<bool> {
     }
     let may_fail = |part: &Expr| Ok(Failure::in_place(part, filter.input.schema()) != Failure::Never);
     Ok(berth_sql::fence::is_materialized(input) && filter.predicate.exists(may_fail)?)
+}
+
+/// Whether it is a full join that no pair of rows can pass.
+fn stacks_its_sides(join: &logical::Join) -> bool {
+    let never_holds = |test: &Expr| test.as_literal().is_some_and(|it| *it != ScalarValue::from(true));
+    join.join_type == JoinType::Full && join.filter.iter().flat_map(split_conjunction).any(never_holds)
 }
 
 /// The sides of a semi join may share names, which `DFSchema::join` refuses.

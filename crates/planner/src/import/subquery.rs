@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDFImpl, lit};
 
 use super::decorrelate::{self, Correlated, Decorrelated};
 use super::domain::{Outer, is_large, may_fail};
-use super::items::{expand_in_place, has_series};
+use super::items::{expand_in_place, has_series, is_set, numbered, sorted, with_serial};
 use super::{Importer, Relation, Scope};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
@@ -87,12 +87,20 @@ impl Importer<'_> {
         let arguments =
             arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
         let (Relation { tree, columns }, outer) = self.inner(Body::of(call), &arguments, scope)?;
-        if (self.is_order_seen || !has_series(&call.plan)?)
-            && let Some(items) = expand_in_place(&tree, lateral.kind, &scope.tree, &scope.columns)
-        {
-            scope.tree = items;
+        let is_set = is_set(&tree) && (self.is_order_seen || !has_series(&call.plan)?);
+        let is_numbered = is_set && self.is_gathered;
+        let rows = if is_numbered { numbered(&scope.tree, self.columns) } else { scope.tree.clone() };
+        if is_set && let Some(items) = expand_in_place(&tree, lateral.kind, &rows, &scope.columns) {
+            scope.tree = if is_numbered { numbered(&items, self.columns) } else { items };
+            return Ok(columns);
+        }
+        let inner = self.decorrelated(&tree, outer, scope)?;
+        if is_numbered {
+            let (tree, place) = with_serial(inner.tree, self.columns);
+            scope.tree = numbered(&scope.tree, self.columns);
+            self.attach(scope, lateral.kind, None, Decorrelated { tree, ..inner });
+            scope.tree = sorted(scope.tree.unsorted(), [scope.tree.order(), vec![place]].concat());
         } else {
-            let inner = self.decorrelated(&tree, outer, scope)?;
             self.attach(scope, lateral.kind, None, inner);
         }
         Ok(columns)
@@ -200,7 +208,9 @@ impl Importer<'_> {
         let is_for_each_row = call.is_some_and(|call| call.is_volatile) && !arguments.is_empty();
         let row = is_for_each_row.then(|| self.tell_rows_apart(scope)).transpose()?;
         self.outer.push(Outer::new(scope.tree.clone(), columns, row, may_fail));
+        let is_gathered = std::mem::take(&mut self.is_gathered);
         let relation = self.relation(plan);
+        self.is_gathered = is_gathered;
         let outer = self.outer.pop().expect("it was pushed above");
         scope.tree = outer.rows.clone();
         Ok((relation?, outer))

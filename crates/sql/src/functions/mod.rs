@@ -27,6 +27,7 @@ pub mod records;
 pub mod row_counts;
 mod samples;
 pub mod scalar;
+pub mod serial;
 pub mod subscripts;
 pub mod text;
 mod time_series;
@@ -101,6 +102,8 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     reading::READ_OR_NULL,
     row_counts::LIMIT_COUNT,
     row_counts::OFFSET_COUNT,
+    serial::IN_ORDER,
+    serial::JOINED_IN_ORDER,
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::PARSE_INSTANT,
@@ -131,6 +134,7 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         extract::function(),
         extract::exact_function(),
         records::WITH_CHARS.clone(),
+        serial::row_serial(),
         truncate::function(),
     ]);
     let families = [
