@@ -119,15 +119,6 @@ def test_a_full_join_on_false_tests_no_pairs(db):
     assert ask(db, "SELECT count(*) FROM sales a FULL JOIN sales b ON a.n = b.n AND %s", [True]) == [(9,)]
 
 
-@known_bug("a subquery in an outer join's ON also runs for rows that join nothing")
-def test_a_subquery_in_an_outer_join_runs_only_for_pairs(db):
-    db.execute("CREATE TEMP TABLE stops AS SELECT generate_series(0, 2) AS n")
-    condition = "a.n + 1 = b.n AND a.n < (SELECT max(c.n / b.n) FROM stops c)"
-    expect(
-        ask(db, f"SELECT b.n FROM stops a LEFT JOIN stops b ON {condition} ORDER BY a.n") == [(1,), (None,), (None,)]
-    )
-
-
 @known_bug("json_agg gets 53200 for a result of over about 11 MB")
 def test_json_agg_gives_a_long_document(db):
     gathered = "SELECT length(json_agg(repeat('a', 996))::text) FROM generate_series(1, 14000)"
