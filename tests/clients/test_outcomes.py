@@ -86,6 +86,7 @@ def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_
         (True, b"", terminate, ["40003"]),
         (False, SYNC, lambda wire: wire.socket.shutdown(socket.SHUT_WR), ["40003"]),
     ]
+    failed = []
     for n, (is_in_block, sync, end, told) in enumerate(cases):
         wire, last = Wire(cluster), f"INSERT INTO t VALUES ({n})"
         if is_in_block:
@@ -100,9 +101,17 @@ def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_
         end(wire)
         for worker in witnesses:
             worker.resume()
+        replies = wire.replies()
+        if replies == ["57P01"]:
+            # The log had moved for an earlier change, and the session ended before its commit. So the case is yet to be met.
+            failed.append(n)
+            assert len(failed) < 3
+            cases.append((is_in_block, sync, end, told))
+            continue
         # Workers that stay silent for too long make the outcome unknown, which is no lie either.
-        assert wire.replies() in (told, ["40003", "ready"], ["40003"])
+        assert replies in (told, ["40003", "ready"], ["40003"])
         assert n in stored(cluster)
+    assert not set(failed) & set(stored(cluster))
 
 
 @pytest.mark.parametrize("wrong", ["SELEC 1", "SELECT 1 +", "UPDATE t SET n = (1", "SELECT 'open"])

@@ -93,7 +93,8 @@ impl Clock {
         let (snapshot, began, own) = (self.catalog.cached(), Instant::now(), SystemTime::now());
         let ask = snapshot.active_members().map(async |(worker, _)| {
             let peer = self.network.peer(snapshot.workers[worker.index()].address);
-            timeout(TIMEOUT, peer.call(&ReadClock, TIMEOUT)).await.ok()?.ok()?.checked_sub(began.elapsed())
+            let told = timeout(TIMEOUT, peer.call(&ReadClock, TIMEOUT)).await.ok()?.ok()?;
+            time_at_call(told, began.elapsed(), own)
         });
         let answers = join_all(ask).await;
         let is_enough = answers.iter().flatten().count() >= answers.len().clamp(1, 2);
@@ -113,6 +114,11 @@ impl AgreedTime {
     }
 }
 
+/// A worker read its clock at some moment of the round trip. It differs from `own` only by what that cannot explain.
+fn time_at_call(told: SystemTime, round_trip: Duration, own: SystemTime) -> Option<SystemTime> {
+    Some(own.clamp(told.checked_sub(round_trip)?, told))
+}
+
 fn unix_us(time: Option<SystemTime>) -> i64 {
     time.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
@@ -120,6 +126,14 @@ fn unix_us(time: Option<SystemTime>) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_reply_does_not_put_a_right_clock_back() {
+        let (own, second) = (UNIX_EPOCH + Duration::from_secs(1 << 30), Duration::from_secs(1));
+        assert_eq!(time_at_call(own + second / 10, second, own), Some(own));
+        assert_eq!(time_at_call(own + 60 * second, second, own), Some(own + 59 * second));
+        assert_eq!(time_at_call(own - 60 * second, second, own), Some(own - 60 * second));
+    }
 
     #[test]
     fn one_wrong_clock_is_outvoted_or_else_leaves_the_true_time_between_the_bounds() {

@@ -26,18 +26,22 @@ impl Inquest {
     pub async fn seems_dead(&self, cause: &Unreachable) -> bool {
         cause.symptom == Symptom::Closed
             && match self.peer.call(&self.abort, REDIAL_TIMEOUT).await {
-                Ok(life) => life.age < self.sent.elapsed(),
+                Ok(life) => self.is_later_process(life.age),
                 Err(again) => again.symptom != Symptom::Other,
             }
+    }
+
+    /// Call it once the worker has answered: a process that starts may hold a call for longer than the attempt had run.
+    fn is_later_process(&self, age: Duration) -> bool {
+        age < self.sent.elapsed()
     }
 
     /// Waits until the worker answers. Until then, a firewall that refuses calls looks just like a death.
     pub async fn acquittal(self) -> Option<Acquittal> {
         let began = Instant::now();
         loop {
-            let attempt_age = self.sent.elapsed();
             match self.peer.call(&self.abort, REDIAL_TIMEOUT).await {
-                Ok(life) if life.age >= attempt_age => return Some(Acquittal::Survived),
+                Ok(life) if !self.is_later_process(life.age) => return Some(Acquittal::Survived),
                 Ok(life) => return life.follows_a_calm_end.then_some(Acquittal::KilledFromOutside),
                 Err(_) => tokio::time::sleep((began.elapsed() / 16).clamp(PAUSE_MIN, PAUSE_MAX)).await,
             }
