@@ -606,7 +606,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A cancelled `COPY FROM STDIN` ran until its client sent more](cancelled_copy_waits_for_its_client.md)
 - [A late upsert brought a deleted key back in a copy (K11)](copy_forgets_a_feeds_deletes.md)
 - [Under overload, a costly write waited for its timeout](costly_write_is_never_told_busy.md)
-- [dbt's incremental models fail with grants, or a wider first column: still open](dbt_grants_and_wider_keys.md)
+- [dbt's incremental models failed with grants, or a wider first column](dbt_grants_and_wider_keys.md)
 - [Deleted equal rows returned on a worker that went back to 0.2.0](equal_rows_return_on_the_way_back.md)
 - [One kill failed a large result that could come out otherwise](f20_results_that_come_out_otherwise.md)
 - [Later rows and long requests did not wait for a coordinator's memory](f23_no_wait_for_a_coordinators_memory.md)
@@ -638,12 +638,12 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [RESUME loaded a file twice after a restore was taken back](resume_after_an_undone_restore.md)
 - [After a restore from a snapshot, a repeated load stored nothing](snapshot_claims_a_load_that_it_lacks.md)
 - [A spill to a hung disk outlived its query](spills_on_a_hung_disk.md)
-- [A staged load is refused after a restore: still open](staged_load_after_a_restore.md)
+- [A staged load was refused after a restore](staged_load_after_a_restore.md)
 - [A star join computed a role's expressions on hidden rows](star_join_on_hidden_rows.md)
 - [The test of hedged writes failed by chance](test_of_hedged_writes.md)
-- [Beside a feed, a transaction takes room by the square of its length (K27): still open](transaction_beside_a_feed_takes_room_by_the_square.md)
+- [The commit of a long transaction took memory by the square of its length](transaction_beside_a_feed_takes_room_by_the_square.md)
 - [An emptied catalog and an emptied worker passed for a new cluster](K15_emptied_cluster_passes_for_a_new_one.md)
-- [etcd that goes back unnoticed, beside one old disk](K15_member_resumed_from_memory.md)
+- [Open: etcd that goes back unnoticed, beside one old disk](K15_member_resumed_from_memory.md)
 - [`mode` and some percentiles failed at three million values](K37_lists_of_large_groups.md)
 - [A deposed copy of an embedded catalog answered while it reached no keeper](K9_deposed_copy_answers_without_keepers.md)
 - [`test AND f(x)` ran `f` on rows that failed the test](and_guards_only_some_operations.md)
@@ -658,10 +658,10 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A cancel missed the queries of a coordinator that was out of reach](f3_cancel_misses_a_cut_off_coordinator.md)
 - [A large change that full keepers could not take held up everything](large_change_is_stuck_at_full_keepers.md)
 - [A backup was taken to hold loads that it lacked, 2,000 TRUNCATEs later](lineage_forgotten_under_a_backup.md)
-- [Two ways to lose a repeated load: still open](loads_that_no_lineage_knows.md)
+- [A repeated load stored nothing in a table that came back, or that had moved](loads_that_no_lineage_knows.md)
 - [A parameter of long numerics stalled other sessions](long_parameter_stalls_other_sessions.md)
 - [A RESUME of over 10,000 parts was refused after a whole restore](long_resume_after_a_whole_restore.md)
-- [A transaction beside a feed takes room by the square of its length](m20_transaction_beside_a_feed.md)
+- [A transaction beside a feed took room by the square of its length (K27)](m20_transaction_beside_a_feed.md)
 - [Similar names were still mixed up](names_that_were_still_mixed_up.md)
 - [One old disk hid an unfinished change of keepers](old_disk_hides_a_change_of_keepers.md)
 - [One bad reply of S3 failed an export](one_bad_reply_fails_an_export.md)
@@ -678,17 +678,48 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A view drew `random()` twice in a comparison of rows](view_draws_a_rows_field_twice.md)
 - [A coordinator that woke declared a later export finished](woken_export_finishes_a_later_one.md)
 - [EXPLAIN showed the least and greatest of a view's hidden values](explain_shows_hidden_bounds.md)
-- [One cancel across a short cut ends two statements: still open](one_cancel_ends_two_statements.md)
+- [One cancel across a short cut ended two statements](one_cancel_ends_two_statements.md)
 - [While etcd stays full, a worker that restarts does not serve](restart_beside_a_full_etcd.md)
 - [A second restore and swap refused all loads](restored_beside_a_renamed_source.md)
 - [RESUME got 23505 in a copy of a restored table](resume_in_a_copy_of_a_restored_table.md)
-- [The search path does not skip a schema without USAGE: still open](search_path_ignores_usage.md)
+- [The search path did not skip a schema without USAGE](search_path_ignores_usage.md)
 - [The test of a worker's key failed by chance](test_of_a_workers_key.md)
-- [A cancel misses a coordinator that is cut off from etcd too: still open](cancel_misses_a_coordinator_without_etcd.md)
+- [A cancel missed a coordinator that was cut off from etcd too](cancel_misses_a_coordinator_without_etcd.md)
 - [A coordinator that dies in a repair fails its peer's statements: still open](coordinator_lost_in_a_repair.md)
 - [An empty worker that called first kept a restored catalog empty](empty_worker_keeps_a_restored_catalog_empty.md)
-- [Open: a keeper that moves back is taken for its own predecessor](keeper_that_moves_back_is_its_own_predecessor.md)
-- [Open: after a repair that was cut short, an embedded catalog needs half of its keepers to answer](repair_cut_short_stops_embedded_queries.md)
+- [A keeper that moved back was taken for its own predecessor](keeper_that_moves_back_is_its_own_predecessor.md)
+- [After a repair that was cut short, an embedded catalog needed half of its keepers to answer](repair_cut_short_stops_embedded_queries.md)
 - [etcd from the middle of a repair stopped running coordinators](restored_claim_stops_running_coordinators.md)
-- [A cancelled DROP SNAPSHOT waits for keepers, and commits: still open](snapshot_statements_ignore_a_cancel.md)
+- [A cancelled DROP SNAPSHOT waited for keepers, and committed](snapshot_statements_ignore_a_cancel.md)
 - [`--vouch new` stayed on a coordinator's disk, and a lost catalog passed for a new cluster](vouch_new_outlives_its_purpose.md)
+- [A late upsert follows SQL's `DELETE`, or a copy with another key (K11): no fix is safe](K11_late_upsert_after_a_delete.md)
+- [With two zones, one worker that is down fails commits (K25): no fix is safe](K25_two_zones.md)
+- [A repeated load stored nothing in the copy of a restored table](copy_forgets_a_restore.md)
+- [A subquery divided by a count of 0 for rows that did not reach it](count_of_an_unreached_subquery.md)
+- [A coordinator that died in a slow copy of the catalog failed another's statements](dead_coordinators_copy_fails_statements.md)
+- [`DROP TABLE` succeeded, and left a table of that name: still open](drop_misses_a_swapped_table.md)
+- [Flight SQL sent as text a decimal that depends on a parameter](flight_sends_a_decimal_as_text.md)
+- [`N'ab '` was a text, and some valid forms were refused](forms_that_the_parser_lacks.md)
+- [`FULL JOIN ... ON false` tested every pair of rows](full_join_on_false.md)
+- [One full worker failed every restore from a backup](full_worker_fails_a_restore.md)
+- [The console counted deleted rows](i3_console_counts_deleted_rows.md)
+- [A frame with an infinite offset was wrong for a key of infinity](infinite_frame_offset.md)
+- [Keepers that moved during unfinished repairs kept the cluster down](keepers_addresses_are_used_again.md)
+- [Large pages of Parquet took a worker past its memory](large_pages_outgrow_a_worker.md)
+- [RESUME doubled files after its list alone was restored](list_restored_without_its_table.md)
+- [After `CREATE TABLE IF NOT EXISTS` had lost a race, policies and deletes had no effect: still open](lost_race_ignores_uses_of_a_table.md)
+- [One long value made `berth load` of Parquet 10 to 150 times slower](one_long_value_slows_a_load.md)
+- [Footers, shared prefixes and fields' names took nodes past their memory](parquet_outgrows_its_estimates.md)
+- [RESUME skipped undone parts that had no label](parts_without_labels.md)
+- [Under overload, queries got `57014` and no busy error: partly mended](queued_query_gets_a_timeout.md)
+- [A quotient is rounded to 16 places over Arrow and in exports (K16): still open](quotients_have_16_places_in_arrow.md)
+- [A recursive `UNION` told `bpchar`s apart by their last spaces](recursion_tells_bpchars_apart.md)
+- [A worker that had restarted could pass for one that never died](restarted_worker_passes_for_a_survivor.md)
+- [A restore put seven letters into a `VARCHAR(2)`](restore_overfills_a_later_column.md)
+- [RESUME loaded a file again under a hard link](resume_loads_a_hard_link.md)
+- [A test ended its session before the commit that it meant to meet](session_ends_before_its_commit_in_a_test.md)
+- [A snapshot was dated before commits that it had](slow_replies_put_the_clock_back.md)
+- [A batch of long numerics was refused as costly constants](stored_numerics_count_as_constants.md)
+- [`CREATE TABLE AS` dropped the precision of a time or an interval](table_drops_precision_of_a_time.md)
+- [Two seeds of the simulation seemed to hang: they are only late](two_seeds_seemed_to_hang.md)
+- [`TRUNCATE` after `UNDROP` removed rows that its transaction had not seen: still open](undrop_forgets_a_read.md)

@@ -16,3 +16,5 @@ An outside test of limits found it at c10d57bf.
 **Still open.** 128,000 replicas take a worker with 64 + 16 MiB to 365 MiB. Keeping those within its limits would take replicas that are paged out, or refusing tables that work today.
 
 **What failed.** Sparing queries that hold little, as in [m21](m21_top_of_arrays.md), mended the sum. A query of a few megabytes still waited until its timeout.
+
+**The open bug's test was replaced.** With 16 tables a worker now takes 365 MiB against a limit of 336, which is too near to fail every time. The new one has 24 tables and the same limit.
