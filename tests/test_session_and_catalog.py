@@ -70,3 +70,9 @@ def test_the_columns_of_an_index_are_an_int2vector(db):
 def test_an_unnamed_primary_key_keeps_its_name(db):
     db.execute("CREATE TABLE early (id INT PRIMARY KEY); ALTER TABLE early RENAME TO later")
     expect(ask(db, "SELECT conname FROM pg_constraint WHERE conrelid = 'later'::regclass") == [("early_pkey",)])
+
+
+@known_bug("a result's columns name no table, so JDBC cannot update it")
+def test_a_results_column_names_its_table(db):
+    db.execute("CREATE TABLE described (id INT PRIMARY KEY)")
+    expect(db.pgconn.exec_(b"SELECT id FROM described").ftablecol(0) == 1)
