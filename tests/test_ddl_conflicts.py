@@ -9,8 +9,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from cluster import Cluster, ask
-from known_bugs import expect, known_bug
+from cluster import Cluster
 
 NUMBERS = itertools.count()
 
@@ -126,10 +125,9 @@ def test_a_drop_takes_no_table_that_has_another_name_by_now(scene):
     assert scene.run("A TABLE kept") == [(1, "10")]
 
 
-@known_bug("a drop succeeds, and leaves the table that has taken its name")
 def test_a_drop_does_not_pass_over_a_copy_that_was_swapped_in(scene):
     scene.run("A BEGIN; DROP TABLE t", "B CREATE TABLE c AS TABLE t; DROP TABLE t; ALTER TABLE c RENAME TO t")
-    expect(ask(scene.session("A"), "COMMIT") == "40001")
+    assert scene.error("A COMMIT") == "40001"
     scene.run("A BEGIN; DROP TABLE t", "B DROP TABLE t", "A COMMIT")
 
 
@@ -208,19 +206,17 @@ def test_a_grant_is_not_lost_with_a_table_that_another_made_first(scene):
         "DROP TABLE x",
     ],
 )
-@known_bug("after a lost race under IF NOT EXISTS, statements go to a table that is never published")
 def test_nor_is_any_other_use_of_such_a_table(scene, use):
     scene.run("A BEGIN; CREATE TABLE IF NOT EXISTS x (n INT)", "B CREATE TABLE x AS SELECT 1 AS n", f"A {use}")
-    expect(ask(scene.session("A"), "COMMIT") == "42P07")
+    assert scene.error("A COMMIT") == "42P07"
     scene.run("B DROP TABLE x", f"A BEGIN; CREATE TABLE IF NOT EXISTS x (n INT); {use}; COMMIT")
 
 
 @pytest.mark.parametrize("removal", ["TRUNCATE t", "DROP TABLE t PURGE", "ALTER TABLE t DROP n"])
-@known_bug("UNDROP forgets that its transaction has read the table")
 def test_a_table_that_was_read_is_locked_though_the_transaction_brings_it_back(scene, removal):
     copy = "A BEGIN; CREATE TABLE old AS TABLE t"
     scene.run(copy, "B INSERT INTO t VALUES (2, '20')", "B DROP TABLE t")
-    expect(ask(scene.session("A"), f"UNDROP TABLE t; {removal}; COMMIT") == "40001")
+    assert scene.error(f"A UNDROP TABLE t; {removal}; COMMIT") == "40001"
     scene.run("A ROLLBACK", "B UNDROP TABLE t", copy, "B DROP TABLE t", f"A UNDROP TABLE t; {removal}; COMMIT")
     assert scene.run("B SELECT count(*) FROM old") == [(2,)]
 

@@ -1,11 +1,11 @@
-# `DROP TABLE` succeeded, and left a table of that name: still open
+# `DROP TABLE` succeeded, and left a table of that name
 
 **How it showed.** An outside test of transactions swapped a copy in while the drop was open. 0.2.0 does the same.
 
 **Cause.** To drop a table that is gone already is no error, so that two drops may race. Nothing looked at its name.
 
-**A fix that was written, and left out since it has not been run.** The commit gets `40001` if another table has that name. One that gives the name to a table of its own gets `42P07`, as before.
+**Fix.** The commit gets `40001` if another table has that name. One that gives the name to a table of its own gets `42P07`, as before.
 
-**Test.** `tests/test_ddl_conflicts.py`, expected to fail.
+**Test.** `tests/test_ddl_conflicts.py`.
 
-**Its cost.** None.
+**Cost.** None.

@@ -40,6 +40,13 @@ pub enum Premise {
         table: TableId,
         since: Version,
     },
+    /// The same of a table that it brings back from the recycle bin.
+    UnwrittenInBin {
+        table: TableId,
+        since: Version,
+    },
+    /// No other table has taken the name of this one, which it drops.
+    Unreplaced(Arc<Table>),
     /// The table has not been dropped, nor given another id by TRUNCATE.
     Visible(TableId),
     /// The table has not been brought back since this version dropped it.
@@ -165,6 +172,14 @@ impl Premise {
                 now.visible_table(*table).is_none() || now.retained[table].written_at <= *since,
                 format_args!("changed rows of table \"{}\", which this one would lose", name_of(table)),
             ),
+            Premise::UnwrittenInBin { table, since } => require(
+                now.retained.get(table).is_none_or(|retained| retained.written_at <= *since),
+                format_args!("changed rows of table \"{}\", which this one would lose", name_of(table)),
+            ),
+            Premise::Unreplaced(table) => require(
+                now.tables.get(&table.name).is_none_or(|now| now.table.id == table.id),
+                format_args!("truncated or replaced {} \"{}\"", table.kind(), table.name),
+            ),
             Premise::Visible(table) => require(
                 now.visible_table(*table).is_some(),
                 format_args!("truncated or dropped table \"{}\"", name_of(table)),
@@ -232,14 +247,46 @@ impl Premise {
         survey.finish(author)
     }
 
+    /// What else a transaction with these premises relies on for its drops. The commit itself finds the rival for a name
+    /// that it gives to another table.
+    pub fn of_drops(premises: &[Premise], edits: &[Edit]) -> Vec<Premise> {
+        let (mut dropped, mut claimed) = (BTreeSet::new(), BTreeSet::new());
+        dropped
+            .extend(edits.iter().filter_map(|edit| if let Edit::Drop(id) = edit { Some(*id) } else { None }));
+        for premise in premises {
+            match premise {
+                Premise::Name { schema, name, is_index: false, .. } => {
+                    _ = claimed.insert((&**schema, &**name))
+                }
+                Premise::Dropped { table, .. } => _ = dropped.remove(table),
+                _ => {}
+            }
+        }
+        let of_one = |premise: &Premise| {
+            let Premise::Definition(table, _) = premise else { return None };
+            let is_freed = !claimed.contains(&(table.schema_name(), table.local_name()));
+            (dropped.contains(&table.id) && is_freed).then(|| Premise::Unreplaced(table.clone()))
+        };
+        premises.iter().filter_map(of_one).collect()
+    }
+
     /// What else a transaction with these premises relies on, if it has read tables: each at the version given.
     /// It may have copied their rows to what takes their place.
     pub fn of_reads(premises: &[Premise], first_read: impl Fn(&Table) -> Option<Version>) -> Vec<Premise> {
+        let from_bin = BTreeSet::from_iter(premises.iter().filter_map(|premise| match premise {
+            Premise::Dropped { table, .. } => Some(*table),
+            _ => None,
+        }));
         let of_one = |premise: &Premise| {
             let Premise::Definition(table, Fate::Renamed | Fate::Lessened | Fate::Purged) = premise else {
                 return None;
             };
-            Some(Premise::Unwritten { table: table.id, since: first_read(table)? })
+            match (first_read(table)?, from_bin.contains(&table.id)) {
+                (since, false) => Some(Premise::Unwritten { table: table.id, since }),
+                // It has read another table of that name, and nobody else has swapped this one in.
+                (Version(0), true) => None,
+                (since, true) => Some(Premise::UnwrittenInBin { table: table.id, since }),
+            }
         };
         premises.iter().filter_map(of_one).collect()
     }
@@ -399,6 +446,12 @@ impl<'a> Survey<'a> {
     fn rely_on(&mut self, id: TableId, fate: Fate) {
         if let Some(state) = self.find(|seen| seen.visible_table(id)) {
             self.premises.push(Premise::Definition(state.table.clone(), fate));
+        } else if let Some(state) = self.find(|seen| seen.retained_table(id).filter(|_| seen.is_recycled(id)))
+            && self.own.contains(&id)
+            && fate != Fate::Locked
+        {
+            // It has brought the table back itself, so that being in the bin is no conflict.
+            self.premises.push(Premise::Definition(state.table.clone(), Fate::Lessened));
         }
     }
 

@@ -85,6 +85,7 @@ impl Session {
     pub(super) fn note_read(&mut self, table: &Table, version: Version) {
         let edits = self.transaction.writes.as_ref().map_or(&[][..], berth_writer::Transaction::edits);
         self.transaction.reads.note(table, version, edits, self.settings.query.as_of.is_some());
+        self.transaction.writes.iter_mut().for_each(|writes| writes.note_read(table.id));
     }
 
     /// Before a backup of these tables, or else of all.

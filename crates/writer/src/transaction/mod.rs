@@ -277,9 +277,14 @@ impl Transaction {
     }
 
     /// If another transaction takes this new table's name first, the commit goes on without the table, unless this
-    /// transaction has given it rows or grants.
+    /// transaction has used it: each such statement would have missed the other's table.
     pub fn make_optional(&mut self, id: TableId) {
         self.conditions.optional_drafts.insert(id);
+    }
+
+    /// A statement has read the table, so that is [optional](Self::make_optional) no longer.
+    pub fn note_read(&mut self, id: TableId) {
+        self.conditions.optional_drafts.remove(&id);
     }
 
     /// For an edit that needs nothing else of the transaction.
@@ -503,13 +508,20 @@ impl Transaction {
                 Edit::Replace { old, new } if !unkept.contains(&old.id) => _ = successors.insert(*new),
                 Edit::Publish(id) if !successors.contains(id) => _ = unkept.insert(*id),
                 Edit::Undrop(table) => _ = unkept.remove(&table.id),
-                Edit::Access(
+                Edit::Drop(id)
+                | Edit::Unchanged { table: id, .. }
+                | Edit::Access(
                     AccessEdit::Grant { object: Object::Table(id), .. }
+                    | AccessEdit::GrantOnColumns { table: id, .. }
+                    | AccessEdit::RowSecurity { table: id, .. }
+                    | AccessEdit::Policy { table: id, .. }
+                    | AccessEdit::Restore { object: Object::Table(id), .. }
                     | AccessEdit::Owner { object: Object::Table(id), .. },
                 ) => _ = optional.remove(id),
                 _ => {}
             }
         }
         self.edits.retain(|edit| !matches!(edit, Edit::Recycle { table, .. } if unkept.contains(table)));
+        self.rely_on(Premise::of_drops(&self.conditions.premises, &self.edits));
     }
 }
