@@ -697,7 +697,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A repeated load stored nothing in the copy of a restored table](copy_forgets_a_restore.md)
 - [A subquery divided by a count of 0 for rows that did not reach it](count_of_an_unreached_subquery.md)
 - [A coordinator that died in a slow copy of the catalog failed another's statements](dead_coordinators_copy_fails_statements.md)
-- [`DROP TABLE` succeeded, and left a table of that name: still open](drop_misses_a_swapped_table.md)
+- [`DROP TABLE` succeeded, and left a table of that name](drop_misses_a_swapped_table.md)
 - [Flight SQL sent as text a decimal that depends on a parameter](flight_sends_a_decimal_as_text.md)
 - [`N'ab '` was a text, and some valid forms were refused](forms_that_the_parser_lacks.md)
 - [`FULL JOIN ... ON false` tested every pair of rows](full_join_on_false.md)
@@ -707,7 +707,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Keepers that moved during unfinished repairs kept the cluster down](keepers_addresses_are_used_again.md)
 - [Large pages of Parquet took a worker past its memory](large_pages_outgrow_a_worker.md)
 - [RESUME doubled files after its list alone was restored](list_restored_without_its_table.md)
-- [After `CREATE TABLE IF NOT EXISTS` had lost a race, policies and deletes had no effect: still open](lost_race_ignores_uses_of_a_table.md)
+- [After `CREATE TABLE IF NOT EXISTS` had lost a race, policies and deletes had no effect](lost_race_ignores_uses_of_a_table.md)
 - [One long value made `berth load` of Parquet 10 to 150 times slower](one_long_value_slows_a_load.md)
 - [Footers, shared prefixes and fields' names took nodes past their memory](parquet_outgrows_its_estimates.md)
 - [RESUME skipped undone parts that had no label](parts_without_labels.md)
@@ -722,4 +722,6 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A batch of long numerics was refused as costly constants](stored_numerics_count_as_constants.md)
 - [`CREATE TABLE AS` dropped the precision of a time or an interval](table_drops_precision_of_a_time.md)
 - [Two seeds of the simulation seemed to hang: they are only late](two_seeds_seemed_to_hang.md)
-- [`TRUNCATE` after `UNDROP` removed rows that its transaction had not seen: still open](undrop_forgets_a_read.md)
+- [`TRUNCATE` after `UNDROP` removed rows that its transaction had not seen](undrop_forgets_a_read.md)
+- [A backup just after a VACUUM could keep purged rows](late_replica_backs_up_purged_rows.md)
+- [A member of etcd can wait for a leader whose link drops large packets: still open](member_waits_for_a_leader_that_drops_packets.md)

@@ -168,9 +168,7 @@ impl Upload {
             }
             return Ok(Some((name, listing)));
         }
-        // A replica that is behind still gives the right rows, but no later backup may take its files.
-        let purges = if self.await_purge(bucket).await? { self.purges } else { 0 };
-        let prefix = listing_prefix(&self.job.table, head, purges);
+        self.await_purge(bucket).await?;
         let Some(listing) = self.copy(bucket, head, folder).await? else { return Ok(None) };
         let bytes = json(&listing);
         let name = folder.notes.free_name(format!("{prefix}{}.json", hash_of(&bytes)));
@@ -179,17 +177,20 @@ impl Upload {
         Ok(Some((name, listing)))
     }
 
-    /// Says whether the replica has installed the files of the last purge, within the call's time.
-    async fn await_purge(&self, bucket: Bucket) -> Result<bool> {
-        let Some(&generation) = self.generations.get(&bucket) else { return Ok(true) };
+    /// Until it has installed the files of the last purge, a replica has the erased rows. It then leaves the bucket to its peers.
+    async fn await_purge(&self, bucket: Bucket) -> Result<()> {
+        let Some(&generation) = self.generations.get(&bucket) else { return Ok(()) };
         let (store, key) = (self.store.clone(), ReplicaKey { table: self.job.table.id, bucket });
         while store.generation(key) < generation {
             if Instant::now() > self.until {
-                return Ok(false);
+                let name = &self.job.table.name;
+                return Err(
+                    Code::Unavailable.error(format!("it has yet to purge bucket {bucket} of \"{name}\""))
+                );
             }
             tokio::time::sleep(SEAL_POLL).await;
         }
-        spawn_blocking(move || store.derive([key])).await.map(|()| true).map_err(Error::internal)
+        spawn_blocking(move || store.derive([key])).await.map_err(Error::internal)
     }
 
     /// None if the call's time ran out.
