@@ -13,3 +13,5 @@ Taking every value for as long as its page would give ordinary files of that enc
 **Test.** `tests/test_lake_memory.py`, where the case of prefixes is expected to fail.
 
 **Cost.** Footers of over 1 MiB are decoded fewer at a time.
+
+**What the fix of footers broke.** An outside test found that 12 files with footers of 21 MB now get `53200` on workers of 512 MiB and 8 threads, which used to answer at about 960 MiB. The readers fail where they should wait.

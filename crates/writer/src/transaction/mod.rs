@@ -326,6 +326,7 @@ impl Transaction {
 
     /// The commit fails if another changes the table's rows after `since`.
     pub fn lock_table(&mut self, table: TableId, since: Version) {
+        self.conditions.optional_drafts.remove(&table);
         // Nobody else can write to one that only this transaction sees.
         if !self.edits.contains(&Edit::Publish(table)) && !self.has_brought_back(table) {
             self.edits.push(Edit::Unchanged { table, since });
