@@ -44,3 +44,13 @@ def test_a_new_shop_takes_a_number_that_another_has_deleted(db):
     db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
     copy(db, "t", "MODE upsert", [(1, 4, 9)])
     assert ask(db, "TABLE t") == [(1, 4, 9)]
+
+
+@known_bug("a feed's deletes are not carried into a copy whose key gains a constant that needs a cast")
+def test_nor_in_a_copy_whose_key_gains_a_cast_constant(db):
+    db.execute(f"CREATE TABLE old {VERSIONED}")
+    copy(db, "old", "MODE delete", [(1, 6)])
+    wider = "(k INT, at INT, shop TEXT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t SELECT k, at, 1 FROM old")
+    copy(db, "t", "MODE upsert", [(1, 4, "1")])
+    expect(db.execute("TABLE t").fetchall() == [])

@@ -19,4 +19,4 @@ An error in place of either answer would stop a feed for good.
 
 **Test.** `tests/test_late_upserts.py` has both readings of both cases. The second ones pass, on 0.2.0 too, and the first are expected to fail.
 
-**Still to mend.** An outside test of the fix found that the records are not carried if the key gains `current_date`, or a constant that needs a cast. `constant_of` takes only literals. No test shows this.
+**Still to mend.** An outside test of the fix found that the records are not carried if the key gains `current_date`, or a constant that needs a cast. `constant_of` takes only literals. Its test is expected to fail.

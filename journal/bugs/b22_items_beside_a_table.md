@@ -26,3 +26,5 @@ After a join, the order in PostgreSQL depends on its plan too: it mixed the item
 
 With serials, a million lists of five took 0.71 and 1.26 s for 0.55 and 0.64 s, and as shuffled texts 1.5 and 1.9 s for 0.8 and 1.0 s. A third pair of runs, on a busier machine, took 2.8 s for 3.2 s, and 6.9 s for 3.2 s.
 One list of two million items now gets `53200`, where five million passed. One million still pass.
+
+**What an outside test of the fix found, still open.** The items of a constant array are not numbered, and keep no order. And one list of two million items now gets `53200`, where four million passed.

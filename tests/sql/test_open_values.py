@@ -136,3 +136,12 @@ def test_a_subquery_with_a_limit_in_an_arm_may_divide_by_its_count(db):
 def test_a_definition_may_escape_a_characters_bytes(db):
     ask(db, r"CREATE TEMP TABLE accents AS SELECT E'\xc3\xa9' AS letter")
     expect(ask(db, "TABLE accents") == [("é",)])
+
+
+@known_bug("the items of a constant set are not numbered, and so lose their order")
+def test_the_items_of_a_constant_array_keep_their_order(db):
+    lists = []
+    for rows in 3, 6, 50, 1000:
+        db.execute(f"CREATE TABLE p{rows} (k INT); INSERT INTO p{rows} SELECT generate_series(1, {rows})")
+        lists += db.execute(f"SELECT k, array_agg(x) FROM p{rows}, unnest(ARRAY[2, 1]) x GROUP BY k ORDER BY 1")
+    expect(all(items == [2, 1] for _, items in lists), sum(items != [2, 1] for _, items in lists))
