@@ -57,7 +57,7 @@ def test_a_table_that_is_dropped_under_a_transaction_fails_all_of_it(cluster, db
 
 def test_a_transaction_drops_no_table_that_took_the_name_meanwhile(cluster, db):
     db.execute("CREATE TABLE renewed (id BIGINT)")
-    with cluster.connect(autocommit=False) as dropper:
+    with pytest.raises(psycopg.errors.SerializationFailure), cluster.connect(autocommit=False) as dropper:
         dropper.execute("DROP TABLE renewed")
         db.execute("DROP TABLE renewed; CREATE TABLE renewed (id BIGINT); INSERT INTO renewed VALUES (1)")
     assert db.execute("SELECT id FROM renewed").fetchall() == [(1,)]

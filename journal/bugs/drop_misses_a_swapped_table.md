@@ -9,3 +9,5 @@
 **Test.** `tests/test_ddl_conflicts.py`.
 
 **Cost.** None.
+
+**An older test changed.** `test_a_transaction_drops_no_table_that_took_the_name_meanwhile` let that commit succeed. It now requires `40001`, and still that the new table stays.
