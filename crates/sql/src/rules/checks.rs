@@ -286,9 +286,8 @@ fn widen_range(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
     Ok(())
 }
 
-/// Asks once for each operand's type, which in a long sum is to go over all the terms so far.
 fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Result<Expr> {
-    let operands = [binary.left.get_type(schema)?, binary.right.get_type(schema)?];
+    let operands = [chain::type_of(&binary.left, schema)?, binary.right.get_type(schema)?];
     let kind = BinaryTypeCoercer::new(&operands[0], &binary.op, &operands[1]).get_result_type()?;
     let is_decimal = |kind: &DataType| decimal::holding(kind).as_ref() == Some(kind);
     let unchecked = match kind {
@@ -302,8 +301,9 @@ fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Resu
     if !unchecked {
         return Ok(Expr::BinaryExpr(binary));
     }
-    let call = chain::extended(*binary.left, operation, *binary.right);
-    Ok(if operation.return_type(&operands)? == kind { call } else { cast(call, kind) })
+    let result = operation.return_type(&operands)?;
+    let call = chain::extended(*binary.left, operation, *binary.right, result.clone());
+    Ok(if result == kind { call } else { cast(call, kind) })
 }
 
 /// An argument may be computed even for the rows that FILTER leaves out, as `n / 0` must not be. With an ORDER BY it always

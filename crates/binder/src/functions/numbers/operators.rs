@@ -155,7 +155,7 @@ pub(super) fn of_numerics(mut left: Value, operator: Operator, mut right: Value)
         _ if left.expr.as_literal().is_some() => left = in_form(left, &berth_types::NUMERIC)?,
         _ => right = in_form(right, &berth_types::NUMERIC)?,
     }
-    Ok(Value::new(chain::extended(left.expr, operation, right.expr), Type::NUMERIC))
+    Ok(Value::new(chain::extended(left.expr, operation, right.expr, berth_types::NUMERIC), Type::NUMERIC))
 }
 
 /// Its form, if that holds every result. A quotient's scale depends on its operands' values.

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature,
+    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature,
 };
 
 use super::{Arithmetic, SIGNATURE};
@@ -19,17 +20,25 @@ use crate::search::{any_expression, rewrite_node};
 /// So many stay calls of their own, which the optimiser can share with other expressions.
 const NESTED_MAX: usize = 6;
 
-/// What is done with each argument after the first, from left to right.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Chain(Vec<Arithmetic>);
+struct Chain {
+    /// What is done with each argument after the first, from left to right.
+    steps: Vec<Arithmetic>,
+    result: DataType,
+}
 
 fn as_chain(expr: &Expr) -> Option<&Chain> {
     let Expr::ScalarFunction(call) = expr else { return None };
     call.func.inner().downcast_ref()
 }
 
-/// Means what `operation.call` does. The operands have been coerced.
-pub fn extended(left: Expr, operation: Arithmetic, right: Expr) -> Expr {
+/// Unlike `get_type`, does not go over the terms of a chain.
+pub fn type_of(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    as_chain(expr).map_or_else(|| expr.get_type(schema), |chain| Ok(chain.result.clone()))
+}
+
+/// Means what `operation.call` does, whose type is `result`. The operands have been coerced.
+pub fn extended(left: Expr, operation: Arithmetic, right: Expr, result: DataType) -> Expr {
     let nested = std::iter::successors(Some(&left), |part| match part {
         Expr::ScalarFunction(call) if call.func.inner().is::<Arithmetic>() => call.args.first(),
         _ => None,
@@ -37,19 +46,19 @@ pub fn extended(left: Expr, operation: Arithmetic, right: Expr) -> Expr {
     // A divisor must stay in sight of the rule that guards it.
     let divides = matches!(operation, Arithmetic::Divide | Arithmetic::Remainder);
     let is_long = nested.count() > NESTED_MAX;
-    let (mut steps, mut operands) = match (as_chain(&left).map(|chain| chain.0.clone()), left) {
+    let (mut steps, mut operands) = match (as_chain(&left).map(|chain| chain.steps.clone()), left) {
         (Some(steps), Expr::ScalarFunction(call)) if !divides => (steps, call.args),
         (_, left) if is_long && !divides => (Vec::new(), vec![left]),
         (_, left) => return operation.call(vec![left, right]),
     };
     steps.push(operation);
     operands.push(right);
-    ScalarUDF::from(Chain(steps)).call(operands)
+    ScalarUDF::from(Chain { steps, result }).call(operands)
 }
 
 /// The planner and the workers know no chains.
 pub fn as_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let nested = |expr: Expr| match (as_chain(&expr).map(|chain| chain.0.clone()), expr) {
+    let nested = |expr: Expr| match (as_chain(&expr).map(|chain| chain.steps.clone()), expr) {
         (Some(steps), Expr::ScalarFunction(call)) => {
             let mut operands = call.args.into_iter();
             let first = operands.next().expect("a chain has operands");
@@ -80,7 +89,7 @@ impl ScalarUDFImpl for Chain {
     }
 
     fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
-        let mut steps = self.0.iter().zip(&kinds[1..]);
+        let mut steps = self.steps.iter().zip(&kinds[1..]);
         steps.try_fold(kinds[0].clone(), |left, (step, right)| step.return_type(&[left, right.clone()]))
     }
 
@@ -91,7 +100,7 @@ impl ScalarUDFImpl for Chain {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        self.0.iter().zip(&call.args[1..]).try_fold(call.args[0].clone(), |left, (step, right)| {
+        self.steps.iter().zip(&call.args[1..]).try_fold(call.args[0].clone(), |left, (step, right)| {
             let kind = step.return_type(&[left.data_type(), right.data_type()])?;
             step.compute(&[left, right.clone()], &kind)
         })
