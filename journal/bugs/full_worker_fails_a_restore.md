@@ -6,6 +6,9 @@
 
 **Fix.** So can a full one, while a majority of each of its buckets' voters has room. Otherwise the error still comes at once.
 
+**What that missed.** A worker fetched each file whole before anything asked for room. A file larger than its free space took the reserve, and its error counted as a failed disk, so it was tried for 30 s and ended with `58000`.
+Another outside test of backups found that. A fetch now asks for room as it goes. The copies of sealed files already did.
+
 **Test.** `tests/faults/test_restore_on_full_disks.py`.
 
 **Cost.** None.

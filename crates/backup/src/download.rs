@@ -14,10 +14,8 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::Int64Type;
 use berth_protocol::backups::{Job, Progress, Restored};
 use berth_replication::Replicas;
-use berth_storage::{Arrival, segment};
-use berth_types::{
-    Bucket, Code, CommitId, Effect, Error, Key, Operation, ReplicaKey, Result, SegmentId, Table,
-};
+use berth_storage::{Arrival, disk_error, segment};
+use berth_types::{Bucket, CommitId, Effect, Error, Key, Operation, ReplicaKey, Result, SegmentId, Table};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
@@ -29,6 +27,8 @@ use crate::format::{Content, DataFile, Listing, hex};
 use crate::repository::Repository;
 
 const DELETES_PER_BATCH: usize = 64 << 10;
+/// Other files arrive beside one, and may take the room that it began with.
+const CHECK_ROOM_EVERY_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Download {
     pub allowance: Allowance,
@@ -71,7 +71,7 @@ impl Download {
             if progress.copied_bytes > 0 && Instant::now() > self.until {
                 return Ok(progress);
             }
-            let file = self.fetch(&path_of(&data.file.name)).await?;
+            let file = self.fetch(&path_of(&data.file.name), data.file.bytes).await?;
             let mut reader = cut.open(file, deleted.remove(&data.file.name).unwrap_or_default())?;
             self.replicas.store().check_row_fits(key, reader.lone_row_bytes())?;
             let _allowed = self.allowance.take(reader.held_bytes()).await;
@@ -99,13 +99,17 @@ impl Download {
     }
 
     /// The file has no name, so it goes when it is closed, or when the worker dies.
-    async fn fetch(&self, path: &str) -> Result<std::fs::File> {
-        let on_disk = |error| Code::Unavailable.error(format!("cannot keep {path} on its disk: {error}"));
-        let mut file = tempfile::tempfile_in(&self.scratch).map_err(on_disk)?;
+    async fn fetch(&self, path: &str, bytes: u64) -> Result<std::fs::File> {
+        let mut file = tempfile::tempfile_in(&self.scratch).map_err(disk_error)?;
         let (mut pieces, mut hasher) = (self.repository.stream(path).await?, blake3::Hasher::new());
+        let mut checked_to = 0;
         while let Some(piece) = pieces.try_next().await? {
+            if hasher.count() >= checked_to {
+                self.replicas.store().check_room_for_file(bytes.saturating_sub(hasher.count()))?;
+                checked_to = hasher.count() + CHECK_ROOM_EVERY_BYTES;
+            }
             hasher.update(&piece);
-            file.write_all(&piece).map_err(on_disk)?;
+            file.write_all(&piece).map_err(disk_error)?;
         }
         self.repository.check(path, &hex(hasher.finalize().as_bytes())).map(|()| file)
     }

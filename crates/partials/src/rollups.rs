@@ -151,7 +151,7 @@ impl Rollups {
     /// `rows` have the columns of `table`.
     pub fn write(&self, key: &RollupKey, table: &Table, rows: &RecordBatch) -> Result<()> {
         let bytes = [&segment::encode(table, rows)?[..], &key.stamp()].concat();
-        self.store.check_room_for_derived(bytes.len() as u64)?;
+        self.store.check_room_for_file(bytes.len() as u64)?;
         // A purge outdates the rollups that it bears on, and leaves the others.
         let origin =
             Origin { summary: 0, tables: vec![Purges { table: key.replica.table, count: u32::MAX }] };

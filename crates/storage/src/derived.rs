@@ -33,7 +33,8 @@ impl Store {
         self.log.free_bytes().saturating_sub(self.reserve_bytes() + self.log.full_pack_bytes())
     }
 
-    pub fn check_room_for_derived(&self, bytes: u64) -> Result<()> {
+    /// For one that holds no replica, and so may take none of the reserve.
+    pub fn check_room_for_file(&self, bytes: u64) -> Result<()> {
         self.check_room(Purpose::Growth, bytes)
     }
 
