@@ -3,6 +3,7 @@
 import contextlib
 import random
 import re
+from pathlib import Path
 
 import psycopg
 
@@ -38,6 +39,19 @@ def paused(nodes):
             node.pause()
             stack.callback(node.resume)
         yield
+
+
+def freeze(node):
+    """One thread takes the signal, and the others serve on until that one gets a core."""
+
+    def is_stopped():
+        try:
+            return all("(stopped)" in it.read_text() for it in Path(f"/proc/{node.pid}/task").glob("*/status"))
+        except OSError:
+            return False
+
+    node.pause()
+    wait_until(is_stopped, "every thread to stop")
 
 
 def cut_power(nodes):

@@ -2,10 +2,12 @@
 
 import base64
 import contextlib
+import itertools
 import os
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import psycopg
 import pyarrow as pa
@@ -13,7 +15,8 @@ import pytest
 from adbc_driver_flightsql import dbapi
 from pyarrow import flight
 
-from cluster import ask, wait_until
+from cluster import ask, comes_true, wait_until
+from keepers import freeze
 from test_flight import connect
 from test_http import post
 
@@ -73,9 +76,31 @@ def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_
     cluster.sql("CREATE TABLE t (n BIGINT) WITH (buckets = 1, replicas = 1)")
     [(holder,)] = cluster.sql("SELECT worker FROM system.replicas")
     witnesses = [worker for worker in cluster.workers if worker.name != holder]
+    [catalog] = cluster.coordinators[0].data_dir.rglob("catalog.redb")
+    numbers = itertools.count(0x15A3C7E9B2D400)
 
-    def kept():
-        return [file.read_bytes() for file in sorted(cluster.node(holder).data_dir.glob("kept-log-*"))]
+    def is_appended(n):
+        """A commit's entry has the range of its rows, and compression leaves a number like this as it is."""
+        return struct.pack(">d", n) in catalog.read_bytes()
+
+    def hold_a_commit(is_in_block, sync):
+        """Between its compare-and-swap and its reply. None if another change is held there, and it waits behind that."""
+        wire, n = Wire(cluster), next(numbers)
+        last = f"INSERT INTO t VALUES ({n})"
+        if is_in_block:
+            wire.db.execute(f"BEGIN; {last}")
+            last = "COMMIT"
+        wait_until(lambda: cluster.sql("SELECT count(*) FROM system.workers WHERE state = 'up'") == [(3,)], "workers")
+        assert not is_appended(n)
+        for worker in witnesses:
+            freeze(worker)
+        wire.socket.sendall(bind(last) + execute() + sync)
+        if comes_true(lambda: is_appended(n), 2):
+            return wire, n
+        for worker in witnesses:
+            worker.resume()
+        wire.socket.close(), wire.db.close()
+        return None
 
     def terminate(wire):
         cluster.sql(f"SELECT pg_terminate_backend({wire.db.info.backend_pid})")
@@ -86,32 +111,14 @@ def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_
         (True, b"", terminate, ["40003"]),
         (False, SYNC, lambda wire: wire.socket.shutdown(socket.SHUT_WR), ["40003"]),
     ]
-    failed = []
-    for n, (is_in_block, sync, end, told) in enumerate(cases):
-        wire, last = Wire(cluster), f"INSERT INTO t VALUES ({n})"
-        if is_in_block:
-            wire.db.execute(f"BEGIN; {last}")
-            last = "COMMIT"
-        wait_until(lambda: cluster.sql("SELECT count(*) FROM system.workers WHERE state = 'up'") == [(3,)], "workers")
-        before = kept()
-        for worker in witnesses:
-            worker.pause()
-        wire.socket.sendall(bind(last) + execute() + sync)
-        wait_until(lambda before=before: kept() != before, "the commit to reach the catalog")
+    for is_in_block, sync, end, told in cases:
+        wire, n = wait_until(partial(hold_a_commit, is_in_block, sync), "a commit to be held", 300)
         end(wire)
         for worker in witnesses:
             worker.resume()
-        replies = wire.replies()
-        if replies == ["57P01"]:
-            # The log had moved for an earlier change, and the session ended before its commit. So the case is yet to be met.
-            failed.append(n)
-            assert len(failed) < 3
-            cases.append((is_in_block, sync, end, told))
-            continue
         # Workers that stay silent for too long make the outcome unknown, which is no lie either.
-        assert replies in (told, ["40003", "ready"], ["40003"])
+        assert wire.replies() in (told, ["40003", "ready"], ["40003"])
         assert n in stored(cluster)
-    assert not set(failed) & set(stored(cluster))
 
 
 @pytest.mark.parametrize("wrong", ["SELEC 1", "SELECT 1 +", "UPDATE t SET n = (1", "SELECT 'open"])

@@ -4,12 +4,12 @@ import itertools
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
 import pytest
 
 from cluster import Cluster, wait_until
+from keepers import freeze
 from known_bugs import expect, known_bug
 
 ROWS = 240_000
@@ -56,19 +56,6 @@ def next_holder(cluster):
     """The worker with the output that the coordinator is reading, or will read next."""
     buffers = [(entry, node) for node in cluster.workers for entry in node.instances() if entry["kind"] == "buffer"]
     return buffers and min(buffers, key=lambda held: (-held[0]["fragment"], held[0]["attempt"]))[1]
-
-
-def freeze(node):
-    """One thread takes the signal, and the others serve on until that one gets a core."""
-
-    def is_stopped():
-        try:
-            return all("(stopped)" in it.read_text() for it in Path(f"/proc/{node.pid}/task").glob("*/status"))
-        except OSError:
-            return False
-
-    node.pause()
-    wait_until(is_stopped, "every thread to stop")
 
 
 def read_through_a_loss(cluster, db, sql, how):
