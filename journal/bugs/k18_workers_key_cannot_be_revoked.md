@@ -9,6 +9,6 @@ It was a known limit.
 
 **Not done.** All workers still share the key. A key for each, with its name in it, would stop one from posing as another. But any worker fetches any bucket from its peers, so one key would still read every row, until each fetch carried a coordinator's signed permission.
 
-**Test.** `tests/test_revoked_key.py`.
+**Test.** `tests/test_revoked_key.py`. For the shared key, `test_each_worker_has_a_certificate_of_its_own` in `tests/test_open_secrets.py` is expected to fail.
 
 **Cost.** Nodes with the new files cannot reach those with the old, so queries may fail until all have them.

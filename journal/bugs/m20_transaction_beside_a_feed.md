@@ -13,6 +13,7 @@ The commit still links the first segments, so what is stored and what conflicts 
 
 **What is left.** A feed's changes with versions are not merged, nor is a statement of over 512 rows or 64 KiB.
 
-**Test.** `tests/faults/test_old_pins.py` for the room, and `tests/test_net_changes.py` against a model.
+**Test.** `tests/faults/test_old_pins.py` for the room, and `tests/test_net_changes.py` against a model. For what is left,
+`test_a_late_statement_takes_no_more_room_than_an_early_one` in `tests/test_open_room.py` is expected to fail.
 
 **Cost.** Up to 4 MiB on the coordinator for a transaction that reads its own changes, counted against its user. A change that has been merged gets its `40001` at the commit, and not at the next statement.

@@ -10,5 +10,6 @@ It was reasoned during [an earlier fix](l29_woken_export_deletes_a_later_one.md)
 **Rejected.** A marker with the export's id in its name needs no condition, but `UNFINISHED.parquet` is documented, and is also the claim. On a store that ignores `If-Match`, the later export can still lose its marker, and then fails. It gets no early `_SUCCESS`.
 
 **Test.** `tests/test_rival_exports.py`. Its proxy checks `If-Match`, which the test store does not. Neither Amazon's S3 nor a pause on a disk was tried.
+Without that check, `test_an_export_that_wakes_spares_a_later_one_on_a_store_without_conditions` in `tests/test_open_files.py` is expected to fail.
 
 **Cost.** Up to six more requests for each export to a folder, one of them on a new connection.
