@@ -11,7 +11,6 @@ import pyarrow as pa
 import pytest
 
 from cluster import BERTH, ask, memory_limit, settings
-from known_bugs import expect, known_bug
 from lakes import failure, parquet, text
 
 ROWS, MOST_MIB = 10_000, 1024
@@ -63,23 +62,48 @@ def test_a_look_at_a_long_row_counts_against_its_users_memory(db, tmp_path, kind
         assert ask(db, f"SELECT a FROM read_{kind}('{path}')") == expected
 
 
-PREFIXES = known_bug("texts that share long prefixes are counted as the file holds them")
+PREFIXES = {"use_dictionary": False, "column_encoding": "DELTA_BYTE_ARRAY"}
 
 
-@pytest.mark.parametrize("shared", [pytest.param("prefixes", marks=PREFIXES), "names"])
+@pytest.mark.parametrize("shared", ["prefixes", "late prefixes", "names"])
 def test_what_a_file_holds_once_for_many_rows(cluster, db, tmp_path, shared):
-    if shared == "prefixes":
-        values = pa.chunked_array([pa.array(["x" * 200_000] * 100)] * 70)
-        options = {"use_dictionary": False, "column_encoding": "DELTA_BYTE_ARRAY"}
+    if shared.endswith("prefixes"):
+        short = [pa.array(["a"] * 900_000)] if shared == "late prefixes" else []
+        values, options = pa.chunked_array(short + [pa.array(["x" * 200_000] * 100)] * 70), PREFIXES
     else:
         values, options = pa.array([[{"k" * 4000: 1}] * 100] * 1600), {}
     path = parquet(tmp_path / "files/a.parquet", {"x": values}, **options)
     with memory_limit(cluster.workers, 512 + 256) as killed:
         rows = ask(db, f"SELECT count(x) FROM read_parquet('{path}')")
-    expect(not killed, killed)
+    assert not killed, killed
     assert rows == [(len(values),)]
     peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{cluster.workers[0].pid}/status").read_text())[1]
-    expect(int(peak_kib) < MOST_MIB << 10, peak_kib)
+    assert int(peak_kib) < MOST_MIB << 10
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_texts_with_prefixes_are_read_whole(db, tmp_path, version):
+    texts = [
+        None if n % 7 == 0 or n < 3000 else "x" * (5 << 20 if n == 5000 else n % 900) + str(n) for n in range(9000)
+    ]
+    columns = {"a": texts, "b": [it and [it, None, it] for it in texts], "c": pa.nulls(len(texts), pa.string())}
+    path = parquet(tmp_path / "files/a.parquet", columns, data_page_version=version, data_page_size=999, **PREFIXES)
+    length = sum(len(it or "") for it in texts)
+    assert ask(db, f"SELECT sum(length(a)), sum(length(b[3])), count(c) FROM read_parquet('{path}')") == [
+        (length, length, 0)
+    ]
+
+
+def test_readers_of_large_footers_take_turns(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, flags=settings(worker="memory=256MiB threads=8"))
+    path = parquet(tmp_path / "files/a.parquet", {f"c{at}": range(400) for at in range(500)}, row_group_size=1)
+    for at in range(15):
+        (tmp_path / f"files/{at}.parquet").hardlink_to(path)
+    files, total = f"read_parquet('{tmp_path}/files')", 16 * sum(range(400))
+    assert cluster.sql(f"SELECT sum(c1) FROM {files}") == [(total,)]
+    assert cluster.sql(f"SELECT sum(c2) FROM (SELECT c2 FROM {files} UNION ALL SELECT c3 FROM {files}) t") == [
+        (2 * total,)
+    ]
 
 
 def test_large_footers_are_not_all_decoded_at_once(cluster, db, tmp_path):

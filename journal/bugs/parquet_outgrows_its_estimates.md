@@ -7,11 +7,18 @@ Files of a few kB took a worker to 1.5 GiB, by `DELTA_BYTE_ARRAY`, and by lists 
 
 **Fix.** A footer counts as six times its length. A worker reserves that. A coordinator's looks share 96 MiB, and a larger footer is read alone and charged. Names count once for each struct.
 
-**What is left.** Shared prefixes. Sizing batches by the footer's `unencoded_byte_array_data_bytes` was built, and failed: pyarrow counts only the suffixes there.
-Taking every value for as long as its page would give ordinary files of that encoding batches of a few rows. Only decoding each page's lengths would tell. The footers of Iceberg's delete files are not counted.
+For shared prefixes, a first pass decodes their lengths, which begin each page, and finds the heaviest run of 1, 2, 4 and so on values. A batch is as long as keeps those to 4 MiB, and they are reserved (`lake/src/scan/prefixes.rs`).
+An average would miss a few thousand long texts among a million short ones, and the longest alone would slow the whole row group.
 
-**Test.** `tests/test_lake_memory.py`, where the case of prefixes is expected to fail.
+**What failed.** Sizing batches by the footer's `unencoded_byte_array_data_bytes`: pyarrow counts only the suffixes there.
 
-**Cost.** Footers of over 1 MiB are decoded fewer at a time.
+Counting footers broke queries that had worked. An outside test found that 12 files with footers of 21 MB got `53200` on workers of 512 MiB and 8 threads: the readers failed where they should wait.
+A large footer now takes spare memory, or else the worker's one turn, and its reader holds nothing while it waits (`worker/src/attempt/files/footers.rs`).
+A turn lasts while rows wait for their driver, which may itself be waiting for another file, or for a slow client. So one that stands still for 10 s is passed over.
 
-**What the fix of footers broke.** An outside test found that 12 files with footers of 21 MB now get `53200` on workers of 512 MiB and 8 threads, which used to answer at about 960 MiB. The readers fail where they should wait.
+**What is left.** The footers of Iceberg's delete files are not counted. For lists, prefixes are reckoned by the average count of items in a row.
+
+**Test.** `tests/test_lake_memory.py`.
+
+**Cost.** Footers of over 1 MiB are decoded fewer at a time, and on a small worker files with footers of over 3 MB are read one at a time. A column in `DELTA_BYTE_ARRAY` is fetched and unpacked twice.
+A sum over 3 million such texts took 402, 428 and 444 ms of CPU, where it took 332, 314 and 388 (alternately, on a busy machine).

@@ -4,6 +4,7 @@ mod chunks;
 mod deletes;
 mod output;
 mod parquet;
+mod prefixes;
 mod text;
 
 use std::borrow::Cow;
@@ -28,6 +29,10 @@ pub trait Consumer {
     fn take(&mut self, rows: RecordBatch) -> Result<()>;
     /// The scan is about to hold so much memory in all.
     fn hold(&mut self, bytes: usize) -> Result<()>;
+    /// The same as it begins a file, when it holds nothing else and so may wait.
+    fn hold_footer(&mut self, bytes: usize) -> Result<()> {
+        self.hold(bytes)
+    }
 }
 
 /// Reads all of `files`, in their order.

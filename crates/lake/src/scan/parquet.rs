@@ -21,6 +21,7 @@ use roaring::RoaringTreemap;
 
 use super::chunks::{Chunks, WINDOWS_BYTES};
 use super::output::{Output, Raw};
+use super::prefixes::Prefixes;
 use super::{BATCH_BYTES, BATCH_ROWS_MAX};
 use crate::fields::{Field, positions};
 use crate::file::Opened;
@@ -33,6 +34,8 @@ use crate::reading::{Piece, Purpose, may_meet, value_of};
 const COLUMN_BYTES: i64 = 2 << 20;
 /// At a larger page, all those of its row group are measured.
 const UNMEASURED_PAGE_BYTES_MAX: u64 = 4 << 20;
+/// What the texts of a batch may take for the starts that the file holds only once.
+const PREFIXES_BYTES_MAX: usize = 2 * BATCH_BYTES;
 const COPIES_OF_FOOTER: usize = 6;
 
 /// A needed column, with where the file has it.
@@ -91,7 +94,7 @@ pub fn read(
     output: &mut Output,
 ) -> Result<()> {
     let footer_bytes = footer_bytes(file)?;
-    output.consumer.hold(footer_bytes)?;
+    output.consumer.hold_footer(footer_bytes)?;
     let footer = footer_of(file)?;
     let (sources, reader) = (sources(&footer, options, output)?, footer.reader_of_views()?);
     let wanted =
@@ -129,9 +132,23 @@ pub fn read(
             let row_bytes = (sizes().sum::<i64>() as usize + 16 * items.sum::<usize>()) / count
                 + 16 * output.needed.len()
                 + 1;
-            let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX);
+            let mut prefixes = Vec::new();
+            for chunk in chunks_of(*group).filter(|chunk| Prefixes::are_in(chunk)) {
+                let mut hold = |bytes| output.consumer.hold(footer_bytes + chunks.bytes() + bytes);
+                prefixes.push(prefixes_of(file, chunk, count, &mut hold)?);
+            }
+            let shared_bytes =
+                |rows| prefixes.iter().map(|it| it.bytes_in(rows)).fold(0, usize::saturating_add);
+            let mut batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX);
+            while batch_rows > 1 && shared_bytes(batch_rows) > PREFIXES_BYTES_MAX.max(2 * shared_bytes(1)) {
+                batch_rows /= 2;
+            }
             let page_bytes = sizes().map(|bytes| bytes.min(COLUMN_BYTES)).sum::<i64>() as usize;
-            let mut held_bytes = footer_bytes + chunks.bytes() + page_bytes + 3 * batch_rows * row_bytes;
+            let mut held_bytes = footer_bytes
+                + chunks.bytes()
+                + page_bytes
+                + 3 * batch_rows * row_bytes
+                + 3 * shared_bytes(batch_rows);
             output.consumer.hold(held_bytes)?;
             if at == 0 {
                 chunks.fill()?;
@@ -183,6 +200,24 @@ pub fn read(
         }
     }
     Ok(())
+}
+
+fn prefixes_of(
+    file: &Opened,
+    chunk: &ColumnChunkMetaData,
+    rows: usize,
+    hold: &mut dyn FnMut(usize) -> berth_types::Result<()>,
+) -> Result<Prefixes> {
+    let mut chunks = Chunks::new(file, vec![bytes_in(chunk)]);
+    hold(chunks.bytes() + COLUMN_BYTES as usize)?;
+    chunks.page_bytes_max = UNMEASURED_PAGE_BYTES_MAX;
+    let mut prefixes = Prefixes::of(&chunks, chunk, rows);
+    if chunks.has_refused_a_page() {
+        chunks.page_bytes_max = u64::MAX;
+        hold(chunks.bytes() + chunks.measure(chunk, rows).context("it is damaged")?)?;
+        prefixes = Prefixes::of(&chunks, chunk, rows);
+    }
+    prefixes.context("it is damaged")
 }
 
 /// In halves, if the rows are too large to convert at once, or if one is bad.

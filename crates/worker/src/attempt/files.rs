@@ -1,5 +1,7 @@
 //! An attempt's files: those that it reads as an input, and those that it writes its rows to.
 
+mod footers;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -7,7 +9,7 @@ use arrow::array::RecordBatch;
 use berth_columns::Chunk;
 use berth_exec::{Chunks, Transit};
 use berth_lake::export::Writer;
-use berth_lake::{Consumer, apart};
+use berth_lake::{Consumer, Io, apart};
 use berth_protocol::writes::ExportOrders;
 use berth_sql::bounds::meter::cancelled;
 use berth_telemetry::thread_cpu_time;
@@ -22,16 +24,28 @@ struct Handover {
     batches: mpsc::Sender<RecordBatch>,
     held: Transit,
     used_us: Arc<AtomicU64>,
+    io: Io,
+    turn: Option<footers::Turn>,
 }
 
 impl Consumer for Handover {
     fn take(&mut self, rows: RecordBatch) -> Result<()> {
         self.used_us.store(thread_cpu_time().as_micros() as u64, Relaxed);
+        self.turn.iter().for_each(footers::Turn::note_progress);
         self.batches.blocking_send(rows).map_err(|_| cancelled())
     }
 
     fn hold(&mut self, bytes: usize) -> Result<()> {
         self.held.resize(bytes)
+    }
+
+    fn hold_footer(&mut self, bytes: usize) -> Result<()> {
+        self.turn = None;
+        if bytes < footers::LARGE_BYTES {
+            return self.hold(bytes);
+        }
+        self.turn = self.io.wait(footers::wait_for(&mut self.held, bytes))??;
+        Ok(())
     }
 }
 
@@ -41,7 +55,7 @@ impl Attempt {
             return stream::empty().boxed();
         }
         let ((batches, mut received), used_us) = (mpsc::channel(1), Arc::<AtomicU64>::default());
-        let mut handover = Handover { batches, held: self.memory.transit(), used_us: used_us.clone() };
+        let (held, own_us) = (self.memory.transit(), used_us.clone());
         let (attempt, scan, mut charged_us) = (self.clone(), scan.clone(), 0);
         let rows =
             stream::poll_fn(move |context| received.poll_recv(context)).map(move |rows: RecordBatch| {
@@ -53,7 +67,10 @@ impl Attempt {
                 Ok(Chunk::from(rows))
             });
         // The channel also closes on an error, so its end alone is no success.
-        let reading = stream::once(apart(move |io| berth_lake::scan(&io, &scan, &files, &mut handover)));
+        let reading = stream::once(apart(move |io| {
+            let mut handover = Handover { batches, held, used_us: own_us, io: io.clone(), turn: None };
+            berth_lake::scan(&io, &scan, &files, &mut handover)
+        }));
         stream::select(rows, reading.filter_map(|ended| future::ready(ended.err().map(Err)))).boxed()
     }
 
