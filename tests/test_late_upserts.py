@@ -1,5 +1,7 @@
 """With `version_by`, a late upsert brings no deleted key back, whatever deleted it."""
 
+import pytest
+
 from cluster import ask
 from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
@@ -46,11 +48,45 @@ def test_a_new_shop_takes_a_number_that_another_has_deleted(db):
     assert ask(db, "TABLE t") == [(1, 4, 9)]
 
 
-@known_bug("a feed's deletes are not carried into a copy whose key gains a constant that needs a cast")
-def test_nor_in_a_copy_whose_key_gains_a_cast_constant(db):
-    db.execute(f"CREATE TABLE old {VERSIONED}")
+@pytest.mark.parametrize(
+    ("kind", "value", "parameters"),
+    [
+        ("TEXT", "1", None),
+        ("TEXT", "true", None),
+        ("TEXT", "1.50", None),
+        ("TEXT", "'abc'::varchar(2)", None),
+        ("TEXT", "current_user || '-' || current_schema", None),
+        ("CHAR(3)", "upper('e')", None),
+        ("INT", "1.6", None),
+        ("INT", "%s", [7]),
+        ("BIGINT", "%s::int + 1", ["7"]),
+        ("NUMERIC(5, 1)", "1 / 3.0", None),
+        ("DATE", "current_date", None),
+        ("TIMESTAMP", "now()", None),
+        ("TIMESTAMPTZ", "DATE '2027-01-05'", None),
+        ("UUID", "md5('shop')::uuid", None),
+        ("INT", "(SELECT max(k) + 5 FROM old)", None),
+    ],
+)
+def test_nor_in_a_copy_whose_key_gains_one_value(db, kind, value, parameters):
+    db.execute(f"CREATE TABLE old {VERSIONED}; INSERT INTO old VALUES (2, 1); SET TIME ZONE 'Asia/Tokyo'")
     copy(db, "old", "MODE delete", [(1, 6)])
-    wider = "(k INT, at INT, shop TEXT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
-    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t SELECT k, at, 1 FROM old")
-    copy(db, "t", "MODE upsert", [(1, 4, "1")])
-    expect(db.execute("TABLE t").fetchall() == [])
+    with db.transaction():
+        db.execute(f"CREATE TABLE t (k INT, at INT, shop {kind}, PRIMARY KEY (k, shop)) WITH (version_by = 'at')")
+        db.execute(f"INSERT INTO t SELECT k, at, {value} FROM old", parameters)
+    [(shop,)] = ask(db, "SELECT shop::text FROM t")
+    copy(db, "t", "MODE upsert", [(1, 4, shop), (2, 4, shop)])
+    assert ask(db, "SELECT k, at FROM t") == [(2, 4)]
+
+
+@pytest.mark.parametrize(
+    "value", ["k % 2", "random() * 0 + 1", "count(*) OVER ()", "generate_series(1, 1)", "(SELECT k % 2)", "(TABLE one)"]
+)
+def test_a_value_that_may_differ_by_row_is_given_to_no_delete(db, value):
+    db.execute(f"CREATE TABLE old {VERSIONED}; INSERT INTO old VALUES (3, 1)")
+    copy(db, "old", "MODE delete", [(1, 6)])
+    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    one = "WITH one AS (SELECT 1 + (random() * 0)::int)"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t {one} SELECT k, at, {value} FROM old")
+    copy(db, "t", "MODE upsert", [(1, 4, 1)])
+    assert ask(db, "SELECT k, shop FROM t ORDER BY k") == [(1, 1), (3, 1)]

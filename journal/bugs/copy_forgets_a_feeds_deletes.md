@@ -8,7 +8,10 @@
 
 **What failed.** The first try took only plain inserts, and missed `ON CONFLICT DO NOTHING`. An outside test of the fix found two more faults. A table that was truncated and filled from part of another took that one's deletes, and ignored its own feed's upserts. Now only a new table takes them, and only from a whole table or a locked one. And a copy in other types took none. Markers are now converted, but for keys that the new type cannot hold exactly. Their copy also ignored `CANCEL QUERY` at first (`tests/faults/test_cancelled_copies.py`).
 
-**What cannot be carried.** A marker has no value for a column that the new key gains, unless all rows get one constant or default there: then the markers get it too. Under a narrower key, one row's delete would hide the changes of another. Into a table that others can write, markers could delete their rows.
+A third test found that a key which gained `current_date`, or `1` in a column of text, silently got no markers: the binder converted only literals, by a way of its own.
+It now prints any expression that reads no row and is not volatile, and the session computes that as it does a default, with the statement's parameters (`tests/test_late_upserts.py`). That costs one small query.
+
+**What cannot be carried.** A marker has no value for a column that the new key gains, unless all rows get one value there: then the markers get it too. Under a narrower key, one row's delete would hide the changes of another. Into a table that others can write, markers could delete their rows.
 
 **Test.** `tests/test_copied_versions.py`.
 

@@ -59,8 +59,8 @@ pub struct Original {
     pub table: TableId,
     /// Where those columns are in the copy, and in the original.
     pub columns: Vec<(usize, usize)>,
-    /// The other columns of the copy's key, each with the value that all rows get. None stands for its default.
-    pub gained: Vec<(usize, Option<berth_types::Constant>)>,
+    /// The other columns of the copy's key, each with the SQL of the value that all rows get. None stands for its default.
+    pub gained: Vec<(usize, Option<String>)>,
     /// Whether it takes every row.
     pub is_whole: bool,
 }

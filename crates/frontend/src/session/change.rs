@@ -120,7 +120,7 @@ impl Session {
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
         if let Some(original) = &change.original {
-            Box::pin(self.copy_deletes(original, &table, answer.view.clone(), cancel)).await?;
+            Box::pin(self.copy_deletes(original, &table, answer.view.clone(), parameters, cancel)).await?;
         }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
         let Some(Written { count, first_key, returned, charge, .. }) = written.await? else {

@@ -1,11 +1,12 @@
 //! The values of columns' defaults, for statements that have no plan of their own to compute them in.
 
+use arrow::array::ArrayRef;
 use berth_coordinator::Mode;
 use berth_planner::Standalone;
 use berth_types::{Code, Column, Constant, Error, Result, StoredSql};
 use tokio_util::sync::CancellationToken;
 
-use super::Session;
+use super::{Parameters, Session};
 use crate::copy::convert;
 use crate::rows::Rows;
 use crate::sql::{Query, Reads};
@@ -54,15 +55,34 @@ impl Session {
         let mut rows = self.draw_defaults(columns, 1, reads, cancel).await?;
         let row = rows.next(u64::MAX).await?.ok_or_else(|| Error::internal("a default has no value"))?;
         let computed = |((values, column), is_volatile): ((_, &&Column), _)| {
-            let stored = convert(
-                values,
-                &Column { nullable: true, ..Column::clone(column) },
-                self.settings.time_zone(),
-            );
-            let value = Constant::first_of(&stored.map_err(|misfit| Error::at(misfit.error, &column.name))?)?;
-            Ok(Computed { value, is_volatile })
+            Ok(Computed { value: self.first_as_stored(values, column)?, is_volatile })
         };
         row.columns().iter().zip(columns).zip(volatile).map(computed).collect()
+    }
+
+    /// What a column stores for an expression that the binder has printed, and that reads no row.
+    pub(super) async fn value_for(
+        &mut self,
+        column: &Column,
+        sql: &str,
+        parameters: &Parameters,
+        cancel: &CancellationToken,
+    ) -> Result<Option<Constant>> {
+        let text = format!("SELECT CAST(({sql}) AS {})", written_type(column).sql());
+        let query = Query { text, reads: Reads::TablesAndSession, mode: Mode::Run };
+        let parameters = Parameters::new(parameters.values.clone(), parameters.declared.clone());
+        // It is no write of its own, for `system.queries`.
+        let lead = self.transaction.listed_writes.lead.take();
+        let rows = self.rows(&query, &parameters, cancel).await;
+        self.transaction.listed_writes.lead = lead;
+        let mut rows = rows?;
+        let row = rows.next(u64::MAX).await?.ok_or_else(|| Error::internal("a constant has no value"))?;
+        self.first_as_stored(row.column(0), column)
+    }
+
+    fn first_as_stored(&self, values: &ArrayRef, column: &Column) -> Result<Option<Constant>> {
+        let stored = convert(values, &Column { nullable: true, ..column.clone() }, self.settings.time_zone());
+        Constant::first_of(&stored.map_err(|misfit| Error::at(misfit.error, &column.name))?)
     }
 
     /// Gives a new default the text that the catalog is to keep.

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use berth_sql::change::Original;
-use berth_sql::literals::Zone;
-use berth_sql::storing::convert;
-use berth_types::{Column, ColumnType, Constant, Table};
+use berth_types::{Column, ColumnType, Table};
+use datafusion::logical_expr::Volatility;
 
-use crate::tree::{Body, FromItem, Kind, Query, Source};
+use crate::functions::Lowering;
+use crate::print;
+use crate::tree::{Body, Expr, FromItem, Kind, Query, Source};
 use crate::types::Type;
 
 /// `query` gives the `filled` columns of `copy`. None unless the key and the version are those of the one table that it reads.
@@ -34,14 +35,10 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
         table.version_by == Some(from) && is_text(&table.columns[from]) == is_text(&copy.columns[at])
     })?;
     let constant_of = |&at: &usize| {
-        let (Some(value), column) = (value_of(at), &copy.columns[at]) else { return Some((at, None)) };
-        let Kind::Constant(constant) = &value.kind else { return None };
-        // That would depend on the session's zone.
-        if column.kind.arrow().is_temporal() && value.of.base != Type::of_column(column).base {
-            return None;
-        }
-        let stored = convert(&constant.to_array().ok()?, column, &Zone::default()).ok()?;
-        Some((at, Some(Constant::first_of(&stored).ok()??)))
+        let Some(place) = filled.iter().position(|it| *it == at) else { return Some((at, None)) };
+        // One that reads the row cannot be printed by itself.
+        let sql = print::expression(Some(&select.values[place]).filter(|it| is_steady(it))?).ok()?;
+        Some((at, Some(sql)))
     };
     let key = Vec::from_iter(copy.primary_key.iter().filter_map(|at| source_of(*at)));
     let gained = copy.primary_key.iter().filter(|at| source_of(**at).is_none());
@@ -58,5 +55,26 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
         columns: [key, vec![version]].concat(),
         gained,
         is_whole,
+    })
+}
+
+/// Whether another statement would get the same one value from it, as long as it reads no row.
+fn is_steady(value: &Expr) -> bool {
+    let is_volatile = |part: &Expr| matches!(part.kind, Kind::Call(function, _) if function.volatility == Volatility::Volatile);
+    let varies = |query: &Query| {
+        let mut varies = false;
+        query.each_query(&mut |query| {
+            varies |= query
+                .relations()
+                .iter()
+                .any(|it| matches!(it.source, Source::With(_)) || it.sample.is_some());
+            query.each_expr(&mut |expr| varies |= expr.any(&is_volatile));
+        });
+        varies
+    };
+    !value.any(&|part| match &part.kind {
+        Kind::Call(function, _) => is_volatile(part) || matches!(function.lowering, Lowering::Set(_)),
+        Kind::Subquery(_, query) => varies(query),
+        kind => matches!(kind, Kind::Column(_) | Kind::Aggregate(_) | Kind::Window(_) | Kind::Grouping(_)),
     })
 }

@@ -15,7 +15,7 @@ use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 use berth_writer::View;
 use tokio_util::sync::CancellationToken;
 
-use crate::session::Session;
+use crate::session::{Parameters, Session};
 
 impl Session {
     /// Before the statement's rows are written. `view` is the statement's, if it has one.
@@ -24,6 +24,7 @@ impl Session {
         original: &Original,
         copy: &Arc<Table>,
         view: Option<View>,
+        parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<()> {
         // Some of a table's rows are no copy of it, unless it is locked in order to be replaced.
@@ -33,12 +34,15 @@ impl Session {
             return Ok(());
         }
         let mut gained = Vec::new();
-        for (at, constant) in &original.gained {
-            let mut column = Column { missing: constant.clone(), ..copy.columns[*at].clone() };
-            if constant.is_none() {
-                let default = self.stored_defaults(&[&column], cancel).await?.remove(0);
-                column.missing = default.value.filter(|_| !default.is_volatile);
-            }
+        for (at, sql) in &original.gained {
+            let mut column = copy.columns[*at].clone();
+            column.missing = match sql {
+                Some(sql) => self.value_for(&column, sql, parameters, cancel).await?,
+                None => {
+                    let default = self.stored_defaults(&[&column], cancel).await?.remove(0);
+                    default.value.filter(|_| !default.is_volatile)
+                }
+            };
             if column.missing.is_none() {
                 return Ok(());
             }
