@@ -5,7 +5,7 @@ Two outside tests found nine holes in it, which lost or doubled loads, or trunca
 
 **Choice.** A restored table has a *lineage*: its gaps among the cluster's labels, which are numbered in the order of their commits (`catalog/src/labels/lineage.rs`).
 A gap says that the table lacks those loads, or that nothing tells. A restore takes the gaps of its source up to the snapshot or backup, and adds one from there to the present.
-A table that is restored aside gets another when it takes its source's name. So does [one that it has displaced](bugs/loads_that_no_lineage_knows.md), if that comes back, and [a copy](bugs/copy_forgets_a_restore.md) inherits them as doubts. [At first every rename counted](bugs/renames_of_restored_tables.md). A backup has each table's gaps by the places of its own labels, and another cluster matches those to its own. Where nothing tells, a repeat gets `42710`.
+A table that is restored aside gets another when it takes its source's name. So does [one that it has displaced](bugs/loads_that_no_lineage_knows.md), if that comes back, and [a copy](bugs/copy_forgets_a_restore.md) inherits them as doubts, by its rows or by its name. [At first every rename counted](bugs/renames_of_restored_tables.md). A backup has each table's gaps by the places of its own labels, and another cluster matches those to its own. Where nothing tells, a repeat gets `42710`.
 
 **What else was weighed,** on paper:
 

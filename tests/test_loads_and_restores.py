@@ -367,10 +367,7 @@ def test_resume_goes_on_after_a_restore_though_old_files_were_archived(db, tmp_p
     [
         [copy_of("t")],
         ["CREATE TABLE u AS TABLE t", "DROP TABLE t", RENAME_BACK],
-        pytest.param(
-            ["ALTER TABLE t RENAME TO u", "CREATE TABLE t (n INT)", "INSERT INTO t TABLE u"],
-            marks=known_bug("a copy has no lineage if its source was renamed beforehand"),
-        ),
+        ["ALTER TABLE t RENAME TO u", "CREATE TABLE t (n INT)", "INSERT INTO t TABLE u"],
     ],
 )
 def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db, tmp_path, how, steps):
@@ -378,7 +375,7 @@ def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db
     t.load(1), t.save("snapshot", "a"), t.load(2), t.restore("snapshot", "a")
     for step in steps:
         db.execute(step)
-    expect([(t.load(2), t.rows()) for _ in range(2)] == [("42710", [1])] * 2)
+    assert [(t.load(2), t.rows()) for _ in range(2)] == [("42710", [1])] * 2
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
@@ -425,4 +422,4 @@ def test_a_restored_table_that_is_made_anew_from_an_earlier_copy_doubles_no_load
     t = Loads(db, tmp_path, how)
     t.load(1), t.save("snapshot", "a"), t.load(2), db.execute("CREATE TABLE u AS TABLE t"), t.restore("snapshot", "a")
     db.execute("DROP TABLE t; CREATE TABLE t (n INT)"), db.execute("INSERT INTO t TABLE u")
-    assert (t.load(2), t.rows()) == ("42710", [1, 2])
+    check_repeats(t, 3)

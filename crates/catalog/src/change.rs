@@ -175,6 +175,15 @@ pub enum Edit {
         table: TableId,
         names: Vec<(usize, String)>,
     },
+    /// Says that a statement has made rows of this table `from` those of others, which matters once any is restored.
+    Fill {
+        table: TableId,
+        from: Vec<TableId>,
+        /// It had none before.
+        is_first: bool,
+        /// They are from one table, which has the same columns.
+        is_copy: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

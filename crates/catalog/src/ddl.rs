@@ -68,7 +68,7 @@ impl Snapshot {
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
                 }
                 Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) | Edit::Save { .. } => {}
-                Edit::Rewind { .. } => {}
+                Edit::Rewind { .. } | Edit::Fill { .. } => {}
                 Edit::FormerNames { table, ref names } => {
                     Arc::make_mut(&mut view).add_former_names(table, names)
                 }
@@ -185,7 +185,7 @@ impl Snapshot {
                 self.add_former_names(table, names);
                 Ok(())
             }
-            Edit::Unchanged { .. } | Edit::Save { .. } => Ok(()),
+            Edit::Unchanged { .. } | Edit::Save { .. } | Edit::Fill { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
             Edit::Schema { ref name, ref edit } => self.edit_schema(name, edit),
         }

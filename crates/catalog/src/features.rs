@@ -74,7 +74,7 @@ fn needed_by_edit(edit: &Edit) -> u32 {
     match edit {
         Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
-        Edit::Rewind { .. } => crate::Label::REWINDS_SINCE_FEATURE_VERSION,
+        Edit::Rewind { .. } | Edit::Fill { .. } => crate::Label::REWINDS_SINCE_FEATURE_VERSION,
         Edit::FormerNames { .. } => crate::policies::FORMER_NAMES_SINCE_FEATURE_VERSION,
         Edit::Save { .. } => crate::SNAPSHOTS_SINCE_FEATURE_VERSION,
         Edit::Undrop(table) | Edit::Alter { after: table, .. } => needed_by_table(table),

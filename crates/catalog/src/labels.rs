@@ -98,6 +98,11 @@ impl Label {
         self.4.is_some()
     }
 
+    /// Whether a later commit with this name is undone than was when the label was `earlier`.
+    pub fn is_undone_since(self, earlier: Label) -> bool {
+        self.4 > earlier.4
+    }
+
     /// Whether the two stand for one name, though either may have only one of its digests.
     pub fn matches(self, other: Label) -> bool {
         self.2.zip(other.2).map_or((self.0, self.1) == (other.0, other.1), |(own, other)| own == other)

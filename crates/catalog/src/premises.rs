@@ -349,7 +349,7 @@ impl<'a> Survey<'a> {
             }
             Edit::Schema { name, .. } => _ = self.schemas.insert(name.clone()),
             Edit::Access(edit) => self.add_access(edit),
-            Edit::Save { .. } | Edit::Rewind { .. } | Edit::FormerNames { .. } => {}
+            Edit::Save { .. } | Edit::Rewind { .. } | Edit::Fill { .. } | Edit::FormerNames { .. } => {}
             // The first two are followed by a drop.
             Edit::Recycle { .. } | Edit::Replace { .. } | Edit::Expire { .. } | Edit::Labels(_) => {}
         }

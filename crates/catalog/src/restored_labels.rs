@@ -1,13 +1,15 @@
 //! What labels mean for tables that have been restored, and how that goes into a backup and comes out of one.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+mod succession;
+
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use berth_types::{Code, Result, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::labels::lineage::{GapKind, Past, digest_of};
-use crate::{Commit, Cut, Edit, Gap, Label, Origin, Snapshot};
+use crate::{Commit, Cut, Gap, Label, Origin, Snapshot};
 
 /// How far a cluster's labels had come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -204,86 +206,6 @@ impl Snapshot {
         let labels = Arc::make_mut(&mut self.labels);
         labels.lineages.add((table, name), (origin, names), labels.ever, self.version);
         labels.lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
-    }
-
-    pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
-        if self.labels.lineages.has(old) || self.labels.lineages.was_renamed(old) {
-            let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
-            lineages.pass_on(old, new);
-            lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
-        }
-    }
-
-    /// Follows the tables to which a commit's edits, which are made, have given a name.
-    pub(crate) fn follow_names(&mut self, commit: &Commit) {
-        if self.count_of_labels().is_none() {
-            return;
-        }
-        let (mut named, mut given_up) = (BTreeSet::new(), HashMap::new());
-        for edit in &commit.edits {
-            let table = match edit {
-                Edit::Alter { before, after } if before.name != after.name => {
-                    let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
-                    lineages.note_former_name(before.id, &before.name);
-                    lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
-                    given_up.entry(before.name.clone()).or_insert(before.id);
-                    Some(before.id)
-                }
-                Edit::Undrop(table) => Some(table.id),
-                Edit::Rewind { table, .. } | Edit::Publish(table) => Some(*table),
-                Edit::Drop(table) => {
-                    if let Some(dropped) = self.retained.get(table) {
-                        given_up.entry(dropped.name.clone()).or_insert(*table);
-                    }
-                    None
-                }
-                _ => None,
-            };
-            named.extend(table);
-        }
-        let displacing = Vec::from_iter(named.iter().copied().filter(|table| self.follow_name(*table)));
-        displacing.into_iter().for_each(|table| self.displace_namesakes(table));
-        for table in named {
-            let lineages = &self.labels.lineages;
-            let state = self.visible_table(table).filter(|_| !lineages.is_empty() && !lineages.has(table));
-            let Some(state) = state.cloned() else { continue };
-            let (name, written_at) = (&state.table.name, self.retained[&table].written_at);
-            let at_once = given_up.get(name).copied();
-            let Some(old) = at_once.or_else(|| self.last_dropped_as(name)) else { continue };
-            let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
-            // After a reload that makes its table anew, the later loads are still to be repeated.
-            match at_once.is_some() && commit.label.is_some_and(Label::is_reload) {
-                true => lineages.pass_on(old, table),
-                false => lineages.pass_doubts_on(old, (table, name.clone()), written_at),
-            }
-            lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
-        }
-    }
-
-    fn last_dropped_as(&self, name: &str) -> Option<TableId> {
-        let namesakes = self.retained.iter().filter(|(_, it)| it.name == name);
-        namesakes.filter_map(|(id, it)| Some((it.dropped.as_ref()?.0, *id))).max().map(|(_, id)| id)
-    }
-
-    fn follow_name(&mut self, table: TableId) -> bool {
-        if !self.labels.lineages.has(table) || self.visible_table(table).is_none() {
-            return false;
-        }
-        let (labels, retained) = (Arc::make_mut(&mut self.labels), &self.retained[&table]);
-        labels.lineages.rename((table, retained.name.clone()), retained.written_at, labels.ever, self.version)
-    }
-
-    /// Any table that has had its name may get that back, by a rename or from the recycle bin.
-    fn displace_namesakes(&mut self, by: TableId) {
-        let name = &self.retained[&by].name;
-        let dropped = self.retained.iter().filter(|(id, it)| it.name == *name && self.is_recycled(**id));
-        let all = dropped.map(|(id, _)| *id).chain(self.labels.lineages.once_called(name));
-        let others =
-            all.filter(|id| *id != by).filter_map(|id| Some((id, self.retained.get(&id)?.name.clone())));
-        for other in Vec::from_iter(others) {
-            let labels = Arc::make_mut(&mut self.labels);
-            labels.lineages.displace(other, by, labels.ever, self.version);
-        }
     }
 }
 

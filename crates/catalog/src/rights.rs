@@ -321,7 +321,7 @@ impl Rights<'_> {
             // It comes with the edit that it guards against.
             Edit::Save { .. } => Ok(()),
             // Only an admin's RESTORE makes one.
-            Edit::Labels(_) | Edit::Rewind { .. } | Edit::FormerNames { .. } => Ok(()),
+            Edit::Labels(_) | Edit::Rewind { .. } | Edit::Fill { .. } | Edit::FormerNames { .. } => Ok(()),
             // A session can name no temporary schema but its own.
             Edit::Schema { name, .. } if name.starts_with(TEMPORARY) => Ok(()),
             Edit::Schema { edit: SchemaEdit::Create { .. }, .. } => {

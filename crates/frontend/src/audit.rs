@@ -85,6 +85,7 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             | Edit::Expire { .. }
             | Edit::Unchanged { .. }
             | Edit::Rewind { .. }
+            | Edit::Fill { .. }
             | Edit::FormerNames { .. } => {
                 return None;
             }

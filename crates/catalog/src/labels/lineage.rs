@@ -3,6 +3,8 @@
 //! Time here is a label's *position* among all that the cluster has had. Versions would be too coarse, since several
 //! commits and a rename may share one.
 
+pub(crate) mod doubts;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -78,6 +80,15 @@ struct Lineage {
     restored_at: Version,
     #[serde(default)]
     cuts: Vec<Cut>,
+    /// Those under which the loads in its gaps were made.
+    #[serde(default)]
+    names: Vec<String>,
+    /// Those that it has had since, while it was not aside.
+    #[serde(default)]
+    later_names: Vec<String>,
+    /// It has only the [doubts] that other tables have passed on.
+    #[serde(default)]
+    is_inherited: bool,
 }
 
 /// Of a table while another gets the loads that are meant for it. It was restored under another name, or it was
@@ -101,10 +112,21 @@ pub(crate) struct Lineages {
     /// Of every table that has been renamed, since a restored one may yet take its place.
     #[serde(default)]
     former_names: OrdMap<TableId, Vec<String>>,
+    #[serde(default)]
+    provenances: OrdMap<TableId, doubts::Provenance>,
+    /// By a name that is free: the table with a lineage that had it last.
+    #[serde(default)]
+    last_holders: OrdMap<String, TableId>,
 }
 
 pub(crate) fn digest_of(name: &String) -> u64 {
     digest_of_tables(std::slice::from_ref(name))
+}
+
+fn put_first(names: &mut Vec<String>, name: &String) {
+    names.retain(|other| other != name);
+    names.insert(0, name.clone());
+    names.truncate(FORMER_NAMES_MAX);
 }
 
 impl Gap {
@@ -140,10 +162,7 @@ impl Lineages {
     }
 
     pub fn note_former_name(&mut self, table: TableId, name: &String) {
-        let names = self.former_names.entry(table).or_default();
-        names.retain(|other| other != name);
-        names.insert(0, name.clone());
-        names.truncate(FORMER_NAMES_MAX);
+        put_first(self.former_names.entry(table).or_default(), name);
     }
 
     pub fn is_restore(&self, commit: Version) -> bool {
@@ -199,6 +218,7 @@ impl Lineages {
         at: Version,
     ) {
         let first = labels.saturating_sub(origin.brought);
+        let mut loaded_as = names.clone();
         let mut aside = (origin.name != name).then_some(Aside {
             names,
             since: labels,
@@ -206,13 +226,16 @@ impl Lineages {
             displaced: None,
         });
         let mut gaps = match &origin.past {
-            Past::Own { table, labels: then } => {
+            Past::Own { table: source, labels: then } => {
+                let earlier = self.by_table.get(source).into_iter().flat_map(|it| &it.names);
+                loaded_as.extend(earlier.chain(self.names_since(*source, &origin.name)).cloned());
+                self.pass_sources_on(*source, table);
                 // They are its own oldest, which it had forgotten.
                 let forgotten = self.brought.last_mut().filter(|gap| gap.positions == (first..labels));
                 forgotten.into_iter().for_each(|gap| gap.kind = GapKind::Held);
                 let was_aside = |it: &Aside| it.displaced.is_none() || !it.names.contains(&origin.name);
-                aside = self.remade(*table).and_then(|source| source.aside).filter(was_aside).or(aside);
-                [self.gaps(*table, *then), self.gaps_over(*then..first, GapKind::Lacked)].concat()
+                aside = self.remade(*source).and_then(|source| source.aside).filter(was_aside).or(aside);
+                [self.gaps(*source, *then), self.gaps_over(*then..first, GapKind::Lacked)].concat()
             }
             Past::Foreign { gaps, known } => {
                 [gaps.clone(), self.gaps_over(*known..first, GapKind::Unknown)].concat()
@@ -221,7 +244,15 @@ impl Lineages {
         gaps.extend(origin.brought_gaps.iter().filter_map(|gap| gap.moved(|position| first + position)));
         let mut cuts = origin.cuts.clone();
         cuts.last_mut().into_iter().for_each(|own| own.in_force_at = at);
-        Arc::make_mut(&mut self.by_table).insert(table, Lineage { gaps, name, aside, restored_at: at, cuts });
+        let mut lineage = Lineage { gaps, name, aside, restored_at: at, cuts, ..Lineage::default() };
+        loaded_as.iter().rev().for_each(|name| put_first(&mut lineage.names, name));
+        Arc::make_mut(&mut self.by_table).insert(table, lineage);
+    }
+
+    /// The former names that a table took after it was called so.
+    fn names_since(&self, table: TableId, name: &String) -> &[String] {
+        let all = self.former_names.get(&table).map_or(&[][..], Vec::as_slice);
+        &all[..all.iter().position(|other| other == name).unwrap_or(0)]
     }
 
     /// A table that takes its source's name, or gets its own back, lacks what was loaded there meanwhile, unless somebody
@@ -250,6 +281,9 @@ impl Lineages {
             // Or a job that fills two tables in turn would pass for a restore at every swap.
             displaces = aside.displaced.is_none() || kind == GapKind::Lacked;
         }
+        if lineage.aside.is_none() {
+            put_first(&mut lineage.later_names, &name);
+        }
         Arc::make_mut(&mut self.by_table).insert(table, Lineage { name, ..lineage });
         displaces
     }
@@ -260,22 +294,12 @@ impl Lineages {
         let restored_us = self.cuts(by).last().map_or(0, |cut| cut.restored_us);
         let cut = Cut { taken_us: restored_us, restored_us, position: Some(labels), in_force_at: at };
         let lineage = Arc::make_mut(&mut self.by_table).entry(table);
-        let aside = Aside { names: vec![taken], since: labels, is_remade: false, displaced: Some(cut) };
-        lineage.or_insert(Lineage { name, ..Lineage::default() }).aside.get_or_insert(aside);
-    }
-
-    /// A table that takes a restored one's name may be its copy, if it was written since. Its rows may also be from
-    /// anywhere else, so nothing tells of the loads that the `old` one lacked.
-    pub fn pass_doubts_on(&mut self, old: TableId, (new, name): (TableId, String), written_at: Version) {
-        let may_be_copied = |it: &Lineage| {
-            let since = it.cuts.last().map_or(it.restored_at, |cut| cut.in_force_at);
-            written_at > since && it.aside.as_ref().is_none_or(|aside| aside.displaced.is_none())
-        };
-        let Some(mut lineage) = self.remade(old).filter(may_be_copied) else { return };
-        let kind =
-            self.former_names.get(&new).map_or(GapKind::Unknown, |all| GapKind::Named(digest_of(&all[0])));
-        lineage.gaps.iter_mut().filter(|gap| gap.kind == GapKind::Lacked).for_each(|gap| gap.kind = kind);
-        Arc::make_mut(&mut self.by_table).insert(new, Lineage { name, ..lineage });
+        let lineage = lineage.or_insert(Lineage { name, ..Lineage::default() });
+        if lineage.aside.is_none() {
+            put_first(&mut lineage.names, &taken);
+            lineage.aside =
+                Some(Aside { names: vec![taken], since: labels, is_remade: false, displaced: Some(cut) });
+        }
     }
 
     fn remade(&self, table: TableId) -> Option<Lineage> {
@@ -288,6 +312,7 @@ impl Lineages {
         if let Some(names) = self.former_names.get(&old).cloned() {
             self.former_names.insert(new, names);
         }
+        self.pass_sources_on(old, new);
         if let Some(lineage) = self.remade(old) {
             Arc::make_mut(&mut self.by_table).insert(new, lineage);
         }
@@ -298,11 +323,15 @@ impl Lineages {
         if self.former_names.len() > 2 * present {
             self.former_names = self.former_names.clone().into_iter().filter(|it| exists(&it.0)).collect();
         }
+        if self.provenances.len() > 2 * present {
+            self.provenances = self.provenances.clone().into_iter().filter(|it| exists(&it.0)).collect();
+        }
         if self.by_table.len() > present + 2 * FORMER_TABLES_MAX {
             let former = self.by_table.keys().rev().filter(|table| !exists(table));
             for table in Vec::from_iter(former.skip(FORMER_TABLES_MAX).copied()) {
                 Arc::make_mut(&mut self.by_table).remove(&table);
             }
+            self.last_holders = self.last_holders.clone().into_iter().filter(|it| self.has(it.1)).collect();
         }
     }
 }

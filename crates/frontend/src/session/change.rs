@@ -154,6 +154,21 @@ impl Session {
     /// Gives the transaction what a write's query has made. None if it must start again on the workers.
     pub(super) async fn write_answer(
         &mut self,
+        answer: Answer,
+        table: &Arc<Table>,
+        form: Form,
+        returns: bool,
+    ) -> Result<Option<Written>> {
+        let fill = self.writes().fill_from(table, &answer.tables);
+        let written = self.write_batches(answer, table, form, returns).await?;
+        if let Some(fill) = fill.filter(|_| written.as_ref().is_some_and(|it| it.count > 0)) {
+            self.writes().note_fill(fill);
+        }
+        Ok(written)
+    }
+
+    async fn write_batches(
+        &mut self,
         mut answer: Answer,
         table: &Arc<Table>,
         form: Form,

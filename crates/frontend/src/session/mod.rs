@@ -576,8 +576,8 @@ impl Session {
         if is_write {
             self.transaction.listed_writes.listed(answer.record.take());
         }
-        for table in answer.tables.drain(..) {
-            self.note_read(&table, answer.version);
+        for table in &answer.tables {
+            self.note_read(table, answer.version);
         }
         Ok(answer)
     }

@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use berth_catalog::{Pinned, Premise, Snapshot};
+use berth_catalog::{Edit, Pinned, Premise, Snapshot};
 use berth_types::{Code, Error, Result, Table};
 use futures::FutureExt;
 use futures::future::FusedFuture;
@@ -115,6 +115,12 @@ impl Transaction {
         (again.label, again.labelled, again.statement) = (self.label, self.labelled.clone(), self.statement);
         again.savepoints = self.savepoints.clone();
         again.rely_on(premises);
+        again.fills = self.fills.clone();
+        for fill in &mut again.fills {
+            if let Edit::Fill { table: id, .. } = fill {
+                *id = self.written.get(id).map_or(*id, |(table, _)| as_now(table).id);
+            }
+        }
         let kept = Vec::from_iter(self.kept_rows().map(|(table, rows)| (as_now(table), rows.clone())));
         for (table, rows) in kept {
             again.write(&table, rows.for_table(&table)).await?;

@@ -1,5 +1,8 @@
 //! A transaction's label. It makes a repeat do nothing, unless restores have undone the first try in all its tables.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use berth_catalog::{Edit, Label, Origin};
 use berth_types::{Code, Error, Result, Table, TableId};
 
@@ -24,8 +27,10 @@ impl Transaction {
         let committed =
             now.visible_table(self.committed_id(table.id)).or_else(|| now.tables.get(&table.name));
         // Or its rows may only pass through this one.
-        let lasting = committed.filter(|_| !table.is_temporary()).map(|it| it.table.id);
-        let judge = lasting.or_else(|| now.restored_destination(label)).unwrap_or(table.id);
+        let lasting = committed.filter(|_| !table.is_temporary()).map(|it| &it.table);
+        self.judges.extend(lasting.map(|it| (it.name.clone(), it.id)));
+        let judge = lasting.map(|it| it.id).or_else(|| now.restored_destination(label));
+        let judge = judge.or_else(|| now.last_holder(&table.name)).unwrap_or(table.id);
         let label = now.label_after_restores(label, judge)?;
         if self.label.get_or_insert(label).is_reload() != label.is_reload() {
             return Err(partly_restored());
@@ -44,6 +49,44 @@ impl Transaction {
         if self.context().catalog.cached().check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok()
         {
             self.edits.push(Edit::Rewind { table, origin });
+        }
+    }
+
+    /// To be asked before a statement that has `read` these tables gives `table` rows, and [noted](Self::note_fill) after.
+    pub fn fill_from(&self, table: &Table, read: &[Arc<Table>]) -> Option<Edit> {
+        let others = Vec::from_iter(read.iter().filter(|it| it.id != table.id && it.plain_view.is_none()));
+        if others.is_empty() {
+            return None;
+        }
+        let names =
+            |table: &Table| BTreeSet::from_iter(table.visible_columns().map(|(_, it)| it.name.clone()));
+        let is_copy = matches!(others[..], [only] if names(only) == names(table));
+        let is_filled = |fill: &Edit| matches!(fill, Edit::Fill { table: id, .. } if *id == table.id);
+        let is_first = match self.context().catalog.cached().visible_table(table.id) {
+            Some(state) => state.rows == 0 && !self.written.contains_key(&table.id),
+            // Its records of deletes come before its rows.
+            None => !self.fills.iter().any(is_filled),
+        };
+        Some(Edit::Fill { table: table.id, from: others.iter().map(|it| it.id).collect(), is_first, is_copy })
+    }
+
+    pub fn note_fill(&mut self, fill: Edit) {
+        if !self.fills.contains(&fill) {
+            self.fills.push(fill);
+        }
+    }
+
+    /// Adds those that the catalog needs to its edits.
+    pub(super) fn tell_of_fills(&mut self) {
+        let now = self.context().catalog.cached();
+        let mut is_needed = self.edits.iter().any(|edit| matches!(edit, Edit::Rewind { .. }));
+        for mut fill in self.fills.clone() {
+            if let Edit::Fill { table, .. } = &mut fill {
+                *table = self.own_id(*table);
+            }
+            // A later one may pass on what an earlier one has brought.
+            is_needed = is_needed || now.learns_from(&fill, self.label.is_some());
+            self.edits.extend(is_needed.then_some(fill));
         }
     }
 
@@ -77,6 +120,15 @@ impl Transaction {
         if restores && (label.is_reload() || self.repeats.is_some_and(|first| !now.is_restore(first))) {
             return Err(Code::InvalidSetting
                 .error("this transaction restores a table and repeats a label: commit the restore first"));
+        }
+        let is_undone =
+            |table| now.label_after_restores(label, table).map_or(true, |it| it.is_undone_since(label));
+        let successor =
+            |(name, id): (_, &TableId)| Some(now.tables.get(name)?.table.id).filter(|it| it != id);
+        if self.judges.iter().filter_map(successor).any(is_undone) {
+            return Err(Code::Conflict.error(
+                "a restore has meanwhile undone a load with this label; nothing was committed, so try again",
+            ));
         }
         // A rival has made the same reload.
         if label.is_reload() && now.committed_as(label).is_some() {

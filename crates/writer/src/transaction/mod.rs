@@ -42,6 +42,8 @@ pub struct Transaction {
     label: Option<Label>,
     /// The names of the tables that were loaded under it.
     labelled: Vec<String>,
+    /// Those that were asked whether they hold its label, each by its name then.
+    judges: BTreeMap<String, TableId>,
     /// The commit that had its label.
     repeats: Option<Version>,
     /// Counts its views: the deletes that are computed from one come before all rows that are added after it.
@@ -68,6 +70,8 @@ pub struct Transaction {
     failure: Option<Error>,
     /// The tables whose changes it has left out, as a repeat.
     skipped: Vec<TableId>,
+    /// Each is an [`Edit::Fill`]. Those that matter join its edits at the commit.
+    fills: Vec<Edit>,
 }
 
 enum State {
@@ -85,6 +89,7 @@ impl Transaction {
             conditions: Conditions::default(),
             label: None,
             labelled: Vec::new(),
+            judges: BTreeMap::new(),
             repeats: None,
             statement: 0,
             owner: None,
@@ -101,6 +106,7 @@ impl Transaction {
             branch: 0,
             failure: None,
             skipped: Vec::new(),
+            fills: Vec::new(),
         }
     }
 

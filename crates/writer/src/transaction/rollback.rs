@@ -17,6 +17,7 @@ pub struct Savepoint {
     label: Option<Box<Label>>,
     labelled: usize,
     skipped: usize,
+    fills: usize,
     /// The first after it.
     statement: Arc<u32>,
     /// No rows from before it are missing.
@@ -33,6 +34,7 @@ impl Transaction {
             label: self.label.map(Box::new),
             labelled: self.labelled.len(),
             skipped: self.skipped.len(),
+            fills: self.fills.len(),
             statement: self.savepoints.add(self.statement),
             is_whole: self.failure.is_none(),
         }
@@ -55,6 +57,7 @@ impl Transaction {
         self.conditions.premises.truncate(savepoint.premises);
         self.labelled.truncate(savepoint.labelled);
         self.skipped.truncate(savepoint.skipped);
+        self.fills.truncate(savepoint.fills);
         self.label = savepoint.label.as_deref().copied();
         self.repeats = self.label.and(self.repeats);
         Ok(())

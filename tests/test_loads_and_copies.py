@@ -1,0 +1,159 @@
+"""However a restored table's rows get to the table that takes its place, a repeat that succeeds leaves its load there once."""
+
+import random
+
+import pytest
+
+from cluster import ask
+from test_ddl_layout import connect, db  # noqa: F401
+from test_loads_and_restores import aside, check_repeats
+from test_repeated_loads import Loads
+
+# ruff: noqa: F811
+
+OUT, IN, NEW = "ALTER TABLE t RENAME TO old", "ALTER TABLE fresh RENAME TO t", "CREATE TABLE t (n INT)"
+COPY, FILL, END = "CREATE TABLE fresh AS TABLE {}", "INSERT INTO t TABLE {}", "DROP TABLE old PURGE"
+TEMPORARY = "CREATE TEMP TABLE between_them AS TABLE {}"
+# Each puts the rows of a table in the place of `t`'s. "dump" takes them out of the cluster, and "undump" brings them back.
+WAYS = {
+    "two renames": [COPY, OUT, IN, END],
+    "purge": [COPY, "DROP TABLE t PURGE", IN],
+    "rename first": [OUT, NEW, "INSERT INTO t TABLE {renamed}", END],
+    "temporary": [TEMPORARY, "DROP TABLE t PURGE", NEW, FILL.format("between_them"), "DROP TABLE between_them"],
+    "view": ["CREATE VIEW seen AS TABLE {}", COPY.format("seen"), "DROP VIEW seen", OUT, IN, END],
+    "layout": [COPY, "ALTER TABLE fresh SET (buckets = 3)", OUT, END, IN],
+    "truncate": [COPY, "TRUNCATE t", FILL.format("fresh"), "DROP TABLE fresh"],
+    "dump": ["dump", "DROP TABLE t PURGE", NEW, "undump t"],
+    "dump aside": ["dump", "CREATE TABLE fresh (n INT)", "undump fresh", OUT, END, IN],
+}
+PURGED = "72000"
+INSIDE = [way for way in WAYS if "dump" not in way]
+
+
+def replace(db, way, source="t", is_one_transaction=False):
+    rows = []
+    db.execute("BEGIN" if is_one_transaction else "")
+    for step in WAYS[way]:
+        if step == "dump":
+            rows = ask(db, f"TABLE {source}")
+        elif step.startswith("undump"):
+            with db.cursor().copy(f"COPY {step.split()[1]} FROM STDIN") as copy:
+                [copy.write_row(row) for row in rows]
+        else:
+            db.execute(step.format(source, renamed="old" if source == "t" else source))
+    db.execute("COMMIT" if is_one_transaction else "")
+
+
+def with_two_loads(db, folder, how):
+    t = Loads(db, folder, how)
+    t.load(1), t.save("snapshot", "a"), t.load(2)
+    return t
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("way", [way for way in WAYS if way != "truncate"])
+def test_a_copy_of_a_restored_table_refuses_its_undone_load(db, tmp_path, how, way):
+    t = with_two_loads(db, tmp_path, how)
+    t.restore("snapshot", "a")
+    for is_one_transaction in False, True:
+        replace(db, way, "t", is_one_transaction)
+        assert (t.load(2), t.rows()) == ("42710", [1])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("way", INSIDE)
+def test_so_does_the_copy_of_one_that_was_restored_aside(db, tmp_path, how, way):
+    t = with_two_loads(db, tmp_path, how)
+    db.execute(aside(t, "snapshot", "a", "restored"))
+    t.load(3), replace(db, way, "restored")
+    assert (t.load(2), t.load(3), t.rows()) == ("42710", "42710", [1])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("way", WAYS)
+def test_a_table_that_was_only_mended_from_a_restored_one_is_in_no_doubt(db, tmp_path, how, way):
+    t = with_two_loads(db, tmp_path, how)
+    db.execute(aside(t, "snapshot", "a", "fresh"))
+    db.execute("DELETE FROM t WHERE n = 1; INSERT INTO t TABLE fresh; ALTER TABLE fresh RENAME TO restored")
+    replace(db, way)
+    check_repeats(t, 3)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("first", ["TRUNCATE t", "DELETE FROM t"])
+def test_a_restored_table_that_gets_its_rows_back_doubles_no_load(db, tmp_path, how, first):
+    t = with_two_loads(db, tmp_path, how)
+    db.execute("CREATE TABLE kept AS TABLE t"), t.restore("snapshot", "a")
+    db.execute(first), db.execute("INSERT INTO t TABLE kept")
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
+
+
+def test_a_job_makes_a_table_anew_that_was_restored_and_dropped(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    t.restore("snapshot", "a"), db.execute("DROP TABLE t"), db.execute(f"BEGIN; {NEW}")
+    assert (t.load(2), ask(db, "COMMIT"), t.load(2), t.rows()) == (None, None, None, [2])
+
+
+@pytest.mark.parametrize("is_rival_first", [False, True])
+def test_a_load_does_not_pass_for_the_repeat_of_one_that_is_undone_before_it_commits(
+    db, connect, tmp_path, is_rival_first
+):
+    t, slow = Loads(db, tmp_path, "label"), connect()
+
+    def load_in(session):
+        t.db = session
+        assert t.load(1) is None
+        t.db = db
+
+    slow.execute(f"SET search_path TO {t.schema}"), slow.execute("BEGIN"), t.save("snapshot", "a")
+    for session in (db, slow) if is_rival_first else (slow, db):
+        load_in(session)
+    t.restore("snapshot", "a")
+    assert ask(slow, "COMMIT") == "40001"
+    check_repeats(t, 1)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("seed", range(8))
+def test_against_a_model(db, tmp_path, how, seed):
+    """A table is *excused* from the loads that it lacks only because it was copied before them. No restore is to blame."""
+    t, rng = Loads(db, tmp_path, how), random.Random(seed)
+    loads, saved, excused, copies, is_restored = 1, [], {"t": set()}, set(), False
+
+    def load(number):
+        before, error = set(t.rows()), t.load(number)
+        rows = t.rows()
+        assert len(set(rows)) == len(rows) and error in ([None, "42710"] if is_restored else [None])
+        due = {number} if how == "label" else set(range(1, loads + 1))
+        assert set(rows) == before if error else due - excused["t"] <= set(rows)
+        [excused[name].update(set(rows) - before) for name in copies]
+
+    load(1)
+    steps = ["load", "load", "repeat", "repeat", "save", "restore", "restore aside", "keep", "copy", "put back"]
+    for at, step in enumerate(rng.choices(steps, k=30)):
+        source, is_one_transaction = rng.choice(sorted(excused)), rng.random() < 0.3
+        if step in ("load", "repeat"):
+            loads += step == "load"
+            load(loads if step == "load" else rng.randint(1, loads))
+        elif step == "save":
+            saved.append((rng.choice(["snapshot", "backup"]), f"s{at}", set(excused["t"])))
+            t.save(*saved[-1][:2])
+        elif step.startswith("restore") and saved:
+            kind, name, then = rng.choice(saved)
+            # A purge takes a table out of its snapshots.
+            if ask(db, aside(t, kind, name, f"u{at}")) == PURGED:
+                continue
+            excused[f"u{at}"], is_restored = set(then), True
+            if step == "restore":
+                db.execute("DROP TABLE t"), db.execute(f"ALTER TABLE u{at} RENAME TO t")
+                excused["t"] = excused.pop(f"u{at}")
+        elif step == "keep":
+            db.execute(f"CREATE TABLE u{at} AS TABLE {source}")
+            excused[f"u{at}"] = set(excused[source])
+            copies.add(f"u{at}")
+        elif step == "copy":
+            replace(db, rng.choice(list(WAYS)), "t", is_one_transaction)
+        elif step == "put back":
+            replace(db, rng.choice(INSIDE), source, is_one_transaction)
+            excused["t"] = set(excused[source])
+    [load(number) for number in range(1, loads + 1)]
