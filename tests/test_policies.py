@@ -192,6 +192,23 @@ def test_what_cannot_follow_policies_is_refused(cluster, db, etl, ann):
     assert [ask(ann, "TABLE m"), ask(etl, "ALTER TABLE notes ALTER body TYPE VARCHAR(1)")] == ["0A000"] * 2
 
 
+@pytest.mark.parametrize("tail", ["", "LIMIT 99", "ORDER BY id LIMIT 99"])
+def test_a_body_reads_no_table_whose_policy_has_a_subquery(etl, ann, tail):
+    fragments = [
+        {"id": "ids", "sql": f"SELECT * FROM notes {tail}", "output": "gather"},
+        {"id": "answer", "sql": "SELECT id FROM fragment.ids ORDER BY 1", "output": "result"},
+    ]
+    plan = f"SUBMIT '{json.dumps({'fragments': fragments})}'"
+    etl.execute(
+        """CREATE TABLE deputies (id INTEGER PRIMARY KEY) WITH (colocate_with = 'notes'); INSERT INTO deputies VALUES (2);
+           GRANT SELECT ON deputies TO team; CREATE POLICY gone ON notes FOR DELETE USING (id IN (TABLE deputies))"""
+    )
+    assert ask(ann, plan) == OF_ANN
+    etl.execute("ALTER POLICY own ON notes USING (id NOT IN (TABLE deputies))")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="whose policy has a subquery"):
+        ann.execute(plan)
+
+
 def test_substrait_is_refused(db, ann):
     # An error is reworded only beside a table that the role does not see.
     db.execute("CREATE TABLE copied (k INTEGER)")

@@ -140,6 +140,13 @@ impl RowRules {
         Some(all.filter(|(_, policy)| reader.roles.iter().any(|role| policy.roles.contains(role))).collect())
     }
 
+    /// Whether one of its readers is shown `table`'s rows by a policy that reads a table.
+    pub fn hides_by_other_rows(&self, table: TableId) -> bool {
+        let policies = self.readers.keys().filter_map(|through| self.policies(*through, table)).flatten();
+        let for_reads = policies.filter(|(_, it)| it.command.is_none_or(|own| own == Command::Select));
+        for_reads.flat_map(|(_, it)| &it.using).any(|condition| !condition.sources.is_empty())
+    }
+
     pub fn sources(&self) -> impl Iterator<Item = &str> {
         self.tables.values().flat_map(|security| security.sources())
     }

@@ -23,7 +23,7 @@ use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
 use crate::long_runs::may_run_long;
 use crate::reruns::Reruns;
-use crate::tree::{Columns, Node, Op};
+use crate::tree::Columns;
 use crate::{Options, Tables, distribute};
 
 pub struct Context<'a> {
@@ -159,6 +159,12 @@ fn assemble(
             name.map_or("a view".to_owned(), |name| format!("view {name}"))
         )));
     }
+    // Each instance would see only the part of the policy's other tables that the client has chosen.
+    if bound.tables.iter().any(|table| context.options.rules.hides_by_other_rows(table.id)) {
+        return Err(
+            Code::Unsupported.error("a table whose policy has a subquery cannot be read in a submitted plan")
+        );
+    }
     if !bound.shared.is_empty() {
         let message =
             "a WITH query or a view that is read twice could differ between the two: make it a fragment";
@@ -167,13 +173,6 @@ fn assemble(
     let mut columns = Columns::default();
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
     let Relation { tree, columns: mut result } = import(&bound, &mut columns, &leaf, None).map_err(error)?;
-    // Each instance would see only the part of the policy's other tables that the client has chosen.
-    let has_join = |node: &Node| node.nodes().iter().any(|below| matches!(below.op, Op::Join(_)));
-    if tree.nodes().into_iter().any(|node| matches!(node.op, Op::Barrier) && has_join(node)) {
-        return Err(
-            Code::Unsupported.error("a table whose policy has a subquery cannot be read in a submitted plan")
-        );
-    }
     let is_repeatable = |from: FragmentId| context.built[from.index()].is_repeatable;
     let reruns = match spec.is_result() {
         true => Reruns::of(&with_stand_ins(&tree, &is_repeatable), &result, &columns),
