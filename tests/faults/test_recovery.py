@@ -15,6 +15,7 @@ import abandon
 import machines
 from clients import STYLES
 from cluster import ask, comes_true, fill, total, wait_until
+from keepers import answer
 
 # Ten seconds or so of CPU, in the fragments that read the relays and the skew splits.
 ROWS, KEYS = 60_000, 6
@@ -330,6 +331,25 @@ def test_a_member_that_restarts_helps_to_replace_a_stalled_leader(start_cluster)
             made = pool.submit(ask, db, WIDE_TABLE)
             is_made = comes_true(made.done, 15) and made.result() is None
     assert is_made, "nothing was committed"
+
+
+@pytest.mark.root
+def test_a_member_restarts_beside_a_stalled_leader_that_was_elected_again(start_cluster):
+    """Such a leader answers no read, so the third member can prove nothing."""
+    cluster = start_cluster(workers=1, coordinators=2)
+    restarted, others = leader_and_followers(cluster)
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        restarted.kill()
+        leader = wait_until(lambda: [node for node in others if node.metric("etcd_server_is_leader")], "a leader")[0]
+        (follower,) = [node for node in others if node is not leader]
+        wait_until(lambda: ask(db, "CREATE SCHEMA IF NOT EXISTS s") is None, "a commit")
+        with losing_large_packets(leader, [restarted, follower]):
+            pool.submit(ask, db, WIDE_TABLE)
+            wait_until(lambda: leader.metric("etcd_server_proposals_pending") > 2, "writes to wait")
+            with machines.dropping([f"ip saddr {follower.host} ip daddr {leader.host}"]):
+                wait_until(lambda: not leader.metric("etcd_server_is_leader"), "the leader to step down")
+            restarted.start(wait=False)
+            wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS later") is None, "a commit", 120)
 
 
 @pytest.mark.root

@@ -25,7 +25,7 @@ pub use connection::unacknowledged_bytes;
 pub use frame::{FRAME_BYTES_MAX, Traffic};
 pub use identity::{AnyError, Derived, Identity, Renewable};
 pub use server::{Router, Server};
-pub use stream::{Greeted, Security, Stream, connect};
+pub use stream::{Greeted, Security, Stream, connect, socket_for};
 pub use unauthenticated::{Pending, Unauthenticated};
 
 /// A message that expects a reply.

@@ -132,11 +132,15 @@ impl Security {
 }
 
 pub async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    socket_for(from, to)?.connect(to).await
+}
+
+pub fn socket_for(from: IpAddr, to: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if !from.is_unspecified() {
         socket.bind(SocketAddr::new(from, 0))?;
     }
-    socket.connect(to).await
+    Ok(socket)
 }
 
 /// A certificate that cannot be read counts as a worker's, which may do least.

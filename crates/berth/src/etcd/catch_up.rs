@@ -11,7 +11,7 @@
 
 use std::cmp::Reverse;
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use berth_catalog::EtcdConfig;
@@ -22,7 +22,7 @@ use super::disk::{Disk, Vouch};
 use super::histories;
 use super::members::{Member, Members};
 use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
-use super::reports::{ask_for_report, ask_for_whole_log};
+use super::reports::{ask_despite_stall, ask_for_report, ask_for_whole_log};
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 
@@ -67,6 +67,7 @@ impl<'a> Survey<'a> {
     pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
         let is_overridden = vouch == Some(Vouch::Present);
+        members.set_narrow(None);
         let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
         let (mut others, mut silent) = (Vec::new(), Vec::new());
         for (member, report) in members.others().iter().zip(reports) {
@@ -81,6 +82,15 @@ impl<'a> Survey<'a> {
             && let Ok(whole) = ask_for_whole_log(members, member).await
         {
             (*log, is_proved) = (whole, true);
+        }
+        if let [(member, error)] = &silent[..]
+            && !is_proved
+            && !is_overridden
+            && !is_refusal(error)
+            && let Ok(Report { log }) = ask_despite_stall(members, member).await
+        {
+            others.extend(log.map(|log| (*member, log)));
+            silent.clear();
         }
         if let Some((member, error)) = silent.first().filter(|_| !is_overridden && !is_proved) {
             bail!(
@@ -204,4 +214,9 @@ impl<'a> Survey<'a> {
     fn logs(&self) -> impl Iterator<Item = Summary> {
         self.others.iter().map(|(_, log)| *log).chain(self.own)
     }
+}
+
+/// Whether the member is simply down.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
 }

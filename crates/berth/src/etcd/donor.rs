@@ -18,7 +18,8 @@ use tokio::task::spawn_blocking;
 
 use super::RETRY;
 use super::disk::Disk;
-use super::members::{Members, in_time, with_quorum};
+use super::members::{ABSENT_KEY, Members, in_time, with_quorum};
+use super::raft::Entry;
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 use crate::http;
@@ -62,7 +63,10 @@ impl Donor {
         let mut wire = pending.unless_evicted(self.members.accept(tcp)).await.context("evicted")??;
         pending.authenticated();
         match wire.receive().await? {
-            Request::Report => wire.send(&self.report().await.map_err(|error| format!("{error:#}"))).await,
+            request @ (Request::Report | Request::ReportDespiteStall) => {
+                let report = self.report(matches!(request, Request::ReportDespiteStall)).await;
+                wire.send(&report.map_err(|error| format!("{error:#}"))).await
+            }
             Request::EntriesAfter(index) => self.send_entries(&mut wire, index).await,
             Request::Everything => self.send_everything(&mut wire).await.inspect_err(|error| {
                 tracing::warn!(error = format!("{error:#}"), "could not give a copy to another member");
@@ -80,13 +84,31 @@ impl Donor {
     }
 
     /// A leader sends entries before it writes them, so it may hold the asker's acknowledgement of one that is
-    /// not on its disk yet. Once it has committed a later entry, or has stopped leading, they are all there.
-    async fn report(&self) -> Result<Report> {
+    /// not on its disk yet. Once it has written a later entry, or has stopped leading, they are all there.
+    async fn report(&self, despite_stall: bool) -> Result<Report> {
         if self.is_etcd_running().await && self.is_leader().await? {
-            with_quorum(self.etcd().await?).await.context("it leads, but cannot commit")?;
+            match despite_stall {
+                true => self.write_an_entry().await.context("it leads, but cannot write")?,
+                false => drop(with_quorum(self.etcd().await?).await.context("it leads, but cannot commit")?),
+            }
         }
         let log = self.read_log(u64::MAX).await?.map(|wal| wal.summary());
         Ok(Report { log })
+    }
+
+    /// Whether or not that is committed. It is an empty change, which a key of its own tells from all others.
+    async fn write_an_entry(&self) -> Result<()> {
+        let key = format!("{ABSENT_KEY}-{:016x}", rand::random::<u64>());
+        let after = self.read_log(u64::MAX).await?.context("there is no log here")?.summary().commit;
+        if in_time(self.etcd().await?.delete(key.as_str(), None)).await.is_err() {
+            let wal = self.read_log(after).await?.context("there is no log here")?;
+            let has_key = |entry: &Entry| entry.data.windows(key.len()).any(|bytes| bytes == key.as_bytes());
+            ensure!(
+                wal.entries_after(after).unwrap_or_default().iter().any(has_key),
+                "its log lacks the entry"
+            );
+        }
+        Ok(())
     }
 
     async fn is_etcd_running(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::str::FromStr;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -49,6 +50,8 @@ pub struct Members {
     dialling: EtcdConfig,
     security: Security,
     is_relayed: bool,
+    /// See [`Members::set_narrow`].
+    narrow: Mutex<Option<String>>,
 }
 
 impl Members {
@@ -73,6 +76,7 @@ impl Members {
             dialling,
             security,
             is_relayed: args.relay,
+            narrow: Mutex::default(),
         })
     }
 
@@ -120,12 +124,27 @@ impl Members {
         with_quorum(self.connect(member).await?).await
     }
 
+    /// Has that member's donor answer within TCP's smallest window, of about a kilobyte. That is slow, but passes a link that
+    /// drops large packets.
+    pub fn set_narrow(&self, member: Option<&Member>) {
+        *self.narrow.lock().unwrap_or_else(PoisonError::into_inner) = member.map(|it| it.name.clone());
+    }
+
     /// Sends `request` to the member's donor.
     pub async fn ask(&self, member: &Member, request: &Request) -> Result<Wire> {
         let open = async {
             let from = self.dialling.from.unwrap_or(std::net::Ipv4Addr::UNSPECIFIED.into());
             let addresses = lookup_host(format!("{}:{}", member.host, self.catch_up_port)).await?;
-            let dials: Vec<_> = addresses.map(|to| berth_rpc::connect(from, to).boxed()).collect();
+            let is_narrow =
+                self.narrow.lock().unwrap_or_else(PoisonError::into_inner).as_ref() == Some(&member.name);
+            let dial = |to| async move {
+                let socket = berth_rpc::socket_for(from, to)?;
+                if is_narrow {
+                    socket.set_recv_buffer_size(1)?;
+                }
+                socket.connect(to).await
+            };
+            let dials: Vec<_> = addresses.map(|to| dial(to).boxed()).collect();
             anyhow::ensure!(!dials.is_empty(), "{} has no address", member.host);
             Ok(self.security.introduce(select_ok(dials).await?.0).await?.of_same_build()?)
         };

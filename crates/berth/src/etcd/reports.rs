@@ -19,6 +19,16 @@ pub async fn ask_for_whole_log(members: &Members, member: &Member) -> Result<Sum
 }
 
 pub async fn ask_for_report(members: &Members, member: &Member) -> Result<Report> {
-    let report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
+    ask(members, member, &Request::Report).await
+}
+
+/// The last resort: a leader that was elected in its stall answers no read, so it must be heard itself, over its bad link.
+pub async fn ask_despite_stall(members: &Members, member: &Member) -> Result<Report> {
+    members.set_narrow(Some(member));
+    ask(members, member, &Request::ReportDespiteStall).await.inspect_err(|_| members.set_narrow(None))
+}
+
+async fn ask(members: &Members, member: &Member, request: &Request) -> Result<Report> {
+    let report: Result<Report, String> = members.ask(member, request).await?.receive().await?;
     report.map_err(|why| anyhow!(why))
 }

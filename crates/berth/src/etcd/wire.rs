@@ -28,6 +28,8 @@ pub enum Request {
     Everything,
     /// For an `Option<u16>`: where its etcd listens for clients, if that is on [trial](super::trial).
     TrialPort,
+    /// As `Report`, which a leader that has [stalled](super::stall) refuses.
+    ReportDespiteStall,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
