@@ -4,7 +4,6 @@ import pytest
 
 from cluster import ask
 from doors import log_in
-from known_bugs import expect, known_bug
 
 GRANTS = """SELECT grantee, privilege_type FROM information_schema.role_table_grants
             WHERE grantor = current_role AND grantee != current_role AND table_schema = 'marts' AND table_name = 'm'
@@ -61,7 +60,30 @@ def test_a_plain_owner_widens_a_first_column_beside_a_new_one(cluster):
         assert ask(db, "SELECT name, n, extra FROM own.m") == [("a", 1, None)]
 
 
-@known_bug("DROP COLUMN ... CASCADE does not drop the views that read the column")
 def test_a_column_under_a_view_is_replaced(db):
     db.execute("CREATE TABLE viewed (n INT, name VARCHAR(8)); CREATE VIEW over_it AS TABLE viewed")
-    expect(ask(db, widening("viewed")) is None)
+    assert ask(db, widening("viewed")) is None
+    assert ask(db, "TABLE over_it") == "42P01"
+
+
+@pytest.mark.parametrize("column", ["first", "second"])
+def test_a_dropped_column_takes_just_the_views_that_read_it(db, column):
+    columns = "name VARCHAR(8), n INT" if column == "first" else "n INT, name VARCHAR(8)"
+    db.execute(
+        f"""CREATE SCHEMA {column}; SET search_path = {column};
+            CREATE TABLE t ({columns}); INSERT INTO t (n, name) VALUES (1, 'a');
+            CREATE VIEW named AS SELECT n FROM t WHERE name > ''; CREATE VIEW above AS TABLE named;
+            CREATE VIEW twice AS SELECT name FROM t, above;
+            CREATE MATERIALIZED VIEW grouped AS SELECT name, count(*) FROM t GROUP BY 1;
+            CREATE VIEW spared AS SELECT n FROM t; CREATE MATERIALIZED VIEW summed AS SELECT sum(n) FROM t"""
+    )
+    views = f"SELECT relname FROM pg_class WHERE relnamespace = '{column}'::regnamespace AND relkind <> 'r' ORDER BY 1"
+    before = ask(db, views)
+    assert len(before) == 6
+    assert ask(db, widening("t").replace("CASCADE", "RESTRICT")) == "2BP01"
+    assert ask(db, f"BEGIN; {widening('t')}; ROLLBACK") is None
+    assert ask(db, "ALTER TABLE t DROP name CASCADE, DROP absent") in ("42703", "0A000")
+    assert ask(db, views) == before
+    assert ask(db, widening("t")) is None
+    assert ask(db, views) == [("spared",), ("summed",)]
+    assert ask(db, "SELECT * FROM t, spared, summed") == [(1, "a", 1, 1)]

@@ -11,7 +11,7 @@ Any other drop of a bucket key is still refused. Berth would have to guess a key
 
 **What failed.** The first fix worked only for admins, since the copy had no owner when its `ALTER` was checked, and only with one added column. An outside test with dbt found both.
 
-**What is left.** `DROP COLUMN ... CASCADE` gets `2BP01` if a view reads the column, where PostgreSQL drops the view.
+**Under a view.** `DROP COLUMN ... CASCADE` got `2BP01` if a view read the column, since the word was passed over. It now drops those views, and the views that read them. A policy that reads the column still refuses the drop.
 
 **Test.** `tests/test_dbt_statements.py`. The open bug's test dropped the column in a transaction of its own, which dbt does not do, and which is still refused.
 

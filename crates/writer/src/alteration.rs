@@ -18,6 +18,8 @@ pub enum Alteration {
     DropColumn {
         name: String,
         if_exists: bool,
+        /// The caller drops the views that read it.
+        cascade: bool,
     },
     RenameColumn {
         from: String,
@@ -68,7 +70,7 @@ impl Alteration {
                 Err(taken) if if_not_exists => return Ok(Some(format!("{taken}, skipping"))),
                 free => free.and_then(|()| add(table, column))?,
             },
-            Alteration::DropColumn { name, if_exists } => match position(table, &name) {
+            Alteration::DropColumn { name, if_exists, .. } => match position(table, &name) {
                 Err(absent) if if_exists => return Ok(Some(format!("{absent}, skipping"))),
                 found => drop_column(table, found?)?,
             },
@@ -178,6 +180,10 @@ fn set_nullable(table: &mut Table, position: usize, nullable: bool) -> Result<()
     let column = &mut table.columns[position];
     if nullable && table.primary_key.contains(&position) {
         return Err(Code::InvalidDefinition.error(format!("column \"{}\" is in a primary key", column.name)));
+    }
+    if nullable && !column.nullable && table.version_by == Some(position) {
+        return Err(Code::InvalidDefinition
+            .error(format!("column \"{}\" is version_by, and cannot be NULL", column.name)));
     }
     if !nullable && column.nullable {
         return Err(needs_a_copy("SET NOT NULL"));

@@ -61,6 +61,11 @@ impl Session {
                         snapshot.check_numeric(text)?;
                     }
                 }
+                Alteration::DropColumn { name, cascade: true, .. }
+                    if let Some(position) = after.position(name) =>
+                {
+                    self.drop_readers(&before, position).await?
+                }
                 Alteration::Widen(column) => {
                     // A decimal's rows are not rewritten, so it stays one.
                     if after.position(&column.name).is_some_and(|at| !after.columns[at].is_plain_numeric()) {
@@ -132,6 +137,19 @@ impl Session {
             self.change_layout(after, layout_options, cancel).await?;
         }
         Ok(done(tag))
+    }
+
+    /// The views that read this column, and those that read them.
+    async fn drop_readers(&mut self, table: &Table, position: usize) -> Result<()> {
+        // One at a time, since each may take later ones with it.
+        loop {
+            let snapshot = self.snapshot().await?;
+            let mut readers =
+                snapshot.dependents(&table.name).filter(|view| view.reads_column(&table.name, position));
+            let Some(view) = readers.next().cloned() else { return Ok(()) };
+            self.notices.push(format!("drop cascades to {} \"{}\"", view.kind(), view.name));
+            self.drop_with_dependents(vec![view], true, false, &snapshot)?;
+        }
     }
 
     /// Reads the columns that `after` gives a narrower modifier. A write that comes in between fails one of the commits.

@@ -102,8 +102,7 @@ fn alteration(reader: &mut Reader) -> Result<Alteration> {
 }
 
 fn drop_column(reader: &mut Reader, name: String, if_exists: bool) -> Alteration {
-    reader.eat_any(&["cascade", "restrict"]);
-    Alteration::DropColumn { name, if_exists }
+    Alteration::DropColumn { name, if_exists, cascade: reader.cascades() }
 }
 
 fn column(reader: &mut Reader) -> Result<Alteration> {

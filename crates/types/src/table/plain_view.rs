@@ -71,6 +71,14 @@ impl Table {
         plain.chain(self.view.iter().flat_map(|view| &view.sources).map(|source| &*source.table.name))
     }
 
+    /// Whether it is a view of either kind that reads this column of the table with this key.
+    pub fn reads_column(&self, key: &str, position: usize) -> bool {
+        let plain = self.plain_view.iter().flat_map(|view| &view.sources).filter(|it| it.binding.key == key);
+        let mut materialized = self.view.iter().flat_map(|view| &view.sources);
+        plain.flat_map(|it| &it.columns).any(|seen| seen.position == position && seen.read_as.is_some())
+            || materialized.any(|it| it.table.name == key && it.columns.contains(&position))
+    }
+
     /// Makes a view read under its new name what had the key `before`.
     pub fn follow_rename(&mut self, before: &str, renamed: &Table) {
         let plain = self.plain_view.iter_mut().flat_map(|view| &mut view.sources);
