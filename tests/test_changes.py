@@ -139,6 +139,29 @@ def test_equal_rows_that_come_and_go_beside_a_block_are_no_conflict(db, other):
     assert rows(db, t) == [(1, 10), (1, 11), (3, 31)]
 
 
+@pytest.mark.parametrize("change", ["ADD extra INT", "ADD extra TEXT DEFAULT 'x'", "ADD extra INT, ALTER n TYPE BIGINT"])
+@pytest.mark.parametrize("count", [1, 200], ids=["whole rows", "digests"])
+@pytest.mark.parametrize("shared", [0, 1])
+def test_a_block_that_adds_a_column_without_a_key_conflicts_only_over_the_same_row(db, other, change, count, shared):
+    t, filled = next(NAMES), "SELECT k, 0, repeat(md5(k::text), 8) FROM generate_series({}, {}) k"
+    db.execute(f"CREATE TABLE {t} (k INT, n INT, note TEXT) WITH (buckets = 1)")
+    db.execute(f"INSERT INTO {t} {filled.format(1, 2 * count)}")
+    db.execute(f"BEGIN; ALTER TABLE {t} {change}; UPDATE {t} SET n = n + 1 WHERE k <= {count}")
+    other.execute(f"UPDATE {t} SET n = n + 10 WHERE k > {count - shared}")
+    # An equal row is no stand-in for the one that was read.
+    other.execute(f"INSERT INTO {t} {filled.format(count, count)}")
+    assert ask(db, "COMMIT") == ("40001" if shared else None)
+    total = 10 * (count + 1) if shared else 11 * count
+    assert ask(db, f"SELECT count(*), sum(n) FROM {t}") == [(2 * count + 1, total)]
+
+
+def test_a_version_cannot_be_made_nullable(db):
+    """A copy of the table, as from a dump, could not hold such rows."""
+    db.execute(f"CREATE TABLE {(t := next(NAMES))} (k INT PRIMARY KEY, v INT) WITH (version_by = 'v')")
+    assert ask(db, f"ALTER TABLE {t} ALTER v DROP NOT NULL") == "42P16"
+    assert ask(db, f"INSERT INTO {t} VALUES (1, NULL)") == "23502"
+
+
 @pytest.mark.parametrize("key", ["", ", PRIMARY KEY (k, day)"], ids=["keyless", "keyed"])
 def test_a_block_brings_back_no_row_that_has_expired_since_it_read_it(cluster, db, other, key):
     t = next(NAMES)

@@ -217,9 +217,8 @@ impl Store {
         if others.is_empty() {
             return Ok(false);
         }
-        // Those of another definition have other columns, and cannot be compared.
         if others.iter().any(|other| other.effect.as_deref() != Some(effect)) {
-            return Ok(true);
+            return self.name_one_row(segment, effect, others, read);
         }
         let (derivation, mut shared) = (Derivation::new(self, read), RoaringBitmap::new());
         let lookup = derivation.lookup(segment, effect)?;
@@ -231,6 +230,39 @@ impl Store {
             let matches = lookup.matches(&part.segment)?;
             if self.live_matches(part, &matches)?.into_iter().any(|row| shared.contains(row)) {
                 return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The same for tombstones of several definitions. Those have other columns, so each is compared with the rows instead.
+    fn name_one_row(
+        &self,
+        segment: &Arc<Segment>,
+        effect: &Effect,
+        others: &[&Arc<Segment>],
+        read: &Contents,
+    ) -> Result<bool> {
+        let (derivation, mut named) = (Derivation::new(self, read), Vec::new());
+        let lookup = derivation.lookup(segment, effect)?;
+        for part in read.parts() {
+            let mut rows =
+                RoaringBitmap::from_iter(lookup.matches(&part.segment)?.iter().map(|it| it.position));
+            if let (Some(first), Some(last)) = (rows.min(), rows.max()) {
+                rows -= self.deleted_rows(part, first..last + 1)?;
+                named.push((&part.segment, rows));
+            }
+        }
+        drop(lookup);
+        for other in others {
+            let Some(effect) = other.effect.as_deref().filter(|it| it.operation == Operation::Delete) else {
+                return Ok(true);
+            };
+            let lookup = derivation.lookup(other, effect)?;
+            for (target, rows) in &named {
+                if lookup.matches(target)?.iter().any(|found| rows.contains(found.position)) {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
