@@ -12,7 +12,6 @@ import pytest
 from cluster import ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
 from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -217,13 +216,55 @@ def test_an_operator_replaces_an_embedded_catalogs_coordinator_together_with_a_k
     assert answer(cluster, "CREATE SCHEMA later", 1) is None
 
 
-@known_bug("a deposed copy of an embedded catalog believes a keeper that was replaced from a copy of its disk")
 def test_a_deposed_copy_beside_a_keeper_whose_disk_was_copied_gives_no_stale_answer(start_cluster, twin):
     cluster = start_cluster(workers=3)
     (first,), (old, *others) = cluster.coordinators, cluster.workers
     commit(cluster, "earlier")
+    confirms = lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None
     with paused([first, old]):
         second, new = start_copy_and_replacement(cluster, twin, copies_disk=True)
-        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
-        cut_power([second, new, *others])
-    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 120))
+        assert not comes_true(confirms, 20), "the first copy and the replaced keeper would answer without that"
+        assert "make sure that the last coordinator has stopped" in way_on(second)[1]
+        new.kill()
+        old.resume()
+        wait_until(confirms, "the copy to commit")
+        cut_power([second, *others])
+    assert [answer(cluster, SCHEMA) for _ in range(2)] == ["58000"] * 2
+
+
+def move_all(cluster, twin, copies_disks):
+    """Starts every node, which has stopped or hangs, at a new address. Returns the coordinator."""
+    coordinator, *workers = moved = [twin(node) for node in (*cluster.coordinators, *cluster.workers)]
+    for new, old in zip(moved, (*cluster.coordinators, *cluster.workers)):
+        if copies_disks:
+            new.restore_disk(old.data_dir)
+        else:
+            new.argv[new.argv.index("--data-dir") + 1] = str(old.data_dir)
+    port = coordinator.argv[coordinator.argv.index("--node-port") + 1]
+    for worker in workers:
+        worker.argv += ["--coordinators", f"{coordinator.host}:{port}"]
+    cluster.nodes.append(coordinator)
+    start(moved)
+    return coordinator
+
+
+@pytest.mark.parametrize("end", ["killed, and the same folders", "stopped, and copies"])
+def test_all_nodes_move_by_themselves_once_the_coordinator_is_proved_to_have_ended(start_cluster, twin, end):
+    cluster = start_cluster(workers=3)
+    commit(cluster, "s")
+    if end == "stopped, and copies":
+        cluster.coordinators[0].stop()
+    cut_power(cluster.nodes)
+    move_all(cluster, twin, copies_disks=end == "stopped, and copies")
+    assert first_rows(cluster, SCHEMA, 1) == [(1,)]
+    wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS later", 1) is None, "a commit")
+
+
+def test_copies_of_all_nodes_that_may_still_run_ask_an_operator(start_cluster, twin):
+    cluster = start_cluster(workers=3)
+    commit(cluster, "s")
+    with paused(list(cluster.nodes)):
+        second = move_all(cluster, twin, copies_disks=True)
+        version, _ = wait_until(lambda: "gives up nothing" in (found := way_on(second))[1] and found, "the question")
+        assert "nothing was given up" in accept_loss(second, version).stdout
+        assert first_rows(cluster, SCHEMA, 1) == [(1,)]

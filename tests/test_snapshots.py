@@ -1,11 +1,13 @@
 """Snapshots give the tables as they were, with today's rights, and a table can be restored from one."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
 
 from cluster import ask, settings, wait_until
+from keepers import paused
 from test_keys import SECRET, files_with, keep_secret
 
 NUMBERS = itertools.count()
@@ -144,6 +146,27 @@ def test_a_time_means_the_newest_snapshot_that_is_no_later(cluster, db):
     assert ask(db, "SELECT name FROM system.snapshots") == [("s2",), ("s4",)]
     with cluster.connect(options=f"-c berth.as_of=S4 -c search_path={db.schema}") as other:
         assert ask(other, "SELECT max(n) FROM t WHERE id > %s", [5]) == [(3,)]
+
+
+def test_a_slow_commits_snapshot_has_nothing_that_was_sent_after_its_date(start_cluster):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS n")
+    cluster.sql("CREATE TABLE slow (k INT, day DATE) WITH (buckets = 12, replicas = 1, partition_by = 'day')")
+    shorten = """INSERT INTO slow SELECT k, current_date FROM generate_series(1, 100) k;
+                 ALTER TABLE slow SET (retention = '1 year')"""
+    with cluster.connect() as job, cluster.connect() as db, ThreadPoolExecutor() as pool:
+        take_automatic(db)
+        job.execute(f"BEGIN; {shorten}")
+        with paused(cluster.workers[:1]):
+            committed = pool.submit(ask, job, "COMMIT")
+            wait([committed], 0.5)
+            ((before,),) = ask(db, "SELECT now()::text")
+            db.execute("INSERT INTO t VALUES (2)")
+        # On a busy machine it may have given up on the worker.
+        if committed.result() is not None:
+            wait_until(lambda: ask(job, shorten) is None, "the commit")
+        assert ask(db, "SELECT kind FROM system.snapshots") == [("retention",)] * 2
+        assert as_of(db, before, "TABLE t") == [(1,)]
 
 
 def test_names_mean_what_they_meant(db):

@@ -34,6 +34,33 @@ The error asks the operator to make sure that the last coordinator has stopped. 
 
 **Cost.** That command. A start on an old or empty file takes 1.25 s longer.
 
-**Left.** An outside test replaced w0 from a *copy* of its disk. That passes for a keeper that has moved, so nobody is asked, and the old w0 still bears the first copy out.
-To ask for every keeper that has moved would close it, but would stop each cluster whose nodes all get new addresses. That has not been tried.
-`test_a_deposed_copy_beside_a_keeper_whose_disk_was_copied_gives_no_stale_answer` shows it, as a known bug.
+## Beside a keeper whose disk was copied
+
+**How it showed.** An outside test replaced w0 from a *copy* of its disk. That passed for a keeper that had moved, so nobody was asked, and the old w0 still bore the first copy out.
+
+**Cause.** We took a disk for proof that the process which had it was gone.
+
+**Fix.** A takeover now waits for every keeper that has moved, with any disk, unless the last *coordinator* is proved to have ended (`catalog/src/runs.rs`). The store lists its runs, and there are two proofs.
+
+| Proof | Why a copy cannot have it |
+|---|---|
+| The run wrote that it had stopped, after it had begun to refuse everything | A copy from before that lacks the entry |
+| The next run holds the lock that it held: the same boot, device and inode | A copy is another inode, or under another kernel |
+
+A run that starts later on the original disk is no danger. It needs a ballot of its own, and so most keepers.
+A run of a build that lists none counts as ended. 0.2.0 answers without any keeper, so no wait would fence it, and its folders open as before. It never reads the new key.
+
+**What cannot start by itself.** The coordinator was killed, its machine has restarted or its disk is elsewhere, and it and a keeper both have new addresses. The new nodes see the same in two histories.
+
+1. The power failed, and all came back with their disks at new addresses.
+2. The disks were copied as they ran. The coordinator and w0 still run, cut off from the rest, and answer on the word of one keeper.
+
+Going on is right in the first, and gives stale reads in the second. So an operator is asked.
+
+**Not chosen.** To let a cluster through if *all* of its keepers have moved: the second history fits that too, and the simulation shows the stale read. Proofs from the keepers: each would need its own, where the coordinator's one is enough.
+
+**Elsewhere.** An unfinished takeover was known by its first list, which need not be one keeper's if the keepers were being changed. Any such list counts now.
+
+**Test.** `a_copy_of_an_embedded_store_takes_over_from_no_copy_of_a_keeper` in the simulation, as a script and with seeds. The last three tests of `test_keepers_predecessors.py`.
+
+**Cost.** That command, in the case above. One more write when an embedded catalog's coordinator starts, and one when it stops.

@@ -34,6 +34,9 @@ const YIELD_MAX: Duration = Duration::from_millis(50);
 /// Whether a change that was decided on an earlier version may follow this one.
 pub type Condition = Box<dyn Fn(&Arc<Snapshot>) -> bool + Send + Sync>;
 
+/// Gives a change the date of its try.
+pub type Dater = Box<dyn Fn(&mut Change) + Send + Sync>;
+
 /// None if nothing is to be appended.
 type Decision = Result<Option<Change>>;
 
@@ -47,7 +50,7 @@ struct Request {
 }
 
 enum Decider {
-    Decided(Box<Change>, Condition),
+    Decided(Box<Change>, Condition, Dater),
     Caller(mpsc::Sender<Turn>),
 }
 
@@ -65,8 +68,13 @@ impl Appender {
     }
 
     /// None if `condition` does not hold, or other coordinators keep coming first.
-    pub async fn append_if(&self, change: Change, condition: Condition) -> Result<Option<Version>> {
-        self.request(Decider::Decided(change.into(), condition)).await
+    pub async fn append_if(
+        &self,
+        change: Change,
+        condition: Condition,
+        date: Dater,
+    ) -> Result<Option<Version>> {
+        self.request(Decider::Decided(change.into(), condition, date)).await
     }
 
     /// The last decision is the one that counts.
@@ -94,10 +102,13 @@ impl Request {
     /// None if the caller has missed its turn.
     async fn decide(&mut self, snapshot: &Arc<Snapshot>) -> Option<Decision> {
         self.tries += 1;
-        match &self.decider {
-            Decider::Decided(change, holds) => Some(Ok((self.tries <= TRIES_IF_DECIDED_MAX
-                && holds(snapshot))
-            .then(|| Change::clone(change)))),
+        match &mut self.decider {
+            Decider::Decided(change, holds, date) => {
+                date(change);
+                Some(Ok(
+                    (self.tries <= TRIES_IF_DECIDED_MAX && holds(snapshot)).then(|| Change::clone(change))
+                ))
+            }
             Decider::Caller(_) if self.tries > TRIES_MAX => {
                 Some(Err(Code::Busy.error("the catalog is changing too fast for this to get in; try again")))
             }

@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::appender::{Appender, Condition};
+use crate::appender::{Appender, Condition, Dater};
 use crate::format::{self, decode, encode};
 use crate::log::{Log, Progress};
 use crate::pins::Pins;
@@ -96,6 +96,7 @@ impl Catalog {
         let publisher = Arc::new(Publisher::new(log.clone(), keepers));
         if log.store.is_exclusive() {
             publisher.site.find_predecessor(earlier.iter().map(|(session, _)| session)).await?;
+            publisher.begin_run().await?;
             // Whoever had the file open before is gone.
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
         } else if let Some(config) = &publisher.site.config {
@@ -124,6 +125,11 @@ impl Catalog {
         let (appender, appending) = Appender::new(shared.log.clone(), shared.publisher.clone());
         tasks.spawn(appending);
         Ok(Catalog { shared, readers, appender, _tasks: Arc::new(tasks) })
+    }
+
+    /// An embedded catalog then serves nothing more, and its file says so: a coordinator elsewhere need not ask.
+    pub async fn close(&self) -> Result<()> {
+        self.shared.publisher.end_run().await
     }
 
     /// The newest version seen here, which is about half a second old at most while the store answers.
@@ -214,14 +220,14 @@ impl Catalog {
     pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
         let cached = self.cached();
         let is_newest = move |now: &Arc<Snapshot>| now.version == version && Arc::ptr_eq(now, &cached);
-        self.append_if(change.clone(), Box::new(is_newest)).await
+        self.append_if(change.clone(), Box::new(is_newest), Box::new(|_| {})).await
     }
 
     /// Appends `change` if `condition` holds of what it would follow. After [`CasOutcome::Lost`] the cached snapshot has
     /// what came first. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
-    pub async fn append_if(&self, change: Change, condition: Condition) -> Result<CasOutcome> {
+    pub async fn append_if(&self, change: Change, condition: Condition, date: Dater) -> Result<CasOutcome> {
         let needs_witnesses = change.needs_witnesses();
-        let version = self.appender.append_if(change, condition).await?;
+        let version = self.appender.append_if(change, condition, date).await?;
         self.tell_witnesses(version.filter(|_| needs_witnesses)).await?;
         Ok(version.map_or(CasOutcome::Lost, CasOutcome::Won))
     }

@@ -65,6 +65,7 @@ mod restored_labels;
 mod resumed_parts;
 mod rights;
 mod room;
+mod runs;
 mod sample;
 mod saved;
 mod schemas;
@@ -86,7 +87,7 @@ pub use access::{
     Access, AccessEdit, Acl, EVERYONE, Grants, Object, Principal, Privileges, READ_ALL_DATA, Role,
     RoleChange, RoleSettings,
 };
-pub use appender::Condition;
+pub use appender::{Condition, Dater};
 pub use as_of::Reader;
 pub use audit::whole_version;
 pub use batch::Batch;

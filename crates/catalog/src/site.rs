@@ -25,6 +25,7 @@ use crate::cipher::{Key, OuterKey, Place};
 use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, Progress, rewritten, under_repair};
+use crate::runs::Runs;
 use crate::sessions::Session;
 use crate::{MemberState, Reach};
 
@@ -77,6 +78,8 @@ pub(crate) struct Site {
     unseated: Mutex<BTreeMap<String, Ballot>>,
     /// The last ballot of an earlier build that served from this embedded store, at this address.
     predecessor: OnceLock<Ballot>,
+    /// Those of an embedded store.
+    pub runs: OnceLock<Runs>,
 }
 
 impl Site {
@@ -95,6 +98,7 @@ impl Site {
             last_claim: Mutex::default(),
             unseated: Mutex::default(),
             predecessor: OnceLock::new(),
+            runs: OnceLock::new(),
         }
     }
 
@@ -334,6 +338,10 @@ impl berth_keepers::Site for Site {
         self.predecessor.get().is_some_and(|it| it.owner == ballot.owner)
     }
 
+    fn has_ended(&self, ballot: Ballot) -> bool {
+        self.runs.get().is_some_and(|runs| runs.has_ended(ballot.owner))
+    }
+
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
         if self.progress.is_another_copying() {
             return Err(under_repair());
@@ -473,7 +481,7 @@ fn describe_fork(Fork { stored, kept, common }: Fork) -> Error {
 
 fn describe_unfenced(seats: &[Seat], found: Version) -> Error {
     Code::Unavailable.error(format!(
-        "the catalog's last coordinator ran elsewhere, and may still answer from there beside a worker that was replaced: start \
+        "the catalog's last coordinator ran elsewhere, and may still answer from there beside a worker's old address: start \
          {}. If that cannot be, make sure that the last coordinator has stopped. Then `berth coordinator --config FILE \
          --accept-loss-after {found}` goes on from version {found}, and gives up nothing",
         seats.iter().map(|seat| format!("{} at {}", seat.name, seat.address)).join(", ")

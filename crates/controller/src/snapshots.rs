@@ -36,9 +36,19 @@ impl Controller {
                 }
             }
         }
-        let unix_us = self.clock.latest_us().await;
-        let save = || SavedChange::Save { name: Some(name.to_owned()), unix_us };
-        self.catalog.change(|_| Ok(Some(Change::Saved(save()))).inspect(|_| on_proposal())).await.map(drop)
+        self.clock.latest_us().await;
+        self.catalog
+            .change(|_| Ok(Some(self.save_now(Some(name)))).inspect(|_| on_proposal()))
+            .await
+            .map(drop)
+    }
+
+    /// For each try anew, so that no snapshot has a commit that was sent after its date.
+    fn save_now(&self, name: Option<&str>) -> Change {
+        Change::Saved(SavedChange::Save {
+            name: name.map(str::to_owned),
+            unix_us: self.clock.latest_known_us(),
+        })
     }
 
     pub async fn drop_snapshot(&self, name: &str, on_proposal: impl Fn()) -> Result<()> {
@@ -101,7 +111,7 @@ impl Controller {
             let last = snapshot.saved_versions().iter().rfind(|saved| saved.cause == Cause::Periodic);
             let is_due = !every.is_zero() && last.map_or(started.elapsed(), |it| age(it.unix_us)) >= every;
             (is_due && snapshot.feature_version >= SNAPSHOTS_SINCE_FEATURE_VERSION)
-                .then_some(Change::Saved(SavedChange::Save { name: None, unix_us }))
+                .then(|| self.save_now(None))
         })
         .await?;
         self.change_if_due(|snapshot| {

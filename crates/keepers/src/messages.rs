@@ -157,7 +157,7 @@ impl Status {
         self.start == seat.start && self.held.as_ref().is_some_and(|held| held.term.seats_start(self.start))
     }
 
-    /// Whether its disk has been in that seat. No process is then left there that could write to it.
+    /// Whether its disk, or the one that it is a copy of, has been in that seat.
     pub(crate) fn has_disk_of(&self, seat: &Seat) -> bool {
         self.held.as_ref().is_some_and(|held| held.term.seats().any(|it| it.place() == seat.place()))
     }

@@ -50,6 +50,8 @@ pub enum Rule {
     TakeOverFromAll,
     /// It needs them themselves, and not their replacements.
     TakeOverFromNoReplacement,
+    /// Even one that has the keeper's disk, which may be a copy.
+    TakeOverFromNoCopy,
     /// A sole writer does not go by a keeper that it has begun to replace.
     DistrustUnseated,
     /// A sole writer that reaches no keeper answers nothing.
@@ -150,6 +152,9 @@ pub trait Site {
     fn was_claimed_here(&self, _ballot: Ballot) -> bool {
         false
     }
+
+    /// Whether its sole writer is proved to answer nothing more.
+    fn has_ended(&self, ballot: Ballot) -> bool;
 
     /// Records in the store a ballot that is at least this one, and later than any recorded there.
     async fn claim(&self, ballot: Ballot) -> Result<Ballot>;

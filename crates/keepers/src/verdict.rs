@@ -24,7 +24,7 @@ pub enum Obstacle {
     Silent(Vec<String>),
     /// No majority of keepers has a log, and most workers, which could know of later keepers, do not answer.
     FewWorkers,
-    /// The last sole writer may still run beside these keepers, which were replaced at other addresses and cannot be told.
+    /// The last sole writer may still run beside these keepers, which have successors at other addresses and cannot be told.
     Unfenced(Vec<Seat>),
     /// Two changes took one version, and either may have been confirmed.
     Tie,
@@ -173,18 +173,22 @@ impl Evidence<'_> {
 
     /// A sole writer answers on the word of [one keeper](crate::standing), so its successor must leave none that follows it.
     fn check_fence(&self, site: &impl Site, claim: &Claim) -> Option<Obstacle> {
-        // The first step of a takeover has a list for each keeper.
-        let is_first_step = |term: &Term| term.lists.len() > 1 && term.lists[0].len() == 1 && term.step == 0;
-        let is_unfinished =
-            site.is_store_exclusive() && !self.is_own_whole && claim.term.iter().any(is_first_step);
-        let is_due = (is_unfinished || is_takeover(site, self.ballot, claim))
-            && self.accepted != Some(claim.tip.version)
-            && site.follows(Rule::TakeOverFromNoReplacement);
-        let is_replaced = |seat: &&Seat| {
-            has_moved(site, self.answers, seat) && self.status(seat).is_some_and(|it| !it.has_disk_of(seat))
+        let term = claim.term.as_ref().filter(|_| site.follows(Rule::TakeOverFromNoReplacement))?;
+        let seats = if is_takeover(site, self.ballot, claim) && !site.has_ended(term.ballot) {
+            Vec::from_iter(term.seats())
+        } else if site.is_store_exclusive() && !self.is_own_whole && term.step == 0 && term.lists.len() > 1 {
+            // A takeover stopped at its first step, which has a list for each keeper that it must reach.
+            term.lists.iter().filter(|list| list.len() == 1).flatten().collect()
+        } else {
+            return None;
         };
-        let replaced = Vec::from_iter(claim.term.iter().flat_map(Term::seats).filter(is_replaced).cloned());
-        (is_due && !replaced.is_empty()).then_some(Obstacle::Unfenced(replaced))
+        let is_replaced = |seat: &&Seat| {
+            let has_disk = self.status(seat).is_some_and(|it| it.has_disk_of(seat));
+            has_moved(site, self.answers, seat) && (!has_disk || site.follows(Rule::TakeOverFromNoCopy))
+        };
+        let replaced = Vec::from_iter(seats.into_iter().filter(is_replaced).cloned());
+        (!replaced.is_empty() && self.accepted != Some(claim.tip.version))
+            .then_some(Obstacle::Unfenced(replaced))
     }
 
     fn status(&self, seat: &Seat) -> Option<&Status> {

@@ -3,9 +3,10 @@
 
 use berth_keepers::Rule;
 use berth_simulation::keeping::{
-    Hazard, cut_a_repair_short, forget_a_replacement, move_and_move_back, move_to_a_lost_keepers_address,
-    run_with, take_over_from_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy,
-    wake_a_replaced_keeper, wake_a_replaced_keeper_beside_an_old_disk,
+    Hazard, cut_a_repair_short, forget_a_replacement, move_and_move_back, move_every_node,
+    move_to_a_lost_keepers_address, run_with, take_over_from_a_copy, take_over_from_a_replacement,
+    upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    wake_a_replaced_keeper_beside_an_old_disk,
 };
 use rayon::prelude::*;
 
@@ -82,6 +83,21 @@ fn a_copy_of_an_embedded_store_takes_over_from_no_replacement() {
         assert_eq!(take_over_from_a_replacement(begun, Some(rule)), Err("a stale read".into()));
     }
     run_seeds(Hazard::EmbeddedCopiesBesideReplacedWorkers, "reads without a majority");
+}
+
+#[test]
+fn a_copy_of_an_embedded_store_takes_over_from_no_copy_of_a_keeper() {
+    let without = Some(Rule::TakeOverFromNoCopy);
+    for others_move in [false, true] {
+        assert_eq!(take_over_from_a_copy(others_move, None), Ok(()));
+        assert_eq!(take_over_from_a_copy(others_move, without), Err("a stale read".into()));
+    }
+    run_seeds(Hazard::EmbeddedCopiesBesideCopiedWorkers, "reads without a majority");
+}
+
+#[test]
+fn all_nodes_may_move_once_the_coordinator_has_ended() {
+    assert_eq!(move_every_node(), Ok(()));
 }
 
 #[test]

@@ -80,6 +80,11 @@ impl Clock {
         if self.now().is_none() {
             self.set().await;
         }
+        self.latest_known_us()
+    }
+
+    /// The same without a wait, for one that has just called that.
+    pub fn latest_known_us(&self) -> i64 {
         unix_us(self.latest())
     }
 

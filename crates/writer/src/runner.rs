@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
 
-use berth_catalog::{Commit, Condition, Edit, Label, Snapshot};
+use berth_catalog::{Change, Commit, Condition, Edit, Label, Snapshot};
 use berth_protocol::data::{LinkedSegments, StopChecks};
 use berth_types::{CommitId, Error, Result, Version};
 use futures::future::BoxFuture;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Context;
 use crate::additions::Additions;
+use crate::clock::Clock;
 use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, Event, Proposal, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
@@ -94,6 +95,19 @@ pub(crate) async fn commit(
     Ok(Committed { version, is_repeat: machine.is_repeat, notices })
 }
 
+/// A commit's snapshot has all that was committed while it was linked, or lost a race. So each try needs a new date.
+fn date_snapshot(change: &mut Change, clock: &Clock) {
+    if let Change::Commit(commit) = change
+        && commit.edits.iter().any(|edit| matches!(edit, Edit::Save { .. }))
+    {
+        for edit in &mut Arc::make_mut(commit).edits {
+            if let Edit::Save { unix_us, .. } = edit {
+                *unix_us = clock.latest_known_us();
+            }
+        }
+    }
+}
+
 /// Returns once these private links of commit `id` have their quorums.
 pub(crate) async fn link_privately(
     context: &Context,
@@ -164,11 +178,11 @@ async fn drive(
                 Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
                 Action::Append(change, holds) => {
                     is_taken = Arc::default();
-                    let is_taken = is_taken.clone();
+                    let (is_taken, clock) = (is_taken.clone(), context.clock.clone());
                     let condition: Condition =
                         Box::new(move |now| *is_taken.get_or_init(|| true) && holds(now));
                     catalog
-                        .append_if(change, condition)
+                        .append_if(change, condition, Box::new(move |change| date_snapshot(change, &clock)))
                         .map(|it| Event::Appended(it, catalog.cached()))
                         .boxed()
                 }

@@ -21,6 +21,7 @@ const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
 const MEMORY_OVER_LOADS_DEFAULT: usize = 8;
 const MEMORY_OVER_LOADS_MIN: usize = 6;
 /// A coordinator may start during an election, or before etcd does.
+const CLOSE_WAIT_MAX: Duration = Duration::from_secs(2);
 const ETCD_WAIT_MAX: Duration = Duration::from_secs(45);
 
 /// Parsing recurses over a statement, whose depth is bounded.
@@ -126,15 +127,19 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
     word.keep_taking();
-    let coordinator = Coordinator::start(config, catalog, server, network).await?;
+    let coordinator = Coordinator::start(config, catalog.clone(), server, network).await?;
     let frontend = Frontend::new(coordinator, frontend_config)?;
     let signals = StopSignals::catch()?;
     tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");
     tokio::spawn(frontend.clone().serve_postgres(postgres));
     tokio::select! {
-        () = frontend.clone().serve_http(http) => Ok(()),
-        () = signals.until_stopped(frontend.drain(), args.drain_timeout) => Ok(()),
+        () = frontend.clone().serve_http(http) => {}
+        () = signals.until_stopped(frontend.drain(), args.drain_timeout) => {}
     }
+    if tokio::time::timeout(CLOSE_WAIT_MAX, catalog.close()).await != Ok(Ok(())) {
+        tracing::warn!("could not record in the catalog that this coordinator has stopped");
+    }
+    Ok(())
 }
 
 /// Too large a setting is lowered and not refused, since earlier builds took it besides `memory`.

@@ -71,7 +71,7 @@ impl Log {
         self.read_if_any(CHANGE).await
     }
 
-    async fn read_if_any<T: Stored>(&self, key: &str) -> Result<Option<T>> {
+    pub async fn read_if_any<T: Stored>(&self, key: &str) -> Result<Option<T>> {
         let reply = self.store.transact(Transaction::reading(vec![Read::one(key)])).await?;
         reply[0].first().map(|value| decode(value)).transpose()
     }

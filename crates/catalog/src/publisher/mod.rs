@@ -23,6 +23,7 @@ use self::outage::Expiry;
 use crate::cipher::Key;
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, Progress, rewritten, under_repair};
+use crate::runs::Runs;
 use crate::site::{EMPTY, Site, outcome_unknown};
 use crate::store::Transaction;
 use crate::watch::Watch;
@@ -114,6 +115,21 @@ impl Publisher {
             tending: Mutex::default(),
             opened_at: Instant::now(),
         }
+    }
+
+    /// For an embedded store, before the first repair.
+    pub async fn begin_run(&self) -> Result<()> {
+        if let Some(config) = &self.site.config {
+            let owner = self.repairing.lock().await.owner;
+            let _ = self.site.runs.set(Runs::begin(&self.site.log, &config.data_dir, owner).await?);
+        }
+        Ok(())
+    }
+
+    pub async fn end_run(&self) -> Result<()> {
+        let Some(runs) = self.site.runs.get() else { return Ok(()) };
+        self.refuse("this coordinator has stopped".into());
+        runs.end(&self.site.log).await
     }
 
     pub fn check(&self) -> Result<()> {

@@ -34,6 +34,8 @@ pub(super) struct Coordinator {
     unseated: RefCell<BTreeMap<String, Ballot>>,
     /// The owner of ballots that name no home, and were claimed at this one's.
     predecessor: Option<u64>,
+    /// The owners that its store proves to have ended.
+    ended: Vec<u64>,
 }
 
 impl Coordinator {
@@ -50,6 +52,7 @@ impl Coordinator {
             is_deposed: false.into(),
             unseated: RefCell::default(),
             predecessor: None,
+            ended: Vec::new(),
         }
     }
 
@@ -57,7 +60,12 @@ impl Coordinator {
     pub fn embedded(world: Shared, home: u32) -> Coordinator {
         let owner = Ballot::first(home, world.borrow_mut().dice.random()).owner;
         let own_store = Some(Rc::new(world.borrow_mut().copy_store().into()));
-        Coordinator { own_store, ..Coordinator::new(world, owner) }
+        let ended = world.borrow().ended.clone();
+        Coordinator { own_store, ended, ..Coordinator::new(world, owner) }
+    }
+
+    pub fn owner(&self) -> u64 {
+        self.id
     }
 
     /// The next run on this one's store and in its place, as if this one's build had drawn its ballots' home.
@@ -353,6 +361,10 @@ impl Site for Coordinator {
 
     fn was_claimed_here(&self, ballot: Ballot) -> bool {
         self.predecessor == Some(ballot.owner)
+    }
+
+    fn has_ended(&self, ballot: Ballot) -> bool {
+        self.ended.contains(&ballot.owner)
     }
 
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {

@@ -28,7 +28,9 @@ pub use self::forgotten_change::forget_a_change_of_keepers;
 pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
 pub use self::moves::{move_and_move_back, move_to_a_lost_keepers_address};
-pub use self::one_keeper::{cut_a_repair_short, take_over_from_a_replacement};
+pub use self::one_keeper::{
+    cut_a_repair_short, move_every_node, take_over_from_a_copy, take_over_from_a_replacement,
+};
 pub use self::predecessors::{
     forget_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
     wake_a_replaced_keeper_beside_an_old_disk,
@@ -57,6 +59,8 @@ pub enum Hazard {
     EmbeddedCopies,
     /// The same, while workers are replaced and go on running.
     EmbeddedCopiesBesideReplacedWorkers,
+    /// The same, from copies of their disks. Some coordinators leave proof that they have ended.
+    EmbeddedCopiesBesideCopiedWorkers,
     /// Workers move with their disks or are replaced, also to addresses that they or others have had.
     ReusedAddresses,
 }
@@ -69,11 +73,12 @@ pub fn run(seed: u64, without: Option<Rule>) -> Result<Tally, String> {
 pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Result<Tally, String> {
     let world = World::new(seed, without);
     world.borrow_mut().hazard = hazard;
-    let is_embedded =
-        matches!(hazard, Some(Hazard::EmbeddedCopies | Hazard::EmbeddedCopiesBesideReplacedWorkers));
+    let copies_workers = hazard == Some(Hazard::EmbeddedCopiesBesideCopiedWorkers);
+    let needs_operator = copies_workers || hazard == Some(Hazard::EmbeddedCopiesBesideReplacedWorkers);
+    let is_embedded = needs_operator || hazard == Some(Hazard::EmbeddedCopies);
     let start = |home: usize| match is_embedded {
         // Until the first commit there is no cluster to copy.
-        true if home > 0 && world.borrow().newest.len() == 1 => Running(Vec::new()),
+        true if home > 0 && world.borrow().newest.len() == 1 => Running(Vec::new(), None),
         true => Running::of(Coordinator::embedded(world.clone(), home as u32), hazard),
         false => {
             let owner = world.borrow_mut().dice.random();
@@ -85,6 +90,9 @@ pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Res
         world.borrow_mut().maybe_inflict_fault();
         if world.borrow_mut().dice.random_ratio(1, 800) {
             let victim = world.borrow_mut().dice.random_range(0..COORDINATORS);
+            if copies_workers && world.borrow_mut().dice.random() {
+                world.borrow_mut().ended.extend(coordinators[victim].1);
+            }
             coordinators[victim] = start(victim);
         }
         step(&world, &mut coordinators)?;
@@ -94,7 +102,7 @@ pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Res
         // A late message of another copy would depose the one that is left.
         coordinators.clear();
         (0..STEPS_WITH_FAULTS).try_for_each(|_| step(&world, &mut coordinators))?;
-        if hazard == Some(Hazard::EmbeddedCopiesBesideReplacedWorkers) {
+        if needs_operator {
             // An operator says that the others have ended.
             world.borrow_mut().without = Some(Rule::TakeOverFromNoReplacement);
         }
@@ -115,16 +123,16 @@ pub fn run_with(seed: u64, without: Option<Rule>, hazard: Option<Hazard>) -> Res
     }
 }
 
-/// A coordinator with its clients and its upkeep.
-struct Running(Vec<LocalBoxFuture<'static, ()>>);
+/// A coordinator with its clients and its upkeep, and its ballots' owner.
+struct Running(Vec<LocalBoxFuture<'static, ()>>, Option<u64>);
 
 impl Running {
     fn of(coordinator: Coordinator, hazard: Option<Hazard>) -> Running {
         let coordinator = Rc::new(coordinator);
-        let mut running = Running(vec![
-            Box::pin(coordinator.clone().keep_serving()),
-            Box::pin(coordinator.clone().keep_tending()),
-        ]);
+        let mut running = Running(
+            vec![Box::pin(coordinator.clone().keep_serving()), Box::pin(coordinator.clone().keep_tending())],
+            Some(coordinator.owner()),
+        );
         if hazard.is_some() {
             running.0.push(Box::pin(coordinator.keep_reading_without_majority()));
         }

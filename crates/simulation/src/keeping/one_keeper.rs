@@ -1,5 +1,7 @@
 //! An embedded store's coordinator answers on the word of one keeper.
 
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::pin::pin;
 
 use berth_keepers::{Request, Rule};
@@ -57,4 +59,43 @@ pub fn take_over_from_a_replacement(begun: bool, without: Option<Rule>) -> Resul
     world.borrow_mut().replaced = replaced;
     drive(&world, pin!(first.read_without_majority()));
     world.borrow_mut().outcome(true)
+}
+
+/// As above, but keeper 0 is replaced from a copy of its disk, and the `others_move` with theirs.
+pub fn take_over_from_a_copy(others_move: bool, without: Option<Rule>) -> Result<(), String> {
+    let world = World::of_three(without);
+    let first = Coordinator::embedded(world.clone(), 1);
+    drive(&world, pin!(first.commit()));
+    world.borrow_mut().settle();
+
+    world.borrow_mut().replace_by_a_copy(0);
+    let replaced = std::mem::take(&mut world.borrow_mut().replaced);
+    if others_move {
+        move_away(&mut world.borrow_mut(), 1..3);
+    }
+    drive(&world, pin!(Coordinator::embedded(world.clone(), 2).commit()));
+
+    world.borrow_mut().settle();
+    world.borrow_mut().take_down_only(&[0, 1, 2]);
+    world.borrow_mut().replaced = replaced;
+    drive(&world, pin!(first.read_without_majority()));
+    world.borrow_mut().outcome(true)
+}
+
+/// The coordinator leaves proof that it has ended, and all start at new addresses.
+pub fn move_every_node() -> Result<(), String> {
+    let world = World::of_three(None);
+    let first = Coordinator::embedded(world.clone(), 1);
+    drive(&world, pin!(first.commit()));
+    world.borrow_mut().settle();
+    world.borrow_mut().ended.push(first.owner());
+    move_away(&mut world.borrow_mut(), 0..3);
+    let has_committed = drive(&world, pin!(Coordinator::embedded(world.clone(), 2).commit()));
+    world.borrow_mut().outcome(has_committed)
+}
+
+fn move_away(world: &mut World, workers: Range<usize>) {
+    for index in workers {
+        world.move_to(index, SocketAddr::new(world.workers[index].address.ip(), 100));
+    }
 }

@@ -41,6 +41,8 @@ pub(super) struct World {
     pub hazard: Option<Hazard>,
     /// Workers that were replaced and still run, each with its successor's index.
     pub replaced: Vec<(usize, Worker)>,
+    /// Coordinators that have ended, and left proof of it.
+    pub ended: Vec<u64>,
     /// The longest catalog that was published.
     pub newest: Catalog,
     pub newest_term: Term,
@@ -132,6 +134,7 @@ impl World {
             workers: (1..=count).map(worker).collect(),
             hazard: None,
             replaced: Vec::new(),
+            ended: Vec::new(),
             newest: Rc::new(vec![0]),
             newest_term: Term::default(),
             tally: Tally::new(),
@@ -321,7 +324,10 @@ impl World {
                 && self.bears_a_bad_disk(victim) =>
             {
                 self.take_down(victim);
-                self.replace(victim);
+                match self.hazard {
+                    Some(Hazard::EmbeddedCopiesBesideCopiedWorkers) => self.replace_by_a_copy(victim),
+                    _ => self.replace(victim),
+                }
             }
             4..7 if self.hazard == Some(Hazard::ReplacedWorkersBesideBadDisks)
                 && self.newest.len() > 2
@@ -378,7 +384,11 @@ impl World {
     }
 
     fn are_replacements_bad(&self) -> bool {
-        matches!(self.hazard, Some(Hazard::ReplacedWorkers | Hazard::EmbeddedCopiesBesideReplacedWorkers))
+        use Hazard::*;
+        matches!(
+            self.hazard,
+            Some(ReplacedWorkers | EmbeddedCopiesBesideReplacedWorkers | EmbeddedCopiesBesideCopiedWorkers)
+        )
     }
 
     fn roll_store_back(&mut self) {
@@ -415,10 +425,19 @@ impl World {
 
     /// Starts an empty worker of its name at a new address, and leaves it running.
     pub fn replace(&mut self, index: usize) {
+        self.replace_without(index, usize::MAX)
+    }
+
+    /// The same, with a copy of its disk.
+    pub fn replace_by_a_copy(&mut self, index: usize) {
+        self.replace_without(index, 0)
+    }
+
+    fn replace_without(&mut self, index: usize, writes: usize) {
         // A real successor's join takes a version too.
         let tells = self.hazard == Some(Hazard::ReplacedWorkersBesideBadDisks);
         self.replaced.push((index, Worker { seen: Version(tells.into()), ..self.workers[index].clone() }));
-        self.restart_without(index, usize::MAX);
+        self.restart_without(index, writes);
         let worker = &mut self.workers[index];
         worker.address.set_port(worker.address.port() + 1);
         worker.down_until = Duration::ZERO;
