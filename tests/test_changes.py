@@ -139,7 +139,9 @@ def test_equal_rows_that_come_and_go_beside_a_block_are_no_conflict(db, other):
     assert rows(db, t) == [(1, 10), (1, 11), (3, 31)]
 
 
-@pytest.mark.parametrize("change", ["ADD extra INT", "ADD extra TEXT DEFAULT 'x'", "ADD extra INT, ALTER n TYPE BIGINT"])
+@pytest.mark.parametrize(
+    "change", ["ADD extra INT", "ADD extra TEXT DEFAULT 'x'", "ADD extra INT, ALTER n TYPE BIGINT"]
+)
 @pytest.mark.parametrize("count", [1, 200], ids=["whole rows", "digests"])
 @pytest.mark.parametrize("shared", [0, 1])
 def test_a_block_that_adds_a_column_without_a_key_conflicts_only_over_the_same_row(db, other, change, count, shared):
