@@ -116,7 +116,7 @@ impl Agent {
                 Some((location, repository)) if *location == job.location && !repository.is_folder() => {
                     repository.clone()
                 }
-                _ => Repository::open(&job.location)?,
+                _ => Repository::open(&job.location).await?,
             };
             if !repository.has(&format!("backups/{}/begun", job.backup)).await? {
                 return Err(Code::InvalidSetting.error(format!(

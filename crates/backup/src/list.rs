@@ -30,7 +30,7 @@ pub struct Listed {
 
 /// Oldest first.
 pub async fn list(location: &Location) -> Result<Vec<Listed>> {
-    let (repository, mut all) = (Repository::open(location)?, Vec::new());
+    let (repository, mut all) = (Repository::open(location).await?, Vec::new());
     for backup in by_version(&repository).await? {
         all.push(match state_of(&repository, &backup).await? {
             State::Unfinished => Listed { backup, state: "unfinished", ..Listed::default() },

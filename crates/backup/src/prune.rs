@@ -53,7 +53,7 @@ struct Garbage {
 }
 
 pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
-    let (repository, mut pruned) = (Repository::open(location)?, Pruned::default());
+    let (repository, mut pruned) = (Repository::open(location).await?, Pruned::default());
     let known = by_version(&repository).await?;
     let is_named = |backup: &String| matches!(pruning, Pruning::Backup(name) if name == backup);
     if known.is_empty() || matches!(pruning, Pruning::Backup(_)) && !known.iter().any(is_named) {
@@ -128,7 +128,7 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         pruned.removed += 1;
     }
     pruned.freed_bytes = garbage.iter().map(|garbage| garbage.bytes).sum();
-    let (id, once) = (rand::random(), Repository::without_retries(location)?);
+    let (id, once) = (rand::random(), Repository::without_retries(location).await?);
     // Not one is dropped midway because another has failed, which would leave its note behind.
     for garbage in garbage.chunks(FOLDERS_AT_ONCE) {
         let deletes =

@@ -17,6 +17,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::format::{hash_of, hex, is_named_by};
@@ -48,21 +49,29 @@ type Entry = (String, Option<Stat>);
 
 impl Repository {
     /// Makes a folder that is not there, for its owner alone.
-    pub fn create(location: &Location) -> Result<Repository> {
+    pub async fn create(location: &Location) -> Result<Repository> {
         if location.address.starts_with('/') {
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(&location.address);
-            made.map_err(|error| unusable(location, error))?;
+            let folder = location.address.clone();
+            let made = spawn_blocking(|| DirBuilder::new().recursive(true).mode(0o700).create(folder));
+            made.await.map_err(Error::internal)?.map_err(|error| unusable(location, error))?;
         }
-        Repository::open(location)
+        Repository::open(location).await
     }
 
-    pub fn open(location: &Location) -> Result<Repository> {
-        Repository::open_with(location, RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() })
+    pub async fn open(location: &Location) -> Result<Repository> {
+        Repository::open_apart(location, RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() })
+            .await
     }
 
     /// After a success here, no earlier try of that request can still be on its way.
-    pub fn without_retries(location: &Location) -> Result<Repository> {
-        Repository::open_with(location, RetryConfig { max_retries: 0, ..RetryConfig::default() })
+    pub async fn without_retries(location: &Location) -> Result<Repository> {
+        Repository::open_apart(location, RetryConfig { max_retries: 0, ..RetryConfig::default() }).await
+    }
+
+    /// A folder's file system may hang.
+    async fn open_apart(location: &Location, retry: RetryConfig) -> Result<Repository> {
+        let location = location.clone();
+        spawn_blocking(move || Repository::open_with(&location, retry)).await.map_err(Error::internal)?
     }
 
     fn open_with(location: &Location, retry: RetryConfig) -> Result<Repository> {
@@ -109,7 +118,7 @@ impl Repository {
                 local_entries(path.as_ref())
                     .map_err(|cause| Code::Unavailable.error(format!("cannot list {path}: {cause}")))
             };
-            return tokio::task::spawn_blocking(list).await.map_err(Error::internal)?;
+            return spawn_blocking(list).await.map_err(Error::internal)?;
         }
         let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
         let listed = listed.map_err(|error| self.failure(folder, error))?;
@@ -135,7 +144,7 @@ impl Repository {
                 let files = local::walk(&path, 1).flatten().map(|(file, _)| file);
                 files.filter(is_partial).for_each(|file| _ = std::fs::remove_file(file));
             };
-            _ = tokio::task::spawn_blocking(sweep).await;
+            _ = spawn_blocking(sweep).await;
         }
     }
 

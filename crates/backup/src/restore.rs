@@ -45,7 +45,7 @@ pub async fn restore(
     location: &Location,
     selection: &Selection,
 ) -> Result<Report> {
-    let (repository, mut report) = (Repository::open(location)?, Report::default());
+    let (repository, mut report) = (Repository::open(location).await?, Report::default());
     let backup = match &selection.backup {
         Some(name) => name.clone(),
         None => {

@@ -49,7 +49,7 @@ pub async fn take(
     location: &Location,
     scope: Scope<'_>,
 ) -> Result<Report> {
-    let repository = Repository::create(location)?;
+    let repository = Repository::create(location).await?;
     let earlier = by_version(&repository).await?;
     catalog.latest().await?;
     let snapshot = catalog.pin().await?;
