@@ -197,13 +197,20 @@ impl Upload {
     async fn copy(&self, bucket: Bucket, head: Head, folder: &mut Folder<'_>) -> Result<Option<Listing>> {
         let table = &self.job.table;
         let lacking = |_| Code::Unavailable.error(format!("it lacks bucket {bucket} of \"{}\"", table.name));
-        let (store, id) = (self.store.clone(), table.id);
-        let read =
-            spawn_blocking(move || store.read(id, &[(bucket, head)])).await.map_err(Error::internal)?;
-        let contents = read.map_err(lacking)?.remove(0);
+        let (store, key) = (self.store.clone(), ReplicaKey { table: table.id, bucket });
+        let generation = self.generations.get(&bucket).copied();
+        let read = move || match generation.and_then(|it| store.read_since_seal(key, head, it)) {
+            Some(contents) => Ok((contents, true)),
+            None => {
+                store.read(key.table, &[(bucket, head)]).map(|mut all| (all.remove(0), generation.is_none()))
+            }
+        };
+        let (contents, is_purged) = spawn_blocking(read).await.map_err(Error::internal)?.map_err(lacking)?;
         let (mut listing, mut with_deletes, mut others) = (Listing::default(), Vec::new(), Vec::new());
         for part in contents.parts().filter(|part| part.live_rows() > 0) {
-            let Some(sealed @ PartFile { columns, arrow_bytes, .. }) = part.file() else {
+            // Of a file from before the last purge, only the live rows may go.
+            let whole = part.file().filter(|_| is_purged || part.live_rows() == part.stored_rows());
+            let Some(sealed @ PartFile { columns, arrow_bytes, .. }) = whole else {
                 others.push(part.clone());
                 continue;
             };

@@ -74,6 +74,16 @@ impl Store {
         Some(contents.with_positional_files(&files))
     }
 
+    /// The rows at `head`, unless they may be made of files from before the seal of this generation. A replica that has
+    /// passed that seal over for a later one still proves the heads between them by its old files.
+    pub fn read_since_seal(&self, key: ReplicaKey, head: Head, generation: u32) -> Option<Contents> {
+        let found = self.contents_if(key, head, |replica, entry| {
+            entry.filter(|entry| entry.proof == Proof::Current)?;
+            (replica.chain(head).last()?.link.generation() >= generation).then_some(())
+        });
+        found.map(|(contents, ())| contents)
+    }
+
     /// The seals of this generation whose files are all here. Never waits for the disk.
     pub fn sealed(&self, key: ReplicaKey, generation: u32) -> Vec<Sealed> {
         let replicas = self.replicas.read();
