@@ -1,5 +1,6 @@
 """What is left of commits that an operator has given up, though workers have merged them with earlier rows."""
 
+from cluster import ask
 from keepers import first_rows
 from known_bugs import expect, known_bug
 from test_merged_losses import lose_merged
@@ -28,3 +29,21 @@ def test_a_lost_transaction_is_kept_whole_or_not_at_all(start_cluster):
     lose_merged(cluster, [], [lost], links=2, laggard=laggard)
     rows = [first_rows(cluster, f"SELECT id FROM {name} ORDER BY id") for name in ("everywhere", "paired")]
     expect(rows[0] == rows[1], rows)
+
+
+def test_resume_does_not_double_a_part_that_only_its_table_has_kept(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=2)
+    (folder := tmp_path / "in").mkdir()
+    (folder / "2.csv").write_text("id\n2\n")
+    load = f"COPY t FROM '{folder}' (FORMAT csv, HEADER, RESUME done)"
+    columns = "table_name TEXT, file TEXT, version TEXT, place TEXT, loaded_at TIMESTAMPTZ"
+    done = f"CREATE TABLE done ({columns}, PRIMARY KEY (table_name, file)) WITH (buckets = 1)"
+    # An empty bucket can always go back.
+    lose_merged(cluster, ["CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS id", done], [load], links=2)
+    assert (first_rows(cluster, "SELECT id FROM t ORDER BY id"), cluster.sql("TABLE done")) == ([(1,), (2,)], [])
+    with cluster.connect() as db:
+        assert ask(db, load) == "42710"
+        db.execute(f"INSERT INTO done VALUES ('t', '{folder}/2.csv', 'any', '{folder}', NULL)")
+        (folder / "3.csv").write_text("id\n3\n")
+        db.execute(load)
+        assert ask(db, "SELECT id FROM t ORDER BY id") == [(1,), (2,), (3,)]

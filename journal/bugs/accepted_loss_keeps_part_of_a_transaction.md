@@ -12,6 +12,10 @@ copy was lost.
 
 Refusing every label that the table does not know would stop each feed, since a new label looks the same as a lost one.
 
-**Fix.** Only where a snapshot has the kept rows: [those now come back](o12_accepted_loss_erases_an_earlier_snapshot.md).
+Two histories show that nothing which survives can decide. In one the lost commit is a `COPY` of a row under the label `monday`, and in the other an `INSERT` of that row.
+Every disk ends up with the same rows and no label. A `COPY` under `monday` must then store nothing in the first, and a row in the second.
 
-**Test.** `tests/test_repeats_after_a_loss.py` has both cases, which are expected to fail.
+**Fix.** Where a snapshot has the kept rows, [those now come back](o12_accepted_loss_erases_an_earlier_snapshot.md).
+`RESUME` repeats by itself, with nobody to check the table first, and it doubled a part that its table had kept and its list had not. It now gets `42710` if either has later rows, until the list is mended. That costs one such mending even where both kept all.
+
+**Test.** `tests/test_repeats_after_a_loss.py` has `RESUME`, and the two open cases, which are expected to fail.

@@ -58,6 +58,17 @@ impl Snapshot {
             && held.len() > parts.iter().filter(is_held).count()
     }
 
+    /// Whether `table` or its `list` has kept rows of commits that an operator gave up, so that either may have a part which
+    /// the other lacks, and the user has neither made the list anew nor left a row without a time in it since.
+    pub fn is_list_unsure_after_loss(&self, table: TableId, list: TableId, has_timeless_row: bool) -> bool {
+        let Some(own) = self.retained.get(&list) else { return false };
+        let earlier_ids = self.retained.get(&table).into_iter().flat_map(|it| &it.replaces);
+        self.losses.iter().any(|loss| {
+            let is_seen_to = own.since > loss.seen || has_timeless_row && own.written_at > loss.seen;
+            !is_seen_to && earlier_ids.clone().chain([&table, &list]).any(|id| loss.adopted.contains_key(id))
+        })
+    }
+
     /// The times of those `parts` of the table `list` whose rows a restore has taken from `table`. None if nothing tells.
     pub fn undone_parts(
         &self,

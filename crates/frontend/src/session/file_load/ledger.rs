@@ -62,7 +62,7 @@ impl Session {
         }
         listed.retain(|row| row.table == *name);
         let list = self.table_named(&snapshot, ledger)?.id;
-        let is_asked = !listed.is_empty() || !snapshot.cuts(list).is_empty();
+        let is_asked = !listed.is_empty() || !snapshot.cuts(list).is_empty() || !snapshot.losses.is_empty();
         let has_rows = is_asked && self.has_rows(loading).await?;
         let undone = undone_parts(&listed, (&loading.table, has_rows), list, &snapshot)?;
         // A part that is back can have its keys only once the others have given them up.
@@ -203,9 +203,16 @@ fn undone_parts(
         Some(ListedPart { loaded_at_us: row.loaded_at_us?, place: &row.place, was_undone: row.was_undone })
     });
     let parts = parts.collect();
-    if has_rows
-        && now.is_list_behind(table, ledger, &parts, listed.iter().any(|row| row.loaded_at_us.is_none()))
-    {
+    let has_timeless_row = listed.iter().any(|row| row.loaded_at_us.is_none());
+    if has_rows && now.is_list_unsure_after_loss(table.id, ledger, has_timeless_row) {
+        return Err(Code::DuplicateObject.error(format!(
+            "after an accepted loss, RESUME cannot tell which files \"{}\" has: leave a row in the list for each that it \
+             has, with the version '{ANY_VERSION}' in new rows and a NULL for loaded_at in all, or name a new list if it \
+             has none",
+            table.name
+        )));
+    }
+    if has_rows && now.is_list_behind(table, ledger, &parts, has_timeless_row) {
         return Err(Code::DuplicateObject.error(format!(
             "the list has been restored, and lacks files that \"{}\" has: restore both to one moment, or add a row for \
              each such file, with the version '{ANY_VERSION}' and a NULL for loaded_at",
