@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from cluster import Cluster, berth, wait_until
+from keepers import answer
 
 
 @pytest.fixture(scope="module")
@@ -232,6 +233,15 @@ def keep_secret(cluster):
     cluster.sql("CREATE TABLE t (id INT PRIMARY KEY, secret TEXT) WITH (buckets = 1)")
     cluster.sql(f"INSERT INTO t VALUES (1, '{SECRET}')")
     wait_until(lambda: len(files_with(cluster, SECRET)) >= 3, "every worker to have the row")
+
+
+def test_a_vacuum_that_cannot_finish_ends_at_the_longest_timeout(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--coordinator-set", "statement-timeout-max=15s"])
+    cluster.sql("CREATE TABLE t WITH (buckets = 1, replicas = 1) AS SELECT generate_series(1, 100) AS n")
+    cluster.sql("DELETE FROM t WHERE n < 10")
+    ((holder,),) = cluster.sql("SELECT worker FROM system.replicas WHERE table_name = 't'")
+    cluster.node(holder).kill()
+    wait_until(lambda: answer(cluster, "VACUUM t") == "57014", "the timeout")
 
 
 def test_vacuum_without_a_name_purges_a_table_that_has_no_rows_left(start_cluster):

@@ -196,3 +196,17 @@ def test_a_query_whose_timeout_would_pass_in_the_queue_is_refused_as_busy(cluste
             answer = pool.submit(ask, patient, sql)
             assert refusal.result() == "53000"
         assert answer.result() == [(2000,)]
+
+
+@pytest.mark.parametrize("first_timeout", ["10s", "5min"], ids=["it comes to lead", "it follows to the end"])
+def test_so_is_one_that_has_waited_for_an_identical_query(cluster, first_timeout):
+    cluster.sql("ALTER RESOURCE GROUP batch SET (concurrency = 1, wait = '5 min')")
+    sql = f"SELECT count(*) FROM t WHERE x::text <> '{first_timeout}'"
+    with log_in(cluster, "ann") as first, log_in(cluster, "ann") as second, ThreadPoolExecutor() as pool:
+        first.execute(f"SET berth.query_cache = on; SET statement_timeout = '{first_timeout}'")
+        second.execute("SET berth.query_cache = on; SET statement_timeout = '20s'")
+        first.execute(f"EXPLAIN {sql}")
+        with endless_job(cluster):
+            pool.submit(ask, first, sql)
+            wait_for(cluster, 1, 1)
+            assert ask(second, sql) == "53000"

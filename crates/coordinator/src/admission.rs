@@ -52,6 +52,10 @@ pub fn was_not_trivial(error: &Error) -> bool {
     error.code == Code::Busy && error.message == NOT_TRIVIAL
 }
 
+pub fn out_of_time() -> Error {
+    Code::Busy.error(OUT_OF_TIME)
+}
+
 pub fn has_run_out_of_time(error: &Error) -> bool {
     error.code == Code::Busy && error.message == OUT_OF_TIME
 }
@@ -69,7 +73,7 @@ impl Admission {
         (group, share): (&str, Share),
         estimate: Estimate,
         wait_max: Duration,
-        timeout: Duration,
+        refused_at: tokio::time::Instant,
     ) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
         let meter = self.metrics.arrive(group);
@@ -88,11 +92,10 @@ impl Admission {
                 resumption: None,
             }
         };
-        // It is refused before its timeout, which would not tell the client that the cluster is busy.
-        let time_max = timeout - timeout / 10;
+        let time_max = refused_at.duration_since(tokio::time::Instant::now());
         let verdict = match tokio::time::timeout(wait_max.min(time_max), verdict).await {
             Ok(verdict) => verdict.expect("a waiter is kept until its verdict"),
-            Err(_) if time_max < wait_max => Err(Code::Busy.error(OUT_OF_TIME)),
+            Err(_) if time_max < wait_max => Err(out_of_time()),
             Err(_) => Err(wait_ran_out(wait_max)),
         };
         verdict.inspect_err(|_| permit.meter.refuse())?;

@@ -22,7 +22,9 @@ use berth_catalog::{Catalog, Snapshot};
 use berth_types::{Error, Result, Version};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, timeout_at};
 
+use crate::admission::out_of_time;
 use crate::plans::{Key as PlanKey, Planned};
 use crate::results::{Key, Results, Shared, TablesRead};
 use crate::{Mode, Request};
@@ -71,7 +73,13 @@ impl Flights {
     }
 
     /// Returns at once, unless there is a leader to wait for.
-    pub async fn join(&self, request: &Request, planned: &Planned, catalog: &Catalog) -> Result<Role<'_>> {
+    pub async fn join(
+        &self,
+        request: &Request,
+        planned: &Planned,
+        catalog: &Catalog,
+        refused_at: Instant,
+    ) -> Result<Role<'_>> {
         if !may_share(request) || !planned.may_be_shared() {
             return Ok(Role::Alone);
         }
@@ -112,6 +120,9 @@ impl Flights {
                 continue;
             };
             let Ok(_following) = self.followers.try_acquire() else { break };
+            if timeout_at(refused_at, leader.wait_for(|it| !matches!(it, Progress::Queued))).await.is_err() {
+                return Err(out_of_time());
+            }
             let is_decided = |progress: &Progress| {
                 matches!(progress, Progress::Done(..))
                     || progress.is_fresh_for(planned, newest.as_deref()) == Some(false)

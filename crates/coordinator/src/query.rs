@@ -134,7 +134,7 @@ impl Coordinator {
             }
             let role = match writes {
                 Some(_) => Role::Alone,
-                None => self.flights.join(request, &planned.0, &self.catalog).await?,
+                None => self.flights.join(request, &planned.0, &self.catalog, bounds.refused_at()).await?,
             };
             let flight = match role {
                 Role::Leader(flight) => Some(flight),
@@ -145,8 +145,9 @@ impl Coordinator {
                 }
                 Role::Served(_) | Role::Alone => None,
             };
-            let mut admitted =
-                self.admit(request, writes, &live, planned, flight.as_ref(), runs_long).await?;
+            let mut admitted = self
+                .admit(request, writes, &live, planned, flight.as_ref(), (runs_long, bounds.refused_at()))
+                .await?;
             let (first, charge) = admitted.execution.run().await?;
             let view = match &admitted.pinned {
                 Some(Pin::View(view)) if admitted.execution.planned.change.is_some() => Some(view.clone()),
@@ -379,7 +380,7 @@ impl Coordinator {
         live: &Arc<Live>,
         (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
         flight: Option<&Flight<'_>>,
-        runs_long: bool,
+        (runs_long, refused_at): (bool, Instant),
     ) -> Result<Admitted> {
         let Request { settings, user, edits, version, .. } = request;
         let _plan_charge = self.quota(user).charge(planned.bytes())?;
@@ -397,7 +398,7 @@ impl Coordinator {
         };
         let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;
         let planned_us = live.record().planned_us;
-        let permit = self.enter(live.id.sequence, request, estimate).await;
+        let permit = self.enter(live.id.sequence, request, estimate, refused_at).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         // Those who wait for its rows may have more time.
         let is_own_refusal = permit.as_ref().is_err_and(has_run_out_of_time);
@@ -560,6 +561,11 @@ impl Admitted {
 }
 
 impl Bounds {
+    /// If it is still queued then. Its timeout would not tell the client that the cluster is busy.
+    fn refused_at(&self) -> Instant {
+        self.deadline - self.timeout / 10
+    }
+
     async fn enforce<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             outcome = work => outcome,

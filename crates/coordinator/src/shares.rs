@@ -7,6 +7,7 @@ use berth_catalog::{Access, Edit};
 use berth_scheduler::admission::{Estimate, ResourceGroup, Ticket};
 use berth_sql::functions::text::quoting::identifier;
 use berth_types::{DEFAULT_GROUP, Result, Share, ShareLimits};
+use tokio::time::Instant;
 
 use crate::admission::Permit;
 use crate::{Coordinator, Request};
@@ -38,6 +39,7 @@ impl Coordinator {
         ticket: Ticket,
         request: &Request,
         estimate: Estimate,
+        refused_at: Instant,
     ) -> Result<Permit> {
         let access = self.catalog.cached().access.clone();
         let group = self.group_for(&access, request);
@@ -48,9 +50,8 @@ impl Coordinator {
             group.filter(|_| !passes).unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
         // The queue lets a costly write wait on. It must be refused while it could still finish in time.
         let wait = share.1.limits.wait.unwrap_or(self.limits.admission.wait_max);
-        let timeout = self.timeout(request);
-        let wait_max = (timeout / 2).max(wait);
-        let mut permit = self.admission.enter(ticket, share, estimate, wait_max, timeout).await?;
+        let wait_max = (self.timeout(request) / 2).max(wait);
+        let mut permit = self.admission.enter(ticket, share, estimate, wait_max, refused_at).await?;
         permit.has_passed_its_group = passes;
         Ok(permit)
     }

@@ -40,6 +40,12 @@ impl Interrupt {
         Interrupt { cancel: other.cancel.clone(), ..self }
     }
 
+    /// The same, with no more than that time left.
+    pub fn within(&self, time: Duration) -> Interrupt {
+        let deadline = self.deadline.into_iter().chain(Instant::now().checked_add(time)).min();
+        Interrupt { cancel: self.cancel.clone(), deadline }
+    }
+
     /// Waits for the cancel or the timeout.
     pub async fn fired(&self) -> Error {
         let timed_out = async {

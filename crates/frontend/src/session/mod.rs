@@ -167,10 +167,13 @@ impl Session {
         self.deadline = interrupt.deadline.map(Into::into);
         self.expect_write(statement);
         let point = self.point_of_no_return.clone();
+        let timeout_max = self.frontend.coordinator.limits().statement_timeout_max;
         let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
         let outcome = match statement {
             // A commit knows for itself how long it can be interrupted.
             Statement::Control(_) => running.await,
+            // The default timeout is for queries, and a large table's purge takes longer.
+            Statement::Vacuum(_) => interrupt.within(timeout_max).guard_until(&point, running).await,
             _ => interrupt.guard_until(&point, running).await,
         };
         self.note_outcome(&outcome);
