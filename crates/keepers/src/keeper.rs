@@ -72,9 +72,12 @@ impl Keeper {
         }
     }
 
-    /// What to sync before this run first answers, and so before any term can seat it.
-    pub fn note_start(&self) -> Option<Record> {
-        (self.term.is_some() && !self.starts.contains(&self.start)).then(|| {
+    /// What to sync before this run first answers, and so before any term can seat it. An empty disk gets it with its first term.
+    pub fn note_start(&mut self) -> Option<Record> {
+        if self.term.is_none() {
+            self.starts = vec![self.start];
+        }
+        (!self.starts.contains(&self.start)).then(|| {
             let starts = [self.last_starts(STARTS_MAX - 1), &[self.start]].concat();
             Record { promised: self.promised, seen: self.seen, starts, ..Record::default() }
         })

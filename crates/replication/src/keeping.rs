@@ -73,7 +73,7 @@ impl Keeping {
     /// Blocks.
     fn note_start(&self, log: &mut KeptLog) -> io::Result<()> {
         let due = {
-            let (cluster, keeper) = &*self.synced.lock();
+            let (cluster, keeper) = &mut *self.synced.lock();
             cluster.zip(keeper.note_start())
         };
         if let Some((cluster, record)) = due {

@@ -125,6 +125,13 @@ fn a_keeper_at_a_lost_ones_address_ends_the_wait_for_it() {
     assert!(reaching >= 10, "only {reaching} seeds reach the rule");
 }
 
+#[test]
+fn a_run_that_was_seated_with_an_empty_disk_is_known_after_it_moves_back() {
+    for seed in [6533, 8857] {
+        assert_eq!(run_with(seed, None, Some(Hazard::ReusedAddresses)).err(), None);
+    }
+}
+
 /// A known bug.
 #[test]
 #[should_panic(expected = "commits did not go on")]
