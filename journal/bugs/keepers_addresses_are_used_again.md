@@ -13,6 +13,9 @@ Other seeds showed that a log [must note more than eight runs](keeper_that_moves
 
 **Cost.** None.
 
-**Left.** Of 10,000 seeds, none loses a commit, and three stay stuck: 3283, and 6533 and 8857, which we have not read. In the first, w2 starts empty at a new address, and takes the first step of a repair that gets no further. A later repair, which does not hear it, keeps its old seat. After a power cut it passes for a predecessor, and must be emptied again.
+**A run on an empty disk.** Seeds 6533 and 8857 stayed stuck, since a run that started empty was seated before its log had noted it. It then moved back, and passed for its own predecessor.
+Its first term now carries the note (`a_run_that_was_seated_with_an_empty_disk_is_known_after_it_moves_back`).
+
+**Left.** Of 40,000 seeds, none loses a commit, and six stay stuck. In each, a worker that started empty at a new address took a step that a later term passed over. In 3283, w2 starts empty at a new address, and takes the first step of a repair that gets no further. A later repair, which does not hear it, keeps its old seat. After a power cut it passes for a predecessor, and must be emptied again.
 A real predecessor has the same disk, if it woke and took that step while its successor was away. Say the successor and w1 then confirm a commit that w0 misses, and the store and w1 are put back.
 To count that disk would lose the commit. `a_replacement_whose_seating_was_cut_short_counts_after_a_power_cut` is expected to fail.
