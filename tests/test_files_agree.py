@@ -15,6 +15,16 @@ from lakes import failure, parquet, text
 
 WAYS = ["COPY", "query", "berth load"]
 APRIL_3, APRIL_25 = datetime.date(2024, 4, 3), datetime.date(2024, 4, 25)
+HALF_PAST_NINE = datetime.datetime(2024, 3, 14, 9, 30, tzinfo=datetime.UTC)
+FROM_GREENWICH = [
+    "Thu Mar 14 2024 10:30:00 GMT+0100",
+    "Thu Mar 14 04:30:00 UTC-0500 2024",
+    "2024-03-14 11:30:00 UTC+02:00",
+    "2024-03-14T15:00:00gmt+5:30",
+    "14/03/2024 1:30 AM GMT-8",
+    "2024-03-14 08:30 Etc/GMT+1",
+    "2024-03-14 09:30 GMT",
+]
 
 
 @pytest.fixture
@@ -184,6 +194,14 @@ AGREED = {
         {"1.csv": "n,x\n1,2024-04-03 - 10 PM\n2,2024-04-03 - 2200\n3,2024-04-03- 22:00\n4,2024-04-03 -10 PM\n"},
         [datetime.datetime(2024, 4, 3, 22)] * 4,
     ),
+    **{
+        f"offsets after GMT in {name}": ("TIMESTAMPTZ", {name: content}, [HALF_PAST_NINE] * len(FROM_GREENWICH))
+        for name, content in {
+            "1.csv": "n,x\n" + "".join(f"{n},{x}\n" for n, x in enumerate(FROM_GREENWICH, 1)),
+            "1.json": lines(*({"n": n, "x": x} for n, x in enumerate(FROM_GREENWICH, 1))),
+            "1.parquet": {"n": range(1, len(FROM_GREENWICH) + 1), "x": FROM_GREENWICH},
+        }.items()
+    },
     "a header in the file that sorts last": ("TEXT", {"a-2.csv": "1,2\n", "a.csv": "x,n\n3,4\n"}, "each file a header"),
     "a header after others": (
         "TEXT",

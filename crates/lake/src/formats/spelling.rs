@@ -189,9 +189,10 @@ impl Speller {
     }
 
     fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
-        let Some(date) = NumericDate::of(text.trim()) else { return Ok(without_dash(text.into())) };
+        let plain = |text| with_plain_offset(without_dash(text));
+        let Some(date) = NumericDate::of(text.trim()) else { return Ok(plain(text.into())) };
         let read = |order| date.in_order(order).map(Cow::from);
-        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").map(without_dash)
+        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").map(plain)
     }
 
     fn number<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
@@ -286,6 +287,22 @@ pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
             let is_hour = hour.len() <= 2 && ["am", "pm"].iter().any(|it| it.eq_ignore_ascii_case(half));
             format!("{day} {hour}{}{rest}", if is_hour { ":00" } else { "" }).into()
         }
+        None => text,
+    }
+}
+
+/// Programs write `GMT+0100` for an hour east of Greenwich. To SQL it is a zone of POSIX, a hundred hours west.
+fn with_plain_offset(text: Cow<'_, str>) -> Cow<'_, str> {
+    let bytes = text.as_bytes();
+    let word_before = |sign: usize| {
+        let start = sign - bytes[..sign].iter().rev().take_while(|it| it.is_ascii_alphabetic()).count();
+        let is_greenwich = ["GMT", "UTC", "UT"].iter().any(|it| it.eq_ignore_ascii_case(&text[start..sign]));
+        // `Etc/GMT+1` is a name, and does lie west.
+        (is_greenwich && !text[..start].ends_with('/')).then_some(start..sign)
+    };
+    let signs = (1..bytes.len()).filter(|at| b"+-".contains(&bytes[at - 1]) && bytes[*at].is_ascii_digit());
+    match signs.map(|after| after - 1).find_map(word_before) {
+        Some(word) => format!("{} {}", &text[..word.start], &text[word.end..]).into(),
         None => text,
     }
 }
