@@ -46,9 +46,9 @@ def grouped(rows, keys, sets, *measures, emit=None):
     return relation("aggregate", emit, input=rows, grouping_expressions=keys, groupings=groupings, measures=measures)
 
 
-def as_result(rows, width, producer=""):
+def as_result(rows, width, producer="", version=0):
     plan = Plan(
-        version={"producer": producer},
+        version={"producer": producer, "minor_number": version},
         extensions=[{"extension_function": {"name": name, "function_anchor": at}} for name, at in _ANCHORS.items()],
         relations=[{"root": {"input": rows, "names": [f"c{at}" for at in range(width)]}}],
     )

@@ -6,6 +6,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
+from substrait.proto import Expression, Type
 
 from fragments import submit
 from substrait_parts import (
@@ -117,6 +118,7 @@ VALUES = {
         ),
         59,
     ),
+    "all matches": (call("regexp_replace", None, *(constant(string=text) for text in ("a-b-c", "-", ""))), "abc"),
     "a padded constant": (call("equal", None, PADDED, constant(fixed_char="ab   ")), True),
     "a padded cast": (call("equal", None, PADDED, {"cast": {"input": constant(string="ab "), "type": CODE}}), True),
 }
@@ -141,3 +143,21 @@ def test_a_rank_by_an_interval(answer):
     spans = table("spans", took=of_type("interval_compound"))
     ranked = relation("project", [1], input=spans, expressions=[{"window_function": rank}])
     assert answer(ranked, 1) == {(1,): 2, (3,): 1}
+
+
+def test_a_timestamp_of_no_precision_counts_microseconds(answer):
+    # Today's messages lack field 14, which was both the type and the literal. This one holds 100.
+    kind, literal = Type.FromString(b"\x72\x02\x10\x01"), {"literal": Expression.Literal.FromString(b"\x70\x64")}
+    time = datetime(1970, 1, 1, microsecond=100)
+    cast = {"cast": {"input": constant(string=str(time)), "type": kind}}
+    assert answer(relation("project", [2, 3], input=AB, expressions=[literal, cast]), 2) == {(time, time): 1}
+    schema = {"names": ["at"], "struct": {"types": [kind]}}
+    rows = {"read": {"base_schema": schema, "virtual_table": {"expressions": [{"fields": [literal]}]}}}
+    assert answer(rows, 1) == {(time,): 1}
+
+
+def test_a_fetch_without_a_count_means_what_its_version_says(answer):
+    fetch = relation("fetch", input=AB)
+    assert (answer(fetch, 2, "", 62), answer(fetch, 2, "", 63)) == ({}, {(1, 2): 1})
+    with pytest.raises(psycopg.NotSupportedError, match="no count"):
+        answer(relation("fetch", input=AB, offset_expr=constant(i64=0)), 2, "", 62)

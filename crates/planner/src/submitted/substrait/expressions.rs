@@ -144,6 +144,12 @@ pub async fn scalar(consumer: &Consumer, function: &ScalarFunction, input: &DFSc
         || matches!(call.name, "greatest" | "least") && !consumer.is_from_datafusion;
     match &mut value {
         Expr::Like(like) => like.case_insensitive |= call.chosen.contains(&"CASE_INSENSITIVE"),
+        // SQL's replaces only the first match.
+        Expr::ScalarFunction(ours)
+            if (call.name, ours.args.len()) == ("regexp_replace", 3) && !consumer.is_from_datafusion =>
+        {
+            ours.args.push(lit("g"));
+        }
         Expr::ScalarFunction(ours) if is_strict => {
             if let Some(has_null) = disjunction(ours.args.iter().cloned().map(Expr::is_null)) {
                 let mut parts = 0;

@@ -6,6 +6,7 @@
 mod aggregates;
 mod expressions;
 mod relations;
+mod timestamps;
 mod widening;
 
 use std::collections::HashMap;
@@ -39,7 +40,9 @@ use datafusion_substrait::substrait::proto::expression::field_reference::{Refere
 use datafusion_substrait::substrait::proto::expression::{
     Cast, FieldReference, Literal, ScalarFunction, WindowFunction, reference_segment,
 };
-use datafusion_substrait::substrait::proto::{AggregateRel, JoinRel, Plan, ProjectRel, ReadRel, Rel};
+use datafusion_substrait::substrait::proto::{
+    AggregateRel, FetchRel, JoinRel, Plan, ProjectRel, ReadRel, Rel,
+};
 use prost::Message;
 
 /// Protobuf nests at most 100 deep, but a long list, of a union's arms say, can become as deep a tree.
@@ -93,6 +96,10 @@ fn consume(plan: &Plan, environment: &Environment, tables: &mut Vec<Arc<Table>>)
     let mut consumer = Consumer {
         extensions: Extensions::try_from(&plan.extensions)?,
         is_from_datafusion: plan.version.as_ref().is_some_and(|version| version.producer == "datafusion"),
+        has_plain_counts: plan
+            .version
+            .as_ref()
+            .is_some_and(|it| it.major_number == 0 && (1..63).contains(&it.minor_number)),
         sources: Sources::new(),
         lacking: Mutex::default(),
         named: AtomicUsize::new(0),
@@ -132,8 +139,10 @@ fn find(name: &TableReference, environment: &Environment) -> Result<Given> {
 
 struct Consumer {
     extensions: Extensions,
-    /// Its producer writes grouping sets, mark joins, `greatest` and decimals as it means them itself.
+    /// Its producer writes grouping sets, mark joins, `greatest`, decimals and the like as it means them itself.
     is_from_datafusion: bool,
+    /// Before Substrait 0.63, a fetch's count of 0 was written as no count.
+    has_plain_counts: bool,
     sources: Sources,
     lacking: Mutex<Option<TableReference>>,
     /// How many reads and columns have been given a name.
@@ -143,6 +152,15 @@ struct Consumer {
 }
 
 impl Consumer {
+    /// A copy of `part`, in which `mark` has told DataFusion what its [`timestamps`] count.
+    fn with_units<T: Clone>(&self, part: &T, mark: fn(&mut T)) -> T {
+        let mut part = part.clone();
+        if !self.is_from_datafusion {
+            mark(&mut part);
+        }
+        part
+    }
+
     /// For a name that nothing else in the plan has.
     fn number(&self) -> usize {
         self.named.fetch_add(1, Relaxed)
@@ -180,7 +198,11 @@ impl SubstraitConsumer for Consumer {
     }
 
     async fn consume_read(&self, read: &ReadRel) -> Consumed<LogicalPlan> {
-        relations::read(self, read).await
+        relations::read(self, &self.with_units(read, timestamps::in_read)).await
+    }
+
+    async fn consume_fetch(&self, fetch: &FetchRel) -> Consumed<LogicalPlan> {
+        relations::fetch(self, fetch).await
     }
 
     async fn consume_join(&self, join: &JoinRel) -> Consumed<LogicalPlan> {
@@ -204,11 +226,12 @@ impl SubstraitConsumer for Consumer {
     }
 
     async fn consume_cast(&self, cast: &Cast, input: &DFSchema) -> Consumed<Expr> {
-        expressions::converted(self, cast, input).await
+        let cast = self.with_units(cast, |cast| cast.r#type.iter_mut().for_each(timestamps::in_type));
+        expressions::converted(self, &cast, input).await
     }
 
     async fn consume_literal(&self, literal: &Literal) -> Consumed<Expr> {
-        expressions::literal(self, literal).await
+        expressions::literal(self, &self.with_units(literal, timestamps::in_literal)).await
     }
 
     /// DataFusion indexes by the field's number unchecked.

@@ -17,14 +17,14 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Window, cast, ident, lit,
 };
 use datafusion_substrait::logical_plan::consumer::{
-    SubstraitConsumer, from_read_rel, from_substrait_named_struct,
+    SubstraitConsumer, from_fetch_rel, from_read_rel, from_substrait_named_struct,
 };
 use datafusion_substrait::substrait::proto::expression::RexType;
 use datafusion_substrait::substrait::proto::extensions::AdvancedExtension;
 use datafusion_substrait::substrait::proto::read_rel::{NamedTable, ReadType, VirtualTable};
 use datafusion_substrait::substrait::proto::rel::RelType;
 use datafusion_substrait::substrait::proto::rel_common::EmitKind;
-use datafusion_substrait::substrait::proto::{JoinRel, ProjectRel, ReadRel, Rel, join_rel};
+use datafusion_substrait::substrait::proto::{FetchRel, JoinRel, ProjectRel, ReadRel, Rel, join_rel};
 
 use super::Consumer;
 use super::expressions::check_literal;
@@ -170,6 +170,20 @@ fn column(Given { source, columns }: &Given, table: &TableReference, declared: &
     };
     // A `bpchar` loses its last spaces, as a `CHAR(n)` has, since from here on it is compared as text.
     Ok(functions::key(Value { expr, of: columns[position].1, form: kind.clone() })?.expr.alias(name))
+}
+
+pub async fn fetch(consumer: &Consumer, fetch: &FetchRel) -> Result<LogicalPlan> {
+    let rows = from_fetch_rel(consumer, fetch).await?;
+    match (&fetch.count_mode, &fetch.offset_mode) {
+        (None, None) if consumer.has_plain_counts => {
+            LogicalPlanBuilder::from(rows).limit(0, Some(0))?.build()
+        }
+        // Its version says that no row is meant, but some producers mean all.
+        (None, Some(_)) if consumer.has_plain_counts => {
+            not_impl_err!("a fetch with an offset and no count, before Substrait 0.63; give -1 for all rows")
+        }
+        _ => Ok(rows),
+    }
 }
 
 /// It has only a condition, as in SQL. A join whose keys let NULLs match would pass for a set operation.
