@@ -12,7 +12,16 @@
 | Text | Exact, but every average on a dashboard would stop being a number |
 | An error where digits would go | `1 / 3.0` has 20 places, so nearly every average would fail |
 
-A key would need its scale stored beside it, in every path that writes or copies rows. That was not built.
+[None of them is open to us](quotients_have_16_places_in_arrow.md) while programs written for 0.2.0 must keep working.
+
+The key's zeros can be kept, but only by a new stored form. Two were traced through the code, and neither was built:
+
+| Way to keep them | What it takes |
+|---|---|
+| A hidden column with the scale | A column that no statement sees is now a dropped one, which copies, purges and `VACUUM` empty. And each way in converts one column at a time: changes, plain inserts, three formats of `COPY`, and files |
+| Keys that are compared without their zeros | The same rule in the bucket hash, the sort order, zones, indexes, tombstones and the check of conflicts. One that is missed stores a key twice, or loses a delete |
+
+Both can lose rows where this bug loses only zeros, so they need a release's worth of fault tests.
 
 **Test.** `tests/sql/test_open_values.py`, where both are expected to fail.
 

@@ -11,4 +11,8 @@
 | `22003` for any rounding | It would fail `1 / 3.0` |
 | A scale from the rows | The type would change from run to run, and between an export's files. A statement is also described before it runs |
 
+**No fix is possible within what 0.2.0 promises.** Its manual gives such a column the type `decimal128(38, 16)`, and a program that follows it must keep working.
+Take two statements, `SELECT 1 / 3.0` and `SELECT avg(x)` over 0, 0 and 1. Each has the value 0.33333333333333333333, which that type does not hold. A server can only send another type,
+refuse, or round. The first two break that program, and the third is this issue. An exact quotient can only be something that a client asks for, and a cast to `TEXT` or `DECIMAL(p,s)` is that.
+
 **Test.** `tests/sql/test_open_values.py`, expected to fail.

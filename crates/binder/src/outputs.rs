@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::{DataType, Field};
+use berth_sql::functions::datetime::extract::Part;
 use berth_sql::numeric::Numeric;
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +133,13 @@ impl<'a> Sources<'a> {
                 exactly(i32::try_from(places.clone()).ok()?.into())
             }
             ("round" | "trunc" | "to_number", _) => None,
+            // The Julian day of a time is a quotient.
+            ("extract", [Expr { kind: Kind::Constant(part), .. }, time])
+                if part.try_as_str().flatten().and_then(Part::named) == Some(Part::JulianDay)
+                    && time.of.base != Base::Date =>
+            {
+                Some(rounded(Places::default()))
+            }
             ("extract", _) => exactly(6),
             ("*", [left, right]) => {
                 let (left, right) = (self.places(left)?, self.places(right)?);
