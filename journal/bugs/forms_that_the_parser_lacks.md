@@ -9,8 +9,8 @@ A negative length in `substr`, and `chr(0)`, had other codes than PostgreSQL's. 
 
 **What failed.** A cast among the tokens also changed the views and defaults that 0.1.0 stored as written, as an outside test of the fix found. The binder now gives the type, and not in those (`binder/tests/earlier_views.rs`).
 
-**What is left.** Definitions and `PREPARE` still refuse `E'\xc3\xa9'`.
+Definitions, `COMMENT` and `PREPARE` still refused `E'\xc3\xa9'`, as another outside test found: the frontend has a tokeniser of its own. Both now read such escapes through one function.
 
-**Test.** `tests/slt/rare_spellings.slt`.
+**Test.** `tests/slt/rare_spellings.slt` and `tests/sql/test_open_values.py`.
 
 **Cost.** As in PostgreSQL, `N'2026-01-01'` now needs a cast to be compared with a date.

@@ -6,6 +6,8 @@
 
 **Fix.** Times and intervals get it too, so they can also be declared. `information_schema` now has an interval's precision.
 
-**Test.** `tests/slt/time_precision.slt`.
+**What failed.** Before feature version 6, `CREATE TABLE AS` of such a value then got `0A000`, as an outside test of the fix found. It now makes a column without a precision there, as it did before.
 
-**Cost.** Such a column waits for feature version 6, since 0.1.0 cannot round these types. Columns that exist stay without a precision.
+**Test.** `tests/slt/time_precision.slt` and `tests/faults/test_upgrade.py`.
+
+**Cost.** A declared precision waits for feature version 6, since 0.1.0 cannot round these types. Columns that exist stay without a precision.

@@ -270,6 +270,13 @@ def test_a_numeric_that_the_release_before_cannot_read_is_stored_only_once_the_u
     assert ask(old, "SELECT x::text, y::text FROM rates WHERE x = 2.5 AND y = 1.1") == [("2.5", "1.1")]
 
 
+def test_a_table_is_made_from_a_time_with_a_precision_before_the_upgrade_is_finished(half_upgraded):
+    _, old, new = half_upgraded
+    new.execute("CREATE TABLE laps AS SELECT '1:00:00.55'::time(1) AS at, '2.55 s'::interval(1) AS took")
+    assert ask(old, "SELECT at::text, took::text FROM laps") == [("01:00:00.6", "00:00:02.6")]
+    assert ask(new, "CREATE TABLE declared (at TIME(1))") == "0A000"
+
+
 def test_no_view_is_stored_that_the_release_before_would_misread(half_upgraded):
     _, old, new = half_upgraded
     new.execute("CREATE TABLE rates AS SELECT 1 AS k, generate_series(0, 1) AS since")

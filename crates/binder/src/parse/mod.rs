@@ -20,4 +20,5 @@ pub use grammar::unless_valid;
 pub use nesting::with_expression;
 pub use nesting::with_statement;
 pub use script::{default_for_dump, for_script, with_asof_as_a_name, with_tokens_replaced};
+pub use strings::with_byte_escapes;
 pub use tokens::{DEFAULT_VALUES, DO_NOTHING, THE_LIMIT};

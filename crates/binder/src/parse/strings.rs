@@ -16,8 +16,18 @@ const BYTE_MARK: &str = "\0";
 
 /// Each part is a token of its own, with its escapes read.
 pub fn tokens(sql: &str) -> berth_types::Result<Vec<TokenWithSpan>> {
+    with_byte_escapes(sql, |sql| {
+        parts(sql).map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
+    })
+}
+
+/// What `tokenise` gives for `sql`, where a string may also escape each byte of a character.
+pub fn with_byte_escapes(
+    sql: &str,
+    tokenise: impl FnOnce(&str) -> berth_types::Result<Vec<TokenWithSpan>>,
+) -> berth_types::Result<Vec<TokenWithSpan>> {
     let marked = with_marked_bytes(sql);
-    let mut tokens = parts(&marked).map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
+    let mut tokens = tokenise(&marked)?;
     for each in tokens.iter_mut().filter(|_| matches!(marked, Cow::Owned(_))) {
         if let Token::EscapedStringLiteral(text) | Token::SingleQuotedString(text) = &mut each.token {
             *text = with_bytes_read(text)?;

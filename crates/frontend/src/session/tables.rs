@@ -338,9 +338,20 @@ impl Session {
             }
         };
         let names = column_names(&columns, spec.columns.iter().map(|column| &column.name))?;
-        let like = columns.fields().iter().zip(names).map(|(output, name)| column_like(output, &name));
+        let snapshot = self.frontend.coordinator.catalog().cached();
+        let keeps_places =
+            snapshot.check_feature_version(Modifier::TIME_PLACES_SINCE_FEATURE_VERSION).is_ok();
+        let like = columns.fields().iter().zip(names).map(|(output, name)| {
+            let mut column = column_like(output, &name)?;
+            // Nobody declared it, so it goes if some build could not keep to it.
+            column.modifier.take_if(|_| {
+                !keeps_places && matches!(column.textual, Some(Textual::Time | Textual::Interval))
+            });
+            Ok(column)
+        });
         // A wrong guess must be put right afterwards.
-        let may_refit = Rewrite::is_supported(&self.frontend.coordinator.catalog().cached());
+        let may_refit = Rewrite::is_supported(&snapshot);
+        drop(snapshot);
         let estimated_rows = if may_refit { estimated_rows } else { 0 };
         let spec = TableSpec { columns: like.collect::<Result<_>>()?, estimated_rows, ..spec.clone() };
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {

@@ -62,7 +62,12 @@ pub fn unsupported(what: impl std::fmt::Display) -> Error {
 
 impl<'a> Reader<'a> {
     pub fn new(sql: &'a str) -> Result<Self> {
-        let (tokens, is_truncated) = first_tokens(sql)?;
+        let mut is_truncated = false;
+        let tokens = berth_binder::parse::with_byte_escapes(sql, |sql| {
+            let tokens;
+            (tokens, is_truncated) = first_tokens(sql)?;
+            Ok(tokens)
+        })?;
         Ok(Reader {
             sql,
             parser: Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens),
