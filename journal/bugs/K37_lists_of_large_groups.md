@@ -8,8 +8,11 @@
 
 A series of over a million rows counts as large. A `uuid`, a `bytea`, a `jsonb` and a time go by a key that is in their order.
 
-**What is left.** Any other group that the planner takes for small still gets a list. So do arrays, rows, grouping sets and volatile values.
+Any other group that the planner takes for small still gets a list, as do grouping sets and volatile values. A long list of numbers, dates, times or texts is sorted in runs,
+between which a cancel is seen, so only the query's memory limits it (`sql/src/bounds/sorting.rs`).
 
-**Test.** `tests/sql/test_stored_forms.py` and `tests/slt/distributed/modes_and_percentiles.slt`.
+**What is left.** A list of other values, such as arrays, rows or intervals, keeps its bound. Their keys are made in one call, which no cancel stops.
 
-**Cost.** The rows are read again for each such call.
+**Test.** `tests/sql/test_stored_forms.py`, `tests/sql/test_open_values.py` and `tests/slt/distributed/modes_and_percentiles.slt`. `tests/sql/test_open_aggregates.py` is expected to fail.
+
+**Cost.** The rows are read again for each such call. The mode of a list of two million took 0.18 to 0.20 s for 0.14 to 0.16 s.

@@ -6,29 +6,41 @@
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::{cast, max};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit};
-use berth_types::{JSON, JSONB};
+use berth_types::{JSON, JSONB, NUMERIC};
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
 
 use super::pattern::Pattern;
 use super::sizes::{self, SLOT_BYTES};
+use super::sorting::RUN_ITEMS;
+use crate::literals::json;
 
 const SLOT: f64 = SLOT_BYTES as f64;
 /// Patterns that are longer together are not read: their length alone costs too much.
 const PATTERN_BYTES_MAX: usize = 1 << 20;
+/// The crude bound admits any shorter text, and saves reading it twice.
+const LONG_JSON_BYTES: f64 = 1e6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum CostBound {
     /// It takes and gives only values of a fixed width, in a fixed time. For a long numeric it asks the meter itself.
     Fixed,
+    /// It asks the meter itself, for all but its result.
+    Metered,
     /// It reads each argument once or twice, and gives about as much.
     Linear,
     /// As linear, but a byte may become an item, a token or a few words.
     Expands,
+    /// The same, but linear for JSON, which is text already.
+    Prints,
     /// It sorts or hashes the items of arrays.
     Sorts,
+    /// The same, but for one long array of plain values it asks the meter itself.
+    Picks,
     /// As [`CostBound::Expands`], once for each level of JSON, if it is given or gives JSON or an array. Otherwise linear.
     ReadsJson,
+    /// The same, but one long text that it reads as JSON costs what its structure calls for.
+    ReadsText,
     /// Linear, but each comma in the first argument may become an item, if it gives an array.
     ReadsStored,
     /// It may compare every part of a JSON value with every part of the second argument.
@@ -80,26 +92,35 @@ pub(super) struct Arguments<'a> {
 
 impl CostBound {
     pub fn cost(self, call: &Arguments) -> Result<Cost> {
+        if self == CostBound::Metered || self == CostBound::Picks && call.is_one_long_list() {
+            return Ok(Cost { bytes: 0.0, steps: 0.0 });
+        }
         let (rows, width) = (call.rows as f64, call.values.len() as f64);
         let given =
             (0..call.values.len()).map(|at| call.total(at)).sum::<f64>() + rows * SLOT * (width + 1.0);
         let (bytes, steps) = match self {
-            CostBound::Fixed | CostBound::Linear => (0.0, 0.0),
-            CostBound::Expands => (given * 48.0, given * 64.0),
-            CostBound::ReadsJson
+            CostBound::Fixed | CostBound::Metered | CostBound::Linear => (0.0, 0.0),
+            CostBound::Prints
+                if call.values.first().is_some_and(|it| matches!(it.data_type(), JSON | JSONB)) =>
+            {
+                (0.0, 0.0)
+            }
+            CostBound::Expands | CostBound::Prints => (given * 48.0, given * 64.0),
+            CostBound::ReadsText if let Some(cost) = call.of_long_json()? => cost,
+            CostBound::ReadsJson | CostBound::ReadsText
                 if call.values.iter().all(|value| {
                     !matches!(value.data_type(), JSON | JSONB | DataType::Binary | DataType::List(_))
                 }) =>
             {
                 (0.0, 0.0)
             }
-            CostBound::ReadsJson => (given * 48.0, given * 200.0),
+            CostBound::ReadsJson | CostBound::ReadsText => (given * 48.0, given * 200.0),
             CostBound::ReadsStored => {
                 let items = if call.values[1].data_type().is_list() { call.commas(0)? + rows } else { 0.0 };
                 (items * SLOT * 4.0, items * 200.0)
             }
             CostBound::ComparesJson => (given * 48.0, given * 200.0 + call.total(0) * call.widest(1) * 16.0),
-            CostBound::Sorts => (given * 8.0, given * 64.0),
+            CostBound::Sorts | CostBound::Picks => (given * 8.0, given * 64.0),
             CostBound::EachArgument => (call.total(0) * width * 2.0, given * width),
             CostBound::Searches => (call.total(1) * 16.0, call.total(0) * call.widest(1)),
             CostBound::Aligns => (given * 12.0, call.total(0) * call.widest(1) * 4.0),
@@ -201,6 +222,37 @@ impl Arguments<'_> {
             texts.as_string_view().iter().flatten().flat_map(str::bytes).filter(|byte| *byte == b',');
         let copies = if matches!(self.values[at], ColumnarValue::Scalar(_)) { self.rows } else { 1 };
         Ok(commas.count() as f64 * copies as f64)
+    }
+
+    /// Whether the first argument is one array of many items, which are compared much as they are.
+    fn is_one_long_list(&self) -> bool {
+        let Some(ColumnarValue::Array(lists)) = self.values.first() else { return false };
+        let is_plain = |kind: &DataType| match kind {
+            DataType::Interval(_) | DataType::Duration(_) => false,
+            kind => sizes::is_fixed(kind) || matches!(kind, DataType::Utf8View | &NUMERIC),
+        };
+        self.rows == 1
+            && matches!(lists.data_type(), DataType::List(item) if is_plain(item.data_type()))
+            && self.items(0) > RUN_ITEMS as f64
+    }
+
+    /// The bytes and steps of reading the first argument as the second's type, if it is one long text of JSON.
+    fn of_long_json(&self) -> Result<Option<(f64, f64)>> {
+        let [text, to, ..] = self.values else { return Ok(None) };
+        if self.rows != 1 || !text.data_type().is_string() || self.total(0) < LONG_JSON_BYTES {
+            return Ok(None);
+        }
+        Ok(match to.data_type() {
+            JSON => Some((self.total(0), 0.0)),
+            JSONB => {
+                let text = cast(&text.to_array(1)?, &DataType::Utf8View)?;
+                let text = text.as_string_view().value(0).as_bytes();
+                let ((made, parts), (depth, open)) =
+                    (json::sizes_to_normalise(text, false), json::nesting(text));
+                Some(((3 * made + 3 * open) as f64, (4 * made * (depth + 1) + 8 * parts) as f64))
+            }
+            _ => None,
+        })
     }
 
     /// Its largest value, as a count.

@@ -27,7 +27,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         "coalesce nullif nvl nvl2 only_row limit_count offset_count arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape add_in_zone
-         make_date make_time interval_trunc bits_as_integer units_between sample_identity row_serial items_by_serial text_by_serial
+         make_date make_time interval_trunc bits_as_integer units_between sample_identity row_serial
          date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
@@ -38,13 +38,13 @@ const SCALARS: &[(CostBound, &str)] = &[
          counted_percentile_cont counted_percentile_disc cast_row row_is_null row_is_not_null row_with_chars
          numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number",
     ),
-    (CostBound::Expands, "ask_catalog tell_catalog as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
+    (CostBound::Expands, "ask_catalog tell_catalog items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable format_literal jsonpath_in normalize parse_instant
          format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
     (
         CostBound::Sorts,
-        "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont
-         array_percentile_disc map arraycontains arrayoverlap array_sorted_set array_sorted_set_chars array_mode_chars
+        "array_sort array_distinct array_union array_intersect array_except
+         map arraycontains arrayoverlap array_sorted_set array_sorted_set_chars array_mode_chars
          order_key greatest_by_key least_by_key",
     ),
     (
@@ -54,7 +54,11 @@ const SCALARS: &[(CostBound, &str)] = &[
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
     (CostBound::ReadsStored, "stored_as"),
-    (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat jsonb_set jsonb_insert
+    (CostBound::Picks, "array_mode array_percentile_cont array_percentile_disc"),
+    (CostBound::Prints, "as_text"),
+    (CostBound::Metered, "items_by_serial text_by_serial"),
+    (CostBound::ReadsText, "read_as try_read_as"),
+    (CostBound::ReadsJson, "json_get json_get_text jsonb_concat jsonb_set jsonb_insert
          jsonb_delete_path jsonb_delete_item json_strip_nulls jsonb_path_exists jsonb_path_match jsonb_path_query
          jsonb_path_query_array jsonb_path_query_first"),
 (CostBound::ComparesJson, "jsonb_contains jsonb_exists_any jsonb_exists_all jsonb_delete"),

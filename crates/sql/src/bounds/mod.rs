@@ -26,6 +26,7 @@ mod declared;
 pub mod meter;
 mod pattern;
 pub mod sizes;
+pub mod sorting;
 pub mod windows;
 
 pub use analyser::{check, check_type, like_functions, needs_bound, rewrite};

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::error::Result;
@@ -14,6 +14,8 @@ use datafusion::logical_expr::{
 
 use super::items::{Items, lists};
 use super::scalar::Scalar;
+use crate::bounds::sizes::{self, SLOT_BYTES};
+use crate::bounds::{meter, sorting};
 
 /// Takes an array of rows, each of which has a value and then its serials. Gives the values in the order of those.
 pub const IN_ORDER: Scalar = Scalar {
@@ -21,8 +23,8 @@ pub const IN_ORDER: Scalar = Scalar {
     takes: |kinds| value_kind(kinds).map(|_| kinds.to_vec()),
     gives: |kinds| DataType::new_list(value_kind(kinds).expect("it takes them").clone(), true),
     compute: |arguments| {
-        let Items { values, offsets } = in_order(&arguments[0])?;
-        Ok(lists(offsets, values, &arguments[0]))
+        let (Items { values, offsets }, order) = in_order(&arguments[0])?;
+        Ok(lists(offsets, take(&values, &UInt32Array::from(order), None)?, &arguments[0]))
     },
 };
 
@@ -32,9 +34,10 @@ pub const JOINED_IN_ORDER: Scalar = Scalar {
     takes: |kinds| value_kind(kinds).filter(|kind| kind.is_string()).map(|_| kinds.to_vec()),
     gives: |_| DataType::Utf8View,
     compute: |arguments| {
-        let Items { values, offsets } = in_order(&arguments[0])?;
+        let (Items { values, offsets }, order) = in_order(&arguments[0])?;
         let values = cast(&values, &DataType::Utf8View)?;
-        let mut texts = values.as_string_view().iter();
+        let (values, rows) = (values.as_string_view(), order.into_iter().map(|row| row as usize));
+        let mut texts = rows.map(|row| values.is_valid(row).then(|| values.value(row)));
         let joined = offsets.lengths().map(|count| {
             let mut own = texts.by_ref().take(count).flatten().peekable();
             own.peek().is_some().then(|| String::from_iter(own))
@@ -50,17 +53,21 @@ fn value_kind(kinds: &[DataType]) -> Option<&DataType> {
     serials.iter().all(|serial| *serial.data_type() == DataType::Int64).then(|| value.data_type())
 }
 
-fn in_order(arrays: &ArrayRef) -> Result<Items> {
+/// The values, and which of them belongs in each place. It asks the meter itself: a bound would go by the size of the
+/// serials, and refuse lists that fit in memory.
+fn in_order(arrays: &ArrayRef) -> Result<(Items, Vec<u32>)> {
     let Items { values: rows, offsets } = Items::of(arrays);
     let (values, serials) = rows.as_struct().columns().split_first().expect("a row has a value");
-    let serials = Vec::from_iter(serials.iter().map(|column| column.as_primitive::<Int64Type>().values()));
-    let key = |row: u32| serials.iter().map(move |column| column[row as usize]);
+    meter::admit((values.len() + offsets.len()) * 2 * SLOT_BYTES + 4 * sizes::all_bytes(values), 0.0)?;
+    let serials = Vec::from_iter(serials.iter().map(|column| column.as_primitive::<Int64Type>()));
+    // An outer join leaves a serial NULL.
+    let key = |row: usize| serials.iter().map(move |column| column.is_valid(row).then(|| column.value(row)));
     let mut order = Vec::from_iter(0..values.len() as u32);
-    // They mostly come in long runs, which a stable sort only merges.
     for ends in offsets.windows(2) {
-        order[ends[0] as usize..ends[1] as usize].sort_by(|a, b| key(*a).cmp(key(*b)));
+        meter::check()?;
+        sorting::sort_by(&mut order[ends[0] as usize..ends[1] as usize], |a, b| key(a).cmp(key(b)))?;
     }
-    Ok(Items { values: take(values, &UInt32Array::from(order), None)?, offsets })
+    Ok((Items { values: values.clone(), offsets }, order))
 }
 
 /// `row_serial()` is greater for each row than for any that this process has numbered before.

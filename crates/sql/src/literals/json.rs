@@ -152,6 +152,29 @@ pub fn sizes_to_normalise(text: &[u8], is_quoted: bool) -> (usize, usize) {
     (text_bytes, parts_bytes)
 }
 
+/// How many levels of it are read to normalise it, and a bound on the memory of the [`parts`] that are held at once.
+pub fn nesting(text: &[u8]) -> (usize, usize) {
+    // For each level, the parts of the value that is open there, and the most that any has had.
+    let (mut open, mut most) = ([0; DEPTH_MAX + 2], [0; DEPTH_MAX + 2]);
+    let (mut depth, mut deepest, mut in_string, mut bytes) = (0usize, 0, false, text.iter());
+    while let Some(byte) = bytes.next() {
+        let level = depth.min(DEPTH_MAX + 1);
+        match byte {
+            b'\\' if in_string => drop(bytes.next()),
+            b'"' => in_string = !in_string,
+            _ if in_string => {}
+            b'[' | b'{' => (depth, deepest) = (depth + 1, deepest.max(level + 1)),
+            b']' | b'}' => (depth, open[level]) = (depth.saturating_sub(1), 0),
+            b',' | b':' => {
+                open[level] += if *byte == b',' { 16 } else { 96 };
+                most[level] = most[level].max(open[level]);
+            }
+            _ => {}
+        }
+    }
+    (deepest, most.iter().sum())
+}
+
 /// Takes a text that is [`normalised`], and gives what `trims` would have, without parsing it again.
 pub fn without_final_zeros(text: &[u8]) -> Vec<u8> {
     let (mut out, mut rest) = (Vec::with_capacity(text.len()), text);

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Float64Array, Int32Array, IntervalMonthDayNanoArray, new_empty_array,
-    new_null_array,
+    Array, ArrayRef, AsArray, Float64Array, Int32Array, IntervalMonthDayNanoArray, UInt32Array,
+    make_comparator, new_empty_array, new_null_array,
 };
 use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
 use arrow::datatypes::{
@@ -17,6 +17,7 @@ use berth_types::Code;
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
+use crate::bounds::{meter, sizes, sorting};
 use crate::error::wrap;
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS, INTERVAL, SPAN, is_interval, parts, scaled};
 use crate::functions::keys::{Key, sortable};
@@ -114,6 +115,7 @@ fn interpolate(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     }
     let each = |(row, list): (usize, Option<ArrayRef>)| {
         let Some(list) = list.filter(|list| list.logical_null_count() < list.len()) else { return Ok(None) };
+        admit_if_long(&list)?;
         let numbers = cast(&list, &DataType::Float64)?;
         let mut numbers: Vec<f64> = numbers.as_primitive::<Float64Type>().iter().flatten().collect();
         let is_descending = arguments[1].as_boolean().value(row);
@@ -183,6 +185,24 @@ fn item_type(kinds: &[DataType]) -> DataType {
     }
 }
 
+/// The bound of these functions leaves a long list of plain values to them.
+fn admit_if_long(list: &ArrayRef) -> Result<()> {
+    if list.len() <= sorting::RUN_ITEMS {
+        return Ok(());
+    }
+    let width = list.data_type().primitive_width().unwrap_or(sizes::SLOT_BYTES);
+    meter::admit(list.len() * (3 * width + 40) + 4 * sizes::all_bytes(list), 0.0)
+}
+
+fn sorted_places(keys: &ArrayRef, order: SortOptions) -> Result<UInt32Array> {
+    if keys.len() <= sorting::RUN_ITEMS {
+        return Ok(sort_to_indices(keys, Some(order), None)?);
+    }
+    let mut places = Vec::from_iter(0..keys.len() as u32);
+    sorting::sort_by(&mut places, make_comparator(keys, keys, order)?)?;
+    Ok(places.into())
+}
+
 /// From each list, the item that `position` chooses among those that are not NULL, once they are sorted.
 fn pick(
     arguments: &[ArrayRef],
@@ -197,9 +217,9 @@ fn pick(
             continue;
         };
         let order = SortOptions { descending: arguments[1].as_boolean().value(row), nulls_first: false };
+        admit_if_long(&list)?;
         let keys = key(&list)?;
-        let places =
-            sort_to_indices(&keys, Some(order), None)?.slice(0, list.len() - list.logical_null_count());
+        let places = sorted_places(&keys, order)?.slice(0, list.len() - list.logical_null_count());
         let chosen = position(row, &take(&keys, &places, None)?)?;
         picked.push(list.slice(places.value(chosen) as usize, 1));
     }
