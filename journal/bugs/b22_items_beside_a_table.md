@@ -17,14 +17,11 @@ A series now stays a join, unless an aggregate or a window takes its items in or
 Ending the unnest's batches only between rows did not mend the shuffle. The serials as the aggregate's own `ORDER BY` did, but a million lists of five took 9.6 s for 0.34 s,
 and one list of a million items got `53200`.
 
-**What is left.** Items are not numbered in a submitted or exported plan or a materialized view, under a union or a window, on a join's right side, or in a series that is joined further.
-After a join, the order in PostgreSQL depends on its plan too: it mixed the items in six of the test's queries.
+Other sets and operators [followed](items_of_other_sets_lose_their_order.md).
 
 **Test.** `tests/slt/distributed/sets_beside_rows.slt`, under every override.
 
 **Cost.** The table is read once, not twice, and a join and two fragments go. Equal arrays are each expanded, and a later join's runtime filter stops at the set.
 
 With serials, a million lists of five took 0.71 and 1.26 s for 0.55 and 0.64 s, and as shuffled texts 1.5 and 1.9 s for 0.8 and 1.0 s. A third pair of runs, on a busier machine, took 2.8 s for 3.2 s, and 6.9 s for 3.2 s.
-One list of two million items now gets `53200`, where five million passed. One million still pass.
-
-**What an outside test of the fix found, still open.** The items of a constant array are not numbered, and keep no order. And one list of two million items now gets `53200`, where four million passed.
+The serials also made [long lists fail](long_list_of_items_is_refused.md), until that was mended.

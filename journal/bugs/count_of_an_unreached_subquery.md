@@ -6,7 +6,7 @@
 
 **Fix.** What may fail above the aggregate depends on one more argument, which is NULL for those rows. Conditions below stay as they are, so they are still a join's keys.
 
-**What is left.** A subquery with a `LIMIT` or a `DISTINCT` above its aggregate is not guarded.
+At first the search for that row stopped at a `LIMIT` or a `DISTINCT`, as another outside test found. It now goes through those, and through sorts, windows, unions, joins and other aggregates.
 
 **Test.** `tests/slt/distributed/unreached_totals.slt`.
 

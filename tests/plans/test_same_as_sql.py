@@ -25,6 +25,14 @@ def test_a_window_may_stand_beside_a_correlated_subquery(db):
     assert submit(db, [result(sql)]) == [(2, 3), (3, 3)]
 
 
+def test_a_body_keeps_the_order_of_a_sets_items(db):
+    db.execute("CREATE TABLE stops WITH (replicated = true) AS SELECT generate_series(1, 9) AS n")
+    items = "FROM unnest(ARRAY[5, 1, 8, 2]) x JOIN stops ON n = x"
+    assert submit(db, [result(f"SELECT array_agg(n) {items}")]) == [([5, 1, 8, 2],)]
+    ordered = "array_agg(n ORDER BY -n), string_agg(n::text, '' ORDER BY n), cardinality(array_agg(n))"
+    assert submit(db, [result(f"SELECT {ordered} {items}")]) == [([8, 5, 2, 1], "1258", 4)]
+
+
 @known_bug("a body refuses a correlated subquery of a window's value, or of the rows of a LIMIT")
 def test_a_correlated_subquery_may_read_a_windows_value(db):
     ranked = "SELECT rank() OVER (ORDER BY n) AS r FROM (VALUES (5), (6)) v (n)"

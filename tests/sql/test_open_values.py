@@ -42,6 +42,13 @@ def test_a_quotient_keeps_its_digits_over_arrow(db):
     expect(Decimal(sent["part"][0].as_py()) == TINY)
 
 
+def test_a_julian_day_is_sent_over_arrow_as_a_quotient_is(db):
+    day = "SELECT extract(julian FROM timestamp '2000-01-01 08:00') AS day"
+    with db.cursor().copy(f"COPY ({day}) TO STDOUT (FORMAT arrow)") as copy:
+        sent = pa.ipc.open_stream(b"".join(map(bytes, copy))).read_all()
+    assert sent["day"][0].as_py() == Decimal("2451545." + "3" * 16)
+
+
 @known_bug("a plain NUMERIC in a key drops the zeros at its end")
 def test_a_numeric_key_keeps_its_scale(db):
     db.execute("CREATE TEMP TABLE fees (fee NUMERIC PRIMARY KEY); INSERT INTO fees VALUES (7.10)")
@@ -119,29 +126,46 @@ def test_a_full_join_on_false_tests_no_pairs(db):
     assert ask(db, "SELECT count(*) FROM sales a FULL JOIN sales b ON a.n = b.n AND %s", [True]) == [(9,)]
 
 
-@known_bug("json_agg gets 53200 for a result of over about 11 MB")
-def test_json_agg_gives_a_long_document(db):
-    gathered = "SELECT length(json_agg(repeat('a', 996))::text) FROM generate_series(1, 14000)"
-    expect(ask(db, gathered) == [(14_000_000,)])
+@pytest.mark.parametrize("gather", ["json_agg", "jsonb_agg"])
+def test_json_agg_gives_a_long_document(db, gather):
+    assert ask(db, f"SELECT length({gather}(repeat('a', 996))::text) FROM generate_series(1, 14000)") == [(14_000_000,)]
+    rows = "SELECT n, 'a' AS kind, ARRAY[1, 2] AS stops FROM generate_series(100000, 399999) n"
+    length = 300_000 * 41 - 2 if gather == "json_agg" else 300_000 * 45
+    assert ask(db, f"SELECT length({gather}(q)::text) FROM ({rows}) q") == [(length,)]
 
 
-@known_bug("a correlated subquery with a LIMIT in a CASE is also run on NULLs, for which a count is 0")
 def test_a_subquery_with_a_limit_in_an_arm_may_divide_by_its_count(db):
     db.execute("CREATE TEMP TABLE days AS SELECT generate_series(1, 2) AS d")
     share = "CASE WHEN d > 1 THEN (SELECT 100 / count(*) FROM days p WHERE p.d <= o.d LIMIT 1) END"
-    expect(ask(db, f"SELECT {share} FROM days o ORDER BY d") == [(None,), (50,)])
+    assert ask(db, f"SELECT {share} FROM days o ORDER BY d") == [(None,), (50,)]
 
 
-@known_bug("outside queries and changes, the escapes of a character's bytes are refused")
 def test_a_definition_may_escape_a_characters_bytes(db):
     ask(db, r"CREATE TEMP TABLE accents AS SELECT E'\xc3\xa9' AS letter")
-    expect(ask(db, "TABLE accents") == [("é",)])
+    assert ask(db, "TABLE accents") == [("é",)]
+    db.execute(r"ALTER TABLE accents ADD other TEXT DEFAULT E'\303\251\\xff'; PREPARE accent AS SELECT E'\xc3\xa9'")
+    assert (ask(db, "TABLE accents"), ask(db, "EXECUTE accent")) == ([("é", r"é\xff")], [("é",)])
+    assert ask(db, r"COMMENT ON TABLE accents IS E'\xc3'") == "22021"
 
 
-@known_bug("the items of a constant set are not numbered, and so lose their order")
 def test_the_items_of_a_constant_array_keep_their_order(db):
     lists = []
     for rows in 3, 6, 50, 1000:
         db.execute(f"CREATE TABLE p{rows} (k INT); INSERT INTO p{rows} SELECT generate_series(1, {rows})")
         lists += db.execute(f"SELECT k, array_agg(x) FROM p{rows}, unnest(ARRAY[2, 1]) x GROUP BY k ORDER BY 1")
-    expect(all(items == [2, 1] for _, items in lists), sum(items != [2, 1] for _, items in lists))
+    assert all(items == [2, 1] for _, items in lists), sum(items != [2, 1] for _, items in lists)
+
+
+def test_a_group_that_was_taken_for_small_has_a_mode_and_percentiles(db):
+    db.execute("CREATE TEMP TABLE spans AS SELECT generate_series(1, 4) * 0 + 1000000 AS n")
+    values = "SELECT least(x, 999999) AS x FROM spans, generate_series(1, n) x"
+    calls = ["mode()", "percentile_disc(0.25)", "percentile_cont(0.5)"]
+    picks = ", ".join(f"{call} WITHIN GROUP (ORDER BY x)" for call in calls)
+    last = "percentile_disc(0) WITHIN GROUP (ORDER BY x::text DESC)"
+    assert ask(db, f"SELECT {picks}, {last} FROM ({values}) q") == [(999999, 250000, 500000.5, "999999")]
+
+
+def test_one_list_holds_millions_of_items_in_order(db):
+    db.execute("CREATE TEMP TABLE quads AS SELECT ARRAY[4, 1, 3, 2] AS digits FROM generate_series(1, 600000)")
+    for gathered in "string_agg(x::text, '')", "array_to_string(array_agg(x::text), '')":
+        assert ask(db, f"SELECT {gathered} = repeat('4132', 600000) FROM quads, unnest(digits) x") == [(True,)]

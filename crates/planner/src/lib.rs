@@ -178,7 +178,7 @@ fn distributed(
     let (mut columns, tables) = (Columns::default(), &options.without_stale_ranges(tables));
     let Relation { tree, columns: mut result } = match options.for_export {
         true => import(&bound, &mut columns, &|_, _| None, Some(tables)),
-        false => import::import_to_run(&bound, &mut columns, tables),
+        false => import::import_to_run(&bound, &mut columns, &|_, _| None, Some(tables)),
     }
     .map_err(planning_error)?;
     let is_named = |view: &Candidate| bound.tables.iter().any(|named| named.name == view.name);

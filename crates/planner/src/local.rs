@@ -10,7 +10,7 @@ use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
 
 use crate::distribute;
 use crate::fragment::Lowering;
-use crate::import::{Relation, import};
+use crate::import::{Relation, import_to_run};
 use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Tree};
 
 /// A table that such a query reads.
@@ -44,7 +44,7 @@ pub enum Input {
 /// The last gives the result. Each of the others is a part that is read more than once.
 pub fn stages(bound: &Bound) -> Result<Vec<Stage>> {
     let mut columns = Columns::default();
-    let Relation { tree, columns: result } = import(bound, &mut columns, &leaf, None)?;
+    let Relation { tree, columns: result } = import_to_run(bound, &mut columns, &leaf, None)?;
     let root = distribute::in_place(&tree, &result, &mut columns);
     let mut stages = Vec::new();
     add_stage(&root, &result, &columns, &mut stages)?;

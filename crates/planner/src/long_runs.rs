@@ -16,6 +16,11 @@ pub fn may_run_long(tree: &Node) -> bool {
     })
 }
 
+pub fn is_series(node: &Node) -> bool {
+    matches!(&node.op, Op::Opaque { plan: LogicalPlan::TableScan(scan), .. }
+        if source_as_provider(&scan.source).is_ok_and(|provider| provider.is::<GenerateSeriesTable>()))
+}
+
 pub fn is_long_series(node: &Node) -> bool {
     matches!(&node.op, Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } if first_rows(scan) > Some(FEW_ROWS_MAX))
 }

@@ -164,9 +164,7 @@ fn options(key: &SortExpr) -> SortOptions {
 /// The order that satisfies both.
 fn finer(a: Vec<SortKey>, b: Vec<SortKey>) -> Result<Vec<SortKey>> {
     if a.iter().zip(&b).any(|(a, b)| (a.column, a.options()) != (b.column, b.options())) {
-        return not_impl_err!(
-            "aggregates with different ORDER BYs, over grouping sets or rows that can be read only once"
-        );
+        return not_impl_err!("aggregates with different ORDER BYs, over grouping sets");
     }
     Ok(if a.len() >= b.len() { a } else { b })
 }

@@ -11,9 +11,15 @@ impl Distributor<'_> {
         let first = aggregate.calls.iter().find_map(|(_, call)| required_order(call))?;
         let conflicts = |(_, call): &(Col, Expr)| required_order(call).is_some_and(|order| order != first);
         let (others, own): (Vec<_>, Vec<_>) = aggregate.calls.iter().cloned().partition(conflicts);
-        if others.is_empty() || aggregate.sets.is_some() || !input.is_repeatable(self.columns) {
+        if others.is_empty() || aggregate.sets.is_some() {
             return None;
         }
+        let mut used = Col::used_by(aggregate.calls.iter().map(|(_, call)| call));
+        used.extend(&aggregate.groups);
+        let input = match input.is_repeatable(self.columns) {
+            true => input.clone(),
+            false => input.unsorted().keep(&used).shared(),
+        };
         let grouped = |calls| {
             Node::new(Op::Aggregate(Aggregate::new(aggregate.groups.clone(), calls)), vec![input.clone()])
         };

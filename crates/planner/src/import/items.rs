@@ -1,24 +1,12 @@
 //! A set beside the rows that it is of, as in `FROM trips, unnest(calls)`. It is expanded where the rows are, so each
 //! row's items come in their order, as in PostgreSQL. A join with the items of each distinct array would mix them.
-//!
-//! Later joins and shuffles mix them too. So items that an aggregate gathers are numbered as they are made, and get a
-//! sort by those numbers, which rises through the joins to the aggregate. That gathers each item with its numbers, and
-//! each list is then put in order. An ORDER BY in the aggregate would take over ten times the time and memory.
 
-use std::collections::HashSet;
-
-use arrow::compute::SortOptions;
-use arrow::datatypes::DataType;
-use berth_sql::functions::serial::{IN_ORDER, JOINED_IN_ORDER, row_serial};
-use berth_sql::rewrite::{Lateral, has_call};
+use berth_sql::rewrite::has_call;
 use berth_sql::search::{any_expression, any_operator, takes_rows_in_order};
-use berth_sql::session::SESSION;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, JoinType, NullHandling, Result};
-use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, binary_expr, cast, lit};
+use datafusion::common::{JoinType, NullHandling, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
-use crate::tree::{Col, ColSet, Columns, Node, Op, SortKey, Tree};
+use crate::tree::{Col, ColSet, Node, Op, SortKey, Tree};
 
 /// Whether the order of its input shows in an aggregate or a window, given whether its own order does.
 pub fn sees_order(plan: &LogicalPlan, is_seen: bool) -> bool {
@@ -31,94 +19,11 @@ pub fn sees_order(plan: &LogicalPlan, is_seen: bool) -> bool {
     }
 }
 
-/// Whether an aggregate gathers the rows of its first input in their order, given whether one gathers its own.
-pub fn gathers(plan: &LogicalPlan, is_gathered: bool, sorted_lists: &HashSet<Column>) -> bool {
-    use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
-    use LogicalPlan::*;
-    match plan {
-        Aggregate(groups) => {
-            let mut calls = groups.aggr_expr.iter().rev().zip(groups.schema.columns().into_iter().rev());
-            calls.any(|(call, list)| takes_rows_in_order(call) && !sorted_lists.contains(&list))
-        }
-        Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_) => is_gathered,
-        Join(join) => is_gathered && matches!(join.join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark),
-        Extension(other) => is_gathered && other.node.as_any().is::<Lateral>(),
-        _ => false,
-    }
-}
-
-/// Adds the lists of which `plan` takes a percentile or a mode. The order of their items does not show.
-pub fn note_sorted_lists(plan: &LogicalPlan, lists: &mut HashSet<Column>) -> Result<()> {
-    let mut note = |part: &Expr| {
-        if let Expr::ScalarFunction(call) = part
-            && ["array_percentile_cont", "array_percentile_disc", "array_mode"].contains(&call.name())
-        {
-            lists.extend(call.args[0].column_refs().into_iter().cloned());
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_expressions(|expr| expr.apply(&mut note)).map(drop)
-}
-
-/// The same rows, sorted by their order so far, and then as they come.
-pub fn numbered(rows: &Tree, columns: &mut Columns) -> Tree {
-    let (numbered, key) = with_serial(rows.unsorted(), columns);
-    sorted(numbered, [rows.order(), vec![key]].concat())
-}
-
-pub fn with_serial(rows: Tree, columns: &mut Columns) -> (Tree, SortKey) {
-    let column = columns.add("serial", &DataType::Int64);
-    let key = SortKey { column, options: SortOptions { descending: false, nulls_first: false } };
-    (Node::compute(rows, vec![(column, row_serial().call(Vec::new()))]), key)
-}
-
 pub fn sorted(rows: Tree, order: Vec<SortKey>) -> Tree {
     match order.is_empty() {
         true => rows,
         false => Node::new(Op::Sort { order, fetch: None, early: false }, vec![rows]),
     }
-}
-
-/// Whether `rows` are in no `order` but that of their serials.
-pub fn is_by_serials(rows: &Tree, order: &[SortKey]) -> bool {
-    let is_serial = |key: &SortKey| {
-        let made = (key.column, row_serial().call(Vec::new()));
-        rows.nodes().iter().any(|node| matches!(&node.op, Op::Compute(values) if values.contains(&made)))
-    };
-    !order.is_empty() && order.iter().all(is_serial)
-}
-
-/// A call that gathers the values of `call` with their `serials`, its column, and the value of `call` from that.
-pub fn with_serials(
-    call: &AggregateFunction,
-    serials: &[SortKey],
-    columns: &mut Columns,
-) -> Result<Option<((Col, Expr), Expr)>> {
-    let kernel = |name: &str, arguments| SESSION.scalar_functions()[name].call(arguments);
-    let as_text = |value: Expr| cast(value, DataType::Utf8View);
-    let (value, separator) = match (call.func.name(), &call.params.args[..]) {
-        ("array_agg", [value]) => (value.clone(), None),
-        // Each text gets a separator before it, and the first is cut off again.
-        ("string_agg", [text, Expr::Literal(separator, _)]) => {
-            let separator = separator.try_as_str().flatten().unwrap_or_default();
-            (
-                binary_expr(as_text(lit(separator)), Operator::StringConcat, as_text(text.clone())),
-                Some(separator),
-            )
-        }
-        _ => return Ok(None),
-    };
-    let fields = std::iter::once(value).chain(serials.iter().map(|key| key.column.expr()));
-    let mut rows =
-        AggregateFunction { func: SESSION.aggregate_functions()["array_agg"].clone(), ..call.clone() };
-    rows.params.args = vec![kernel("struct", fields.collect())];
-    let rows = Expr::AggregateFunction(rows);
-    let list = columns.add_for(&rows)?;
-    let value = match separator.map(|separator| lit(separator.chars().count() as i64 + 1)) {
-        None => IN_ORDER.call(vec![list.expr()]),
-        Some(start) => kernel("substr", vec![JOINED_IN_ORDER.call(vec![list.expr()]), start]),
-    };
-    Ok(Some(((list, rows), value)))
 }
 
 /// Whether it only computes, filters and expands one row.

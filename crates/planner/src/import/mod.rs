@@ -3,8 +3,11 @@
 mod decorrelate;
 mod domain;
 mod items;
+mod join;
 mod once;
+mod partners;
 mod repeated;
+mod serials;
 mod subquery;
 
 use std::collections::{HashMap, HashSet};
@@ -16,24 +19,19 @@ use berth_binder::files::FileSource;
 use berth_binder::plan::Bound;
 use berth_sql::Tables;
 use berth_sql::failure::Failure;
-use berth_sql::rewrite::{CorrelatedWith, Draw, Fence, Lateral, SharedRef, SubqueryCall, has_call};
+use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, takes_rows_in_order};
 use berth_sql::source::Source;
 use berth_types::View;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{
-    DFSchema, DataFusionError, JoinType, NullEquality, Result, ScalarValue, TableReference, internal_err,
-    not_impl_err,
-};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, DataFusionError, Result, internal_err, not_impl_err};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
-use datafusion::logical_expr::{
-    self as logical, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr, binary_expr,
-};
+use datafusion::logical_expr::{self as logical, Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 
 use crate::prune;
 use crate::tree::barrier::behind_barrier;
 use crate::tree::{
-    Aggregate, Col, Columns, Files, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window,
+    Aggregate, Col, ColSet, Columns, Files, GroupingSets, Node, Op, Scan, SortKey, Tree, Window,
 };
 
 /// A tree, and its columns in the order of the plan's schema.
@@ -56,9 +54,14 @@ pub fn import(
     import_with(bound, columns, other_leaf, tables, false)
 }
 
-/// For a query that is to run as it is planned. Only there are [`items`] numbered, which SQL cannot say.
-pub fn import_to_run(bound: &Bound, columns: &mut Columns, tables: &Tables) -> Result<Relation> {
-    import_with(bound, columns, &|_, _| None, Some(tables), true)
+/// For a query that is to run as it is planned. Only there do items get [`serials`], which SQL cannot say.
+pub fn import_to_run(
+    bound: &Bound,
+    columns: &mut Columns,
+    other_leaf: OtherLeaf,
+    tables: Option<&Tables>,
+) -> Result<Relation> {
+    import_with(bound, columns, other_leaf, tables, true)
 }
 
 fn import_with(
@@ -82,11 +85,20 @@ fn import_with(
         numbers_items,
         is_gathered: false,
         sorted_lists: HashSet::new(),
+        serials: ColSet::new(),
     };
-    for plan in &bound.shared {
-        let relation = importer.relation(plan)?;
-        importer.shared.push(relation);
+    let gathered = if numbers_items && !bound.shared.is_empty() {
+        serials::gathered_shared(bound)?
+    } else {
+        HashSet::new()
+    };
+    for (index, plan) in bound.shared.iter().enumerate() {
+        importer.is_gathered = gathered.contains(&index);
+        let Relation { tree, columns } = importer.relation(plan)?;
+        let tree = importer.numbered_if_set(tree);
+        importer.shared.push(Relation { tree, columns });
     }
+    importer.is_gathered = false;
     importer.relation(&bound.plan)
 }
 
@@ -109,6 +121,8 @@ struct Importer<'a> {
     /// Whether a sort of the present operator would rise to an aggregate that shows it, such as `array_agg`.
     is_gathered: bool,
     sorted_lists: HashSet<datafusion::common::Column>,
+    /// The columns that only say in which order items were made.
+    serials: ColSet,
 }
 
 /// An operator's input while its expressions are imported, which may add to it.
@@ -140,11 +154,13 @@ impl Importer<'_> {
     fn operator(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         let above = (self.is_order_seen, self.is_gathered);
         self.is_order_seen = items::sees_order(plan, self.is_order_seen);
-        items::note_sorted_lists(plan, &mut self.sorted_lists)?;
-        self.is_gathered = self.numbers_items && items::gathers(plan, self.is_gathered, &self.sorted_lists);
+        serials::note_sorted_lists(plan, &mut self.sorted_lists)?;
+        self.is_gathered = self.numbers_items && serials::gathers(plan, self.is_gathered, &self.sorted_lists);
         let relation = self.by_its_kind(plan);
         (self.is_order_seen, self.is_gathered) = above;
-        relation
+        let Relation { tree, columns } = relation?;
+        let has_no_use = !self.is_gathered && !self.serials.is_empty();
+        Ok(Relation { tree: if has_no_use { self.apart_from_serials(tree).0 } else { tree }, columns })
     }
 
     fn by_its_kind(&mut self, plan: &LogicalPlan) -> Result<Relation> {
@@ -166,7 +182,7 @@ impl Importer<'_> {
                 self.filter(split_conjunction(&filter.predicate), &mut scope)?;
                 Ok(Relation { tree: scope.tree, columns: scope.columns })
             }
-            LogicalPlan::Join(join) if stacks_its_sides(join) => self.stacked(join),
+            LogicalPlan::Join(join) if join::stacks_its_sides(join) => self.stacked(join),
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
             LogicalPlan::Window(window) => self.window(window),
@@ -179,8 +195,8 @@ impl Importer<'_> {
             LogicalPlan::Limit(limit) => self.limit(limit),
             LogicalPlan::Union(union) => {
                 let columns = self.number(&union.schema);
-                let arms = union.inputs.iter().map(|arm| self.renamed(arm, &columns));
-                Ok(Relation { tree: Node::new(Op::Union, arms.collect::<Result<_>>()?), columns })
+                let arms = union.inputs.iter().map(|arm| self.relation(arm)).collect::<Result<_>>()?;
+                Ok(Relation { tree: self.union(arms, &columns), columns })
             }
             LogicalPlan::Unnest(unnest) => self.unnest(unnest),
             LogicalPlan::Values(_) if let Some(relation) = self.values_for_each_row(plan)? => Ok(relation),
@@ -190,7 +206,9 @@ impl Importer<'_> {
                 if let Some(fence) = extension.node.as_any().downcast_ref::<Fence>() =>
             {
                 let Relation { tree, columns } = self.relation(&fence.input)?;
-                Ok(Relation { tree: if fence.is_barrier { behind_barrier(tree) } else { tree }, columns })
+                let (tree, serials) = self.apart_from_serials(tree);
+                let tree = if fence.is_barrier { behind_barrier(tree) } else { tree };
+                Ok(Relation { tree: items::sorted(tree, serials), columns })
             }
             LogicalPlan::Extension(extension)
                 if let Some(lateral) = extension.node.as_any().downcast_ref::<Lateral>() =>
@@ -228,7 +246,7 @@ impl Importer<'_> {
         let input = self.relation(&unnest.input)?;
         let (mut rows, mut order) = (self.with_copies(input, &from), Vec::new());
         if self.is_gathered && !items::is_of_one_row(&rows) {
-            let numbered = items::numbered(&rows, self.columns);
+            let numbered = self.numbered(&rows);
             (rows, order) = (numbered.unsorted(), numbered.order());
         }
         let keys = order.iter().map(|key| key.column);
@@ -236,16 +254,9 @@ impl Importer<'_> {
         let (rows, to) = (rows.keep(&from.iter().copied().collect()), columns.iter().copied().chain(keys));
         let mut tree = Node::new(Op::Unnest { plan: unnest.clone(), from, to: to.collect() }, vec![rows]);
         if !order.is_empty() {
-            tree = items::numbered(&items::sorted(tree, order), self.columns);
+            tree = self.numbered(&items::sorted(tree, order));
         }
         Ok(Relation { tree, columns })
-    }
-
-    /// `plan`, as a use of a relation that is evaluated once for all.
-    fn one_use(&mut self, shared: Relation, plan: &LogicalPlan) -> Relation {
-        let columns = self.number(plan.schema());
-        let pairs = columns.iter().copied().zip(shared.columns).collect();
-        Relation { tree: Node::new(Op::Shared(pairs), vec![shared.tree]), columns }
     }
 
     /// A shared tree sends all its columns, read or not. The array that a percentile was taken from would go with each row.
@@ -351,7 +362,7 @@ impl Importer<'_> {
             return not_impl_err!("a materialized view in a fragmented plan");
         };
         let imported = berth_binder::stored::with_plan(view, listed, tables, |bound| {
-            Ok(import(&bound, self.columns, self.other_leaf, Some(tables)))
+            Ok(import_with(&bound, self.columns, self.other_leaf, Some(tables), self.numbers_items))
         });
         let Relation { tree, columns } =
             imported.map_err(|error| DataFusionError::External(error.into()))??;
@@ -378,94 +389,14 @@ impl Importer<'_> {
         late.into_iter().try_for_each(|condition| self.filter_by_subquery(condition, is_copied, scope))
     }
 
-    /// The rows of each side, with NULLs for the other. As a join without keys, it would test every pair.
-    fn stacked(&mut self, join: &logical::Join) -> Result<Relation> {
-        let columns = self.number(&join.schema);
-        let (left, right) = columns.split_at(join.left.schema().fields().len());
-        let mut arms = Vec::new();
-        for (side, own, other) in [(&join.left, left, right), (&join.right, right, left)] {
-            let null = |it: &Col| Ok((*it, logical::lit(ScalarValue::try_from(self.columns.kind(*it))?)));
-            let nulls = other.iter().map(null).collect::<Result<_>>()?;
-            let rows = self.renamed(side, own)?;
-            arms.push(Node::compute(rows, nulls).keep(&columns.iter().copied().collect()));
-        }
-        Ok(Relation { tree: Node::new(Op::Union, arms), columns })
-    }
-
-    /// A null-aware anti join is taken as a plain one: `sql::membership` has added what it lacks.
-    fn join(&mut self, join: &logical::Join) -> Result<Relation> {
-        let (mut left, mut right) = (self.scope(&join.left)?, self.scope(&join.right)?);
-        let equality = match join.null_equality {
-            NullEquality::NullEqualsNothing => Operator::Eq,
-            NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
-        };
-        let mut conditions = Vec::new();
-        for (a, b) in &join.on {
-            conditions.push(binary_expr(self.expr(a, &mut left)?, equality, self.expr(b, &mut right)?));
-        }
-        let schema = beside(join.left.schema(), join.right.schema())?;
-        let both =
-            Relation { tree: left.tree.clone(), columns: [&left.columns[..], &right.columns].concat() };
-        let mut scope = Scope::new(both, &schema);
-        let mut above = Vec::new();
-        for condition in join.filter.iter().flat_map(split_conjunction) {
-            scope.is_for_pairs = !has_call(condition);
-            if join.join_type == JoinType::Inner && (has_call(condition) || condition.is_volatile()) {
-                above.push(condition);
-            } else if !has_call(condition) {
-                conditions.push(self.expr(condition, &mut scope)?);
-            } else {
-                conditions.push(self.over_sides(condition, &mut scope, [&mut left, &mut right])?);
-            }
-        }
-        let mark = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
-            .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
-        // DataFusion joins a simple scalar subquery under an alias of its own.
-        let is_scalar = |name: &TableReference| name.table().starts_with("__scalar_sq_");
-        let is_subquery = join.right.schema().iter().any(|(name, _)| name.is_some_and(is_scalar))
-            || matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);
-        let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
-        let columns = join.columns(&left.columns, &right.columns);
-        scope.tree = self.joined(join, left.tree, right.tree, is_subquery);
-        scope.is_for_pairs = false;
-        self.filter(above, &mut scope)?;
-        Ok(Relation { tree: scope.tree, columns })
-    }
-
-    /// A part of an outer join's condition. Each subquery's value is joined to the side that it refers to.
-    fn over_sides<'p>(&mut self, part: &Expr, pairs: &mut Scope, sides: [&mut Scope<'p>; 2]) -> Result<Expr> {
-        let [left, right] = sides;
-        let is_right = refers_to(part, right.schema)?;
-        if is_right
-            && refers_to(part, left.schema)?
-            && SubqueryCall::of(part).is_none()
-            && Draw::of(part).is_none()
-        {
-            let each = |child| self.over_sides(&child, pairs, [left, right]).map(Transformed::yes);
-            return Ok(part.clone().map_children(each)?.data.unalias());
-        }
-        let side = if is_right { right } else { left };
-        pairs.tree = side.tree.clone();
-        pairs.subqueries.retain(|call, _| call.is_volatile());
-        let imported = self.expr(part, pairs)?;
-        side.tree = pairs.tree.clone();
-        Ok(imported)
-    }
-
-    /// A subquery beside sorted rows has become a join, which must not lose their order. Only a sort that something
-    /// above sees is left by now, unless it has a limit: that stays below, and a join that was written keeps no order.
-    fn joined(&self, join: Join, left: Tree, right: Tree, is_subquery: bool) -> Tree {
-        let (order, unsorted) = (left.order(), left.unsorted());
-        if order.is_empty() || !is_subquery && !unsorted.order().is_empty() || !join.gives_side(0) {
-            return prune::join(join, [left, right], self.columns);
-        }
-        let joined = prune::join(join, [unsorted, right], self.columns);
-        Node::new(Op::Sort { order, fetch: None, early: false }, vec![joined])
-    }
-
     fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Relation> {
         let mut scope = self.scope(&plan.input)?;
+        // A subquery among its arguments is joined to the rows.
+        if plan.aggr_expr.iter().chain(&plan.group_expr).any(has_call) {
+            scope.tree = self.numbered_if_set(scope.tree);
+        }
         let order = scope.tree.order();
+        let is_by_serials = !order.is_empty() && order.iter().all(|key| self.serials.contains(&key.column));
         scope.tree = scope.tree.unsorted();
         let exprs = grouping_set_to_exprlist(&plan.group_expr)?;
         let mut aggregate = Aggregate::new(vec![], vec![]);
@@ -489,13 +420,14 @@ impl Importer<'_> {
                 }
             }
         }
-        let (is_by_serials, mut in_order) = (items::is_by_serials(&scope.tree, &order), Vec::new());
+        let mut in_order = Vec::new();
         for call in &plan.aggr_expr {
             let mut call = self.expr(call, &mut scope)?;
             let column = self.columns.add_for(&call)?;
             columns.push(column);
             if let (true, Expr::AggregateFunction(call)) = (takes_rows_in_order(&call), &mut call) {
-                if is_by_serials && let Some((list, value)) = items::with_serials(call, &order, self.columns)?
+                if is_by_serials
+                    && let Some((list, value)) = serials::with_serials(call, &order, self.columns)?
                 {
                     aggregate.calls.push(list);
                     in_order.push((column, self.columns.cast(value, self.columns.kind(column))));
@@ -516,15 +448,28 @@ impl Importer<'_> {
     fn window(&mut self, plan: &logical::Window) -> Result<Relation> {
         let mut scope = self.scope(&plan.input)?;
         let mut columns = scope.columns.clone();
+        let calls = Vec::from_iter(plan.window_expr.iter().map(|expr| expr.clone().unalias_nested().data));
+        let mixes =
+            |call: &Expr| matches!(call, Expr::WindowFunction(it) if !it.params.partition_by.is_empty());
+        if calls.iter().any(|call| mixes(call) || has_call(call)) {
+            scope.tree = self.numbered_if_set(scope.tree);
+        }
         let (mut windows, input_order) = (Vec::<Window>::new(), scope.tree.order());
-        for expr in &plan.window_expr {
-            let Expr::WindowFunction(mut call) = expr.clone().unalias_nested().data else {
+        let mut serials;
+        (scope.tree, serials) = self.apart_from_serials(scope.tree);
+        let is_by_serials = !serials.is_empty();
+        for expr in &calls {
+            let Expr::WindowFunction(mut call) = expr.clone() else {
                 return internal_err!("{expr} is no window function");
             };
             let partition = std::mem::take(&mut call.params.partition_by);
             let partition = partition.iter().map(|expr| self.column(expr, &mut scope));
             let partition = partition.collect::<Result<Vec<_>>>()?;
+            if !call.params.order_by.is_empty() {
+                serials.clear();
+            }
             let order = match takes_rows_in_order(expr) {
+                true if is_by_serials && !serials::shows_order(expr) => Vec::new(),
                 true => input_order.clone(),
                 false => self.order(&std::mem::take(&mut call.params.order_by), &mut scope)?,
             };
@@ -537,7 +482,10 @@ impl Importer<'_> {
             }
         }
         let stack = |input, window| Node::new(Op::Window(window), vec![input]);
-        Ok(Relation { tree: windows.into_iter().fold(scope.finish(), stack), columns })
+        Ok(Relation {
+            tree: items::sorted(windows.into_iter().fold(scope.finish(), stack), serials),
+            columns,
+        })
     }
 
     fn limit(&mut self, limit: &logical::Limit) -> Result<Relation> {
@@ -578,18 +526,6 @@ fn must_stay_above(filter: &logical::Filter) -> Result<bool> {
     }
     let may_fail = |part: &Expr| Ok(Failure::in_place(part, filter.input.schema()) != Failure::Never);
     Ok(berth_sql::fence::is_materialized(input) && filter.predicate.exists(may_fail)?)
-}
-
-/// Whether it is a full join that no pair of rows can pass.
-fn stacks_its_sides(join: &logical::Join) -> bool {
-    let never_holds = |test: &Expr| test.as_literal().is_some_and(|it| *it != ScalarValue::from(true));
-    join.join_type == JoinType::Full && join.filter.iter().flat_map(split_conjunction).any(never_holds)
-}
-
-/// The sides of a semi join may share names, which `DFSchema::join` refuses.
-fn beside(left: &DFSchema, right: &DFSchema) -> Result<DFSchema> {
-    let fields = left.iter().chain(right.iter()).map(|(table, field)| (table.cloned(), field.clone()));
-    DFSchema::new_with_metadata(fields.collect(), HashMap::new())
 }
 
 /// Whether a subquery in `condition` uses a column of `side`.

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDFImpl, lit};
 
 use super::decorrelate::{self, Correlated, Decorrelated};
 use super::domain::{Outer, is_large, may_fail};
-use super::items::{expand_in_place, has_series, is_set, numbered, sorted, with_serial};
+use super::items::{expand_in_place, has_series, is_set, sorted};
 use super::{Importer, Relation, Scope};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
@@ -18,11 +18,13 @@ use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 struct Body<'a> {
     plan: &'a LogicalPlan,
     call: Option<&'a SubqueryCall>,
+    /// Whether an aggregate outside it shows the order of its rows.
+    is_gathered: bool,
 }
 
 impl Body<'_> {
     fn of(call: &SubqueryCall) -> Body<'_> {
-        Body { plan: &call.plan, call: Some(call) }
+        Body { plan: &call.plan, call: Some(call), is_gathered: false }
     }
 }
 
@@ -86,22 +88,28 @@ impl Importer<'_> {
         };
         let arguments =
             arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-        let (Relation { tree, columns }, outer) = self.inner(Body::of(call), &arguments, scope)?;
-        let is_set = is_set(&tree) && (self.is_order_seen || !has_series(&call.plan)?);
-        let is_numbered = is_set && self.is_gathered;
-        let rows = if is_numbered { numbered(&scope.tree, self.columns) } else { scope.tree.clone() };
-        if is_set && let Some(items) = expand_in_place(&tree, lateral.kind, &rows, &scope.columns) {
-            scope.tree = if is_numbered { numbered(&items, self.columns) } else { items };
-            return Ok(columns);
+        let body = Body { is_gathered: self.is_gathered, ..Body::of(call) };
+        let (Relation { tree, columns }, outer) = self.inner(body, &arguments, scope)?;
+        let (tree, mut places) = self.apart_from_serials(tree);
+        let is_numbered = is_set(&tree) && self.is_gathered;
+        if is_set(&tree) && (self.is_order_seen || !has_series(&call.plan)?) {
+            let rows = if is_numbered { self.numbered(&scope.tree) } else { scope.tree.clone() };
+            if let Some(items) = expand_in_place(&tree, lateral.kind, &rows, &scope.columns) {
+                scope.tree = if is_numbered { self.numbered(&items) } else { items };
+                return Ok(columns);
+            }
         }
-        let inner = self.decorrelated(&tree, outer, scope)?;
+        let mut inner = self.decorrelated(&tree, outer, scope)?;
         if is_numbered {
-            let (tree, place) = with_serial(inner.tree, self.columns);
-            scope.tree = numbered(&scope.tree, self.columns);
-            self.attach(scope, lateral.kind, None, Decorrelated { tree, ..inner });
-            scope.tree = sorted(scope.tree.unsorted(), [scope.tree.order(), vec![place]].concat());
-        } else {
+            let (tree, place) = self.with_serial(inner.tree);
+            (inner.tree, places) = (tree, vec![place]);
+        }
+        if places.is_empty() {
             self.attach(scope, lateral.kind, None, inner);
+        } else {
+            scope.tree = self.numbered(&scope.tree);
+            self.attach(scope, lateral.kind, None, inner);
+            scope.tree = sorted(scope.tree.unsorted(), [scope.tree.order(), places].concat());
         }
         Ok(columns)
     }
@@ -117,7 +125,7 @@ impl Importer<'_> {
             }
             (Some((call, arguments)), _) => self.scalar(Body::of(call), arguments, scope)?,
             (_, Expr::ScalarSubquery(subquery)) => {
-                self.scalar(Body { plan: &subquery.subquery, call: None }, &[], scope)?
+                self.scalar(Body { plan: &subquery.subquery, call: None, is_gathered: false }, &[], scope)?
             }
             (_, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)) => {
                 return not_impl_err!("this subquery; write it as a join");
@@ -180,7 +188,7 @@ impl Importer<'_> {
     /// The subquery, in which some columns of the scope stand for its arguments.
     fn inner(
         &mut self,
-        Body { plan, call }: Body,
+        Body { plan, call, is_gathered }: Body,
         arguments: &[Expr],
         scope: &mut Scope,
     ) -> Result<(Relation, Outer)> {
@@ -208,7 +216,7 @@ impl Importer<'_> {
         let is_for_each_row = call.is_some_and(|call| call.is_volatile) && !arguments.is_empty();
         let row = is_for_each_row.then(|| self.tell_rows_apart(scope)).transpose()?;
         self.outer.push(Outer::new(scope.tree.clone(), columns, row, may_fail));
-        let is_gathered = std::mem::take(&mut self.is_gathered);
+        let is_gathered = std::mem::replace(&mut self.is_gathered, is_gathered);
         let relation = self.relation(plan);
         self.is_gathered = is_gathered;
         let outer = self.outer.pop().expect("it was pushed above");
@@ -233,7 +241,7 @@ impl Importer<'_> {
         decorrelate::for_each_value(tree, domain, self.correlated(), self.columns)
     }
 
-    fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
+    fn attach(&mut self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
         let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
         scope.tree = self.joined(join, scope.tree.clone(), inner.tree, true);
     }

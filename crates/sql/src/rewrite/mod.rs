@@ -33,6 +33,7 @@ pub use crate::once::{CorrelatedWith, Draw, SubqueryCall, has_call};
 pub use lateral::Lateral;
 pub use shared::SharedRef;
 pub use subquery::is_correlated;
+pub use unreached::{guarded_by, needs_guard};
 
 /// Rewrites what DataFusion would get wrong.
 pub fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {

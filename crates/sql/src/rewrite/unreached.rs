@@ -35,6 +35,11 @@ pub(super) fn guarded(expr: Expr, place: &LogicalPlan) -> Result<Expr> {
     }
 }
 
+/// A subquery, which only the rows that pass `test` come to.
+pub fn guarded_by(subquery: Expr, test: Expr) -> Result<Expr> {
+    under(subquery, &Reached { tests: vec![test], right_side: None })
+}
+
 /// What is known of the rows that come to a part of an expression.
 #[derive(Clone, Default)]
 struct Reached<'a> {
@@ -84,7 +89,8 @@ impl Reached<'_> {
     }
 }
 
-fn needs_guard(part: &Expr) -> Result<bool> {
+/// Whether it is a subquery that may fail.
+pub fn needs_guard(part: &Expr) -> Result<bool> {
     let Some((call, arguments)) = SubqueryCall::of(part) else { return Ok(false) };
     let in_operator = |operator: &LogicalPlan| {
         let schema = merge_schema(&operator.inputs());
@@ -128,17 +134,28 @@ fn switched(call: &SubqueryCall, plan: LogicalPlan, arguments: &[Expr]) -> Expr 
 /// row is made to depend on the argument with this `number`. None if `plan` has no such row.
 fn with_totals_asked(plan: &LogicalPlan, number: usize) -> Result<Option<Transformed<LogicalPlan>>> {
     use LogicalPlan::*;
-    match plan {
-        Aggregate(totals) if totals.group_expr.is_empty() => Ok(Some(Transformed::no(plan.clone()))),
-        EmptyRelation(_) => Ok(Some(Transformed::no(plan.clone()))),
-        Projection(_) | Filter(_) | SubqueryAlias(_) => {
-            let Some(input) = with_totals_asked(plan.inputs()[0], number)? else { return Ok(None) };
-            let plan = plan
-                .clone()
-                .map_children(|_| Ok(Transformed::new_transformed(input.data.clone(), input.transformed)))?;
-            plan.transform_data(|plan| only_if_asked(plan, number)).map(Some)
-        }
-        _ => Ok(None),
+    let is_one_row = match plan {
+        Aggregate(sets) if matches!(sets.group_expr[..], [Expr::GroupingSet(_)]) => return Ok(None),
+        Aggregate(totals) => totals.group_expr.is_empty(),
+        EmptyRelation(_) => true,
+        Projection(_) | Filter(_) | SubqueryAlias(_) | Limit(_) | Sort(_) | Distinct(_) | Window(_)
+        | Union(_) | Join(_) => false,
+        _ => return Ok(None),
+    };
+    let mut have_rows = Vec::new();
+    let asked = plan.clone().map_children(|input| {
+        let asked = crate::with_room(|| with_totals_asked(&input, number))?;
+        have_rows.push(asked.is_some());
+        Ok(asked.unwrap_or(Transformed::no(input)))
+    })?;
+    let reads_totals = match plan {
+        Join(join) if join.join_type == JoinType::Left => have_rows[0],
+        Join(_) => !have_rows.contains(&false),
+        _ => have_rows.contains(&true),
+    };
+    match reads_totals {
+        true => asked.transform_data(|plan| only_if_asked(plan, number)).map(Some),
+        false => Ok((is_one_row || asked.transformed).then_some(asked)),
     }
 }
 

@@ -1,0 +1,14 @@
+# A subquery in an outer join's `ON` failed for a row that joins nothing
+
+**How it showed.** `LEFT JOIN vans ON k = id AND EXISTS (... code::int ...)` got `22P02` for a parcel that no van matches. It was a known issue of 0.2.0.
+
+**Cause.** The subquery is joined to its side before the join, and so runs for all that side's rows.
+
+**Fix.** If it may fail, a mark join first notes which rows have a partner by the keys and the earlier conditions. The mark guards the subquery as an arm of a `CASE` would (`planner/src/import/partners.rs`).
+PostgreSQL too tests all rows of the side whose unmatched rows are dropped, so that side gets no mark.
+
+**What is left.** There is no mark if the other side cannot be read twice (a `LIMIT`, a window, a volatile value) or has over 24 operators, for a volatile subquery, within another subquery, or in a submitted body.
+
+**Test.** `tests/slt/distributed/rows_without_partners.slt`, under every override.
+
+**Cost.** Such a join reads its other side twice: 0.05, 0.06 and 0.07 s for 0.04, 0.05 and 0.05 s, with two million rows on each side.
