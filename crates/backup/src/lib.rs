@@ -13,7 +13,7 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `format`, `repository`, `local` | what the files say, and reading, writing and listing them |
+//! | `format`, `repository`, `folder`, `local`, `mounts` | what the files say, and reading, writing and listing them |
 //! | `s3`, `s3_replies` | which store an address and its options name, and which of its replies to believe |
 //! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
@@ -30,9 +30,11 @@ mod choice;
 mod cut;
 mod dispatch;
 mod download;
+pub mod folder;
 mod format;
 mod list;
 pub mod local;
+pub mod mounts;
 mod notes;
 mod prune;
 mod repository;

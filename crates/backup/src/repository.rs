@@ -17,10 +17,11 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::folder::Folder;
 use crate::format::{hash_of, hex, is_named_by};
+use crate::mounts;
 use crate::s3_replies::SILENCE_MAX;
 use crate::{local, s3};
 
@@ -52,8 +53,8 @@ impl Repository {
     pub async fn create(location: &Location) -> Result<Repository> {
         if location.address.starts_with('/') {
             let folder = location.address.clone();
-            let made = spawn_blocking(|| DirBuilder::new().recursive(true).mode(0o700).create(folder));
-            made.await.map_err(Error::internal)?.map_err(|error| unusable(location, error))?;
+            let make = || DirBuilder::new().recursive(true).mode(0o700).create(folder);
+            unless_hung(&location.address, make).await?.map_err(|error| unusable(location, error))?;
         }
         Repository::open(location).await
     }
@@ -68,10 +69,9 @@ impl Repository {
         Repository::open_apart(location, RetryConfig { max_retries: 0, ..RetryConfig::default() }).await
     }
 
-    /// A folder's file system may hang.
     async fn open_apart(location: &Location, retry: RetryConfig) -> Result<Repository> {
-        let location = location.clone();
-        spawn_blocking(move || Repository::open_with(&location, retry)).await.map_err(Error::internal)?
+        let own = location.clone();
+        unless_hung(&location.address, move || Repository::open_with(&own, retry)).await?
     }
 
     fn open_with(location: &Location, retry: RetryConfig) -> Result<Repository> {
@@ -81,13 +81,9 @@ impl Repository {
             let s3 = in_s3(bucket, options, retry).map_err(|error| unusable(location, error))?;
             Arc::new(PrefixStore::new(s3, prefix))
         } else if address.starts_with('/') && options.is_empty() {
-            let folder = LocalFileSystem::new_with_prefix(address);
-            Arc::new(
-                folder
-                    .map_err(|error| unusable(location, error))?
-                    .with_fsync(true)
-                    .with_automatic_cleanup(true),
-            )
+            let files =
+                LocalFileSystem::new_with_prefix(address).map_err(|error| unusable(location, error))?;
+            Arc::new(Folder::new(files.with_automatic_cleanup(true), SILENCE_MAX))
         } else {
             return Err(unusable(location, "give an absolute path and no options, or s3://BUCKET/PREFIX"));
         };
@@ -118,7 +114,7 @@ impl Repository {
                 local_entries(path.as_ref())
                     .map_err(|cause| Code::Unavailable.error(format!("cannot list {path}: {cause}")))
             };
-            return spawn_blocking(list).await.map_err(Error::internal)?;
+            return unless_hung(&self.address, list).await?;
         }
         let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
         let listed = listed.map_err(|error| self.failure(folder, error))?;
@@ -144,7 +140,7 @@ impl Repository {
                 let files = local::walk(&path, 1).flatten().map(|(file, _)| file);
                 files.filter(is_partial).for_each(|file| _ = std::fs::remove_file(file));
             };
-            _ = spawn_blocking(sweep).await;
+            _ = mounts::spawn_blocking(sweep).await;
         }
     }
 
@@ -285,6 +281,15 @@ fn local_entries(folder: &std::path::Path) -> std::io::Result<Vec<Entry>> {
 fn in_s3(bucket: &str, options: &s3::Options, retry: RetryConfig) -> Result<impl ObjectStore, AnyError> {
     let builder = s3::builder(bucket, options, ClientOptions::new().with_timeout(REQUEST_TIME_MAX))?;
     Ok(builder.with_retry(retry).build()?)
+}
+
+/// Makes a call that blocks for as long as the file system of `address` hangs.
+async fn unless_hung<T: Send + 'static>(
+    address: &str,
+    call: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    let hung = |_| Code::Unavailable.error(format!("{address} gave no answer in {SILENCE_MAX:?}"));
+    timeout(SILENCE_MAX, mounts::spawn_blocking(call)).await.map_err(hung)?.map_err(Error::internal)
 }
 
 fn unusable(location: &Location, cause: impl std::fmt::Display) -> Error {

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use berth_backup::mounts;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
@@ -104,7 +105,7 @@ impl Export {
         site.check_empty(false).await?;
         let Place { address, .. } = &site.destination.place;
         let has_made_folder = !site.destination.place.is_remote()
-            && !tokio::fs::try_exists(address).await.map_err(|it| unreadable(address, it))?;
+            && !mounts::apart(tokio::fs::try_exists(address)).await.map_err(|it| unreadable(address, it))?;
         let export = Export { site: Some(site.clone()), has_made_folder, is_naming: false };
         // Before the claim, so that it goes with the claim if the folder is removed.
         site.store

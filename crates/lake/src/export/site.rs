@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use berth_backup::local;
+use berth_backup::folder::Folder;
+use berth_backup::{local, mounts};
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -39,10 +41,11 @@ impl Site {
                 let key = key.map_err(|cause| {
                     Code::InvalidSetting.error(format!("cannot use {}: {cause}", place.address))
                 })?;
-                Ok::<(Store, _), Error>((Arc::new(LocalFileSystem::new().with_fsync(true)), key))
+                // The statement's timeout ends a wait.
+                Ok::<(Store, _), Error>((Arc::new(Folder::new(LocalFileSystem::new(), Duration::MAX)), key))
             }
         };
-        let (store, target) = tokio::task::spawn_blocking(locate).await.map_err(Error::internal)??;
+        let (store, target) = mounts::spawn_blocking(locate).await.map_err(Error::internal)??;
         let mut site = Site { staging: target.clone(), destination, store, target };
         let folder = site.target.parts().take(site.target.parts().count() - usize::from(site.is_one_file()));
         site.staging = Key::from_iter(folder).join(&*site.destination.staging);
@@ -107,7 +110,9 @@ impl Site {
             true => place.delete_if_unchanged(&marker, &tag).await.is_ok(),
             // If the place was removed, so was the folder that it is moved to.
             false => {
-                tokio::fs::rename(format!("/{marker}"), format!("/{}/marker", self.staging)).await.is_ok()
+                mounts::apart(tokio::fs::rename(format!("/{marker}"), format!("/{}/marker", self.staging)))
+                    .await
+                    .is_ok()
             }
         };
         // The reply was lost, or the store takes no condition.
@@ -246,7 +251,7 @@ impl Site {
             }
             Ok(false)
         };
-        let found = tokio::task::spawn_blocking(look).await.map_err(Error::internal)?;
+        let found = mounts::spawn_blocking(look).await.map_err(Error::internal)?;
         found.map_err(|cause| unreadable(&self.destination.place.address, cause))
     }
 
@@ -263,9 +268,9 @@ impl Site {
         if self.destination.place.is_remote() {
             self.delete_staged(|_| true).await;
         } else {
-            _ = tokio::fs::remove_dir_all(format!("/{}", self.staging)).await;
+            _ = mounts::apart(tokio::fs::remove_dir_all(format!("/{}", self.staging))).await;
             if removes_folder {
-                _ = tokio::fs::remove_dir(format!("/{}", self.target)).await;
+                _ = mounts::apart(tokio::fs::remove_dir(format!("/{}", self.target))).await;
             }
         }
     }
@@ -273,8 +278,8 @@ impl Site {
     pub async fn sweep_later(self, removes_folder: bool) {
         tokio::time::sleep(SWEPT_AGAIN_AFTER).await;
         // Unless a late worker has made it again, the folder is somebody else's by now.
-        let is_back =
-            removes_folder && tokio::fs::try_exists(format!("/{}", self.staging)).await.unwrap_or(false);
+        let is_back = removes_folder
+            && mounts::apart(tokio::fs::try_exists(format!("/{}", self.staging))).await.unwrap_or(false);
         self.sweep(is_back).await;
     }
 }
