@@ -73,10 +73,19 @@ def test_so_does_the_copy_of_one_that_was_restored_aside(db, tmp_path, how, way)
 @pytest.mark.parametrize("way", WAYS)
 def test_a_table_that_was_only_mended_from_a_restored_one_is_in_no_doubt(db, tmp_path, how, way):
     t = with_two_loads(db, tmp_path, how)
-    db.execute(aside(t, "snapshot", "a", "fresh"))
-    db.execute("DELETE FROM t WHERE n = 1; INSERT INTO t TABLE fresh; ALTER TABLE fresh RENAME TO restored")
+    t.save("snapshot", "b"), t.load(3), db.execute(aside(t, "snapshot", "b", "fresh"))
+    db.execute("DELETE FROM t WHERE n = 1; INSERT INTO t SELECT * FROM fresh WHERE n = 1")
+    db.execute("UPDATE t SET n = fresh.n FROM fresh WHERE t.n = fresh.n; ALTER TABLE fresh RENAME TO restored")
     replace(db, way)
-    check_repeats(t, 3)
+    check_repeats(t, 4)
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_but_one_that_takes_all_of_its_rows_is(db, tmp_path, how):
+    t = with_two_loads(db, tmp_path, how)
+    db.execute(aside(t, "snapshot", "a", "restored"))
+    db.execute("DELETE FROM t"), db.execute("INSERT INTO t TABLE restored")
+    assert (t.load(2), t.rows()) == ("42710", [1])
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])

@@ -8,7 +8,7 @@ A later one found it again where two `RENAME`s, each a commit of its own, swappe
 **Fix.** Doubts go two ways, neither of which depends on how statements are grouped (`catalog/src/labels/lineage/doubts.rs`).
 
 - *With the rows.* A commit says which tables its statements read to write others, if that tells the catalog anything. So a table knows the restored tables that its rows are from, through any number of copies, views and temporary tables.
-  It gets their gaps when it is under a name that they stand for.
+  It gets their gaps when it is under a name that they stand for. A table that already has that name and rows of its own is only being mended, unless it takes the whole restored table.
 - *With the name,* for rows that travel by a dump. A free name remembers the restored table that had it last, and the next table to take it gets the gaps.
   It is spared only if its rows are known to be older than the restore: it has not been written since, or began as a copy of a table that had not.
 
@@ -25,6 +25,7 @@ The same knowledge closed the opposite hole: a restored table that was refilled 
 | On paper: follow only the rows | Misses a dump |
 
 **What is left.** Rows that are dumped from a table that was restored *aside*, and loaded in its source's place, look like any other new rows. So do those that a client puts back into a restored table.
+A `DELETE` never undoes a label, also if a restored table chose its rows.
 
 **Test.** `tests/test_loads_and_copies.py`: nine ways to copy, and random walks against a model. 150 seeds of each kind passed. Ten of the 16 walks that are kept failed before.
 

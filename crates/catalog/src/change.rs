@@ -183,6 +183,8 @@ pub enum Edit {
         is_first: bool,
         /// They are from one table, which has the same columns.
         is_copy: bool,
+        /// They are all of that table's, and were inserted.
+        is_whole: bool,
     },
 }
 

@@ -49,9 +49,9 @@ impl Snapshot {
                 Edit::Drop(table) => {
                     given_up.extend(self.retained.get(table).map(|it| (*table, it.name.clone())))
                 }
-                Edit::Fill { table, is_first, .. } => {
+                Edit::Fill { table, is_first, is_whole, .. } => {
                     self.follow_fill(&mut lineages, edit, commit.label.is_some());
-                    filled.extend(is_first.then_some(*table));
+                    filled.extend((is_first | is_whole).then_some(*table));
                 }
                 _ => {}
             }
@@ -74,7 +74,7 @@ impl Snapshot {
 
     /// Says whether it was news.
     fn follow_fill(&self, lineages: &mut Lineages, fill: &Edit, is_labelled: bool) -> bool {
-        let Edit::Fill { table, from, is_first, is_copy } = fill else { return false };
+        let Edit::Fill { table, from, is_first, is_copy, is_whole } = fill else { return false };
         let Some(retained) = self.retained.get(table) else { return false };
         let (table, original) = ((*table, &retained.name), from.first().filter(|_| *is_copy));
         let as_of = original.and_then(|id| Some(lineages.as_of(*id, self.retained.get(id)?.written_at)));
@@ -84,7 +84,7 @@ impl Snapshot {
         if *is_first {
             lineages.note_first_rows(table, from, as_of);
         }
-        *is_first | is_put_back | (!is_first && lineages.note_more_rows(table, from))
+        *is_first | is_put_back | (!is_first && lineages.note_more_rows(table, from, *is_whole))
     }
 
     fn inherit(&mut self, table: TableId, is_reload: bool) {

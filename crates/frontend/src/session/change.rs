@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
 use berth_sql::storing::{Form, Target, stored_column};
-use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
+use berth_types::{ChangeKind, Changes, Code, Column, Error, Result, Table, batch_bytes};
 use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -160,9 +160,10 @@ impl Session {
         returns: bool,
     ) -> Result<Option<Written>> {
         let fill = self.writes().fill_from(table, &answer.tables);
+        let only_inserts = !matches!(&form, Form::Change(change) if change.kind != ChangeKind::Insert);
         let written = self.write_batches(answer, table, form, returns).await?;
-        if let Some(fill) = fill.filter(|_| written.as_ref().is_some_and(|it| it.count > 0)) {
-            self.writes().note_fill(fill);
+        if let Some((fill, count @ 1..)) = fill.zip(written.as_ref().map(|it| it.count)) {
+            self.writes().note_fill(fill, only_inserts.then_some(count));
         }
         Ok(written)
     }

@@ -67,10 +67,16 @@ impl Transaction {
             // Its records of deletes come before its rows.
             None => !self.fills.iter().any(is_filled),
         };
-        Some(Edit::Fill { table: table.id, from: others.iter().map(|it| it.id).collect(), is_first, is_copy })
+        let from = others.iter().map(|it| it.id).collect();
+        Some(Edit::Fill { table: table.id, from, is_first, is_copy, is_whole: false })
     }
 
-    pub fn note_fill(&mut self, fill: Edit) {
+    /// `inserted` is the count of its rows, if it did nothing but insert.
+    pub fn note_fill(&mut self, mut fill: Edit, inserted: Option<u64>) {
+        if let Edit::Fill { from, is_copy: true, is_whole, .. } = &mut fill {
+            let now = self.context().catalog.cached();
+            *is_whole = now.visible_table(from[0]).is_some_and(|source| inserted >= Some(source.rows));
+        }
         if !self.fills.contains(&fill) {
             self.fills.push(fill);
         }

@@ -85,10 +85,12 @@ impl Lineages {
         }
     }
 
-    /// Rows that come back from a restored table take no load from the one that they mend. Says whether it is news.
-    pub fn note_more_rows(&mut self, table: (TableId, &String), from: &[TableId]) -> bool {
-        let others = self.sources_of(from, table).into_iter().filter(|(_, is_namesake)| !is_namesake);
-        self.add_sources(table.0, others.map(|(id, _)| id))
+    /// Some rows that come back from a restored table take no load from the one that they mend. But if that has room for
+    /// the whole of it, it may have been emptied. Says whether it is news.
+    pub fn note_more_rows(&mut self, table: (TableId, &String), from: &[TableId], is_whole: bool) -> bool {
+        let counts = |(id, is_namesake): &(TableId, bool)| !is_namesake || is_whole && from.contains(id);
+        let sources = self.sources_of(from, table).into_iter().filter(counts);
+        self.add_sources(table.0, sources.map(|(id, _)| id))
     }
 
     fn add_sources(&mut self, table: TableId, new: impl Iterator<Item = TableId>) -> bool {
