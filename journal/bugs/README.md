@@ -724,4 +724,21 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Two seeds of the simulation seemed to hang: they are only late](two_seeds_seemed_to_hang.md)
 - [`TRUNCATE` after `UNDROP` removed rows that its transaction had not seen](undrop_forgets_a_read.md)
 - [A backup just after a VACUUM could keep purged rows](late_replica_backs_up_purged_rows.md)
-- [A member of etcd can wait for a leader whose link drops large packets: still open](member_waits_for_a_leader_that_drops_packets.md)
+- [A member of etcd waited for a leader whose link dropped large packets](member_waits_for_a_leader_that_drops_packets.md)
+- [A transaction that added a column got a false 40001](added_column_conflicts_without_a_key.md)
+- [A sum of fifty subqueries planned at its test's limit](fifty_subqueries_plan_at_the_limit.md)
+- [Identical queries in the queue got 57014, and not the busy error](followers_get_a_timeout.md)
+- [A backup to a folder that hangs froze its coordinator](hung_backup_folder_freezes_a_coordinator.md)
+- [A folder that hung kept workers' threads, stopped commits, and held a backup for ten minutes](hung_folder_holds_exports_and_backups.md)
+- [A constant array's items lost their order, as did items under other operators](items_of_other_sets_lose_their_order.md)
+- [A Julian day had six places over Arrow](julian_day_is_rounded_over_arrow.md)
+- [A load was confirmed as the repeat of one that a restore had undone](label_undone_under_an_open_load.md)
+- [A LIMIT in a submitted body showed rows that a policy hides](limit_in_a_body_passes_a_policy.md)
+- [`json_agg` got `53200` at 11 MB](long_json_is_refused.md)
+- [One list of two million items got `53200`](long_list_of_items_is_refused.md)
+- [Loads of files reversed an offset that followed GMT](offset_after_gmt_was_reversed.md)
+- [A snapshot had commits that were sent after its date](snapshot_is_dated_before_its_wait.md)
+- [A subquery in an outer join's `ON` failed for a row that joins nothing](subquery_fails_for_a_row_without_a_partner.md)
+- [Substrait's `timestamp` was read as seconds, and two other meanings were not the standard's](substrait_timestamps_are_read_as_seconds.md)
+- [VACUUM outlasted statement-timeout-max](vacuum_outlasts_the_longest_timeout.md)
+- [The column of version_by could be made nullable](version_could_be_made_nullable.md)
