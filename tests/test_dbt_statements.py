@@ -87,3 +87,16 @@ def test_a_dropped_column_takes_just_the_views_that_read_it(db, column):
     assert ask(db, widening("t")) is None
     assert ask(db, views) == [("spared",), ("summed",)]
     assert ask(db, "SELECT * FROM t, spared, summed") == [(1, "a", 1, 1)]
+
+
+@pytest.mark.parametrize("columns", ["name VARCHAR(8), n INT", "n INT, name VARCHAR(8)"], ids=["first", "second"])
+def test_a_dropped_column_takes_another_roles_view_as_a_dropped_table_does(start_cluster, columns):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE USER etl PASSWORD 'p'; CREATE USER bi PASSWORD 'p'; GRANT CREATE ON SCHEMA public TO etl, bi")
+    with log_in(cluster, "etl") as etl, log_in(cluster, "bi") as bi:
+        etl.execute(f"CREATE TABLE t ({columns}); GRANT SELECT ON t TO bi")
+        bi.execute("CREATE VIEW named AS SELECT name FROM t; CREATE TEMP VIEW above AS TABLE named")
+        bi.execute("CREATE VIEW spared AS SELECT n FROM t")
+        assert ask(etl, f"{widening('t')}; DROP VIEW spared") == "42501"
+        assert ask(etl, f"BEGIN; {widening('t')}; COMMIT") is None
+        assert [ask(bi, f"TABLE {view}") for view in ("named", "above", "spared")] == ["42P01", "42P01", []]

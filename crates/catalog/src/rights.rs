@@ -289,7 +289,15 @@ impl Rights<'_> {
                     before.tables.get(key).is_some_and(|it| statement.contains(&Edit::Drop(it.table.id)))
                 };
                 let is_truncated = |edit: &Edit| matches!(edit, Edit::Replace { old, .. } if old.id == *id);
-                let follows_another = dropped.sources().any(goes_too) || statement.iter().any(is_truncated);
+                let takes_its_column = |edit: &Edit| match edit {
+                    Edit::Alter { before: old, after } => (old.visible_columns()).any(|(at, _)| {
+                        after.columns.get(at).is_some_and(|it| it.is_dropped)
+                            && dropped.reads_column(&old.name, at)
+                    }),
+                    _ => false,
+                };
+                let follows_another = dropped.sources().any(goes_too)
+                    || statement.iter().any(|edit| is_truncated(edit) || takes_its_column(edit));
                 match follows_another || self.check_schema_owner(dropped.schema_name()).is_ok() {
                     true => Ok(()),
                     false => self.check_owner(dropped),
