@@ -434,3 +434,20 @@ def test_a_backup_has_schemas_views_roles_and_grants(cluster, etl, start_cluster
         assert one(ann, "SELECT count(*) FROM sales.regions") == 100
         refused(ann, TOTAL)
         owner.execute("ALTER TABLE sales.orders ADD note TEXT; CREATE TABLE sales.more (n INT)")
+
+
+def test_reassign_owned_reaches_the_recycle_bin(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql(
+        "CREATE USER leaver PASSWORD 'p'; CREATE USER heir PASSWORD 'p'; GRANT CREATE ON SCHEMA public TO PUBLIC"
+    )
+    with cluster.connect(user="leaver", password="p") as leaver, cluster.connect(user="heir", password="p") as heir:
+        leaver.execute("CREATE TABLE binned AS SELECT 1 AS n; CREATE TABLE later AS SELECT 2 AS n")
+        leaver.execute("DROP TABLE binned")
+        cluster.sql("BEGIN; DROP TABLE later; REASSIGN OWNED BY leaver TO heir; COMMIT")
+        assert ask(leaver, "UNDROP TABLE binned") in ("42501", "42P01")
+        heir.execute("UNDROP TABLE binned; UNDROP TABLE later")
+        assert [ask(each, "TABLE binned UNION ALL TABLE later ORDER BY 1") for each in (leaver, heir)] == [
+            "42501",
+            [(1,), (2,)],
+        ]

@@ -13,6 +13,18 @@ def test_what_no_rollback_undoes_is_refused_in_a_transaction(db, tmp_path, sql):
     assert ask(db, "BEGIN; " + sql.format(tmp_path)) == "25001"
 
 
+def test_a_column_that_another_coordinator_has_just_added_is_no_syntax_error(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    with cluster.connect(0) as one, cluster.connect(1) as other:
+        for n in range(10):
+            one.execute(f"CREATE TABLE t{n} (k INT) WITH (buckets = 1)")
+            other.execute(f"TABLE t{n}")
+            one.execute(f"ALTER TABLE t{n} ADD c INT")
+            sql = f"TABLE t{n} UNION ALL SELECT 1, 2" if n % 2 else f"INSERT INTO t{n} SELECT 1, 2 RETURNING *"
+            assert ask(other, sql) == [(1, 2)]
+        assert ask(other, "TABLE t0 UNION ALL SELECT 1, 2, 3") == "42601"
+
+
 def test_sizes_and_settings_see_the_last_commit_of_another_coordinator(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     cluster.sql("CREATE USER clerk PASSWORD 'p'")

@@ -35,6 +35,13 @@ def test_sql(access):
     assert (result["rows"], result["truncated"]) == ([[1, "1.50", True, 0.25], [2, None, False, "NaN"]], True)
 
 
+def test_a_fetch_moves_its_cursor_by_its_count_whatever_the_limit(access):
+    sql = "DECLARE c CURSOR FOR SELECT n FROM generate_series(1, 999999) n ORDER BY n; FETCH 500000 FROM c; FETCH 2 FROM c"
+    _, first, second = post(access, "/v1/sql", {"sql": sql, "limit": 3})[1]["results"]
+    assert (first["rows"], first["truncated"]) == ([[1], [2], [3]], True)
+    assert (second["rows"], second["truncated"]) == ([[500001], [500002]], False)
+
+
 def test_chars_and_varchars_are_called_so(access):
     sql = "SELECT 'a'::char(2), 'b'::varchar(3), 'c'::text, ARRAY['d'::varchar]"
     [result] = post(access, "/v1/sql", {"sql": sql})[1]["results"]

@@ -471,7 +471,11 @@ impl<'a> Survey<'a> {
 
     fn finish(mut self, author: Option<&Principal>) -> Result<Vec<Premise>> {
         let mut premises = std::mem::take(&mut self.premises);
-        premises.extend(self.granted.difference(&self.own).map(|&table| Premise::Visible(table)));
+        // REASSIGN OWNED reaches into the bin.
+        let is_recycled =
+            |table: TableId| !self.seen.is_empty() && self.seen.iter().all(|seen| seen.is_recycled(table));
+        let named = self.granted.difference(&self.own).filter(|table| !is_recycled(**table));
+        premises.extend(named.map(|&table| Premise::Visible(table)));
         let mut schemas = self.schemas.clone();
         let mut objects = Vec::from_iter(self.creates_schema.then_some(Object::Database));
         for id in &(&self.tables | &self.granted) | &self.sources {

@@ -281,14 +281,23 @@ impl Coordinator {
     {
         let cached = self.catalog.cached();
         let error = match plan(cached.as_edited(edits)?).await {
-            Err(error) if !matches!(error.code, Code::Syntax | Code::TooComplex | Code::Busy) => error,
+            Err(error) if error.code != Code::Busy => error,
             outcome => return outcome,
         };
         if error.code == Code::UndefinedTable && error.message.contains(&Name::key(SYSTEM, QUERY_HISTORY)) {
             Box::pin(self.query_history_table()).await?;
         }
-        let newest = self.catalog.latest().await?;
-        if newest.version == cached.version { Err(error) } else { plan(newest.as_edited(edits)?).await }
+        // These are seldom the catalog's doing, and may have cost a whole budget.
+        let is_of_the_text = matches!(error.code, Code::Syntax | Code::TooComplex);
+        let newest = match self.catalog.latest().await {
+            Err(_) if is_of_the_text => return Err(error),
+            newest => newest?,
+        };
+        if newest.version == cached.version || is_of_the_text && have_same_definitions(&cached, &newest) {
+            Err(error)
+        } else {
+            plan(newest.as_edited(edits)?).await
+        }
     }
 
     async fn explain(self: &Arc<Self>, request: &Request) -> Result<Answer> {
@@ -479,6 +488,11 @@ impl Coordinator {
         self.fleet.follow(&snapshot);
         Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_split: Vec::new() }
     }
+}
+
+fn have_same_definitions(one: &Snapshot, other: &Snapshot) -> bool {
+    one.access == other.access
+        && one.tables.values().map(|it| &it.table).eq(other.tables.values().map(|it| &it.table))
 }
 
 /// A view costs the workers a write, so a transaction that only adds rows never takes one.

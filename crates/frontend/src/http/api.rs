@@ -224,7 +224,9 @@ impl Reply {
         match outcome {
             Outcome::Rows(rows) => {
                 let interrupt = self.session.interrupt_after(interrupt);
-                self.rows(rows, &interrupt).await.map_err(|error| self.session.as_reported(error))?
+                self.rows(rows, statement, &interrupt)
+                    .await
+                    .map_err(|error| self.session.as_reported(error))?
             }
             Outcome::Done { tag, rows } => {
                 self.write(&json!({"command": tag.trim_end_matches(" 0"), "count": rows}))
@@ -257,7 +259,7 @@ impl Reply {
         interrupt.guard(quota.patiently(|| self.make_room(coming_bytes))).await
     }
 
-    async fn rows(&mut self, mut rows: Rows, interrupt: &Interrupt) -> Result<()> {
+    async fn rows(&mut self, mut rows: Rows, statement: &Statement, interrupt: &Interrupt) -> Result<()> {
         self.json.extend(b"{\"columns\":");
         self.write(&columns(&rows.schema));
         self.json.extend(b",\"rows\":[");
@@ -290,6 +292,10 @@ impl Reply {
             tokio::task::yield_now().await;
         }
         let truncated = interrupt.guard(rows.next(1)).await?.is_some();
+        // A cursor moves only as its rows are read, and must move by the whole count.
+        if truncated && matches!(statement, Statement::Fetch { .. }) {
+            while interrupt.guard(rows.next(u64::MAX)).await?.is_some() {}
+        }
         self.json.extend(format!("],\"truncated\":{truncated}}}").as_bytes());
         Ok(())
     }

@@ -330,7 +330,9 @@ impl Session {
                 let owner = self.new_owner(to, snapshot)?;
                 let is_theirs =
                     |it: &Object| snapshot.access.acl(it).owner.as_ref().is_some_and(|it| from.contains(it));
-                let objects = snapshot.objects().filter(is_theirs);
+                let recycled =
+                    snapshot.recycled_tables().into_iter().map(|(it, _)| Object::Table(it.table.id));
+                let objects = snapshot.objects().chain(recycled).filter(is_theirs);
                 objects.map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
             }
         })
