@@ -12,6 +12,8 @@ Any other drop of a bucket key is still refused. Berth would have to guess a key
 **What failed.** The first fix worked only for admins, since the copy had no owner when its `ALTER` was checked, and only with one added column. An outside test with dbt found both.
 
 **Under a view.** `DROP COLUMN ... CASCADE` got `2BP01` if a view read the column, since the word was passed over. It now drops those views, and the views that read them. A policy that reads the column still refuses the drop.
+At first another role's view got `42501`. It now goes as it does with its table.
+An outside test found that a view of the whole row goes too, which PostgreSQL keeps. Here its text names each field, so it cannot outlive one. That is left.
 
 **Test.** `tests/test_dbt_statements.py`. The open bug's test dropped the column in a transaction of its own, which dbt does not do, and which is still refused.
 
