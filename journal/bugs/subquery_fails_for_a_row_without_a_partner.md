@@ -9,6 +9,6 @@ PostgreSQL too tests all rows of the side whose unmatched rows are dropped, so t
 
 **What is left.** There is no mark if the other side cannot be read twice (a `LIMIT`, a window, a volatile value) or has over 24 operators, for a volatile subquery, within another subquery, or in a submitted body.
 
-**Test.** `tests/slt/distributed/rows_without_partners.slt`, under every override.
+**Test.** `tests/slt/distributed/rows_without_partners.slt`, under every override. One in `tests/sql/test_open_values.py` is expected to fail.
 
 **Cost.** Such a join reads its other side twice: 0.05, 0.06 and 0.07 s for 0.04, 0.05 and 0.05 s, with two million rows on each side.

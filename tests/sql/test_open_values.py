@@ -169,3 +169,11 @@ def test_one_list_holds_millions_of_items_in_order(db):
     db.execute("CREATE TEMP TABLE quads AS SELECT ARRAY[4, 1, 3, 2] AS digits FROM generate_series(1, 600000)")
     for gathered in "string_agg(x::text, '')", "array_to_string(array_agg(x::text), '')":
         assert ask(db, f"SELECT {gathered} = repeat('4132', 600000) FROM quads, unnest(digits) x") == [(True,)]
+
+
+@known_bug("a subquery in an outer join's ON runs for rows without a partner, if the other side has a LIMIT")
+def test_a_subquery_spares_a_row_that_joins_none_of_a_few(db):
+    db.execute("CREATE TEMP TABLE berths AS SELECT generate_series(0, 1) AS n")
+    few = "(SELECT n FROM berths ORDER BY n DESC LIMIT 1) b"
+    joined = f"berths a LEFT JOIN {few} ON a.n = b.n AND (SELECT max(c.n / a.n) FROM berths c) = 1"
+    expect(ask(db, f"SELECT a.n, b.n FROM {joined} ORDER BY 1") == [(0, None), (1, 1)])

@@ -310,7 +310,10 @@ fn is_simple_aggregate(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
     let is_key = |condition: &Expr| {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
         let sides = [(left.as_ref(), right.as_ref()), (right, left)];
-        sides.iter().any(|pair| matches!(pair, (Expr::Column(_), Expr::OuterReferenceColumn(..))))
+        // The analyser compares values with several spellings by their keys, and those are no columns.
+        sides.iter().any(|pair| {
+            matches!(pair, (Expr::Column(_), Expr::OuterReferenceColumn(field, _)) if !is_told_apart(field.data_type()))
+        })
             && refers_only_to(condition, outer)
     };
     Ok(aggregate.group_expr.is_empty()
