@@ -59,7 +59,10 @@ Going on is right in the first, and gives stale reads in the second. So an opera
 
 **Not chosen.** To let a cluster through if *all* of its keepers have moved: the second history fits that too, and the simulation shows the stale read. Proofs from the keepers: each would need its own, where the coordinator's one is enough.
 
-**Elsewhere.** An unfinished takeover was known by its first list, which need not be one keeper's if the keepers were being changed. Any such list counts now.
+**Elsewhere.** An unfinished takeover was known by its first list, which need not be one keeper's if the keepers were being changed.
+
+**What failed.** At first any list of one keeper counted. An outside test of the fix moved a worker during a start, and the cluster asked, though the last coordinator had ended or had never moved.
+Now only a repair that has somebody to fence makes a list for each keeper, and only such a step counts (`a_move_during_a_start_waits_only_if_the_last_coordinator_may_still_run`).
 
 **Test.** `a_copy_of_an_embedded_store_takes_over_from_no_copy_of_a_keeper` in the simulation, as a script and with seeds. The last three tests of `test_keepers_predecessors.py`.
 

@@ -106,6 +106,18 @@ pub(crate) fn is_takeover(site: &impl Site, own: Ballot, claim: &Claim) -> bool 
         && site.follows(Rule::TakeOverFromAll)
 }
 
+/// Whether it takes over from one that is not proved to have ended.
+pub(crate) fn must_fence(site: &impl Site, own: Ballot, claim: &Claim) -> bool {
+    is_takeover(site, own, claim) && !site.has_ended(claim.rank().0)
+}
+
+/// The first step of a repair that [must fence](must_fence) has a list for each keeper. Others may have one for a keeper that stayed.
+fn is_fencing_step(term: &Term) -> bool {
+    let has_own_list =
+        |seat: &Seat| term.lists.iter().any(|list| matches!(&list[..], [it] if it.name == seat.name));
+    term.step == 0 && term.lists.len() > 1 && term.seats().all(has_own_list)
+}
+
 impl Evidence<'_> {
     pub fn highest_seen(&self) -> Version {
         let era = self.era_behind_keepers().map(|tip| tip.version);
@@ -174,10 +186,9 @@ impl Evidence<'_> {
     /// A sole writer answers on the word of [one keeper](crate::standing), so its successor must leave none that follows it.
     fn check_fence(&self, site: &impl Site, claim: &Claim) -> Option<Obstacle> {
         let term = claim.term.as_ref().filter(|_| site.follows(Rule::TakeOverFromNoReplacement))?;
-        let seats = if is_takeover(site, self.ballot, claim) && !site.has_ended(term.ballot) {
+        let seats = if must_fence(site, self.ballot, claim) {
             Vec::from_iter(term.seats())
-        } else if site.is_store_exclusive() && !self.is_own_whole && term.step == 0 && term.lists.len() > 1 {
-            // A takeover stopped at its first step, which has a list for each keeper that it must reach.
+        } else if site.is_store_exclusive() && !self.is_own_whole && is_fencing_step(term) {
             term.lists.iter().filter(|list| list.len() == 1).flatten().collect()
         } else {
             return None;

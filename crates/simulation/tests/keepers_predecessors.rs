@@ -3,9 +3,9 @@
 
 use berth_keepers::Rule;
 use berth_simulation::keeping::{
-    Hazard, cut_a_repair_short, forget_a_replacement, move_and_move_back, move_every_node,
-    move_to_a_lost_keepers_address, run_with, take_over_from_a_copy, take_over_from_a_replacement,
-    upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    Hazard, cut_a_repair_short, forget_a_replacement, move_and_move_back, move_during_a_start,
+    move_every_node, move_to_a_lost_keepers_address, run_with, take_over_from_a_copy,
+    take_over_from_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
     wake_a_replaced_keeper_beside_an_old_disk,
 };
 use rayon::prelude::*;
@@ -98,6 +98,12 @@ fn a_copy_of_an_embedded_store_takes_over_from_no_copy_of_a_keeper() {
 #[test]
 fn all_nodes_may_move_once_the_coordinator_has_ended() {
     assert_eq!(move_every_node(), Ok(()));
+}
+
+#[test]
+fn a_move_during_a_start_waits_only_if_the_last_coordinator_may_still_run() {
+    let outcomes = [(1, false), (2, true), (2, false)].map(|(home, ended)| move_during_a_start(home, ended));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err("commits did not go on".into())]);
 }
 
 #[test]

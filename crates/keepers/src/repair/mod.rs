@@ -21,7 +21,7 @@ use itertools::Itertools;
 use crate::messages::{Answers, have_same_places, is_majority};
 use crate::predecessors::Namesakes;
 use crate::reading::spread;
-use crate::verdict::{Claim, Evidence, Shared, has_moved, is_takeover};
+use crate::verdict::{Claim, Evidence, Shared, has_moved, is_takeover, must_fence};
 use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Step, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
@@ -341,7 +341,7 @@ impl<S: Site> Repair<'_, S> {
         let mut lists: Vec<Vec<Seat>> = Vec::new();
         for list in best.term.iter().flat_map(|term| &term.lists) {
             let present = refreshed(list);
-            if is_takeover(self.site, self.plan.ballot, best) {
+            if must_fence(self.site, self.plan.ballot, best) {
                 lists.extend(present.iter().filter(has_promised).map(|seat| vec![seat.clone()]));
             }
             let in_place = list.iter().zip(&present).map(|(old, new)| {

@@ -29,7 +29,8 @@ pub use self::forgotten_promise::forget_a_promise;
 pub use self::half_of_two::lose_one_of_two_keepers;
 pub use self::moves::{move_and_move_back, move_to_a_lost_keepers_address};
 pub use self::one_keeper::{
-    cut_a_repair_short, move_every_node, take_over_from_a_copy, take_over_from_a_replacement,
+    cut_a_repair_short, move_during_a_start, move_every_node, take_over_from_a_copy,
+    take_over_from_a_replacement,
 };
 pub use self::predecessors::{
     forget_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,

@@ -94,6 +94,26 @@ pub fn move_every_node() -> Result<(), String> {
     world.borrow_mut().outcome(has_committed)
 }
 
+/// Keeper 0 moves while the first step of a start is on its way to it, and the coordinator starts again. The first coordinator is
+/// at home 1. Where that is the others' `home` too, keepers 1 and 2 have moved before.
+pub fn move_during_a_start(home: u32, has_ended: bool) -> Result<(), String> {
+    let world = World::of_three(None);
+    let first = Coordinator::embedded(world.clone(), 1);
+    drive(&world, pin!(first.commit()));
+    world.borrow_mut().settle();
+    world.borrow_mut().ended.extend(has_ended.then(|| first.owner()));
+    if home == 1 {
+        move_away(&mut world.borrow_mut(), 1..3);
+    }
+
+    world.borrow_mut().parks = |link, request| link.1 != Some(1) && matches!(request, Request::Keep { .. });
+    drive(&world, pin!(Coordinator::embedded(world.clone(), home).repair(None)));
+    world.borrow_mut().parks = |_, _| false;
+    move_away(&mut world.borrow_mut(), 0..1);
+    let has_committed = drive(&world, pin!(Coordinator::embedded(world.clone(), home).commit()));
+    world.borrow_mut().outcome(has_committed)
+}
+
 fn move_away(world: &mut World, workers: Range<usize>) {
     for index in workers {
         world.move_to(index, SocketAddr::new(world.workers[index].address.ip(), 100));
