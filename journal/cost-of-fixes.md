@@ -16,6 +16,23 @@ Times are in seconds: the median, and the range.
 
 The ranges of the two `COPY`s overlap those of 0.2.0, so they show no sure cost. Their clocks start once the `COPY` has begun, which may leave out the wait for a withheld result's first row.
 
+## Later fixes
+
+299293d8 beside b0c0e87a, likewise, with `psql` and a table of 4 million rows. Each run gives the mean of three statements, in milliseconds with psql's start.
+
+| Work | Before | After | The fix that it meets |
+|---|---|---|---|
+| `array_agg` by row over `unnest` of a column of three items | 235 (219 to 320) | 295 (268 to 314) | Items keep their order |
+| The same of a constant array | 107 (102 to 175) | 259 (253 to 277) | The same |
+| A join and a grouping | 82 (77 to 102) | 70 (69 to 73) | None |
+| An export to a folder | 337 (327 to 416) | 319 (315 to 332) | Threads for mounts |
+| `read_parquet` of it | 121 (119 to 129) | 111 (107 to 113) | Counted pages and footers |
+| A backup to a folder | 276 (220 to 368) | 287 (275 to 357) | Threads for mounts |
+| Its restore | 884 (879 to 1,015) | 893 (886 to 907) | Room for each file |
+| 500 lone inserts, in all | 2,243 (2,233 to 2,562) | 2,291 (2,252 to 2,347) | Keepers' fences, dates of snapshots |
+
+Only the constant array shows a sure cost.
+
 ## The main job
 
 `bench/run monday quick --no-pin --rate 3 --check 120` ran to its end on dba3dd6b, once, on a busy host, with its feed, jobs and faults. Every line passed.
