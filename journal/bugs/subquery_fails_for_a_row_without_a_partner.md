@@ -7,7 +7,10 @@
 **Fix.** If it may fail, a mark join first notes which rows have a partner by the keys and the earlier conditions. The mark guards the subquery as an arm of a `CASE` would (`planner/src/import/partners.rs`).
 PostgreSQL too tests all rows of the side whose unmatched rows are dropped, so that side gets no mark.
 
-**What is left.** There is no mark if the other side cannot be read twice (a `LIMIT`, a window, a volatile value) or has over 24 operators, for a volatile subquery, within another subquery, or in a submitted body.
+**What failed.** An outside test of the fix found two regressions. Two `IN`s with arithmetic planned until `54001`, since each guard copied the subqueries in the other's guards.
+And a null-safe key after the subquery was missing from the mark, which then tested all pairs, and could divide by zero. A mark now takes only keys and conditions that cannot fail.
+
+**What is left.** There is no mark for several subqueries that guard each other, or where the join's only keys are null-safe or a subquery's value. Nor is there one if the other side cannot be read twice (a `LIMIT`, a window, a volatile value) or has over 24 operators, for a volatile subquery, within another subquery, or in a submitted body.
 
 **Test.** `tests/slt/distributed/rows_without_partners.slt`, under every override. One in `tests/sql/test_open_values.py` is expected to fail.
 

@@ -5,7 +5,7 @@ from decimal import Decimal
 import pyarrow as pa
 import pytest
 
-from cluster import ask
+from cluster import ask, settings
 from known_bugs import expect, known_bug
 
 TINY = Decimal("0.00000000000000014285714285714286")
@@ -177,3 +177,12 @@ def test_a_subquery_spares_a_row_that_joins_none_of_a_few(db):
     few = "(SELECT n FROM berths ORDER BY n DESC LIMIT 1) b"
     joined = f"berths a LEFT JOIN {few} ON a.n = b.n AND (SELECT max(c.n / a.n) FROM berths c) = 1"
     expect(ask(db, f"SELECT a.n, b.n FROM {joined} ORDER BY 1") == [(0, None), (1, 1)])
+
+
+@known_bug("serials take several times the memory of the items that one list gathers from a set")
+def test_a_small_worker_gathers_millions_of_items(start_cluster):
+    with start_cluster(workers=1, flags=settings("memory=1GiB")).connect() as db:
+        db.execute("CREATE TABLE lanes AS SELECT generate_series(1, 200000) AS n")
+        count = ask(db, "SELECT cardinality(array_agg(step)) FROM lanes, generate_series(1, 30) step")
+        assert count in ([(6_000_000,)], "53200")
+        expect(count != "53200")

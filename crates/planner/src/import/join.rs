@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use berth_sql::failure::Failure;
 use berth_sql::rewrite::{Draw, SubqueryCall, has_call};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result, ScalarValue, TableReference};
@@ -45,7 +46,9 @@ impl Importer<'_> {
         let mut schema = beside(join.left.schema(), join.right.schema())?;
         let mut both =
             Relation { tree: left.tree.clone(), columns: [&left.columns[..], &right.columns].concat() };
-        if join.join_type.is_outer() && join.filter.iter().any(has_call) {
+        let has_marks =
+            join.join_type.is_outer() && join.filter.iter().any(has_call) && partners::are_cheap(join)?;
+        if has_marks {
             let marks = partners::marks()?;
             both.columns.extend(self.number(&marks));
             schema = beside(&schema, &marks)?;
@@ -58,9 +61,15 @@ impl Importer<'_> {
                 above.push(condition);
             } else if !has_call(condition) {
                 conditions.push(self.expr(condition, &mut scope)?);
+            } else if !has_marks {
+                conditions.push(self.over_sides(condition, &mut scope, [&mut left, &mut right])?);
             } else {
+                // A later key may keep from a condition the pairs on which it would fail.
+                let (keys, rest) = conditions.split_at(join.on.len());
+                let is_safe = |it: &&Expr| Failure::of(it, &*self.columns) == Failure::Never;
+                let earlier = Vec::from_iter(keys.iter().chain(rest.iter().filter(is_safe)).cloned());
                 let sides = [&mut left, &mut right];
-                let guarded = self.for_partners((condition, &conditions), join.join_type, &scope, sides)?;
+                let guarded = self.for_partners((condition, &earlier), join.join_type, &scope, sides)?;
                 conditions.push(self.over_sides(&guarded, &mut scope, [&mut left, &mut right])?);
             }
         }

@@ -14,6 +14,7 @@ use std::collections::{HashMap, HashSet};
 
 use self::domain::Outer;
 use self::repeated::Repeated;
+pub use self::serials::may_share_rows;
 use arrow::compute::SortOptions;
 use berth_binder::files::FileSource;
 use berth_binder::plan::Bound;
@@ -509,8 +510,7 @@ impl Importer<'_> {
 
     fn recursive(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         let columns = self.number(plan.schema());
-        let terms =
-            plan.inputs().into_iter().map(|term| self.renamed(term, &columns)).collect::<Result<_>>()?;
+        let terms = plan.inputs().into_iter().map(|term| self.term(term, &columns)).collect::<Result<_>>()?;
         Ok(Relation {
             tree: Node::new(Op::Opaque { plan: plan.clone(), columns: columns.clone() }, terms),
             columns,

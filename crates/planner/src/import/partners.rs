@@ -1,14 +1,15 @@
 //! Keeps a subquery in an outer join's ON from failing for a row that joins nothing.
 //!
 //! Such a subquery is joined to its side before the join, and so runs for all that side's rows. If it may fail, those rows
-//! are first marked by whether the conditions before it leave them a partner, and it is guarded by that mark.
+//! are first marked by whether the keys and the conditions before it leave them a partner, and it is guarded by that mark.
 
 use arrow::datatypes::{DataType, Field};
 use berth_sql::rewrite::{Draw, SubqueryCall, guarded_by, needs_guard};
 use berth_sql::suffix::NAME_SUFFIX;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, Result};
-use datafusion::logical_expr::{Expr, ident};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{self as logical, Expr, Operator, ident};
 
 use super::domain::is_large;
 use super::{Importer, Scope, refers_to};
@@ -18,6 +19,21 @@ use crate::tree::Join;
 pub fn marks() -> Result<DFSchema> {
     let mark = |side| Field::new(format!("has partner{NAME_SUFFIX}{side}"), DataType::Boolean, true);
     DFSchema::from_unqualified_fields(Vec::from(["left", "right"].map(mark)).into(), Default::default())
+}
+
+/// Whether marks cost little beside `join` itself.
+pub fn are_cheap(join: &logical::Join) -> Result<bool> {
+    /// With their copies in each other's guards, which each further guard multiplies.
+    const SUBQUERIES_MAX: usize = 4;
+    let Some(filter) = &join.filter else { return Ok(false) };
+    let mut count = 0;
+    let has_many = filter.exists(|part| {
+        count += usize::from(SubqueryCall::of(part).is_some());
+        Ok(count > SUBQUERIES_MAX)
+    })?;
+    // The join would go by a key that the mark may lack.
+    let may_be_key = |condition: &Expr| matches!(condition, Expr::BinaryExpr(it) if matches!(it.op, Operator::Eq | Operator::IsNotDistinctFrom));
+    Ok(!has_many && (!join.on.is_empty() || !split_conjunction(filter).into_iter().any(may_be_key)))
 }
 
 impl Importer<'_> {

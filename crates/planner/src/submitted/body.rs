@@ -13,17 +13,17 @@ use berth_sql::source::Received;
 use berth_sql::suffix::NAME_SUFFIX;
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Fragment, FragmentId, Input, Layout, Name, Result, Table};
-use datafusion::logical_expr::{Expr, TableScan};
+use datafusion::logical_expr::TableScan;
 
 use super::document::{Spec, find, refusal};
 use super::layout::{self, Leaf};
 use super::received::{exchange, with_stand_ins};
 use super::{keys, split, substrait};
 use crate::fragment::{self, Blueprint};
-use crate::import::{Relation, import, import_to_run};
+use crate::import::{Relation, import, import_to_run, may_share_rows};
 use crate::long_runs::may_run_long;
 use crate::reruns::Reruns;
-use crate::tree::{Columns, Node, Op};
+use crate::tree::Columns;
 use crate::{Options, Tables, distribute};
 
 pub struct Context<'a> {
@@ -135,16 +135,6 @@ fn input(id: &str, specs: &[Spec]) -> Result<usize> {
     }
 }
 
-/// Rows with serials can be made only once, and a body has no exchange by which to share them.
-fn may_read_rows_twice(node: &Node) -> bool {
-    let is_ordered =
-        |call: &Expr| matches!(call, Expr::AggregateFunction(it) if !it.params.order_by.is_empty());
-    match &node.op {
-        Op::Aggregate(aggregate) => aggregate.calls.iter().filter(|(_, call)| is_ordered(call)).count() > 1,
-        op => matches!(op, Op::Shared(_)),
-    }
-}
-
 /// `types` are those of the body's columns, and `names` the fragments that it names.
 fn assemble(
     position: usize,
@@ -183,7 +173,7 @@ fn assemble(
     let mut columns = Columns::default();
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
     let mut relation = import_to_run(&bound, &mut columns, &leaf, None).map_err(error)?;
-    if relation.tree.nodes().into_iter().any(may_read_rows_twice) {
+    if may_share_rows(&relation.tree) {
         relation = import(&bound, &mut columns, &leaf, None).map_err(error)?;
     }
     let Relation { tree, columns: mut result } = relation;
