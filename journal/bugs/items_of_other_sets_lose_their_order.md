@@ -21,7 +21,10 @@ Materialized views, queries of the system tables and submitted bodies are number
 
 Rows with serials can be made only once, and an aggregate with two different `ORDER BY`s read its rows twice: it got `0A000`, already after the first fix. It now shares them.
 
-**Not promised.** PostgreSQL itself mixed the items in 18 of the test's 29 queries. So the rest is left to the plan here too: a window with its own `ORDER BY`, the exchanges between
+An outside test of the fix found two more cases. A series that a correlated subquery is run for was shared before it was numbered. And a percentile shares its list with an `array_agg` of the same value,
+so that list was taken to need no order. Now it needs none only if nothing else reads it.
+
+**Not promised.** PostgreSQL itself mixed the items in 18 of the test's first 29 queries. So the rest is left to the plan here too: a window with its own `ORDER BY`, the exchanges between
 submitted fragments, and a submitted body or a recursive term that would have to share its numbered rows. Such a term at first got `0A000`, as an outside test of the fix found.
 
 **Test.** `tests/slt/distributed/sets_among_rows.slt`, under every override, and `tests/plans/test_same_as_sql.py`. Random nests of these operators gave PostgreSQL's items, in some order, and no new error.

@@ -9,8 +9,12 @@ PostgreSQL too tests all rows of the side whose unmatched rows are dropped, so t
 
 **What failed.** An outside test of the fix found two regressions. Two `IN`s with arithmetic planned until `54001`, since each guard copied the subqueries in the other's guards.
 And a null-safe key after the subquery was missing from the mark, which then tested all pairs, and could divide by zero. A mark now takes only keys and conditions that cannot fail.
+It also ran the earlier subqueries of a join that nothing read, and now reads the other side without them.
 
 **What is left.** There is no mark for several subqueries that guard each other, or where the join's only keys are null-safe or a subquery's value. Nor is there one if the other side cannot be read twice (a `LIMIT`, a window, a volatile value) or has over 24 operators, for a volatile subquery, within another subquery, or in a submitted body.
+
+Undoing the fix was weighed. Of 1,044 random outer joins that PostgreSQL and at least one build answered, it mends 72, and fails 3 that passed. None had wrong rows.
+Those 3 count rows, and read nothing of their last join. Probably a mark makes their side large enough to be shared, and a shared tree computes even the subqueries that nothing reads. The old bug is the worse, so the fix stays.
 
 **Test.** `tests/slt/distributed/rows_without_partners.slt`, under every override. One in `tests/sql/test_open_values.py` is expected to fail.
 

@@ -9,6 +9,7 @@ use datafusion::common::{DFSchema, JoinType, NullEquality, Result, ScalarValue, 
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, Expr, LogicalPlan, Operator, binary_expr};
 
+use super::partners::Partners;
 use super::{Importer, Relation, Scope, items, partners, refers_to};
 use crate::prune;
 use crate::tree::{Col, Join, Node, Tree};
@@ -55,21 +56,24 @@ impl Importer<'_> {
         }
         let mut scope = Scope::new(both, &schema);
         let mut above = Vec::new();
+        let mut partners =
+            Partners { sides: [left.tree.clone(), right.tree.clone()], conditions: conditions.clone() };
         for condition in join.filter.iter().flat_map(split_conjunction) {
             scope.is_for_pairs = !has_call(condition);
             if join.join_type == JoinType::Inner && (has_call(condition) || condition.is_volatile()) {
                 above.push(condition);
             } else if !has_call(condition) {
-                conditions.push(self.expr(condition, &mut scope)?);
+                let condition = self.expr(condition, &mut scope)?;
+                // A later key may keep from it the pairs on which it would fail.
+                if has_marks && Failure::of(&condition, &*self.columns) == Failure::Never {
+                    partners.conditions.push(condition.clone());
+                }
+                conditions.push(condition);
             } else if !has_marks {
                 conditions.push(self.over_sides(condition, &mut scope, [&mut left, &mut right])?);
             } else {
-                // A later key may keep from a condition the pairs on which it would fail.
-                let (keys, rest) = conditions.split_at(join.on.len());
-                let is_safe = |it: &&Expr| Failure::of(it, &*self.columns) == Failure::Never;
-                let earlier = Vec::from_iter(keys.iter().chain(rest.iter().filter(is_safe)).cloned());
                 let sides = [&mut left, &mut right];
-                let guarded = self.for_partners((condition, &earlier), join.join_type, &scope, sides)?;
+                let guarded = self.for_partners((condition, &partners), join.join_type, &scope, sides)?;
                 conditions.push(self.over_sides(&guarded, &mut scope, [&mut left, &mut right])?);
             }
         }

@@ -14,6 +14,7 @@ use std::collections::{HashMap, HashSet};
 
 use self::domain::Outer;
 use self::repeated::Repeated;
+use self::serials::Lists;
 pub use self::serials::may_share_rows;
 use arrow::compute::SortOptions;
 use berth_binder::files::FileSource;
@@ -85,7 +86,7 @@ fn import_with(
         is_order_seen: false,
         numbers_items,
         is_gathered: false,
-        sorted_lists: HashSet::new(),
+        lists: Lists::default(),
         serials: ColSet::new(),
     };
     let gathered = if numbers_items && !bound.shared.is_empty() {
@@ -121,7 +122,7 @@ struct Importer<'a> {
     numbers_items: bool,
     /// Whether a sort of the present operator would rise to an aggregate that shows it, such as `array_agg`.
     is_gathered: bool,
-    sorted_lists: HashSet<datafusion::common::Column>,
+    lists: Lists,
     /// The columns that only say in which order items were made.
     serials: ColSet,
 }
@@ -155,10 +156,12 @@ impl Importer<'_> {
     fn operator(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         let above = (self.is_order_seen, self.is_gathered);
         self.is_order_seen = items::sees_order(plan, self.is_order_seen);
-        serials::note_sorted_lists(plan, &mut self.sorted_lists)?;
-        self.is_gathered = self.numbers_items && serials::gathers(plan, self.is_gathered, &self.sorted_lists);
+        self.is_gathered = self.numbers_items && serials::gathers(plan, self.is_gathered, &self.lists);
+        let below = self.lists.below(plan)?;
+        let lists = std::mem::replace(&mut self.lists, below);
         let relation = self.by_its_kind(plan);
         (self.is_order_seen, self.is_gathered) = above;
+        self.lists = lists;
         let Relation { tree, columns } = relation?;
         let has_no_use = !self.is_gathered && !self.serials.is_empty();
         Ok(Relation { tree: if has_no_use { self.apart_from_serials(tree).0 } else { tree }, columns })

@@ -13,12 +13,20 @@ use datafusion::logical_expr::{self as logical, Expr, Operator, ident};
 
 use super::domain::is_large;
 use super::{Importer, Scope, refers_to};
-use crate::tree::Join;
+use crate::tree::{Join, Tree};
 
 /// The marks of a join's two sides. In the scope of its condition they follow the sides' columns.
 pub fn marks() -> Result<DFSchema> {
     let mark = |side| Field::new(format!("has partner{NAME_SUFFIX}{side}"), DataType::Boolean, true);
     DFSchema::from_unqualified_fields(Vec::from(["left", "right"].map(mark)).into(), Default::default())
+}
+
+/// What says which rows of a join have a partner.
+pub struct Partners {
+    /// Without the subqueries of its condition.
+    pub sides: [Tree; 2],
+    /// Its keys, and those of its conditions so far that have no subquery and cannot fail.
+    pub conditions: Vec<Expr>,
 }
 
 /// Whether marks cost little beside `join` itself.
@@ -37,14 +45,15 @@ pub fn are_cheap(join: &logical::Join) -> Result<bool> {
 }
 
 impl Importer<'_> {
-    /// `condition` with its subqueries guarded. A pair of rows comes to it if it passes the `earlier` ones.
+    /// `condition` with its subqueries guarded.
     pub(super) fn for_partners(
         &mut self,
-        (condition, earlier): (&Expr, &[Expr]),
+        (condition, partners): (&Expr, &Partners),
         kind: JoinType,
         pairs: &Scope,
         sides: [&mut Scope; 2],
     ) -> Result<Expr> {
+        let earlier = &partners.conditions;
         // A mark reads the other side again, which a submitted body or a correlated subquery may not be able to.
         let reads_twice = self.tables.is_some() && self.outer.is_empty();
         if !reads_twice || earlier.is_empty() || earlier.iter().any(Expr::is_volatile) {
@@ -61,7 +70,7 @@ impl Importer<'_> {
                 ([false, true], JoinType::Right | JoinType::Full) => 1,
                 _ => return as_it_is(part),
             };
-            let (rows, others) = (sides[own].tree.clone(), sides[1 - own].tree.unsorted());
+            let (rows, others) = (sides[own].tree.clone(), partners.sides[1 - own].unsorted());
             let at = pairs.columns.len() - 2 + own;
             let mark = pairs.columns[at];
             if part.is_volatile() || !needs_guard(&part)? {

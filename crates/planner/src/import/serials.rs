@@ -28,12 +28,12 @@ use crate::long_runs::is_series;
 use crate::tree::{Col, Columns, Node, Op, SortKey, Tree};
 
 /// Whether the rows of its inputs are gathered in their order, given whether its own are.
-pub fn gathers(plan: &LogicalPlan, is_gathered: bool, sorted_lists: &HashSet<Column>) -> bool {
+pub fn gathers(plan: &LogicalPlan, is_gathered: bool, lists: &Lists) -> bool {
     use LogicalPlan::*;
     match plan {
         Aggregate(groups) => {
             let mut calls = groups.aggr_expr.iter().rev().zip(groups.schema.columns().into_iter().rev());
-            calls.any(|(call, list)| takes_rows_in_order(call) && !sorted_lists.contains(&list))
+            calls.any(|(call, list)| takes_rows_in_order(call) && !lists.is_only_sorted(&list))
         }
         Window(window) => {
             let calls =
@@ -59,19 +59,19 @@ pub fn gathers(plan: &LogicalPlan, is_gathered: bool, sorted_lists: &HashSet<Col
 
 /// Which of `bound.shared` have their rows gathered in some place.
 pub fn gathered_shared(bound: &Bound) -> Result<HashSet<usize>> {
-    let (mut found, mut sorted_lists) = (HashSet::new(), HashSet::new());
+    let mut found = HashSet::new();
     // Each is read only by those after it.
     for index in (0..=bound.shared.len()).rev() {
-        let mut pending = vec![(bound.shared.get(index).unwrap_or(&bound.plan), found.contains(&index))];
-        while let Some((plan, is_gathered)) = pending.pop() {
+        let root = bound.shared.get(index).unwrap_or(&bound.plan);
+        let mut pending = vec![(root, found.contains(&index), Lists::default())];
+        while let Some((plan, is_gathered, lists)) = pending.pop() {
             if let LogicalPlan::Extension(other) = plan
                 && is_gathered
             {
                 found.extend(other.node.as_any().downcast_ref::<SharedRef>().map(|it| it.index));
             }
-            note_sorted_lists(plan, &mut sorted_lists)?;
-            let is_gathered = gathers(plan, is_gathered, &sorted_lists);
-            pending.extend(plan.inputs().into_iter().map(|input| (input, is_gathered)));
+            let (is_gathered, lists) = (gathers(plan, is_gathered, &lists), lists.below(plan)?);
+            pending.extend(plan.inputs().into_iter().map(|input| (input, is_gathered, lists.clone())));
         }
     }
     Ok(found)
@@ -90,17 +90,57 @@ pub fn shows_order(call: &Expr) -> bool {
     takes_rows_in_order(call) && !is_total
 }
 
-/// Adds the lists of which `plan` takes a percentile or a mode. The order of their items does not show.
-pub fn note_sorted_lists(plan: &LogicalPlan, lists: &mut HashSet<Column>) -> Result<()> {
-    let mut note = |part: &Expr| {
-        if let Expr::ScalarFunction(call) = part
-            && ["array_percentile_cont", "array_percentile_disc", "array_mode"].contains(&call.name())
-        {
-            lists.extend(call.args[0].column_refs().into_iter().cloned());
+/// What the operators above an aggregate do with its lists. A percentile shares one with an `array_agg` of the same value.
+#[derive(Clone, Default)]
+pub struct Lists {
+    /// For a percentile or a mode.
+    sorted: HashSet<Column>,
+    /// Used in any other way.
+    shown: HashSet<Column>,
+}
+
+impl Lists {
+    fn is_only_sorted(&self, list: &Column) -> bool {
+        self.sorted.contains(list) && !self.shown.contains(list)
+    }
+
+    /// The same for the inputs of `plan`.
+    pub fn below(&self, plan: &LogicalPlan) -> Result<Lists> {
+        let mut lists =
+            if matches!(plan, LogicalPlan::Aggregate(_)) { Lists::default() } else { self.clone() };
+        let inputs = plan.inputs();
+        let fields = inputs.iter().flat_map(|input| input.schema().fields());
+        let names: HashSet<_> = fields.filter(|it| it.data_type().is_list()).map(|it| it.name()).collect();
+        if names.is_empty() {
+            return Ok(lists);
         }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_expressions(|expr| expr.apply(&mut note)).map(drop)
+        let mut note = |part: &Expr| {
+            match part {
+                Expr::ScalarFunction(call)
+                    if ["array_percentile_cont", "array_percentile_disc", "array_mode"]
+                        .contains(&call.name()) =>
+                {
+                    lists.sorted.extend(call.args[0].column_refs().into_iter().cloned());
+                    return Ok(TreeNodeRecursion::Jump);
+                }
+                Expr::Column(column) if names.contains(&column.name) => {
+                    lists.shown.insert(column.clone());
+                }
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        plan.apply_expressions(|expr| match expr {
+            // It is only passed on.
+            Expr::Column(list)
+                if self.sorted.contains(list) && matches!(plan, LogicalPlan::Projection(_)) =>
+            {
+                Ok(TreeNodeRecursion::Continue)
+            }
+            _ => expr.apply(&mut note).map(|_| TreeNodeRecursion::Continue),
+        })?;
+        Ok(lists)
+    }
 }
 
 /// Whether some rows of `tree` may be read twice. Those with serials would then need an exchange, and neither a submitted
@@ -140,13 +180,23 @@ impl Importer<'_> {
 
     /// The same rows, sorted by their order so far, and then as they come.
     pub(super) fn numbered(&mut self, rows: &Tree) -> Tree {
+        let is_step = |node: &Tree| matches!(node.op, Op::Compute(_) | Op::Filter(_) | Op::Sort { .. });
+        let mut steps = std::iter::successors(Some(rows), |node| is_step(node).then(|| &node.inputs[0]));
+        let last = rows.order().last().map(|key| (key.column, row_serial().call(Vec::new())));
+        // Nothing has repeated a row since they were last numbered.
+        if last.is_some_and(|last| {
+            steps.any(|node| matches!(&node.op, Op::Compute(values) if values.contains(&last)))
+        }) {
+            return rows.clone();
+        }
         let (numbered, key) = self.with_serial(rows.unsorted());
         sorted(numbered, [rows.order(), vec![key]].concat())
     }
 
     /// For `rows` that are about to be mixed.
     pub(super) fn numbered_if_set(&mut self, rows: Tree) -> Tree {
-        if self.is_gathered && is_lone_set(&rows) { self.numbered(&rows) } else { rows }
+        let is_numbered = || rows.output.iter().any(|column| self.serials.contains(column));
+        if self.is_gathered && !is_numbered() && is_lone_set(&rows) { self.numbered(&rows) } else { rows }
     }
 
     /// Takes the sort off `rows`, if they are in no order but that of serials, and gives those.

@@ -195,6 +195,10 @@ impl Importer<'_> {
         if let Some(call) = call.filter(|call| call.may_differ()) {
             self.note_evaluated(call.name())?;
         }
+        // The subquery's domain would share a series, and so mix it.
+        if self.is_gathered && !arguments.is_empty() && !scope.tree.is_repeatable(self.columns) {
+            scope.tree = self.numbered_if_set(scope.tree.clone());
+        }
         let mut columns = Vec::new();
         for argument in arguments {
             if !Col::used_by([argument])
@@ -217,8 +221,9 @@ impl Importer<'_> {
         let row = is_for_each_row.then(|| self.tell_rows_apart(scope)).transpose()?;
         self.outer.push(Outer::new(scope.tree.clone(), columns, row, may_fail));
         let is_gathered = std::mem::replace(&mut self.is_gathered, is_gathered);
+        let lists = std::mem::take(&mut self.lists);
         let relation = self.relation(plan);
-        self.is_gathered = is_gathered;
+        (self.is_gathered, self.lists) = (is_gathered, lists);
         let outer = self.outer.pop().expect("it was pushed above");
         scope.tree = outer.rows.clone();
         Ok((relation?, outer))
