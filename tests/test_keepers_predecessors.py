@@ -9,7 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import ask, comes_true, free_port, wait_until
+import releases
+from cluster import BERTH, ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
 from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
 
@@ -267,4 +268,20 @@ def test_copies_of_all_nodes_that_may_still_run_ask_an_operator(start_cluster, t
         second = move_all(cluster, twin, copies_disks=True)
         version, _ = wait_until(lambda: "gives up nothing" in (found := way_on(second))[1] and found, "the question")
         assert "nothing was given up" in accept_loss(second, version).stdout
+        assert first_rows(cluster, SCHEMA, 1) == [(1,)]
+
+
+@pytest.mark.without_history
+@pytest.mark.parametrize("keeper", ["empty", "with its disk"])
+def test_a_coordinator_of_the_last_release_is_not_taken_to_have_ended(start_cluster, twin, monkeypatch, keeper):
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    cluster = start_cluster(workers=3)
+    commit(cluster, "s")
+    cut_power(old := [*cluster.coordinators, cluster.workers[0]])
+    for node in old:
+        node.argv[0] = str(BERTH)
+    second, _ = start_copy_and_replacement(cluster, twin, copies_disk=keeper != "empty")
+    if keeper == "empty":
+        wait_until(lambda: "make sure that the last coordinator has stopped" in way_on(second)[1], "the question")
+    else:
         assert first_rows(cluster, SCHEMA, 1) == [(1,)]

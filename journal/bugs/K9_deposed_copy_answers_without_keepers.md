@@ -48,7 +48,9 @@ The error asks the operator to make sure that the last coordinator has stopped. 
 | The next run holds the lock that it held: the same boot, device and inode | A copy is another inode, or under another kernel |
 
 A run that starts later on the original disk is no danger. It needs a ballot of its own, and so most keepers.
-A run of a build that lists none counts as ended. 0.2.0 answers without any keeper, so no wait would fence it, and its folders open as before. It never reads the new key.
+0.2.0 lists no runs, and never reads the new key. Its folders must open at new addresses, so after its runs only a keeper without its disk is waited for, as before. Beside a copied disk it stays unfenced.
+We first counted its runs as ended, since it answers without any keeper anyway. An outside test of the fix showed that it then also *commits*, beside a keeper that was replaced empty and one more lost disk
+(`test_a_coordinator_of_the_last_release_is_not_taken_to_have_ended`).
 
 **What cannot start by itself.** The coordinator was killed, its machine has restarted or its disk is elsewhere, and it and a keeper both have new addresses. The new nodes see the same in two histories.
 

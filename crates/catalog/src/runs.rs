@@ -29,6 +29,9 @@ struct Run {
     owner: u64,
     lock: Option<Lock>,
     has_ended: bool,
+    /// Its build lists no runs, and so can leave no proof.
+    #[serde(default)]
+    is_earlier: bool,
 }
 
 /// A folder that is open under one kernel. No other gets these numbers until it is closed, and no copy has them.
@@ -51,20 +54,23 @@ impl Runs {
         for run in &mut runs {
             run.has_ended |= lock.is_some() && run.lock == lock;
         }
-        // A build that records no runs answers without any keeper, so no wait could fence it.
         let claimer = log.claimed().await?.map(|ballot| ballot.owner);
         let unrecorded = claimer.filter(|&owner| runs.iter().all(|run| run.owner != owner));
-        runs.extend(unrecorded.map(|owner| Run { owner, lock: None, has_ended: true }));
+        runs.extend(unrecorded.map(|owner| Run { owner, lock: None, has_ended: false, is_earlier: true }));
         while runs.len() > RUNS_MAX {
             runs.remove(usize::from(claimer == Some(runs[0].owner)));
         }
-        runs.push(Run { owner, lock, has_ended: false });
+        runs.push(Run { owner, lock, has_ended: false, is_earlier: false });
         save(log, &runs).await?;
         Ok(Runs { runs, _locked: locked })
     }
 
     pub fn has_ended(&self, owner: u64) -> bool {
         self.runs.iter().any(|run| run.owner == owner && run.has_ended)
+    }
+
+    pub fn is_of_earlier_build(&self, owner: u64) -> bool {
+        self.runs.iter().any(|run| run.owner == owner && run.is_earlier)
     }
 
     /// Only once this run can answer nothing more.

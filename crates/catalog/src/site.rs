@@ -342,6 +342,10 @@ impl berth_keepers::Site for Site {
         self.runs.get().is_some_and(|runs| runs.has_ended(ballot.owner))
     }
 
+    fn could_prove_its_end(&self, ballot: Ballot) -> bool {
+        !self.runs.get().is_some_and(|runs| runs.is_of_earlier_build(ballot.owner))
+    }
+
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
         if self.progress.is_another_copying() {
             return Err(under_repair());

@@ -156,6 +156,11 @@ pub trait Site {
     /// Whether its sole writer is proved to answer nothing more.
     fn has_ended(&self, ballot: Ballot) -> bool;
 
+    /// An earlier release's could not. Its keepers are taken to have moved with their disks, or its folders would not open elsewhere.
+    fn could_prove_its_end(&self, _ballot: Ballot) -> bool {
+        true
+    }
+
     /// Records in the store a ballot that is at least this one, and later than any recorded there.
     async fn claim(&self, ballot: Ballot) -> Result<Ballot>;
 
