@@ -202,6 +202,8 @@ AGREED = {
             "1.parquet": {"n": range(1, len(FROM_GREENWICH) + 1), "x": FROM_GREENWICH},
         }.items()
     },
+    "a day of Excel": ("DATE", {"1.csv": "n,x\n1,45376.125\n"}, "count of days or seconds"),
+    "seconds since 1970": ("TIMESTAMP", {"1.csv": "n,x\n1,1709251201\n"}, "count of days or seconds"),
     "a header in the file that sorts last": ("TEXT", {"a-2.csv": "1,2\n", "a.csv": "x,n\n3,4\n"}, "each file a header"),
     "a header after others": (
         "TEXT",

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
@@ -95,6 +96,61 @@ def test_a_restored_table_that_gets_its_rows_back_doubles_no_load(db, tmp_path, 
     db.execute("CREATE TABLE kept AS TABLE t"), t.restore("snapshot", "a")
     db.execute(first), db.execute("INSERT INTO t TABLE kept")
     assert (t.load(2), t.rows()) == ("42710", [1, 2])
+
+
+KEEP, BACK = "CREATE TABLE kept AS TABLE t", "INSERT INTO t SELECT n FROM kept WHERE n = 2"
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (KEEP, ["DELETE FROM kept WHERE n = 1", BACK]),
+        (KEEP, ["ALTER TABLE kept SET (buckets = 3)", BACK]),
+        (KEEP, ["CREATE TABLE lost AS TABLE kept EXCEPT TABLE t", "INSERT INTO t TABLE lost"]),
+        (KEEP, ["MERGE INTO t USING kept ON t.n = kept.n WHEN NOT MATCHED THEN INSERT VALUES (kept.n)"]),
+        (KEEP, ["CREATE TABLE bad (n INT)", BACK + " AND n NOT IN (TABLE bad)"]),
+        ("CREATE TABLE kept AS SELECT n, now() FROM t", [BACK]),
+    ],
+)
+def test_nor_does_one_that_gets_some_back(db, tmp_path, how, before, after):
+    t = with_two_loads(db, tmp_path, how)
+    db.execute(before), t.restore("snapshot", "a")
+    [db.execute(step) for step in after]
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_rows_that_cannot_be_an_undone_loads_leave_no_doubt(db, tmp_path, how):
+    t = Loads(db, tmp_path, how)
+    db.execute("CREATE TABLE still AS SELECT 3 AS n")
+    t.load(1), t.save("snapshot", "a"), t.load(2), db.execute(KEEP), t.restore("snapshot", "a")
+    db.execute("CREATE TABLE stage AS SELECT 4 AS n"), db.execute("INSERT INTO t TABLE stage UNION TABLE still")
+    db.execute("UPDATE t SET n = kept.n FROM kept WHERE t.n = kept.n")
+    assert (t.load(2), t.rows()) == (None, [1, 2, 3, 4])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+@pytest.mark.parametrize("separator", ["; ", "|"])
+@pytest.mark.parametrize("source", ["t", "restored", "dump"])
+def test_an_older_tables_rows_do_not_vouch_for_those_that_follow(db, tmp_path, how, separator, source):
+    t = Loads(db, tmp_path, how)
+    t.load(1), t.save("snapshot", "a"), db.execute("CREATE TABLE archive AS TABLE t"), t.load(2)
+    db.execute(aside(t, "snapshot", "a", "restored")) if source == "restored" else t.restore("snapshot", "a")
+    rows = {"t": "SELECT -n FROM old", "restored": "SELECT -n FROM restored, archive AS a (m)", "dump": "VALUES (-1)"}[
+        source
+    ]
+    for step in separator.join([OUT, NEW, "INSERT INTO t TABLE archive", f"INSERT INTO t {rows}", END]).split("|"):
+        db.execute(step)
+    assert (t.load(2), t.rows()) == ("42710", [-1, 1])
+
+
+@known_bug("rows that a client takes from a table that was restored aside look like any new rows")
+def test_a_dump_of_a_table_that_was_restored_aside_takes_its_sources_place(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(aside(t, "snapshot", "a", "restored"))
+    replace(db, "dump", "restored")
+    expect(t.load(2) == "42710" or t.rows() == [1, 2])
 
 
 def test_a_job_makes_a_table_anew_that_was_restored_and_dropped(db, tmp_path):

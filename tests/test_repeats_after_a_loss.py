@@ -1,8 +1,11 @@
 """What is left of commits that an operator has given up, though workers have merged them with earlier rows."""
 
+import re
+
 from cluster import ask
 from keepers import first_rows
 from known_bugs import expect, known_bug
+from lakes import failure
 from test_merged_losses import lose_merged
 
 
@@ -47,3 +50,17 @@ def test_resume_does_not_double_a_part_that_only_its_table_has_kept(start_cluste
         (folder / "3.csv").write_text("id\n3\n")
         db.execute(load)
         assert ask(db, "SELECT id FROM t ORDER BY id") == [(1,), (2,), (3,)]
+
+
+def test_nor_if_the_list_was_made_in_the_lost_commits(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=2)
+    (folder := tmp_path / "in").mkdir()
+    (folder / "2.csv").write_text("id\n2\n")
+    load = f"COPY t FROM '{folder}' (FORMAT csv, HEADER, RESUME done)"
+    lose_merged(cluster, ["CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS id"], [load], links=2)
+    assert first_rows(cluster, "SELECT id FROM t ORDER BY id") == [(1,), (2,)]
+    with cluster.connect() as db:
+        columns = re.fullmatch(r"42710 .* create it anew with (.*)", failure(db, load))[1]
+        db.execute(f"CREATE TABLE done {columns}; INSERT INTO done VALUES ('t', '{folder}/2.csv', 'any', '', NULL)")
+        db.execute(load)
+        assert ask(db, "SELECT id FROM t ORDER BY id") == [(1,), (2,)]

@@ -16,6 +16,6 @@ Two histories show that nothing which survives can decide. In one the lost commi
 Every disk ends up with the same rows and no label. A `COPY` under `monday` must then store nothing in the first, and a row in the second.
 
 **Fix.** Where a snapshot has the kept rows, [those now come back](o12_accepted_loss_erases_an_earlier_snapshot.md).
-`RESUME` repeats by itself, with nobody to check the table first, and it doubled a part that its table had kept and its list had not. It now gets `42710` if either has later rows, until the list is mended. That costs one such mending even where both kept all.
+`RESUME` repeats by itself, with nobody to check the table first, and it doubled a part that its table had kept and its list had not. It now gets `42710` if either has later rows, until the list is mended. At first a list that the load made anew, after the loss had taken it, passed for mended. That costs one such mending even where both kept all.
 
 **Test.** `tests/test_repeats_after_a_loss.py` has `RESUME`, and the two open cases, which are expected to fail.

@@ -7,6 +7,8 @@
 **Fix.** In files, `GMT`, `UTC` or `UT` before a signed number is left out, which leaves a plain offset. `Etc/GMT+1` stays a name. Casts and `COPY FROM STDIN` still read as PostgreSQL does.
 Refusing would have been safe too, but no program that writes this means the west.
 
+**Elsewhere.** Excel's `45376.125`, and `1709251201` seconds, became days of the years 45376 and 170925. Files now get an error for those.
+
 **Test.** `tests/test_files_agree.py`, for CSV, JSON and Parquet by each way of reading.
 
 **Cost.** One more pass over the bytes of each date.

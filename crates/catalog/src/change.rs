@@ -181,9 +181,7 @@ pub enum Edit {
         from: Vec<TableId>,
         /// It had none before.
         is_first: bool,
-        /// They are from one table, which has the same columns.
-        is_copy: bool,
-        /// They are all of that table's, and were inserted.
+        /// They are all the rows of one table with the same columns, and were inserted.
         is_whole: bool,
     },
 }

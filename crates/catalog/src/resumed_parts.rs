@@ -60,11 +60,13 @@ impl Snapshot {
 
     /// Whether `table` or its `list` has kept rows of commits that an operator gave up, so that either may have a part which
     /// the other lacks, and the user has neither made the list anew nor left a row without a time in it since.
+    /// A list that the load itself is just making may stand for one that was lost.
     pub fn is_list_unsure_after_loss(&self, table: TableId, list: TableId, has_timeless_row: bool) -> bool {
         let Some(own) = self.retained.get(&list) else { return false };
         let earlier_ids = self.retained.get(&table).into_iter().flat_map(|it| &it.replaces);
         self.losses.iter().any(|loss| {
-            let is_seen_to = own.since > loss.seen || has_timeless_row && own.written_at > loss.seen;
+            let is_seen_to = own.since > loss.seen && !self.drafts.contains_key(&list)
+                || has_timeless_row && own.written_at > loss.seen;
             !is_seen_to && earlier_ids.clone().chain([&table, &list]).any(|id| loss.adopted.contains_key(id))
         })
     }

@@ -146,7 +146,10 @@ impl Gap {
 
 impl Lineages {
     pub fn is_empty(&self) -> bool {
-        self.by_table.is_empty() && self.brought.is_empty() && self.former_names.is_empty()
+        self.by_table.is_empty()
+            && self.brought.is_empty()
+            && self.former_names.is_empty()
+            && self.provenances.is_empty()
     }
 
     pub fn has(&self, table: TableId) -> bool {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use berth_types::TableId;
+use berth_types::{TableId, Version};
 
 use crate::labels::lineage::Lineages;
-use crate::labels::lineage::doubts::Heir;
+use crate::labels::lineage::doubts::{Heir, Read};
 use crate::{Commit, Edit, Label, Snapshot};
 
 impl Snapshot {
@@ -17,13 +17,18 @@ impl Snapshot {
 
     /// Whether a commit need tell of this [`Edit::Fill`]. Most need not, and stay free of edits.
     pub fn learns_from(&self, fill: &Edit, is_labelled: bool) -> bool {
-        self.labels.lineages.has_any()
-            && self.follow_fill(&mut self.labels.lineages.clone(), fill, is_labelled)
+        let lineages = &self.labels.lineages;
+        // A restore is often what a safety copy is made for.
+        let is_safety_copy =
+            matches!(fill, Edit::Fill { table, is_whole: true, .. } if self.drafts.contains_key(table));
+        self.count_of_labels().is_some()
+            && (lineages.has_any() || is_safety_copy)
+            && self.follow_fill(&mut lineages.clone(), fill, is_labelled)
     }
 
     pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
         let lineages = &self.labels.lineages;
-        if lineages.has(old) || lineages.was_renamed(old) || lineages.has_sources(old) {
+        if lineages.has(old) || lineages.was_renamed(old) || lineages.has_provenance(old) {
             let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
             lineages.pass_on(old, new);
             lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
@@ -49,9 +54,9 @@ impl Snapshot {
                 Edit::Drop(table) => {
                     given_up.extend(self.retained.get(table).map(|it| (*table, it.name.clone())))
                 }
-                Edit::Fill { table, is_first, is_whole, .. } => {
+                Edit::Fill { table, .. } => {
                     self.follow_fill(&mut lineages, edit, commit.label.is_some());
-                    filled.extend((is_first | is_whole).then_some(*table));
+                    filled.insert(*table);
                 }
                 _ => {}
             }
@@ -74,17 +79,21 @@ impl Snapshot {
 
     /// Says whether it was news.
     fn follow_fill(&self, lineages: &mut Lineages, fill: &Edit, is_labelled: bool) -> bool {
-        let Edit::Fill { table, from, is_first, is_copy, is_whole } = fill else { return false };
-        let Some(retained) = self.retained.get(table) else { return false };
-        let (table, original) = ((*table, &retained.name), from.first().filter(|_| *is_copy));
-        let as_of = original.and_then(|id| Some(lineages.as_of(*id, self.retained.get(id)?.written_at)));
-        let may_put_back = !is_labelled && lineages.has(table.0);
-        let copied = as_of.filter(|_| may_put_back).map(|at| (at, self.labels.count_at(at)));
-        let is_put_back = may_put_back && lineages.note_rows_put_back(table, from, copied);
-        if *is_first {
-            lineages.note_first_rows(table, from, as_of);
+        let Edit::Fill { table, ref from, is_first, is_whole } = *fill else { return false };
+        let Some(own) = self.retained.get(&table) else { return false };
+        let read = |id: &TableId| {
+            let it = self.retained.get(id)?;
+            // A change of layout has hidden its age.
+            let made_at = if it.is_copy { Version(0) } else { it.since };
+            Some(Read { table: *id, name: &it.name, made_at, written_at: it.written_at })
+        };
+        let from = Vec::from_iter(from.iter().filter_map(read));
+        let is_put_back =
+            !is_labelled && lineages.note_rows_put_back(table, &from, |at| self.labels.count_at(at));
+        if is_first {
+            lineages.note_first_rows(table, &from, is_whole, (self.version, self.labels.ever));
         }
-        *is_first | is_put_back | (!is_first && lineages.note_more_rows(table, from, *is_whole))
+        is_first || lineages.note_more_rows((table, &own.name), &from, is_whole) || is_put_back
     }
 
     fn inherit(&mut self, table: TableId, is_reload: bool) {

@@ -122,6 +122,10 @@ impl Session {
         if let Some(original) = &change.original {
             Box::pin(self.copy_deletes(original, &table, answer.view.clone(), parameters, cancel)).await?;
         }
+        // It adds no row of another table.
+        if change.only_locks || matches!(statement.tag, "UPDATE" | "DELETE") {
+            answer.tables.clear();
+        }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
         let Some(Written { count, first_key, returned, charge, .. }) = written.await? else {
             return Ok(None);

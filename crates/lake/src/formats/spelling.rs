@@ -189,6 +189,11 @@ impl Speller {
     }
 
     fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+        if is_count_of_time(text.trim()) {
+            let message =
+                format!("{} is a count of days or seconds, and no date: load it as a number", excerpt(text));
+            return Err(Doubt { message, is_open: false });
+        }
         let plain = |text| with_plain_offset(without_dash(text));
         let Some(date) = NumericDate::of(text.trim()) else { return Ok(plain(text.into())) };
         let read = |order| date.in_order(order).map(Cow::from);
@@ -288,6 +293,15 @@ pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
             format!("{day} {hour}{}{rest}", if is_hour { ":00" } else { "" }).into()
         }
         None => text,
+    }
+}
+
+/// SQL would take Excel's `45376.125` for a day of the year 45376, and `1709251201` for one of the year 170925.
+fn is_count_of_time(text: &str) -> bool {
+    let (whole, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    match rest.strip_prefix('.') {
+        Some(places) => whole.len() > 4 && places.bytes().all(|it| it.is_ascii_digit()),
+        None => whole.len() > 8 && rest.is_empty(),
     }
 }
 

@@ -68,12 +68,12 @@ impl Transaction {
             None => !self.fills.iter().any(is_filled),
         };
         let from = others.iter().map(|it| it.id).collect();
-        Some(Edit::Fill { table: table.id, from, is_first, is_copy, is_whole: false })
+        Some(Edit::Fill { table: table.id, from, is_first, is_whole: is_copy })
     }
 
-    /// `inserted` is the count of its rows, if it did nothing but insert.
+    /// `inserted` is the count of its rows, if it did nothing but insert. That settles whether a copy is whole.
     pub fn note_fill(&mut self, mut fill: Edit, inserted: Option<u64>) {
-        if let Edit::Fill { from, is_copy: true, is_whole, .. } = &mut fill {
+        if let Edit::Fill { from, is_whole: is_whole @ true, .. } = &mut fill {
             let now = self.context().catalog.cached();
             *is_whole = now.visible_table(from[0]).is_some_and(|source| inserted >= Some(source.rows));
         }

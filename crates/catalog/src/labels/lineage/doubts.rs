@@ -1,8 +1,9 @@
 //! How the gaps of a restored table become *doubts* in the table that takes its place.
 //!
 //! They go two ways. They follow rows from table to table, and count once those rows are under a name whose loads are in
-//! the gaps. And since rows may travel outside the cluster, they stay with the name, for any table that takes it and whose
-//! rows are not known to be older than the restore. Neither way ever says that a table lacks a load, so neither can double one.
+//! the gaps. And since rows may travel outside the cluster, they stay with the name, for any table that takes it, unless that
+//! has not been written since the restore, or is known to have the loads. Neither way ever says that a table lacks a load, so
+//! neither can double one.
 
 use std::sync::Arc;
 
@@ -19,8 +20,26 @@ const SOURCES_MAX: usize = 64;
 pub(super) struct Provenance {
     /// Those with a lineage, however many tables lay between.
     sources: Vec<TableId>,
-    /// If it began as a copy: the last version at which its original's rows were written.
-    as_of: Option<Version>,
+    /// When the oldest of those without a lineage was made.
+    eldest: Option<Version>,
+    /// When it got its first rows, if those were from other tables.
+    begun_at: Option<Version>,
+    copied: Option<Copied>,
+}
+
+/// A table's first rows were all those that the table of this name had, after so many labels. No restore had touched that one.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Copied {
+    name: String,
+    labels: usize,
+}
+
+/// A table that a statement has read.
+pub struct Read<'a> {
+    pub table: TableId,
+    pub name: &'a String,
+    pub made_at: Version,
+    pub written_at: Version,
 }
 
 /// A table that has just got its name or its first rows.
@@ -53,6 +72,10 @@ impl Lineages {
         !self.by_table.is_empty()
     }
 
+    pub fn has_provenance(&self, table: TableId) -> bool {
+        self.provenances.contains_key(&table)
+    }
+
     pub fn has_sources(&self, table: TableId) -> bool {
         self.provenances.get(&table).is_some_and(|it| !it.sources.is_empty())
     }
@@ -61,36 +84,74 @@ impl Lineages {
         self.last_holders.get(name).copied()
     }
 
-    /// How old a table's rows are.
-    pub fn as_of(&self, table: TableId, written_at: Version) -> Version {
-        self.provenances.get(&table).and_then(|it| it.as_of).unwrap_or(written_at)
+    /// Unless the table has been written since.
+    fn copied(&self, table: TableId, written_at: Version) -> Option<&Copied> {
+        self.provenances.get(&table).filter(|it| it.begun_at >= Some(written_at))?.copied.as_ref()
     }
 
-    /// The tables with a lineage whose rows these may have, each with whether it is known by one of `table`'s names.
-    fn sources_of(&self, from: &[TableId], (table, name): (TableId, &String)) -> Vec<(TableId, bool)> {
-        let own = self.by_table.get(&table).into_iter().flat_map(|it| &it.names);
-        let is_namesake = |it: &Lineage| own.clone().chain([name]).any(|name| it.stands_for(name));
-        let earlier = from.iter().filter_map(|it| self.provenances.get(it)).flat_map(|it| &it.sources);
-        earlier.chain(from).filter_map(|id| Some((*id, is_namesake(self.by_table.get(id)?)))).collect()
+    /// The tables with a lineage whose rows this one may have.
+    fn sources_of(&self, read: &Read) -> impl Iterator<Item = (TableId, &Lineage)> {
+        let earlier = self.provenances.get(&read.table).into_iter().flat_map(|it| it.sources.iter().copied());
+        earlier.chain([read.table]).filter_map(|id| Some((id, self.by_table.get(&id)?)))
     }
 
-    /// A table has got its first rows from these. If it is a copy, they were written `as_of` then.
-    pub fn note_first_rows(&mut self, table: (TableId, &String), from: &[TableId], as_of: Option<Version>) {
-        let sources = self.sources_of(from, table).into_iter().map(|(id, _)| id);
-        self.provenances.insert(table.0, Provenance { sources: Vec::new(), as_of });
-        self.add_sources(table.0, sources);
-        let is_older = |it: &Lineage| it.is_inherited && as_of.is_some_and(|at| at <= it.in_force_at());
-        if self.by_table.get(&table.0).is_some_and(is_older) {
-            Arc::make_mut(&mut self.by_table).remove(&table.0);
+    fn eldest_of(&self, read: &Read) -> Option<Version> {
+        let earlier = self.provenances.get(&read.table).and_then(|it| it.eldest);
+        earlier.into_iter().chain((!self.has(read.table)).then_some(read.made_at)).min()
+    }
+
+    /// A table has got its first rows, `at` this version and after so many `labels`.
+    pub fn note_first_rows(
+        &mut self,
+        table: TableId,
+        from: &[Read],
+        is_whole: bool,
+        (at, labels): (Version, usize),
+    ) {
+        let original = from.first().filter(|it| is_whole && !self.has(it.table));
+        let copied = original.map(|it| {
+            self.copied(it.table, it.written_at).cloned().unwrap_or(Copied { name: it.name.clone(), labels })
+        });
+        if let Some(Copied { name, labels }) = &copied
+            && self.by_table.get(&table).is_some_and(|own| own.is_inherited && own.names.contains(name))
+        {
+            let own = Arc::make_mut(&mut self.by_table).get_mut(&table).expect("it was just found");
+            own.gaps = gaps_from(&own.gaps, *labels);
         }
+        let sources = Vec::from_iter(from.iter().flat_map(|it| self.sources_of(it)).map(|(id, _)| id));
+        let eldest = from.iter().filter_map(|it| self.eldest_of(it)).min();
+        self.provenances
+            .insert(table, Provenance { sources: Vec::new(), eldest, begun_at: Some(at), copied });
+        self.add_sources(table, sources.into_iter());
     }
 
     /// Some rows that come back from a restored table take no load from the one that they mend. But if that has room for
-    /// the whole of it, it may have been emptied. Says whether it is news.
-    pub fn note_more_rows(&mut self, table: (TableId, &String), from: &[TableId], is_whole: bool) -> bool {
-        let counts = |(id, is_namesake): &(TableId, bool)| !is_namesake || is_whole && from.contains(id);
-        let sources = self.sources_of(from, table).into_iter().filter(counts);
-        self.add_sources(table.0, sources.map(|(id, _)| id))
+    /// the whole of it, it may have been emptied, and if it was begun after the restore, it may be being put together.
+    /// Says whether it is news.
+    pub fn note_more_rows(
+        &mut self,
+        (table, name): (TableId, &String),
+        from: &[Read],
+        is_whole: bool,
+    ) -> bool {
+        let own_names =
+            Vec::from_iter(self.by_table.get(&table).into_iter().flat_map(|it| &it.names).chain([name]));
+        let own = self.provenances.get(&table);
+        let copied = own.and_then(|it| it.copied.as_ref()).filter(|it| it.name == *name);
+        let only_mends = |(id, source): &(TableId, &Lineage)| {
+            let has_its_loads = copied.is_some_and(|it| gaps_from(&source.gaps, it.labels).is_empty());
+            own_names.iter().any(|name| source.stands_for(name))
+                && (has_its_loads || own.and_then(|it| it.begun_at) < Some(source.restored_at))
+                && !(is_whole && from[0].table == *id)
+        };
+        let sources = from.iter().flat_map(|it| self.sources_of(it)).filter(|it| !only_mends(it));
+        let sources = Vec::from_iter(sources.map(|(id, _)| id));
+        let known = own.and_then(|it| it.eldest);
+        let eldest = from.iter().filter_map(|it| self.eldest_of(it)).chain(known).min();
+        if eldest != known {
+            self.provenances.entry(table).or_default().eldest = eldest;
+        }
+        self.add_sources(table, sources.into_iter()) | (eldest != known)
     }
 
     fn add_sources(&mut self, table: TableId, new: impl Iterator<Item = TableId>) -> bool {
@@ -106,33 +167,35 @@ impl Lineages {
         is_news
     }
 
-    /// A restored table is no longer known to lack the loads that these tables may have given back. `copied` tells
-    /// of a table with its columns when that was written, and how many labels there had been. Says whether it is news.
+    /// A restored table is no longer known to lack the loads that these tables may have given back: any that was written after
+    /// such a load, and has rows of a table from before the restore. `labels_at` counts the labels at a version.
+    /// Says whether it is news.
     pub fn note_rows_put_back(
         &mut self,
-        table: (TableId, &String),
-        from: &[TableId],
-        copied: Option<(Version, usize)>,
+        table: TableId,
+        from: &[Read],
+        labels_at: impl Fn(Version) -> usize,
     ) -> bool {
-        let Some(mut own) = self.by_table.get(&table.0).cloned() else { return false };
-        let namesakes = self.sources_of(from, table).into_iter().filter(|(_, is_namesake)| *is_namesake);
-        let namesakes = Vec::from_iter(namesakes.map(|(id, _)| &self.by_table[&id]));
-        let saved_at = copied.filter(|(at, _)| *at <= own.in_force_at()).map(|(_, labels)| labels);
-        let may_be_back = |gap: &Gap| match namesakes[..] {
-            [] => saved_at > Some(gap.positions.start),
-            _ => !namesakes.iter().all(|it| it.lacks(gap)),
+        let Some(mut own) = self.by_table.get(&table).cloned() else { return false };
+        let restored_at = own.in_force_at();
+        let may_have = |read: &Read, gap: &Gap| {
+            let is_older = self.eldest_of(read).is_some_and(|at| at <= restored_at);
+            (is_older || self.sources_of(read).any(|(_, source)| !source.lacks(gap)))
+                && labels_at(read.written_at) > gap.positions.start
         };
-        let back = own.gaps.iter_mut().filter(|gap| gap.kind == GapKind::Lacked && may_be_back(gap));
+        let lacked = own.gaps.iter_mut().filter(|gap| gap.kind == GapKind::Lacked);
+        let back = lacked.filter(|gap| from.iter().any(|read| may_have(read, gap)));
         let is_news = back.map(|gap| gap.kind = GapKind::Unknown).count() > 0;
         if is_news {
-            Arc::make_mut(&mut self.by_table).insert(table.0, own);
+            Arc::make_mut(&mut self.by_table).insert(table, own);
         }
         is_news
     }
 
     pub(super) fn pass_sources_on(&mut self, old: TableId, new: TableId) {
-        let sources = self.provenances.get(&old).map(|it| it.sources.clone());
-        self.add_sources(new, sources.into_iter().flatten());
+        if let Some(provenance) = self.provenances.get(&old).cloned() {
+            self.provenances.insert(new, Provenance { begun_at: None, copied: None, ..provenance });
+        }
     }
 
     /// A table was dropped or renamed.
@@ -146,12 +209,12 @@ impl Lineages {
     /// There have been so many `labels` by now.
     pub fn inherit_doubts(&mut self, heir: &Heir, labels: usize) {
         let Heir { table, name, .. } = *heir;
-        let as_of = heir.written_at.map(|at| self.as_of(table, at));
         let knows_better = self.by_table.get(&table).is_some_and(|own| own.names.contains(name));
-        let may_be_copied = |it: &Lineage| !knows_better && as_of.is_none_or(|at| at > it.in_force_at());
+        let may_be_copied =
+            |it: &Lineage| !knows_better && heir.written_at.is_none_or(|at| at > it.in_force_at());
         let holder =
             self.last_holders.remove(name).filter(|it| self.by_table.get(it).is_some_and(may_be_copied));
-        let mut sources = Vec::new();
+        let mut sources = Vec::<TableId>::new();
         if let Some(own) = self.provenances.get_mut(&table) {
             sources.extend(
                 own.sources.iter().filter(|it| self.by_table.get(it).is_some_and(|it| it.stands_for(name))),
@@ -159,7 +222,12 @@ impl Lineages {
             // From now on its own lineage tells.
             own.sources.retain(|it| self.by_table.get(it).is_some_and(|it| !it.names.contains(name)));
         }
-        for source in holder.into_iter().chain(sources) {
+        if let Some(mut holder) = holder.map(|id| self.by_table[&id].clone()) {
+            let copied = heir.written_at.and_then(|at| self.copied(table, at)).filter(|it| it.name == *name);
+            holder.gaps = gaps_from(&holder.gaps, copied.map_or(0, |it| it.labels));
+            self.inherit(heir, holder, labels);
+        }
+        for source in sources {
             self.inherit(heir, self.by_table[&source].clone(), labels);
         }
     }
@@ -192,4 +260,8 @@ impl Lineages {
         let cuts = Vec::from_iter(source.cuts.into_iter().filter(|cut| !own.cuts.contains(cut)));
         own.cuts.splice(..0, cuts);
     }
+}
+
+fn gaps_from(gaps: &[Gap], first: usize) -> Vec<Gap> {
+    gaps.iter().filter_map(|gap| gap.moved(|position| position.max(first))).collect()
 }

@@ -206,9 +206,9 @@ fn undone_parts(
     let has_timeless_row = listed.iter().any(|row| row.loaded_at_us.is_none());
     if has_rows && now.is_list_unsure_after_loss(table.id, ledger, has_timeless_row) {
         return Err(Code::DuplicateObject.error(format!(
-            "after an accepted loss, RESUME cannot tell which files \"{}\" has: leave a row in the list for each that it \
-             has, with the version '{ANY_VERSION}' in new rows and a NULL for loaded_at in all, or name a new list if it \
-             has none",
+            "after an accepted loss, RESUME cannot tell which files \"{}\" has: leave a row in the list for each, with the \
+             version '{ANY_VERSION}' in new rows and a NULL for loaded_at in all. If the list is gone, or is to be empty, \
+             first create it anew with ({COLUMNS})",
             table.name
         )));
     }
