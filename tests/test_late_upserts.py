@@ -90,3 +90,20 @@ def test_a_value_that_may_differ_by_row_is_given_to_no_delete(db, value):
     db.execute(f"CREATE TABLE t {wider}; INSERT INTO t {one} SELECT k, at, {value} FROM old")
     copy(db, "t", "MODE upsert", [(1, 4, 1)])
     assert ask(db, "SELECT k, shop FROM t ORDER BY k") == [(1, 1), (3, 1)]
+
+
+def test_a_value_that_fails_is_not_missed_by_a_copy_of_no_rows(db):
+    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    db.execute(f"CREATE TABLE old {VERSIONED}")
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t SELECT k, at, (SELECT 1 / count(*) FROM old) FROM old")
+    assert ask(db, "TABLE t") == []
+
+
+@known_bug("a feed's deletes are not carried into a copy whose key gains the value of a subquery with WITH")
+def test_nor_in_a_copy_whose_key_gains_a_with_querys_value(db):
+    db.execute(f"CREATE TABLE old {VERSIONED}")
+    copy(db, "old", "MODE delete", [(1, 6)])
+    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t SELECT k, at, (WITH w AS (SELECT 3) TABLE w) FROM old")
+    copy(db, "t", "MODE upsert", [(1, 4, 3)])
+    expect(ask(db, "TABLE t") == [])

@@ -153,6 +153,37 @@ def test_a_dump_of_a_table_that_was_restored_aside_takes_its_sources_place(db, t
     expect(t.load(2) == "42710" or t.rows() == [1, 2])
 
 
+def test_a_reload_is_refused_in_the_transaction_that_brings_a_safety_copy_back(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(KEEP), t.restore("snapshot", "a"), db.execute("DROP TABLE t")
+    db.execute("BEGIN; CREATE TABLE t AS TABLE kept")
+    assert (t.load(2), ask(db, "COMMIT")) == (None, "42710")
+    db.execute("CREATE TABLE t AS TABLE kept")
+    check_repeats(t, 3)
+
+
+@known_bug("rows that a labelled transaction takes from other tables count as its load's, and not as put back")
+def test_a_reload_in_the_transaction_that_mends_a_restored_table(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(KEEP), t.restore("snapshot", "a"), db.execute(f"BEGIN; {BACK}")
+    t.load(2), ask(db, "COMMIT")
+    expect(t.rows() != [1, 2, 2])
+
+
+def test_a_repeat_hears_of_a_restore_on_another_coordinator(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=2)
+    with cluster.connect(0) as first, cluster.connect(1) as second:
+        t = Loads(first, tmp_path, "label")
+        t.save("snapshot", "a")
+        for number in range(8):
+            t.load(number), second.execute("TABLE t"), second.execute("BEGIN")
+            t.db = second
+            t.load(number)
+            t.db = first
+            t.restore("snapshot", "a")
+            assert ask(second, "COMMIT") == "40001"
+
+
 def test_a_job_makes_a_table_anew_that_was_restored_and_dropped(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     t.restore("snapshot", "a"), db.execute("DROP TABLE t"), db.execute(f"BEGIN; {NEW}")

@@ -10,6 +10,7 @@
 
 A third test found that a key which gained `current_date`, or `1` in a column of text, silently got no markers: the binder converted only literals, by a way of its own.
 It now prints any expression that reads no row and is not volatile, and the session computes that as it does a default, with the statement's parameters (`tests/test_late_upserts.py`). That costs one small query.
+It reads a version of its own, so a subquery whose table changes just then gives the markers another value than the rows. That is open, as are subqueries with `WITH`, `IN` or files, which carry none.
 
 **What cannot be carried.** A marker has no value for a column that the new key gains, unless all rows get one value there: then the markers get it too. Under a narrower key, one row's delete would hide the changes of another. Into a table that others can write, markers could delete their rows.
 

@@ -24,6 +24,7 @@ It now stays known only while every table that gives it rows was last written be
 | Inherit doubts from the table that the same commit renames, or that was dropped last | Lost loads after separate renames, and refused them in a table that was made anew from a safety copy |
 | Spare a table whose first rows are older than the restore | Lost loads if an archive's rows came first and the restored table's next. Old rows do not show that a table has a load |
 | Doubt a restored table only for rows from one untouched table with its columns | Doubled loads if the safety copy was trimmed, had one more column, or was read through another table |
+| Store a load again in any table that its transaction makes under a restored table's free name | Doubled it if that transaction also brought a safety copy back. That now gets `42710` |
 | On paper: every restore taints its name for ever | Sound, but a look at a table that was restored aside would make `RESUME` refuse after each later copy |
 | On paper: follow only the rows | Misses a dump |
 
@@ -31,6 +32,7 @@ It now stays known only while every table that gives it rows was last written be
 Take two histories with the same requests: a load under `monday`, a restore aside, a `SELECT` of that table, `TRUNCATE`, a `COPY`, and `monday` again. In one the `COPY` has the restored rows. In the other it has Tuesday's full export,
 which holds Monday's rows, and the look at the restored table was only a look. The repeat must store rows in the first and none in the second, and the catalog sees no difference. So no answer is right for both.
 A refusal of both is possible, and was not built: every job that refills its table would then get `42710` for its repeats, for as long as anyone keeps a restored table beside it.
+A transaction that both puts rows back into a restored table and repeats their load doubles them, and has a test that is expected to fail: it looks like a load that is joined with other tables on its way.
 A `DELETE` never undoes a label, also if a restored table chose its rows.
 
 **Test.** `tests/test_loads_and_copies.py`: nine ways to copy, and random walks against a model. 150 seeds of each kind passed. Ten of the 16 walks that are kept failed before. The dump of a table that was restored aside is expected to fail.

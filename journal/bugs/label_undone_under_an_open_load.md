@@ -6,6 +6,8 @@
 
 **Fix.** The commit also asks whichever table now has the name, and gets `40001` if a later commit of its label is undone there.
 
+At first it asked its coordinator's cached catalog, and an outside test lost the load again by restoring on another coordinator. A repeat now reads the newest version before it is confirmed.
+
 **Test.** `tests/test_loads_and_copies.py`, with the twin before and after the `COPY`.
 
-**Cost.** One lookup for each labelled commit.
+**Cost.** One lookup for each labelled commit, and one read of the catalog for each repeat.

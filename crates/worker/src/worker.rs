@@ -296,6 +296,7 @@ impl Worker {
             kind: Kind::Instance { cost_us, background_us },
         };
         let attempt = Arc::new(Attempt {
+            footers: Arc::default(),
             worker: self.resources.clone(),
             memory: registration.shared.memory.clone(),
             memory_bytes_max,

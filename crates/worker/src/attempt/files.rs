@@ -1,6 +1,6 @@
 //! An attempt's files: those that it reads as an input, and those that it writes its rows to.
 
-mod footers;
+pub mod footers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,6 +25,7 @@ struct Handover {
     held: Transit,
     used_us: Arc<AtomicU64>,
     io: Io,
+    queue: Arc<footers::Queue>,
     turn: Option<footers::Turn>,
 }
 
@@ -44,7 +45,7 @@ impl Consumer for Handover {
         if bytes < footers::LARGE_BYTES {
             return self.hold(bytes);
         }
-        self.turn = self.io.wait(footers::wait_for(&mut self.held, bytes))??;
+        self.turn = self.io.wait(self.queue.wait_for(&mut self.held, bytes))??;
         Ok(())
     }
 }
@@ -55,7 +56,7 @@ impl Attempt {
             return stream::empty().boxed();
         }
         let ((batches, mut received), used_us) = (mpsc::channel(1), Arc::<AtomicU64>::default());
-        let (held, own_us) = (self.memory.transit(), used_us.clone());
+        let (held, own_us, queue) = (self.memory.transit(), used_us.clone(), self.footers.clone());
         let (attempt, scan, mut charged_us) = (self.clone(), scan.clone(), 0);
         let rows =
             stream::poll_fn(move |context| received.poll_recv(context)).map(move |rows: RecordBatch| {
@@ -68,7 +69,7 @@ impl Attempt {
             });
         // The channel also closes on an error, so its end alone is no success.
         let reading = stream::once(apart(move |io| {
-            let mut handover = Handover { batches, held, used_us: own_us, io: io.clone(), turn: None };
+            let mut handover = Handover { batches, held, used_us: own_us, io: io.clone(), queue, turn: None };
             berth_lake::scan(&io, &scan, &files, &mut handover)
         }));
         stream::select(rows, reading.filter_map(|ended| future::ready(ended.err().map(Err)))).boxed()

@@ -68,6 +68,7 @@ pub struct Attempt {
     pub partials: Mutex<PartialCounts>,
     pub written: write::Written,
     pub listed: Listed,
+    pub footers: Arc<files::footers::Queue>,
     /// For `run`, and the plan that is made of it.
     pub orders: tokio::sync::Mutex<Transit>,
 }

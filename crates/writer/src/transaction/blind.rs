@@ -38,6 +38,15 @@ impl Transaction {
                         again = Box::pin(self.in_new_layouts(premises, &now)) => again?.ok_or(error)?,
                     };
                 }
+                (Ok(committed), _) if committed.is_repeat => {
+                    // It has committed nothing, so nothing has shown it a restore that another coordinator has confirmed.
+                    let now = tokio::select! {
+                        biased;
+                        now = self.context().catalog.latest() => now?,
+                        error = &mut interrupt => return Err(error),
+                    };
+                    return self.check_not_undone(&now).map(|()| committed);
+                }
                 (outcome, _) => return outcome,
             }
         }
@@ -115,7 +124,7 @@ impl Transaction {
         (again.label, again.labelled, again.statement) = (self.label, self.labelled.clone(), self.statement);
         again.savepoints = self.savepoints.clone();
         again.rely_on(premises);
-        again.fills = self.fills.clone();
+        (again.fills, again.judges) = (self.fills.clone(), self.judges.clone());
         for fill in &mut again.fills {
             if let Edit::Fill { table: id, .. } = fill {
                 *id = self.written.get(id).map_or(*id, |(table, _)| as_now(table).id);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Label, Origin};
+use berth_catalog::{Edit, Label, Origin, Snapshot};
 use berth_types::{Code, Error, Result, Table, TableId};
 
 use super::Transaction;
@@ -113,6 +113,38 @@ impl Transaction {
         })
     }
 
+    /// Fails if a table has taken the name of one that it has loaded, and a later commit of its label is undone there.
+    pub(super) fn check_not_undone(&self, now: &Snapshot) -> Result<()> {
+        let Some(label) = self.label else { return Ok(()) };
+        let is_undone =
+            |table| now.label_after_restores(label, table).map_or(true, |it| it.is_undone_since(label));
+        let successor =
+            |(name, id): (_, &TableId)| Some(now.tables.get(name)?.table.id).filter(|it| it != id);
+        if self.judges.iter().filter_map(successor).any(is_undone) {
+            return Err(Code::Conflict.error(
+                "a restore has meanwhile undone a load with this label; nothing was committed, so try again",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether it has filled a new table only from tables that it has not loaded, and that may have its label's rows.
+    fn copies_its_load(&self, label: Label, now: &Snapshot) -> bool {
+        let may_have_it = |id: &TableId| {
+            !self.written.contains_key(id)
+                && !now.label_after_restores(label, *id).is_ok_and(Label::is_reload)
+        };
+        self.fills.iter().any(|fill| {
+            let Edit::Fill { table, from, .. } = fill else { return false };
+            let own = self.own_id(*table);
+            let is_loaded =
+                |(it, _): &(Arc<Table>, _)| self.labelled.contains(&it.name) && !self.has_dropped(own);
+            now.visible_table(own).is_none()
+                && self.written.get(&own).is_some_and(is_loaded)
+                && from.iter().all(may_have_it)
+        })
+    }
+
     /// Fails if doing nothing would leave out some of its effects, and doing all would double others.
     pub(super) fn check_restored_alike(&self) -> Result<()> {
         let Some(label) = self.label else { return Ok(()) };
@@ -127,18 +159,16 @@ impl Transaction {
             return Err(Code::InvalidSetting
                 .error("this transaction restores a table and repeats a label: commit the restore first"));
         }
-        let is_undone =
-            |table| now.label_after_restores(label, table).map_or(true, |it| it.is_undone_since(label));
-        let successor =
-            |(name, id): (_, &TableId)| Some(now.tables.get(name)?.table.id).filter(|it| it != id);
-        if self.judges.iter().filter_map(successor).any(is_undone) {
-            return Err(Code::Conflict.error(
-                "a restore has meanwhile undone a load with this label; nothing was committed, so try again",
-            ));
-        }
+        self.check_not_undone(&now)?;
         // A rival has made the same reload.
         if label.is_reload() && now.committed_as(label).is_some() {
             return Ok(());
+        }
+        if label.is_reload() && self.copies_its_load(label, &now) {
+            return Err(Code::DuplicateObject.error(
+                "a restore has undone this load, and the rows that this transaction copies may or may not include it: \
+                 commit the copy first",
+            ));
         }
         // The first try may have swapped its rows in for one that it drops.
         let edited = self.edits.iter().filter_map(|edit| match edit {

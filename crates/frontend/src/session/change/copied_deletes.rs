@@ -37,7 +37,11 @@ impl Session {
         for (at, sql) in &original.gained {
             let mut column = copy.columns[*at].clone();
             column.missing = match sql {
-                Some(sql) => self.value_for(&column, sql, parameters, cancel).await?,
+                Some(sql) => match self.value_for(&column, sql, parameters, cancel).await {
+                    // The statement fails too, if it has any row.
+                    Err(error) if matches!(&error.code.sqlstate()[..2], "21" | "22") => None,
+                    value => value?,
+                },
                 None => {
                     let default = self.stored_defaults(&[&column], cancel).await?.remove(0);
                     default.value.filter(|_| !default.is_volatile)
