@@ -742,3 +742,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Substrait's `timestamp` was read as seconds, and two other meanings were not the standard's](substrait_timestamps_are_read_as_seconds.md)
 - [VACUUM outlasted statement-timeout-max](vacuum_outlasts_the_longest_timeout.md)
 - [The column of version_by could be made nullable](version_could_be_made_nullable.md)
+- [A statement got a false syntax error just after another coordinator's DDL](false_syntax_error_on_another_coordinator.md)
+- [Over HTTP, a limit left a cursor behind](limit_leaves_a_cursor_behind.md)
+- [REASSIGN OWNED left the recycle bin with the old owner](reassign_misses_the_bin.md)
+- [A correlated aggregate on a plain `NUMERIC` of a view got `0A000`](subquery_on_a_plain_numeric_is_refused.md)
+- [A query of a system table with a series and a correlated subquery gets `XX000`: still open](system_table_beside_a_series.md)
