@@ -4,6 +4,7 @@ import pytest
 
 from cluster import ask
 from doors import log_in
+from known_bugs import expect, known_bug
 
 GRANTS = """SELECT grantee, privilege_type FROM information_schema.role_table_grants
             WHERE grantor = current_role AND grantee != current_role AND table_schema = 'marts' AND table_name = 'm'
@@ -100,3 +101,11 @@ def test_a_dropped_column_takes_another_roles_view_as_a_dropped_table_does(start
         assert ask(etl, f"{widening('t')}; DROP VIEW spared") == "42501"
         assert ask(etl, f"BEGIN; {widening('t')}; COMMIT") is None
         assert [ask(bi, f"TABLE {view}") for view in ("named", "above", "spared")] == ["42P01", "42P01", []]
+
+
+@known_bug("a view of a whole row depends on each of its columns")
+def test_a_view_of_a_whole_row_outlives_a_column(db):
+    db.execute("CREATE TABLE rowed (k INT, gone INT); INSERT INTO rowed VALUES (1, 2)")
+    db.execute("CREATE VIEW as_json AS SELECT row_to_json(rowed)::text FROM rowed")
+    db.execute("ALTER TABLE rowed DROP gone CASCADE")
+    expect(ask(db, "TABLE as_json") == [('{"k":1}',)])

@@ -13,6 +13,7 @@ import releases
 from cluster import BERTH, ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
 from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -285,3 +286,21 @@ def test_a_coordinator_of_the_last_release_is_not_taken_to_have_ended(start_clus
         wait_until(lambda: "make sure that the last coordinator has stopped" in way_on(second)[1], "the question")
     else:
         assert first_rows(cluster, SCHEMA, 1) == [(1,)]
+
+
+@known_bug("a coordinator of 0.2.0 is not fenced if it and a keeper are replaced from copies of their disks")
+@pytest.mark.without_history
+def test_a_coordinator_of_the_last_release_gives_no_stale_answer_beside_copied_disks(start_cluster, twin, monkeypatch):
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    cluster = start_cluster(workers=3)
+    commit(cluster, "earlier")
+    old, others = [*cluster.coordinators, cluster.workers[0]], cluster.workers[1:]
+    assert first_rows(cluster, SCHEMA) == [(0,)]
+    with paused(old):
+        with monkeypatch.context() as twins:
+            for node in old:
+                twins.setattr(node, "argv", [str(BERTH), *node.argv[1:]])
+            copies = start_copy_and_replacement(cluster, twin, copies_disk=True)
+        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
+        cut_power([*copies, *others])
+    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 120))
