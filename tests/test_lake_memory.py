@@ -106,6 +106,24 @@ def test_readers_of_large_footers_take_turns(start_cluster, tmp_path):
     ]
 
 
+def test_a_slow_reader_of_a_large_footer_holds_up_no_other_query(start_cluster, tmp_path):
+    """The slow one gets on steadily, and would take many minutes. There is memory for both footers, but none to spare."""
+    cluster, rows = start_cluster(workers=1, flags=settings(worker="memory=640MiB threads=2")), 40_000
+    columns = {"n": range(rows)} | {f"c{at}": pa.nulls(rows, pa.int64()) for at in range(799)}
+    file = f"read_parquet('{parquet(tmp_path / 'files/a.parquet', columns, row_group_size=100)}')"
+    with cluster.connect() as slow, cluster.connect() as quick, ThreadPoolExecutor() as pool:
+        assert ask(quick, f"SELECT count(n) FROM {file}") == [(rows,)]
+        digests = " + ".join(f"length(md5(repeat(n::text, {100_000 + at})))" for at in range(8))
+        running = pool.submit(ask, slow, f"SELECT sum({digests}) FROM {file}")
+        try:
+            time.sleep(5)
+            quick.execute("SET statement_timeout = '60s'")
+            assert ask(quick, f"SELECT sum(n) FROM {file}") == [(sum(range(rows)),)]
+        finally:
+            slow.cancel()
+        assert running.result() == "57014"
+
+
 def test_large_footers_are_not_all_decoded_at_once(cluster, db, tmp_path):
     path = parquet(tmp_path / "files/a.parquet", {f"c{at}": range(400) for at in range(400)}, row_group_size=1)
     for at in range(31):
