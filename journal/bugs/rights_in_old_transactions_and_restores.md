@@ -1,0 +1,10 @@
+# Four ways to rows that should be hidden: still open
+
+An outside test of rights found them at the very end of the round. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, as a known bug.
+
+| How it shows | Cause |
+|---|---|
+| In a `REPEATABLE READ` transaction, a member of `pg_read_all_data` reads past every policy once the table, or a namesake of her own dropped view, has been truncated 16 or 17 times | `with_grants_for` shuts a table whose successor it has forgotten by giving it no grants. That also takes its policies and its owner, and that role needs no grant |
+| A view that is restored without its owner reads with the admins' rights, for an admin's view above it and for `pg_read_all_data`. So does one whose owner was dropped with it, in an old transaction | No owner means the admins, and such a view is shut only by its lack of grants |
+| In an old transaction, a later policy, change of a view's owner or `SET ROLE` opens the earlier form of a table or a view | Grants are checked in the old version too. Policies, owners and memberships are only today's |
+| After `REASSIGN OWNED`, the old owner reads a table that only a snapshot has | The statement lists named and recycled tables |

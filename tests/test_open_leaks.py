@@ -1,0 +1,77 @@
+"""Rows that a policy or an owner's change should hide, in old transactions, restores and snapshots."""
+
+import pytest
+
+from cluster import ask
+from doors import log_in
+from known_bugs import expect, known_bug
+
+OPEN = [(1,)]
+OLD = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql(
+        """CREATE USER ann PASSWORD 'p'; CREATE USER auditor PASSWORD 'p' IN ROLE pg_read_all_data; CREATE ROLE bob;
+           GRANT CREATE ON SCHEMA public TO PUBLIC; CREATE TABLE t WITH (buckets = 1) AS SELECT generate_series(1, 2) AS n;
+           ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON t USING (n = 1); GRANT SELECT ON t TO ann, bob"""
+    )
+    return cluster
+
+
+def shows_hidden(answer):
+    return isinstance(answer, list) and (2,) in answer
+
+
+@known_bug("an old transaction loses a table's policies, or a view's owner, after many TRUNCATEs of that name")
+@pytest.mark.parametrize("read", ["t", "v"])
+def test_many_truncates_lift_no_policy_in_an_old_transaction(cluster, read):
+    with log_in(cluster, "auditor") as old, cluster.connect() as db:
+        old.execute("CREATE VIEW v AS TABLE t")
+        old.execute(OLD)
+        assert ask(old, f"TABLE {read}") == OPEN
+        if read == "v":
+            db.execute("DROP VIEW v; CREATE TABLE v (n INT) WITH (buckets = 1)")
+        for _ in range(20):
+            db.execute(f"TRUNCATE {read}")
+        expect(not shows_hidden(ask(old, f"TABLE {read}")))
+
+
+@known_bug("a view that is restored without its owner reads with the admins' rights")
+def test_a_restored_view_without_its_owner_lifts_no_policy(cluster, tmp_path):
+    cluster.sql(
+        "CREATE VIEW v AS TABLE t; ALTER VIEW v OWNER TO bob; CREATE VIEW w AS TABLE v; GRANT SELECT ON w TO ann"
+    )
+    with log_in(cluster, "ann") as ann:
+        assert ask(ann, "TABLE w") == OPEN
+        for step in f"BACKUP TABLE t, v, w TO '{tmp_path}/b'", "DROP TABLE t CASCADE", "DROP ROLE bob":
+            cluster.sql(step)
+        cluster.sql(f"RESTORE FROM '{tmp_path}/b'")
+        expect(not shows_hidden(ask(ann, "TABLE w")))
+
+
+@known_bug("under REPEATABLE READ, a later policy opens the rows that a table had before a TRUNCATE")
+def test_a_later_policy_opens_no_truncated_row(cluster):
+    with log_in(cluster, "ann") as ann:
+        ann.execute(OLD)
+        assert ask(ann, "TABLE t") == OPEN
+        cluster.sql("TRUNCATE t")
+        cluster.sql("ALTER TABLE t DISABLE ROW LEVEL SECURITY")
+        expect(not shows_hidden(ask(ann, "TABLE t")))
+
+
+@known_bug("REASSIGN OWNED misses a table that only a snapshot has")
+def test_reassign_owned_reaches_a_table_that_only_a_snapshot_has(cluster):
+    make = "CREATE TABLE own WITH (buckets = 1) AS SELECT 2 AS n"
+    with log_in(cluster, "ann") as ann:
+        ann.execute(make)
+        cluster.sql("CREATE SNAPSHOT earlier")
+        for _ in range(4):
+            ann.execute("DROP TABLE own")
+            ann.execute(make)
+        cluster.sql("REASSIGN OWNED BY ann TO bob")
+        assert ask(ann, "TABLE own") == "42501"
+        ann.execute("SET berth.as_of = 'earlier'")
+        expect(not shows_hidden(ask(ann, "TABLE own")))
