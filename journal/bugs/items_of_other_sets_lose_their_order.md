@@ -25,7 +25,10 @@ An outside test of the fix found two more cases. A series that a correlated subq
 so that list was taken to need no order. Now it needs none only if nothing else reads it.
 
 **Not promised.** PostgreSQL itself mixed the items in 18 of the test's first 29 queries. So the rest is left to the plan here too: a window with its own `ORDER BY`, the exchanges between
-submitted fragments, and a submitted body or a recursive term that would have to share its numbered rows. Such a term at first got `0A000`, as an outside test of the fix found.
+submitted fragments, and a submitted body that would have to share its numbered rows.
+
+**What is left.** A recursive term that would have to share them gets `0A000`, as for a correlated `FULL JOIN` of two series. That worked before, and an outside test of the fix found it.
+Planning such terms without serials was tried and undone: another test showed that it silently mixed the items of terms that had been right. `tests/sql/test_open_values.py` has both.
 
 **Test.** `tests/slt/distributed/sets_among_rows.slt`, under every override, and `tests/plans/test_same_as_sql.py`. Random nests of these operators gave PostgreSQL's items, in some order, and no new error.
 

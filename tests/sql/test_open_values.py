@@ -197,3 +197,20 @@ def test_a_system_table_beside_a_series_and_a_subquery(db):
     missed = ask(db, f"SELECT id, count(*) FROM ({calls}) c WHERE NOT {is_served} GROUP BY id ORDER BY 1")
     assert missed in ([(2, 3)], "XX000")
     expect(missed != "XX000")
+
+
+@known_bug("a recursive term cannot share the numbered rows of a FULL JOIN of sets")
+def test_a_recursive_term_gathers_a_full_join_of_sets(db):
+    count = "SELECT cardinality(array_agg(a)) FROM generate_series(1, k) a FULL JOIN generate_series(0, k) b ON a = b"
+    rounds = f"SELECT 1, 0 UNION ALL SELECT k + 1, ({count}) FROM r WHERE k < 3"
+    counts = ask(db, f"WITH RECURSIVE r (k, n) AS ({rounds}) SELECT n FROM r ORDER BY k")
+    assert counts in ([(0,), (2,), (3,)], "0A000")
+    expect(counts != "0A000")
+
+
+def test_a_recursive_term_keeps_the_order_of_a_series(db):
+    below = "cardinality(ARRAY(SELECT i FROM generate_series(1, step) i))"
+    fourths = "SELECT * FROM generate_series(20, 4, -1) step WHERE step % 4 = 0"
+    steps = f"SELECT array_agg(2 * step - k - {below}) FROM ({fourths}) s"
+    rounds = f"SELECT 1, ARRAY[0] UNION ALL SELECT k + 1, ({steps}) FROM r WHERE k < 2"
+    assert ask(db, f"WITH RECURSIVE r (k, l) AS ({rounds}) SELECT l FROM r WHERE k = 2") == [([19, 15, 11, 7, 3],)]

@@ -513,7 +513,8 @@ impl Importer<'_> {
 
     fn recursive(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         let columns = self.number(plan.schema());
-        let terms = plan.inputs().into_iter().map(|term| self.term(term, &columns)).collect::<Result<_>>()?;
+        let terms =
+            plan.inputs().into_iter().map(|term| self.renamed(term, &columns)).collect::<Result<_>>()?;
         Ok(Relation {
             tree: Node::new(Op::Opaque { plan: plan.clone(), columns: columns.clone() }, terms),
             columns,

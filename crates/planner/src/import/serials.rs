@@ -13,7 +13,7 @@ use arrow::datatypes::DataType;
 use berth_binder::plan::Bound;
 use berth_sql::functions::serial::{IN_ORDER, JOINED_IN_ORDER, row_serial};
 use berth_sql::rewrite::{Fence, Lateral, SharedRef};
-use berth_sql::search::{round_read_by, takes_rows_in_order};
+use berth_sql::search::takes_rows_in_order;
 use berth_sql::session::SESSION;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
@@ -143,8 +143,8 @@ impl Lists {
     }
 }
 
-/// Whether some rows of `tree` may be read twice. Those with serials would then need an exchange, and neither a submitted
-/// body nor a recursive term has one.
+/// Whether some rows of `tree` may be read twice. Those with serials would then need an exchange, which a submitted
+/// body does not have.
 pub fn may_share_rows(tree: &Tree) -> bool {
     let is_ordered =
         |call: &Expr| matches!(call, Expr::AggregateFunction(it) if !it.params.order_by.is_empty());
@@ -227,24 +227,6 @@ impl Importer<'_> {
             Node::compute(rows, keys().zip(values).collect()).keep(&kept)
         });
         sorted(Node::new(Op::Union, arms.collect()), order)
-    }
-
-    /// A term of a recursive query, with its columns as `names`. It has no serials if it would have to share their rows.
-    pub(super) fn term(&mut self, plan: &LogicalPlan, names: &[Col]) -> Result<Tree> {
-        let (evaluated, serials) = (self.evaluated.clone(), self.serials.len());
-        let numbered = self.renamed(plan, names)?;
-        // Its rows have an exchange if they read no round.
-        let is_round =
-            |node: &&Node| matches!(&node.op, Op::Opaque { plan, .. } if round_read_by(plan).is_some());
-        let reads_round = numbered.nodes().iter().any(is_round);
-        if !self.numbers_items || self.serials.len() == serials || !reads_round || !may_share_rows(&numbered)
-        {
-            return Ok(numbered);
-        }
-        (self.evaluated, self.numbers_items) = (evaluated, false);
-        let plain = self.renamed(plan, names);
-        self.numbers_items = true;
-        plain
     }
 
     /// `plan`, as a use of a relation that is evaluated once for all.
