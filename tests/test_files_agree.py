@@ -203,6 +203,8 @@ AGREED = {
         }.items()
     },
     "a day of Excel": ("DATE", {"1.csv": "n,x\n1,45376.125\n"}, "count of days or seconds"),
+    "a day of Excel with a comma": ("DATE", {"1.csv": "n;x\n1;45376,125\n"}, "count of days or seconds"),
+    "seconds with an offset": ("TIMESTAMP", {"1.csv": "n,x\n1,1709251201 +0100\n"}, "count of days or seconds"),
     "seconds since 1970": ("TIMESTAMP", {"1.csv": "n,x\n1,1709251201\n"}, "count of days or seconds"),
     "a header in the file that sorts last": ("TEXT", {"a-2.csv": "1,2\n", "a.csv": "x,n\n3,4\n"}, "each file a header"),
     "a header after others": (

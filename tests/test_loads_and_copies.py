@@ -159,7 +159,39 @@ def test_a_reload_is_refused_in_the_transaction_that_brings_a_safety_copy_back(d
     db.execute("BEGIN; CREATE TABLE t AS TABLE kept")
     assert (t.load(2), ask(db, "COMMIT")) == (None, "42710")
     db.execute("CREATE TABLE t AS TABLE kept")
-    check_repeats(t, 3)
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
+
+
+def test_but_not_in_a_job_that_adds_rows_from_before_its_load(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    db.execute("CREATE TABLE fixed AS SELECT 100 AS n"), t.save("snapshot", "a")
+    for _ in range(2):
+        db.execute("BEGIN; TRUNCATE t")
+        assert (t.load(1), ask(db, "INSERT INTO t TABLE fixed; COMMIT"), t.rows()) == (None, None, [1, 100])
+        t.restore("snapshot", "a")
+
+
+@known_bug("a reload does not see a safety copy whose rows pass through a table of its own transaction")
+def test_a_reload_after_a_safety_copy_has_come_back_through_a_temporary_table(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(KEEP), t.restore("snapshot", "a"), db.execute("DROP TABLE t")
+    db.execute("BEGIN; CREATE TEMP TABLE way AS TABLE kept; CREATE TABLE t AS TABLE way")
+    t.load(2)
+    expect(ask(db, "COMMIT") == "42710" or t.rows() == [1, 2])
+
+
+@known_bug("a table that is made anew from a safety copy is not known to have its loads")
+def test_a_table_that_is_made_anew_from_a_safety_copy_takes_a_repeat(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(KEEP), t.restore("snapshot", "a"), db.execute("DROP TABLE t; CREATE TABLE t AS TABLE kept")
+    expect((t.load(2), t.rows()) == (None, [1, 2]))
+
+
+def test_a_safety_copy_that_its_transaction_trims_does_not_pass_for_whole(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(KEEP), t.restore("snapshot", "a")
+    db.execute(f"{COPY.format('kept')}; DELETE FROM fresh WHERE n = 2; DROP TABLE t; {IN}")
+    assert (t.load(2), t.rows()) == ("42710", [1])
 
 
 @known_bug("rows that a labelled transaction takes from other tables count as its load's, and not as put back")
@@ -168,6 +200,24 @@ def test_a_reload_in_the_transaction_that_mends_a_restored_table(db, tmp_path):
     db.execute(KEEP), t.restore("snapshot", "a"), db.execute(f"BEGIN; {BACK}")
     t.load(2), ask(db, "COMMIT")
     expect(t.rows() != [1, 2, 2])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_a_safety_copy_lacks_a_load_from_between_its_read_and_its_commit(db, connect, tmp_path, how):
+    t, copier = Loads(db, tmp_path, how), connect()
+    t.load(1), t.save("snapshot", "a")
+    copier.execute(f"SET search_path TO {t.schema}"), copier.execute(f"BEGIN; {KEEP}")
+    t.load(2), copier.execute("COMMIT"), t.restore("snapshot", "a")
+    db.execute("DROP TABLE t"), db.execute("CREATE TABLE t AS TABLE kept")
+    assert (t.load(2), t.rows()) == ("42710", [1])
+
+
+@known_bug("a table that DELETE has emptied passes for being mended, unless it takes all rows of its restored twin")
+def test_a_table_is_emptied_by_delete_and_takes_some_restored_rows(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    t.save("snapshot", "b"), t.load(3), db.execute(aside(t, "snapshot", "b", "restored"))
+    db.execute("DELETE FROM t; INSERT INTO t SELECT * FROM restored WHERE n = 1")
+    expect(t.load(3) == "42710" or t.rows() == [1, 3])
 
 
 def test_a_repeat_hears_of_a_restore_on_another_coordinator(start_cluster, tmp_path):

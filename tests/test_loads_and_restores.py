@@ -422,4 +422,4 @@ def test_a_restored_table_that_is_made_anew_from_an_earlier_copy_doubles_no_load
     t = Loads(db, tmp_path, how)
     t.load(1), t.save("snapshot", "a"), t.load(2), db.execute("CREATE TABLE u AS TABLE t"), t.restore("snapshot", "a")
     db.execute("DROP TABLE t; CREATE TABLE t (n INT)"), db.execute("INSERT INTO t TABLE u")
-    check_repeats(t, 3)
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])

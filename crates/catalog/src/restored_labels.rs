@@ -67,6 +67,12 @@ impl Snapshot {
         Ok(label)
     }
 
+    /// Whether the table has been written since the first commit that had this label, and so may have a copy of its rows.
+    pub fn is_written_since_label(&self, table: TableId, label: Label) -> bool {
+        let first = self.labels.commits_in(table, label).next().map(|(version, _)| version);
+        self.retained.get(&table).is_none_or(|it| Some(it.written_at) >= first)
+    }
+
     pub fn is_restore(&self, commit: Version) -> bool {
         self.labels.lineages.is_restore(commit)
     }

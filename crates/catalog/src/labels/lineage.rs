@@ -86,9 +86,6 @@ struct Lineage {
     /// Those that it has had since, while it was not aside.
     #[serde(default)]
     later_names: Vec<String>,
-    /// It has only the [doubts] that other tables have passed on.
-    #[serde(default)]
-    is_inherited: bool,
 }
 
 /// Of a table while another gets the loads that are meant for it. It was restored under another name, or it was

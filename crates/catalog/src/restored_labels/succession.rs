@@ -18,12 +18,7 @@ impl Snapshot {
     /// Whether a commit need tell of this [`Edit::Fill`]. Most need not, and stay free of edits.
     pub fn learns_from(&self, fill: &Edit, is_labelled: bool) -> bool {
         let lineages = &self.labels.lineages;
-        // A restore is often what a safety copy is made for.
-        let is_safety_copy =
-            matches!(fill, Edit::Fill { table, is_whole: true, .. } if self.drafts.contains_key(table));
-        self.count_of_labels().is_some()
-            && (lineages.has_any() || is_safety_copy)
-            && self.follow_fill(&mut lineages.clone(), fill, is_labelled)
+        lineages.has_any() && self.follow_fill(&mut lineages.clone(), fill, is_labelled)
     }
 
     pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
@@ -85,13 +80,13 @@ impl Snapshot {
             let it = self.retained.get(id)?;
             // A change of layout has hidden its age.
             let made_at = if it.is_copy { Version(0) } else { it.since };
-            Some(Read { table: *id, name: &it.name, made_at, written_at: it.written_at })
+            Some(Read { table: *id, made_at, written_at: it.written_at })
         };
         let from = Vec::from_iter(from.iter().filter_map(read));
         let is_put_back =
             !is_labelled && lineages.note_rows_put_back(table, &from, |at| self.labels.count_at(at));
         if is_first {
-            lineages.note_first_rows(table, &from, is_whole, (self.version, self.labels.ever));
+            lineages.note_first_rows(table, &from, self.version);
         }
         is_first || lineages.note_more_rows((table, &own.name), &from, is_whole) || is_put_back
     }

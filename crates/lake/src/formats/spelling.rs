@@ -299,9 +299,9 @@ pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
 /// SQL would take Excel's `45376.125` for a day of the year 45376, and `1709251201` for one of the year 170925.
 fn is_count_of_time(text: &str) -> bool {
     let (whole, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
-    match rest.strip_prefix('.') {
+    match rest.strip_prefix('.').or(rest.strip_prefix(',').filter(|_| whole.len() == 5)) {
         Some(places) => whole.len() > 4 && places.bytes().all(|it| it.is_ascii_digit()),
-        None => whole.len() > 8 && rest.is_empty(),
+        None => whole.len() > 8,
     }
 }
 

@@ -132,6 +132,7 @@ impl Transaction {
     fn copies_its_load(&self, label: Label, now: &Snapshot) -> bool {
         let may_have_it = |id: &TableId| {
             !self.written.contains_key(id)
+                && now.is_written_since_label(*id, label)
                 && !now.label_after_restores(label, *id).is_ok_and(Label::is_reload)
         };
         self.fills.iter().any(|fill| {

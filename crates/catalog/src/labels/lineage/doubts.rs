@@ -2,7 +2,7 @@
 //!
 //! They go two ways. They follow rows from table to table, and count once those rows are under a name whose loads are in
 //! the gaps. And since rows may travel outside the cluster, they stay with the name, for any table that takes it, unless that
-//! has not been written since the restore, or is known to have the loads. Neither way ever says that a table lacks a load, so
+//! has not been written since the restore. Neither way ever says that a table lacks a load, so
 //! neither can double one.
 
 use std::sync::Arc;
@@ -24,20 +24,11 @@ pub(super) struct Provenance {
     eldest: Option<Version>,
     /// When it got its first rows, if those were from other tables.
     begun_at: Option<Version>,
-    copied: Option<Copied>,
-}
-
-/// A table's first rows were all those that the table of this name had, after so many labels. No restore had touched that one.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct Copied {
-    name: String,
-    labels: usize,
 }
 
 /// A table that a statement has read.
-pub struct Read<'a> {
+pub struct Read {
     pub table: TableId,
-    pub name: &'a String,
     pub made_at: Version,
     pub written_at: Version,
 }
@@ -84,11 +75,6 @@ impl Lineages {
         self.last_holders.get(name).copied()
     }
 
-    /// Unless the table has been written since.
-    fn copied(&self, table: TableId, written_at: Version) -> Option<&Copied> {
-        self.provenances.get(&table).filter(|it| it.begun_at >= Some(written_at))?.copied.as_ref()
-    }
-
     /// The tables with a lineage whose rows this one may have.
     fn sources_of(&self, read: &Read) -> impl Iterator<Item = (TableId, &Lineage)> {
         let earlier = self.provenances.get(&read.table).into_iter().flat_map(|it| it.sources.iter().copied());
@@ -100,28 +86,11 @@ impl Lineages {
         earlier.into_iter().chain((!self.has(read.table)).then_some(read.made_at)).min()
     }
 
-    /// A table has got its first rows, `at` this version and after so many `labels`.
-    pub fn note_first_rows(
-        &mut self,
-        table: TableId,
-        from: &[Read],
-        is_whole: bool,
-        (at, labels): (Version, usize),
-    ) {
-        let original = from.first().filter(|it| is_whole && !self.has(it.table));
-        let copied = original.map(|it| {
-            self.copied(it.table, it.written_at).cloned().unwrap_or(Copied { name: it.name.clone(), labels })
-        });
-        if let Some(Copied { name, labels }) = &copied
-            && self.by_table.get(&table).is_some_and(|own| own.is_inherited && own.names.contains(name))
-        {
-            let own = Arc::make_mut(&mut self.by_table).get_mut(&table).expect("it was just found");
-            own.gaps = gaps_from(&own.gaps, *labels);
-        }
+    /// A table has got its first rows, `at` this version.
+    pub fn note_first_rows(&mut self, table: TableId, from: &[Read], at: Version) {
         let sources = Vec::from_iter(from.iter().flat_map(|it| self.sources_of(it)).map(|(id, _)| id));
         let eldest = from.iter().filter_map(|it| self.eldest_of(it)).min();
-        self.provenances
-            .insert(table, Provenance { sources: Vec::new(), eldest, begun_at: Some(at), copied });
+        self.provenances.insert(table, Provenance { sources: Vec::new(), eldest, begun_at: Some(at) });
         self.add_sources(table, sources.into_iter());
     }
 
@@ -137,11 +106,9 @@ impl Lineages {
         let own_names =
             Vec::from_iter(self.by_table.get(&table).into_iter().flat_map(|it| &it.names).chain([name]));
         let own = self.provenances.get(&table);
-        let copied = own.and_then(|it| it.copied.as_ref()).filter(|it| it.name == *name);
         let only_mends = |(id, source): &(TableId, &Lineage)| {
-            let has_its_loads = copied.is_some_and(|it| gaps_from(&source.gaps, it.labels).is_empty());
             own_names.iter().any(|name| source.stands_for(name))
-                && (has_its_loads || own.and_then(|it| it.begun_at) < Some(source.restored_at))
+                && own.and_then(|it| it.begun_at) < Some(source.restored_at)
                 && !(is_whole && from[0].table == *id)
         };
         let sources = from.iter().flat_map(|it| self.sources_of(it)).filter(|it| !only_mends(it));
@@ -194,7 +161,7 @@ impl Lineages {
 
     pub(super) fn pass_sources_on(&mut self, old: TableId, new: TableId) {
         if let Some(provenance) = self.provenances.get(&old).cloned() {
-            self.provenances.insert(new, Provenance { begun_at: None, copied: None, ..provenance });
+            self.provenances.insert(new, Provenance { begun_at: None, ..provenance });
         }
     }
 
@@ -222,12 +189,7 @@ impl Lineages {
             // From now on its own lineage tells.
             own.sources.retain(|it| self.by_table.get(it).is_some_and(|it| !it.names.contains(name)));
         }
-        if let Some(mut holder) = holder.map(|id| self.by_table[&id].clone()) {
-            let copied = heir.written_at.and_then(|at| self.copied(table, at)).filter(|it| it.name == *name);
-            holder.gaps = gaps_from(&holder.gaps, copied.map_or(0, |it| it.labels));
-            self.inherit(heir, holder, labels);
-        }
-        for source in sources {
+        for source in holder.into_iter().chain(sources) {
             self.inherit(heir, self.by_table[&source].clone(), labels);
         }
     }
@@ -251,7 +213,6 @@ impl Lineages {
         let own = Arc::make_mut(&mut self.by_table).entry(heir.table).or_insert_with(|| Lineage {
             name: heir.name.clone(),
             restored_at: source.restored_at,
-            is_inherited: true,
             ..Lineage::default()
         });
         put_first(&mut own.names, heir.name);
@@ -260,8 +221,4 @@ impl Lineages {
         let cuts = Vec::from_iter(source.cuts.into_iter().filter(|cut| !own.cuts.contains(cut)));
         own.cuts.splice(..0, cuts);
     }
-}
-
-fn gaps_from(gaps: &[Gap], first: usize) -> Vec<Gap> {
-    gaps.iter().filter_map(|gap| gap.moved(|position| position.max(first))).collect()
 }
