@@ -220,6 +220,16 @@ def test_a_table_is_emptied_by_delete_and_takes_some_restored_rows(db, tmp_path)
     expect(t.load(3) == "42710" or t.rows() == [1, 3])
 
 
+@pytest.mark.parametrize(
+    "anew",
+    [f"{NEW}; TRUNCATE t; INSERT INTO t VALUES (1)", "CREATE TABLE t AS SELECT -generate_series(1, 300000) AS n"],
+)
+def test_a_table_that_is_replaced_in_its_first_commit_gets_the_doubts_of_its_name(db, tmp_path, anew):
+    t = with_two_loads(db, tmp_path, "label")
+    t.restore("snapshot", "a"), db.execute("DROP TABLE t"), db.execute(anew)
+    assert t.load(2) == "42710"
+
+
 def test_a_repeat_hears_of_a_restore_on_another_coordinator(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     with cluster.connect(0) as first, cluster.connect(1) as second:

@@ -27,6 +27,7 @@ It now stays known only while every table that gives it rows was last written be
 | Store a load again in any table that its transaction makes under a restored table's free name | Doubled it if that transaction also brought a safety copy back. That now gets `42710` |
 | Spare a table that began as a whole copy of its namesake, for the loads before that copy | Lost a load from between the copy's read and its commit, and one that its transaction deleted. It was undone: a table that is made anew from a safety copy gets a false `42710` again, and has a test that is expected to fail |
 | Refuse a reload whose new table takes rows from any table | Refused a job that adds fixed rows. Only tables that were written since the load count |
+| Forget a name's last holder when any table gives the name up | A large `CREATE TABLE AS` replaces its table within its commit, and so got no doubts. Only the table that takes the name clears it |
 | On paper: every restore taints its name for ever | Sound, but a look at a table that was restored aside would make `RESUME` refuse after each later copy |
 | On paper: follow only the rows | Misses a dump |
 

@@ -165,12 +165,11 @@ impl Lineages {
         }
     }
 
-    /// A table was dropped or renamed.
+    /// A table was dropped or renamed. One that had the name only within its commit leaves the last holder as it is.
     pub fn give_up(&mut self, table: TableId, name: &String) {
-        match self.by_table.get(&table).is_some_and(|it| it.names.contains(name)) {
-            true => self.last_holders.insert(name.clone(), table),
-            false => self.last_holders.remove(name),
-        };
+        if self.by_table.get(&table).is_some_and(|it| it.names.contains(name)) {
+            self.last_holders.insert(name.clone(), table);
+        }
     }
 
     /// There have been so many `labels` by now.
