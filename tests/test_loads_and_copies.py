@@ -230,6 +230,22 @@ def test_a_table_that_is_replaced_in_its_first_commit_gets_the_doubts_of_its_nam
     assert t.load(2) == "42710"
 
 
+@known_bug("a table that takes every row of its restored twin passes for having been emptied")
+def test_a_mend_that_takes_every_restored_row_leaves_no_doubt(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(aside(t, "snapshot", "a", "restored"))
+    db.execute("DELETE FROM t WHERE n = 1; INSERT INTO t TABLE restored")
+    expect((t.load(2), t.rows()) == (None, [1, 2]))
+
+
+@known_bug("a table whose layout was changed passes for older than any restore")
+def test_a_restored_table_is_refilled_from_its_own_copy_in_another_layout(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    t.restore("snapshot", "a"), db.execute(KEEP), db.execute("ALTER TABLE kept SET (buckets = 5)")
+    db.execute("TRUNCATE t; INSERT INTO t TABLE kept")
+    expect((t.load(2), t.rows()) == (None, [1, 2]))
+
+
 def test_a_repeat_hears_of_a_restore_on_another_coordinator(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     with cluster.connect(0) as first, cluster.connect(1) as second:

@@ -39,6 +39,8 @@ A transaction that both puts rows back into a restored table and repeats their l
 A `DELETE` never undoes a label, also if a restored table chose its rows.
 So a table that `DELETE` empties, and that is refilled from its restored twin by anything but an `INSERT` of all rows, skips the repeats. The catalog's count of rows includes deleted ones, and does not tell that it was empty. That too is expected to fail.
 
+Two false refusals came with this fix, and are expected to fail too: after a mend that happens to take every restored row, and after a refill from a later copy whose layout was changed or fitted. Each is the price of a case that lost or doubled rows.
+
 **Test.** `tests/test_loads_and_copies.py`: nine ways to copy, and random walks against a model. 150 seeds of each kind passed. Ten of the 16 walks that are kept failed before. The dump of a table that was restored aside is expected to fail.
 
 **Cost.** None until something is restored. After that, the first `INSERT ... SELECT` into an empty table is committed by itself, not in a group, and the catalog keeps a few bytes for that table.
