@@ -25,7 +25,6 @@ def shows_hidden(answer):
     return isinstance(answer, list) and (2,) in answer
 
 
-@known_bug("an old transaction loses a table's policies, or a view's owner, after many TRUNCATEs of that name")
 @pytest.mark.parametrize("read", ["t", "v"])
 def test_many_truncates_lift_no_policy_in_an_old_transaction(cluster, read):
     with log_in(cluster, "auditor") as old, cluster.connect() as db:
@@ -36,7 +35,7 @@ def test_many_truncates_lift_no_policy_in_an_old_transaction(cluster, read):
             db.execute("DROP VIEW v; CREATE TABLE v (n INT) WITH (buckets = 1)")
         for _ in range(20):
             db.execute(f"TRUNCATE {read}")
-        expect(not shows_hidden(ask(old, f"TABLE {read}")))
+        assert ask(old, f"TABLE {read}") == OPEN
 
 
 @known_bug("a view that is restored without its owner reads with the admins' rights")

@@ -1,6 +1,6 @@
-# Four ways to rows that should be hidden: still open
+# Four ways to rows that should be hidden: three are still open
 
-An outside test of rights found them at the very end of the round. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, as a known bug.
+An outside test of rights found them at the very end of the round. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, the last three as known bugs.
 
 | How it shows | Cause |
 |---|---|
@@ -8,3 +8,5 @@ An outside test of rights found them at the very end of the round. 0.2.0 has the
 | A view that is restored without its owner reads with the admins' rights, for an admin's view above it and for `pg_read_all_data`. So does one whose owner was dropped with it, in an old transaction | No owner means the admins, and such a view is shut only by its lack of grants |
 | In an old transaction, a later policy, change of a view's owner or `SET ROLE` opens the earlier form of a table or a view | Grants are checked in the old version too. Policies, owners and memberships are only today's |
 | After `REASSIGN OWNED`, the old owner reads a table that only a snapshot has | The statement lists named and recycled tables |
+
+**Fix of the first.** Such a table keeps the policies that it had at the transaction's start, and a view its owner, both without grants. It costs nothing. A policy that was narrowed since does not bind that transaction.

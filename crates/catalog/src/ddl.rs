@@ -277,7 +277,14 @@ impl Snapshot {
                     newest.access.table(successor).clone()
                 }
                 None if !later.any(may_have_forgotten) => continue,
-                _ => Acl::default(),
+                // No grants. But `pg_read_all_data` needs none, so what bound it then must still do so.
+                _ => {
+                    let then = older.access.table(*id);
+                    let is_view =
+                        older.visible_table(*id).is_some_and(|it| it.table.sources().next().is_some());
+                    let owner = then.owner.clone().filter(|_| is_view);
+                    Acl { owner, row_security: then.row_security.clone(), ..Acl::default() }
+                }
             };
             Arc::make_mut(&mut Arc::make_mut(&mut self).access).tables.insert(*id, acl);
         }
