@@ -51,14 +51,35 @@ def test_a_restored_view_without_its_owner_lifts_no_policy(cluster, tmp_path):
         expect(not shows_hidden(ask(ann, "TABLE w")))
 
 
-@known_bug("under REPEATABLE READ, a later policy opens the rows that a table had before a TRUNCATE")
-def test_a_later_policy_opens_no_truncated_row(cluster):
+@pytest.mark.parametrize(
+    ("read", "change", "expected"),
+    [
+        ("t", "TRUNCATE t; ALTER TABLE t DISABLE ROW LEVEL SECURITY", "40001"),
+        ("t", "ALTER TABLE t DROP s; CREATE POLICY every ON t USING (true)", "40001"),
+        ("v", "CREATE OR REPLACE VIEW v AS SELECT n FROM t WHERE n = 1; ALTER VIEW v OWNER TO admin", "40001"),
+        ("t", "TRUNCATE t", OPEN),
+        ("t", "ALTER POLICY first ON t USING (n = 2)", [(2,)]),
+    ],
+)
+def test_a_later_policy_or_owner_opens_no_earlier_form(cluster, read, change, expected):
+    cluster.sql("ALTER TABLE t ADD s INT; CREATE VIEW v AS SELECT n FROM t; ALTER VIEW v OWNER TO bob")
+    cluster.sql("GRANT SELECT ON v TO ann")
+    with log_in(cluster, "ann") as ann:
+        ann.execute(OLD)
+        assert ask(ann, f"SELECT n FROM {read}") == OPEN
+        cluster.sql(change)
+        assert ask(ann, f"SELECT n FROM {read}") == expected
+
+
+@known_bug("under REPEATABLE READ, a later membership and SET ROLE open the earlier form of a view")
+def test_a_later_membership_opens_no_earlier_form(cluster):
+    cluster.sql("CREATE VIEW v AS TABLE t; GRANT SELECT ON v TO bob")
     with log_in(cluster, "ann") as ann:
         ann.execute(OLD)
         assert ask(ann, "TABLE t") == OPEN
-        cluster.sql("TRUNCATE t")
-        cluster.sql("ALTER TABLE t DISABLE ROW LEVEL SECURITY")
-        expect(not shows_hidden(ask(ann, "TABLE t")))
+        cluster.sql("CREATE OR REPLACE VIEW v AS SELECT n FROM t WHERE n = 1; GRANT bob TO ann")
+        ask(ann, "SET ROLE bob")
+        expect(not shows_hidden(ask(ann, "TABLE v")))
 
 
 @known_bug("REASSIGN OWNED misses a table that only a snapshot has")

@@ -1,6 +1,6 @@
-# Four ways to rows that should be hidden: three are still open
+# Four ways to rows that should be hidden: two are open, and part of a third
 
-An outside test of rights found them at the very end of the round. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, the last three as known bugs.
+An outside test of rights found them at the very end of the round. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, what is open as known bugs.
 
 | How it shows | Cause |
 |---|---|
@@ -10,3 +10,8 @@ An outside test of rights found them at the very end of the round. 0.2.0 has the
 | After `REASSIGN OWNED`, the old owner reads a table that only a snapshot has | The statement lists named and recycled tables |
 
 **Fix of the first.** Such a table keeps the policies that it had at the transaction's start, and a view its owner, both without grants. It costs nothing. A policy that was narrowed since does not bind that transaction.
+
+**Fix of the third, in part.** If a table or a view has been altered or replaced, and the policies that bound its reader then are not those of today, the query gets `40001`. A policy that has only been altered binds in its new form, as an existing test demands, so one that was widened still opens the old rows.
+`SET ROLE` after a later membership is left too: the check does not know the session's own role.
+
+**The second** needs a way to store a view that has no owner and no rights, which earlier releases must read too. No fix has been tried for it, or for the fourth.

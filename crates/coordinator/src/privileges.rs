@@ -100,6 +100,9 @@ impl Coordinator {
             return Ok(false);
         }
         request.caller.iter().try_for_each(|caller| caller.check(planned, read, &newest))?;
+        if request.settings.as_of.is_none() && !Arc::ptr_eq(read, &newest) {
+            check_rules_of_old_forms(request, planned, read, &newest)?;
+        }
         // One of its tables may say who sees which rows of another, and its old rows would give that right back.
         if let Some(view) = planned.reads.opaque_join.as_ref().filter(|_| request.settings.as_of.is_some()) {
             return Err(Code::Forbidden.error(format!(
@@ -159,6 +162,29 @@ impl Coordinator {
         let named: Vec<String> = reply.decode().map_err(|_| Error::clone(error))?;
         named.iter().try_for_each(|key| rights.check_seen(&all[key].table)).and(outcome)
     }
+}
+
+/// A policy may have been lifted just because the rows or the columns that it hid had gone.
+fn check_rules_of_old_forms(
+    request: &Request,
+    planned: &Planned,
+    read: &Snapshot,
+    newest: &Snapshot,
+) -> Result<()> {
+    let Some(changed) = planned.tables().find(|table| !newest.has_unchanged(table)) else { return Ok(()) };
+    let (then, now) = (read.row_rules(request.reader(), planned.tables()), &planned.rules);
+    // A policy that has only been altered binds in its new form.
+    let has_same_policies = then.tables.iter().all(|(table, then)| {
+        now.tables.get(table).is_some_and(|now| now.policies.keys().eq(then.policies.keys()))
+    });
+    if then.is_empty() || has_same_policies && then.readers == now.readers {
+        return Ok(());
+    }
+    let name = planned.named.contains(&changed.name).then(|| format!("\"{}\"", changed.name));
+    Err(Code::Conflict.error(format!(
+        "{} has meanwhile been altered or replaced, and the policies have changed too: try again",
+        name.as_deref().unwrap_or("a table or a view")
+    )))
 }
 
 fn check_under_policies(
