@@ -95,3 +95,27 @@ def test_reassign_owned_reaches_a_table_that_only_a_snapshot_has(cluster):
         assert ask(ann, "TABLE own") == "42501"
         ann.execute("SET berth.as_of = 'earlier'")
         expect(not shows_hidden(ask(ann, "TABLE own")))
+
+
+@known_bug("whoever may create tables can supply the one that a policy waits for")
+def test_a_reader_cannot_supply_the_table_that_a_policy_waits_for(cluster):
+    cluster.sql("CREATE TABLE allowed AS SELECT 1 AS n; GRANT SELECT ON allowed TO ann")
+    for step in (
+        "ALTER POLICY first ON t USING (n IN (SELECT n FROM allowed))",
+        "DROP TABLE t, allowed",
+        "UNDROP TABLE t",
+    ):
+        cluster.sql(step)
+    with log_in(cluster, "ann") as ann:
+        assert ask(ann, "TABLE t") == "2BP01"
+        ask(ann, "CREATE TABLE allowed AS SELECT 2 AS n")
+        expect(not shows_hidden(ask(ann, "TABLE t")))
+
+
+@known_bug("under REPEATABLE READ, a policy that is widened later opens the rows that a table had before a TRUNCATE")
+def test_a_widened_policy_opens_no_truncated_row(cluster):
+    with log_in(cluster, "ann") as ann:
+        ann.execute(OLD)
+        assert ask(ann, "TABLE t") == OPEN
+        cluster.sql("TRUNCATE t; ALTER POLICY first ON t USING (true)")
+        expect(not shows_hidden(ask(ann, "TABLE t")))
