@@ -163,4 +163,5 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.
 - [Promises](promises.md): the 78 promises of that check, each with its verdict.
 - [Which loads a restored table holds](lineage-of-restored-tables.md): a lineage among the labels, so that a repeated load is stored once.
-- [The cost of fixes](cost-of-fixes.md): eight kinds of work, timed beside 0.2.0.
+- [The cost of fixes](cost-of-fixes.md): sixteen kinds of work, timed before and after.
+- [The record of clients before 0.2.1](record-of-0.2.1.md): what held, and what was not checked.

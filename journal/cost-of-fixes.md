@@ -35,5 +35,5 @@ Only the constant array shows a sure cost.
 
 ## The main job
 
-`bench/run monday quick --no-pin --rate 3 --check 120` ran to its end on dba3dd6b, once, on a busy host, with its feed, jobs and faults. Every line passed.
-None of its 1,019 pages failed, and none of the 7,851 answers that were checked, of 18,244, was wrong or stale. That is a quarter of the workload's rate.
+`bench/run monday quick --no-pin --rate 3 --cores 8 --check 120` ran to its end on 44c8fa3a, once, on a busy host, with its feed, jobs and faults. Every line passed.
+None of its 1,019 pages failed, and none of the 7,414 answers that were checked, of 18,243, was wrong or stale. That is a quarter of the workload's rate.
