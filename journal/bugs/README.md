@@ -747,3 +747,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [REASSIGN OWNED left the recycle bin with the old owner](reassign_misses_the_bin.md)
 - [A correlated aggregate on a plain `NUMERIC` of a view got `0A000`](subquery_on_a_plain_numeric_is_refused.md)
 - [A query of a system table with a series and a correlated subquery gets `XX000`: still open](system_table_beside_a_series.md)
+- [Any role that may create tables can supply a waiting policy's table: still open](anybody_fills_a_waiting_policy.md)
+- [The catalog's log can fill a small etcd for good: still open](log_fills_a_small_etcd.md)
+- [Four ways to rows that should be hidden: two are open, and part of a third](rights_in_old_transactions_and_restores.md)
+- [After 0.2.0, an embedded catalog's coordinator can ask an operator without need: still open](upgrade_asks_though_nobody_runs.md)

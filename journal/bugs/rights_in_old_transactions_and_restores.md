@@ -1,6 +1,6 @@
 # Four ways to rows that should be hidden: two are open, and part of a third
 
-An outside test of rights found them at the very end of the round. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, what is open as known bugs.
+An outside test of rights found them. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, what is open as known bugs.
 
 | How it shows | Cause |
 |---|---|
