@@ -13,8 +13,7 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `format`, `repository`, `folder`, `local`, `mounts` | what the files say, and reading, writing and listing them |
-//! | `s3`, `s3_replies` | which store an address and its options name, and which of its replies to believe |
+//! | `format`, `repository` | what the files say, and reading, writing and listing them |
 //! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
 //! | `list`, `prune`, `under_way` | which backups there are, and removing some beside one that is being taken |
@@ -30,17 +29,12 @@ mod choice;
 mod cut;
 mod dispatch;
 mod download;
-pub mod folder;
 mod format;
 mod list;
-pub mod local;
-pub mod mounts;
 mod notes;
 mod prune;
 mod repository;
 mod restore;
-pub mod s3;
-mod s3_replies;
 mod soundness;
 mod take;
 mod under_way;

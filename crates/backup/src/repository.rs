@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::sync::Arc;
 use std::time::Duration;
 
+use berth_objects::folder::Folder;
+use berth_objects::{SILENCE_MAX, local, mounts, s3};
 use berth_protocol::backups::Location;
 use berth_rpc::AnyError;
 use berth_types::{Code, Error, Result};
@@ -19,11 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::folder::Folder;
 use crate::format::{hash_of, hex, is_named_by};
-use crate::mounts;
-use crate::s3_replies::SILENCE_MAX;
-use crate::{local, s3};
 
 /// For one request, with its body. The largest is the download of a sealed file.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(300);

@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, OnceLock};
 
+use berth_objects::place::{Place, Store, changed, unreadable, whole_reply};
 use berth_types::{Code, Error, Result};
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
@@ -16,7 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::formats::Readable;
 use crate::formats::options::Options;
-use crate::place::{Place, Store, changed, unreadable, whole_reply};
 use crate::threads::Io;
 
 /// So much of a file in S3 is fetched as it is opened. It is most footers, and all of a small file.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use berth_objects::place::Place;
 use berth_sql::literals::Zone;
 use berth_sql::suffix::NAME_SUFFIX;
 use berth_types::{
@@ -17,7 +18,6 @@ use crate::file::{File, Reach};
 use crate::formats::options::{Options, Settled};
 use crate::iceberg::{self, Snapshot};
 use crate::leftovers::list_data;
-use crate::place::Place;
 use crate::reading::{BadRows, Piece, Purpose, REJECTS, Reading};
 use crate::settle::{Findings, Subject};
 use crate::survey::{Survey, survey};

@@ -3,6 +3,8 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
+use berth_objects::own_files;
+use berth_objects::place::{Store, split, unreadable, whole_reply};
 use berth_types::{Code, Error, Result};
 use futures::TryStreamExt;
 use glob::Pattern;
@@ -10,8 +12,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path as Key;
 
 use crate::file::{File, Reach};
-use crate::place::{Place, Store, split, unreadable, whole_reply};
-use crate::{UNFINISHED, logged, own_files};
+use crate::{UNFINISHED, logged};
 
 pub const FILES_MAX: usize = 1_000_000;
 
@@ -40,19 +41,17 @@ fn split_glob(address: &str) -> Option<(&str, &str)> {
     Some(address.split_at(address[..sign].rfind('/').map_or(0, |slash| slash + 1)))
 }
 
-impl Place {
-    /// Tells whether a [`list`] of the place at `address` would give a file, if that were there.
-    pub fn would_list(address: &str) -> impl Fn(&str) -> bool {
-        let as_glob = split_glob(address).and_then(|(root, glob)| Some((root, Glob::new(glob).ok()?)));
-        let ways = Vec::from_iter([(address, Glob(Vec::new()))].into_iter().chain(as_glob));
-        move |file| {
-            ways.iter().any(|(root, glob)| {
-                let Ok(below) = Path::new(file).strip_prefix(root) else { return false };
-                glob.is_whole(
-                    &below.iter().fold(glob.from(0), |it, name| glob.after(&it, &name.to_string_lossy())),
-                )
-            })
-        }
+/// Tells whether a [`list`] of the place at `address` would give a file, if that were there.
+pub fn would_list(address: &str) -> impl Fn(&str) -> bool {
+    let as_glob = split_glob(address).and_then(|(root, glob)| Some((root, Glob::new(glob).ok()?)));
+    let ways = Vec::from_iter([(address, Glob(Vec::new()))].into_iter().chain(as_glob));
+    move |file| {
+        ways.iter().any(|(root, glob)| {
+            let Ok(below) = Path::new(file).strip_prefix(root) else { return false };
+            glob.is_whole(
+                &below.iter().fold(glob.from(0), |it, name| glob.after(&it, &name.to_string_lossy())),
+            )
+        })
     }
 }
 

@@ -3,11 +3,10 @@
 
 use std::path::Path;
 
+use berth_objects::place::{Place, unreadable};
 use berth_types::{Code, Result};
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::ObjectStore;
-
-use crate::place::{Place, unreadable};
 
 /// Each with the folder that has its log, and how the names of some files in there end.
 /// Iceberg's manifests count too, since any number of them may be listed before its metadata.

@@ -5,6 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringViewArray};
+use berth_objects::place::Place;
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
 use berth_sql::values::pg_type;
@@ -18,7 +19,6 @@ use crate::formats::folders;
 use crate::formats::names::Names;
 use crate::formats::options::{Options, Settled};
 use crate::formats::spelling::{Class, Doubt, Speller};
-use crate::place::Place;
 
 /// The columns of a bad row that is set aside.
 pub const REJECTS: [(&str, ColumnType); 4] = [

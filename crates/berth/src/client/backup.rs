@@ -144,7 +144,7 @@ fn location(address: &str) -> Result<(String, String)> {
         let path = std::path::absolute(address)?;
         return Ok((quote_literal(path.to_str().context("the path is not UTF-8")?), String::new()));
     }
-    let options = berth_backup::s3::options_of_command().map_err(anyhow::Error::from_boxed)?;
+    let options = berth_objects::s3::options_of_command().map_err(anyhow::Error::from_boxed)?;
     let options =
         Vec::from_iter(options.iter().map(|(name, value)| format!("{name} = {}", quote_literal(value))));
     let clause = if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) };

@@ -77,7 +77,9 @@ impl Node {
         self.logging.start()?;
         let named =
             [&self.config, &self.credentials, &self.logging.log_file, &self.logging.audit_file, secret_file];
-        berth_lake::declare_own_files(named.into_iter().flatten().chain([&self.data_dir]).cloned());
+        berth_objects::own_files::declare_own_files(
+            named.into_iter().flatten().chain([&self.data_dir]).cloned(),
+        );
         tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
         Ok(())
     }

@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use berth_backup::mounts;
+use berth_objects::mounts;
+use berth_objects::place::{Place, unreadable};
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
@@ -32,7 +33,6 @@ use serde::{Deserialize, Serialize};
 
 use self::site::Site;
 pub use self::writer::Writer;
-use crate::place::{Place, unreadable};
 
 const STAGED: &str = "_staged-";
 /// By this file a worker knows that it sees the coordinator's folder, and that the export is still on.

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_backup::folder::Folder;
-use berth_backup::{local, mounts};
+use berth_objects::folder::Folder;
+use berth_objects::place::{Store, unreadable, whole_reply};
+use berth_objects::{local, mounts};
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -15,7 +16,6 @@ use object_store::{ObjectStoreExt, PutMode};
 
 use super::{BEGUN, Destination, STAGED, SWEPT_AGAIN_AFTER};
 use crate::UNFINISHED;
-use crate::place::{Store, unreadable, whole_reply};
 
 /// After the id, a footer has only a few bytes for each column.
 const ID_WITHIN_LAST_BYTES: u64 = 64 << 10;

@@ -14,7 +14,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 use berth_catalog::{Label, ListedPart, Snapshot};
 use berth_coordinator::{Charge, Mode, Request, Site};
-use berth_lake::{File, Files, Place};
+use berth_lake::{File, Files, would_list};
 use berth_types::{Code, Error, FileFormat, Name, Result, Table, TableId, batch_bytes};
 
 use super::{Loading, literal};
@@ -250,7 +250,7 @@ fn unlisted(
     let refusal = |what: String| Code::FileError.error(format!("{what}, as {ledger} shows"));
     let mut spellings = Spellings::default();
     let own_place = spellings.of_folder(place.as_ref()).display().to_string();
-    let (covers_as_written, covers) = (Place::would_list(place), Place::would_list(&own_place));
+    let (covers_as_written, covers) = (would_list(place), would_list(&own_place));
     let mut left: HashMap<&str, &File> = files.files().map(|file| (&*file.address, file)).collect();
     let present: HashMap<String, &File> =
         files.files().map(|it| (spellings.of_file(&it.address), it)).collect();

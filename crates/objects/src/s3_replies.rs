@@ -12,7 +12,7 @@ use object_store::{ClientConfigKey, ClientOptions};
 use serde::Deserialize;
 use tokio::time::timeout;
 
-pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// No reply comes before an upload has ended, so that gets this long on top.
 const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 100_000;
 

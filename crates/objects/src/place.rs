@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use berth_backup::s3;
 use berth_types::{Code, Error, Result};
 use object_store::aws::AmazonS3;
 use object_store::path::Path as Key;
@@ -14,8 +13,8 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use crate::own_files::{is_own, real};
+use crate::{AnyError, SILENCE_MAX, s3};
 
-const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// For one request. The attempt is then retried elsewhere.
 const RETRY: RetryConfig = RetryConfig {
     backoff: BackoffConfig {
@@ -48,7 +47,6 @@ const STORE_OPTIONS: [&str; 16] = [
 ];
 
 pub type Store = Arc<dyn ObjectStore>;
-type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Each has its connections, and the keys of the machine's role.
 static STORES: LazyLock<Cache<(String, s3::Options), Arc<AmazonS3>>> = LazyLock::new(|| Cache::new(64));
@@ -57,7 +55,7 @@ static STORES: LazyLock<Cache<(String, s3::Options), Arc<AmazonS3>>> = LazyLock:
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Place {
     pub address: String,
-    pub(crate) options: s3::Options,
+    pub options: s3::Options,
     bounds: Bounds,
 }
 
@@ -134,12 +132,12 @@ impl Place {
         split(&self.address).is_some()
     }
 
-    pub(crate) fn is_bounded(&self) -> bool {
+    pub fn is_bounded(&self) -> bool {
         self.bounds != Bounds::None
     }
 
     /// Fails unless `address` is within its bounds, both as it is written and where it leads.
-    pub(crate) fn check(&self, address: &str) -> Result<()> {
+    pub fn check(&self, address: &str) -> Result<()> {
         let is_in = |place: &String| {
             address
                 .strip_prefix(place.trim_end_matches('/'))
@@ -153,12 +151,12 @@ impl Place {
     }
 
     /// Where a path leads, if that is within its bounds.
-    pub(crate) fn real_path(&self, address: &str) -> Result<PathBuf> {
+    pub fn real_path(&self, address: &str) -> Result<PathBuf> {
         let path = real(address.as_ref());
         self.check_real(address, &path).map(|()| path)
     }
 
-    pub(crate) fn check_real(&self, address: &str, path: &Path) -> Result<()> {
+    pub fn check_real(&self, address: &str, path: &Path) -> Result<()> {
         match &self.bounds {
             Bounds::None => Ok(()),
             Bounds::Granted(places)
@@ -173,7 +171,7 @@ impl Place {
     }
 
     /// None unless `address` is in S3.
-    pub(crate) fn object(&self, address: &str) -> Result<Option<(Store, Key)>> {
+    pub fn object(&self, address: &str) -> Result<Option<(Store, Key)>> {
         let Some((bucket, key)) = split(address) else { return Ok(None) };
         let key = Key::parse(key).map_err(|cause| self.unusable(address, &cause))?;
         Ok(Some((self.bucket(bucket).map_err(|cause| self.unusable(address, &cause))?, key)))
@@ -188,7 +186,7 @@ impl Place {
 
     /// One try to delete an object of its bucket, if that still has the `tag`. The library sets no condition on a
     /// delete, so this takes a client that sets it on every request.
-    pub(crate) async fn delete_if_unchanged(&self, key: &Key, tag: &str) -> Result<(), AnyError> {
+    pub async fn delete_if_unchanged(&self, key: &Key, tag: &str) -> Result<(), AnyError> {
         let (bucket, _) = split(&self.address).ok_or("it is not in S3")?;
         let mut headers = HeaderMap::new();
         headers.insert("if-match", tag.parse()?);
@@ -205,7 +203,7 @@ impl Place {
     }
 
     /// Only [`Code::Unavailable`] is worth another try.
-    pub(crate) fn failure(&self, address: &str, error: object_store::Error) -> Error {
+    pub fn failure(&self, address: &str, error: object_store::Error) -> Error {
         use object_store::Error::*;
         let code = match error {
             NotFound { .. } => return missing(address),

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use berth_rpc::AnyError;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, S3CopyIfNotExists};
 use object_store::{Certificate, ClientConfigKey, ClientOptions};
 
+use crate::AnyError;
 use crate::s3_replies::CheckingConnector;
 
 /// By the names of their variables, in lower case.
