@@ -1,4 +1,4 @@
-"""A copy of a table with `version_by` remembers what feeds have deleted, if its keys and versions are the same."""
+"""A copy of a table with `version_by` remembers what feeds have deleted, or is refused."""
 
 import pytest
 
@@ -48,8 +48,40 @@ def test_the_documented_copy_keeps_deletes_and_rows_in_other_columns(db, site, e
         "INSERT INTO t SELECT k + 10, at FROM old",
         "INSERT INTO t SELECT k, 0 FROM old",
         "INSERT INTO t SELECT at, k FROM old",
-        "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE old",
         "INSERT INTO t SELECT * FROM old WHERE k > 1",
+        "INSERT INTO t SELECT old.* FROM old JOIN (VALUES (2), (3)) wanted (k) USING (k)",
+        "INSERT INTO t SELECT * FROM (TABLE old) inner_rows",
+        "INSERT INTO t TABLE old UNION ALL VALUES (9, 9)",
+        "WITH rows AS (TABLE old) INSERT INTO t TABLE rows",
+        "MERGE INTO t USING old ON t.k = old.k WHEN NOT MATCHED THEN INSERT VALUES (old.k, old.at)",
+        "COMMIT; BEGIN; INSERT INTO t TABLE old",
+        "INSERT INTO t VALUES (9, 9); COMMIT; BEGIN; TRUNCATE t; INSERT INTO t TABLE old",
+        "DROP TABLE t; CREATE TABLE t WITH (primary_key = 'k', version_by = 'at') AS TABLE old",
+    ],
+)
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+def test_a_copy_that_would_forget_deletes_is_refused_but_through_a_view(db, filling, site):
+    make_original(db)
+    db.execute(f"SET berth.writes = {site}; CREATE VIEW live AS TABLE old")
+    assert ask(db, f"BEGIN; CREATE TABLE t {VERSIONED}; {filling}") == "0A000"
+    db.execute("ROLLBACK; DROP TABLE IF EXISTS t")
+    db.execute(f"BEGIN; CREATE TABLE t {VERSIONED}; {filling.replace('old', 'live')}; COMMIT")
+    copy(db, "t", "MODE upsert", [(1, 1)])
+    assert ask(db, "SELECT at FROM t WHERE k = 1") == [(1,)]
+
+
+def test_a_copy_that_cannot_hold_the_version_of_a_delete_is_refused(db):
+    db.execute(f"CREATE TABLE old {VERSIONED}")
+    copy(db, "old", "MODE delete", [(1, 70000)])
+    narrow = VERSIONED.replace("at INT", "at SMALLINT")
+    assert ask(db, f"CREATE TABLE t {narrow}; INSERT INTO t TABLE old") == "0A000"
+
+
+@pytest.mark.parametrize(
+    "filling",
+    [
+        "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE old",
+        "INSERT INTO t VALUES (1, 0); COMMIT; BEGIN; INSERT INTO t TABLE old",
         "SAVEPOINT s; INSERT INTO t TABLE old; ROLLBACK TO s",
     ],
 )
@@ -68,14 +100,6 @@ def test_a_copy_that_gains_partitions_keeps_deletes(db, kind, key):
     db.execute(f"CREATE TABLE t {definition}, partition_by = 'day'); INSERT INTO t SELECT * FROM old")
     copy(db, "t", "MODE upsert", [(key, "2027-01-01", "2027-01-02")])
     assert ask(db, "TABLE t") == []
-
-
-def test_nor_is_a_table_a_copy_that_was_truncated_and_filled_again(db):
-    make_original(db)
-    db.execute(f"CREATE TABLE t {VERSIONED}")
-    db.execute("BEGIN; TRUNCATE t; INSERT INTO t TABLE old; COMMIT")
-    copy(db, "t", "MODE upsert", [(1, 1)])
-    assert ask(db, "SELECT at FROM t WHERE k = 1") == [(1,)]
 
 
 @pytest.mark.parametrize("is_cast", [False, True])

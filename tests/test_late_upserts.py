@@ -1,9 +1,8 @@
-"""With `version_by`, a late upsert brings no deleted key back, whatever deleted it."""
+"""With `version_by`, a late upsert brings back no key that a feed has deleted, also in a copy of its table."""
 
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 
@@ -12,26 +11,8 @@ from test_keys import copy
 VERSIONED = "(k INT PRIMARY KEY, at INT) WITH (version_by = 'at', buckets = 1)"
 
 
-@known_bug("only a feed's delete is remembered")
-def test_a_late_upsert_does_not_bring_a_deleted_key_back(db):
-    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
-    db.execute("DELETE FROM t")
-    copy(db, "t", "MODE upsert", [(1, 4)])
-    expect(ask(db, "TABLE t") == [])
-
-
-@known_bug("a delete has no value for a column that the key gains")
-def test_nor_in_a_copy_with_a_wider_key(db):
-    db.execute("CREATE TABLE old (k INT PRIMARY KEY, at INT, shop INT) WITH (version_by = 'at')")
-    copy(db, "old", "MODE delete", [(1, 6)])
-    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
-    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
-    copy(db, "t", "MODE upsert", [(1, 4, 9)])
-    expect(ask(db, "TABLE t") == [])
-
-
 def test_an_older_export_is_loaded_in_the_place_of_deleted_rows(db):
-    """The very requests of the first test, so only one of the two can pass."""
+    """SQL's DELETE leaves no record, so any version may follow it."""
     db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (1, 5)")
     db.execute("DELETE FROM t")
     copy(db, "t", "MODE upsert", [(1, 4)])
@@ -39,11 +20,12 @@ def test_an_older_export_is_loaded_in_the_place_of_deleted_rows(db):
 
 
 def test_a_new_shop_takes_a_number_that_another_has_deleted(db):
-    """Likewise those of the second."""
+    """A delete has no shop, so the copy must say that it takes only the rows."""
     db.execute("CREATE TABLE old (k INT PRIMARY KEY, at INT, shop INT) WITH (version_by = 'at')")
     copy(db, "old", "MODE delete", [(1, 6)])
     wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
-    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t TABLE old")
+    assert ask(db, f"CREATE TABLE t {wider}; INSERT INTO t TABLE old") == "0A000"
+    db.execute(f"CREATE TABLE t {wider}; CREATE VIEW live AS TABLE old; INSERT INTO t TABLE live")
     copy(db, "t", "MODE upsert", [(1, 4, 9)])
     assert ask(db, "TABLE t") == [(1, 4, 9)]
 
@@ -65,10 +47,9 @@ def test_a_new_shop_takes_a_number_that_another_has_deleted(db):
         ("TIMESTAMP", "now()", None),
         ("TIMESTAMPTZ", "DATE '2027-01-05'", None),
         ("UUID", "md5('shop')::uuid", None),
-        ("INT", "(SELECT max(k) + 5 FROM old)", None),
     ],
 )
-def test_nor_in_a_copy_whose_key_gains_one_value(db, kind, value, parameters):
+def test_a_copy_whose_key_gains_one_value_keeps_deletes(db, kind, value, parameters):
     db.execute(f"CREATE TABLE old {VERSIONED}; INSERT INTO old VALUES (2, 1); SET TIME ZONE 'Asia/Tokyo'")
     copy(db, "old", "MODE delete", [(1, 6)])
     with db.transaction():
@@ -80,16 +61,27 @@ def test_nor_in_a_copy_whose_key_gains_one_value(db, kind, value, parameters):
 
 
 @pytest.mark.parametrize(
-    "value", ["k % 2", "random() * 0 + 1", "count(*) OVER ()", "generate_series(1, 1)", "(SELECT k % 2)", "(TABLE one)"]
+    "value",
+    [
+        "k % 2",
+        "random() * 0 + 1",
+        "count(*) OVER ()",
+        "generate_series(1, 1)",
+        "(SELECT k % 2)",
+        "(TABLE one)",
+        "(SELECT count(*) FROM old)",
+        "(WITH w AS (SELECT 1) TABLE w)",
+        "(1 IN (SELECT 1))::int",
+    ],
 )
-def test_a_value_that_may_differ_by_row_is_given_to_no_delete(db, value):
+def test_a_copy_whose_key_gains_a_value_that_may_vary_is_refused_once_there_are_deletes(db, value):
     db.execute(f"CREATE TABLE old {VERSIONED}; INSERT INTO old VALUES (3, 1)")
-    copy(db, "old", "MODE delete", [(1, 6)])
     wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
-    one = "WITH one AS (SELECT 1 + (random() * 0)::int)"
-    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t {one} SELECT k, at, {value} FROM old")
-    copy(db, "t", "MODE upsert", [(1, 4, 1)])
-    assert ask(db, "SELECT k, shop FROM t ORDER BY k") == [(1, 1), (3, 1)]
+    filling = f"WITH one AS (SELECT 1 + (random() * 0)::int) SELECT k, at, {value} FROM old"
+    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t {filling}")
+    assert ask(db, "SELECT k, shop FROM t") == [(3, 1)]
+    copy(db, "old", "MODE delete", [(1, 6)])
+    assert ask(db, f"CREATE TABLE later {wider}; INSERT INTO later {filling}") == "0A000"
 
 
 def test_a_value_that_fails_is_not_missed_by_a_copy_of_no_rows(db):
@@ -97,13 +89,3 @@ def test_a_value_that_fails_is_not_missed_by_a_copy_of_no_rows(db):
     db.execute(f"CREATE TABLE old {VERSIONED}")
     db.execute(f"CREATE TABLE t {wider}; INSERT INTO t SELECT k, at, (SELECT 1 / count(*) FROM old) FROM old")
     assert ask(db, "TABLE t") == []
-
-
-@known_bug("a feed's deletes are not carried into a copy whose key gains the value of a subquery with WITH")
-def test_nor_in_a_copy_whose_key_gains_a_with_querys_value(db):
-    db.execute(f"CREATE TABLE old {VERSIONED}")
-    copy(db, "old", "MODE delete", [(1, 6)])
-    wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
-    db.execute(f"CREATE TABLE t {wider}; INSERT INTO t SELECT k, at, (WITH w AS (SELECT 3) TABLE w) FROM old")
-    copy(db, "t", "MODE upsert", [(1, 4, 3)])
-    expect(ask(db, "TABLE t") == [])

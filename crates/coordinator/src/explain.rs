@@ -283,6 +283,7 @@ pub fn answer(lines: Vec<String>, version: Version, quota: &Quota) -> Result<Ans
         view: None,
         writing: Default::default(),
         tables: Vec::new(),
+        named: Vec::new(),
         version,
         record: None,
     })

@@ -372,6 +372,12 @@ impl Planned {
         self.tables().filter(|table| !is_target(table) || self.scans(table.id)).cloned().collect()
     }
 
+    /// Those in the statement's own FROM clauses, and not in its views.
+    pub fn named_in_from(&self) -> Vec<Arc<Table>> {
+        let is_named = |id| self.reads.columns.iter().any(|read| (read.through, read.table) == (None, id));
+        self.tables().filter(|table| is_named(table.id)).cloned().collect()
+    }
+
     pub fn names_tables(&self) -> bool {
         !self.tables.is_empty()
     }

@@ -140,8 +140,8 @@ impl Coordinator {
                 Role::Leader(flight) => Some(flight),
                 // The cached version is no older than the one that the rows are of.
                 Role::Served(shared) if self.may_run(request, &planned.0, &self.catalog.cached()).await? => {
-                    let tables = planned.0.read_tables();
-                    return Ok((Answer { tables, ..self.served(shared, request, &live)? }, None));
+                    let (tables, named) = (planned.0.read_tables(), planned.0.named_in_from());
+                    return Ok((Answer { tables, named, ..self.served(shared, request, &live)? }, None));
                 }
                 Role::Served(_) | Role::Alone => None,
             };
@@ -194,6 +194,7 @@ impl Coordinator {
                 view,
                 writing,
                 tables,
+                named: planned.named_in_from(),
                 version,
                 record: None,
             };
@@ -376,6 +377,7 @@ impl Coordinator {
             view: None,
             writing: Writing::Here,
             tables: Vec::new(),
+            named: Vec::new(),
             version,
             record: None,
         })

@@ -145,6 +145,8 @@ pub struct Answer {
     pub writing: Writing,
     /// Those that it read, at `version`.
     pub tables: Vec<Arc<Table>>,
+    /// Those that it read by their own names, and not through a view.
+    pub named: Vec<Arc<Table>>,
     pub version: Version,
     /// For the caller to end, if the request was a write.
     pub record: Option<WriteRecord>,

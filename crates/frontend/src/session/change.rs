@@ -1,7 +1,7 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of a small one's query stream to the transaction's writer. Those of a large
 //! one stay on the workers, and the transaction gets receipts.
 
-mod copied_deletes;
+pub(super) mod copied_deletes;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
@@ -15,6 +15,7 @@ use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
+use self::copied_deletes::Sources;
 use super::{Outcome, Parameters, Session};
 use crate::rows::Rows;
 use crate::sql::{Change, Statement};
@@ -119,8 +120,9 @@ impl Session {
             let view = answer.view.as_ref().ok_or_else(|| Error::internal("an overwrite has no view"))?;
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
-        if let Some(original) = &change.original {
-            Box::pin(self.copy_deletes(original, &table, answer.view.clone(), parameters, cancel)).await?;
+        if change.needs.insert {
+            let sources = Sources::of(&answer, change.original.as_ref());
+            Box::pin(self.keep_deletes(&table, sources, parameters, cancel)).await?;
         }
         // It adds no row of another table.
         if change.only_locks || matches!(statement.tag, "UPDATE" | "DELETE") {

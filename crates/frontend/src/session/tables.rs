@@ -17,6 +17,7 @@ use berth_types::{
 use berth_writer::{Effects, Rewrite, TableSpec};
 use tokio_util::sync::CancellationToken;
 
+use super::change::copied_deletes::Sources;
 use super::{Block, Outcome, Parameters, Session, check_new_name, done};
 use crate::rows::Rows;
 use crate::sql::{Query, Reads};
@@ -371,10 +372,14 @@ impl Session {
                 let effects = Effects { table: table.clone(), kind: target.kind(), is_checked: false };
                 self.write_here(*rows, (&target, &effects, None), false, usize::MAX).await?
             }
-            Filling::Answer(answer) => self.write_answer(*answer, &table, form, false).await?,
+            Filling::Answer(answer) => {
+                Box::pin(self.keep_deletes(&table, Sources::of(&answer, None), parameters, cancel)).await?;
+                self.write_answer(*answer, &table, form, false).await?
+            }
             Filling::OnWorkers(request) => {
                 let (site, version) = (Site::NewTable { table: fitting, columns }, self.pinned_version());
                 let answer = self.answer(Request { site, version, ..*request }).await?;
+                Box::pin(self.keep_deletes(&table, Sources::of(&answer, None), parameters, cancel)).await?;
                 self.write_answer(answer, &table, form, false).await?
             }
         };

@@ -58,23 +58,15 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
     })
 }
 
-/// Whether another statement would get the same one value from it, as long as it reads no row.
+/// Whether another statement would get the same one value from it.
 fn is_steady(value: &Expr) -> bool {
-    let is_volatile = |part: &Expr| matches!(part.kind, Kind::Call(function, _) if function.volatility == Volatility::Volatile);
-    let varies = |query: &Query| {
-        let mut varies = false;
-        query.each_query(&mut |query| {
-            varies |= query
-                .relations()
-                .iter()
-                .any(|it| matches!(it.source, Source::With(_)) || it.sample.is_some());
-            query.each_expr(&mut |expr| varies |= expr.any(&is_volatile));
-        });
-        varies
-    };
     !value.any(&|part| match &part.kind {
-        Kind::Call(function, _) => is_volatile(part) || matches!(function.lowering, Lowering::Set(_)),
-        Kind::Subquery(_, query) => varies(query),
-        kind => matches!(kind, Kind::Column(_) | Kind::Aggregate(_) | Kind::Window(_) | Kind::Grouping(_)),
+        Kind::Call(function, _) => {
+            function.volatility == Volatility::Volatile || matches!(function.lowering, Lowering::Set(_))
+        }
+        Kind::Column(_) | Kind::Aggregate(_) | Kind::Window(_) | Kind::Grouping(_) | Kind::Subquery(..) => {
+            true
+        }
+        _ => false,
     })
 }

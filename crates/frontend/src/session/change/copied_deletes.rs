@@ -1,13 +1,13 @@
-//! Gives a new table that is filled from another the records of what feeds have deleted there. Without them, a late
-//! upsert would bring a key back in the copy.
+//! A statement that gives a table with `version_by` its first rows also gives it the records of what feeds have deleted
+//! in the tables that it names, or fails. Without them, a late upsert would bring a key back in the copy.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::kernels::cmp::not_distinct;
-use arrow::compute::{and, cast, concat, filter_record_batch, is_not_null};
+use arrow::compute::{and, cast, concat, filter_record_batch};
 use arrow::error::ArrowError;
-use berth_coordinator::WriteRecord;
+use berth_coordinator::{Answer, WriteRecord};
 use berth_sql::change::Original;
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
@@ -17,29 +17,89 @@ use tokio_util::sync::CancellationToken;
 
 use crate::session::{Parameters, Session};
 
+/// The tables with `version_by` that a statement reads by name.
+pub(in crate::session) struct Sources<'a> {
+    tables: Vec<Arc<Table>>,
+    original: Option<&'a Original>,
+    view: Option<View>,
+}
+
+impl<'a> Sources<'a> {
+    pub fn of(answer: &Answer, original: Option<&'a Original>) -> Sources<'a> {
+        let tables = answer.named.iter().filter(|table| table.version_by.is_some()).cloned().collect();
+        Sources { tables, original, view: answer.view.clone() }
+    }
+}
+
 impl Session {
-    /// Before the statement's rows are written. `view` is the statement's, if it has one.
-    pub(super) async fn copy_deletes(
+    /// Before a statement's rows are written to `copy`.
+    pub(in crate::session) async fn keep_deletes(
         &mut self,
-        original: &Original,
         copy: &Arc<Table>,
-        view: Option<View>,
+        Sources { mut tables, original, view }: Sources<'_>,
         parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<()> {
-        // Some of a table's rows are no copy of it, unless it is locked in order to be replaced.
-        if !self.writes().is_yet_to_fill(copy.id)
-            || !(original.is_whole || self.writes().has_locked(original.table))
-        {
+        tables.retain(|table| table.id != copy.id);
+        if copy.version_by.is_none() || tables.is_empty() || !self.writes().is_yet_to_fill(copy.id) {
             return Ok(());
         }
+        // In a table that others can write, the records could delete their rows. And some of a table's rows are no
+        // copy of it, unless it is locked in order to be replaced.
+        let original = original.filter(|it| {
+            self.writes().has_created(copy.id) && (it.is_whole || self.writes().has_locked(it.table))
+        });
+        let gained = match original {
+            Some(original) => self.gained_columns(original, copy, parameters, cancel).await?,
+            None => None,
+        };
+        let view = match view {
+            Some(view) => view,
+            None => {
+                let version = self.pin().await?;
+                self.writes().view(version).await?
+            }
+        };
+        let zone = self.settings.time_zone().clone();
+        let listed_writes = &self.transaction.listed_writes;
+        let writes = self.transaction.writes.as_mut().expect("it has been asked about the copy");
+        let check = || match listed_writes.running.as_ref().is_some_and(WriteRecord::is_cancelled) {
+            true => Err(Code::Cancelled.error("canceling statement due to user request")),
+            false => Ok(()),
+        };
+        for table in tables {
+            let from = view.snapshot().visible_table(table.id).ok_or_else(|| {
+                Code::Conflict.error(
+                    "a table was replaced while it was being copied; nothing was committed, so try again",
+                )
+            })?;
+            let mapping = original.filter(|it| it.table == table.id).zip(gained.as_deref());
+            let arrange = |markers| {
+                let (original, gained) = mapping.ok_or_else(|| would_forget(&table, copy))?;
+                arranged(&markers, [&from.table, copy], &original.columns, gained, &zone)
+                    .map_err(Error::internal)?
+                    .ok_or_else(|| would_forget(&table, copy))
+            };
+            writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
+        }
+        self.check_write_cancelled()
+    }
+
+    /// The columns that the key gains, each with the value of all rows as its `missing`. None if one has no such value.
+    async fn gained_columns(
+        &mut self,
+        original: &Original,
+        copy: &Table,
+        parameters: &Parameters,
+        cancel: &CancellationToken,
+    ) -> Result<Option<Vec<(usize, Column)>>> {
         let mut gained = Vec::new();
         for (at, sql) in &original.gained {
             let mut column = copy.columns[*at].clone();
             column.missing = match sql {
                 Some(sql) => match self.value_for(&column, sql, parameters, cancel).await {
                     // The statement fails too, if it has any row.
-                    Err(error) if matches!(&error.code.sqlstate()[..2], "21" | "22") => None,
+                    Err(error) if error.code.sqlstate().starts_with("22") => None,
                     value => value?,
                 },
                 None => {
@@ -48,45 +108,32 @@ impl Session {
                 }
             };
             if column.missing.is_none() {
-                return Ok(());
+                return Ok(None);
             }
             gained.push((*at, column));
         }
-        let view = match view {
-            Some(view) => view,
-            None => {
-                let version = self.pin().await?;
-                self.writes().view(version).await?
-            }
-        };
-        let from = view.snapshot().visible_table(original.table).ok_or_else(|| {
-            Code::Conflict
-                .error("a table was replaced while it was being copied; nothing was committed, so try again")
-        })?;
-        let zone = self.settings.time_zone().clone();
-        let arrange = |markers| {
-            arranged(&markers, [&from.table, copy], &original.columns, &gained, &zone)
-                .map_err(Error::internal)
-        };
-        let listed_writes = &self.transaction.listed_writes;
-        let writes = self.transaction.writes.as_mut().expect("it has created the copy");
-        let check = || match listed_writes.running.as_ref().is_some_and(WriteRecord::is_cancelled) {
-            true => Err(Code::Cancelled.error("canceling statement due to user request")),
-            false => Ok(()),
-        };
-        writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
-        self.check_write_cancelled()
+        Ok(Some(gained))
     }
 }
 
+fn would_forget(from: &Table, copy: &Table) -> Error {
+    let (from, copy) = (from.local_name(), copy.local_name());
+    Code::Unsupported.error(format!(
+        "\"{copy}\" would not know which keys a feed has deleted from \"{from}\", so a late upsert could bring them back. \
+         To keep them deleted: in one transaction, LOCK \"{from}\", create \"{copy}\", and INSERT the same key and version \
+         into it, with no join or subquery. To copy only the rows: let the feed catch up, and select through a view"
+    ))
+}
+
 /// In the columns and types of `copy`. A key that it cannot hold exactly is left out, or that would stand for another.
+/// None if it can hold a key, but not its version.
 fn arranged(
     markers: &RecordBatch,
     [from, copy]: [&Table; 2],
     columns: &[(usize, usize)],
     gained: &[(usize, Column)],
     zone: &Zone,
-) -> arrow::error::Result<RecordBatch> {
+) -> arrow::error::Result<Option<RecordBatch>> {
     let rows = markers.num_rows();
     let mut all = Vec::from_iter(copy.columns.iter().map(|it| ("", new_null_array(&it.kind.arrow(), rows))));
     for (at, column) in gained {
@@ -96,13 +143,14 @@ fn arranged(
     for &(at, source) in columns {
         let (old, new) = (&from.columns[source], &copy.columns[at]);
         all[at].1 = or_null(markers.column(source), [old, new], zone)?;
-        let fits = match copy.version_by == Some(at) {
-            true => is_not_null(&all[at].1)?,
-            false => not_distinct(&or_null(&all[at].1, [new, old], zone)?, markers.column(source))?,
-        };
-        kept = and(&kept, &fits)?;
+        if copy.version_by != Some(at) {
+            kept =
+                and(&kept, &not_distinct(&or_null(&all[at].1, [new, old], zone)?, markers.column(source))?)?;
+        }
     }
-    filter_record_batch(&RecordBatch::try_from_iter(all)?, &kept)
+    let kept = filter_record_batch(&RecordBatch::try_from_iter(all)?, &kept)?;
+    let has_versions = copy.version_by.is_none_or(|at| kept.column(at).null_count() == 0);
+    Ok(has_versions.then_some(kept))
 }
 
 /// Stored values of one column as those of another, with NULL for each that does not fit.
