@@ -6,11 +6,14 @@ Never make an archive again with a later build, and never delete one whose forma
 """
 
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
+
+import pytest
 
 from cluster import Cluster, wait_until
 
@@ -30,6 +33,31 @@ CREATE TABLE unfilled (id DATE);
 CREATE TABLE dropped (id BIGINT) WITH (buckets = 2)
 """
 KEPT = ["wide", "ticks", "names", "ports", "unfilled"]
+
+
+def end(cluster):
+    """Kills the nodes. An embedded catalog's coordinator is stopped: at other addresses, its copy would wait for it."""
+    if not cluster.catalogs:
+        cluster.coordinators[0].stop()
+    for node in cluster.nodes:
+        node.kill()
+
+
+def pack(archive, folder, *kept):
+    tar = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=*.tmp", "-I", "xz -9"]
+    subprocess.run([*tar, "-cf", archive, "-C", folder, *kept], check=True)
+
+
+def unpack(archive, folder):
+    """Gives the answers of the build that made it."""
+    shutil.unpack_archive(HERE / archive, folder)
+    return json.loads((folder / "answers.json").read_text())
+
+
+def each_archive(pattern):
+    found = sorted(HERE.glob(f"{pattern}.tar.xz"))
+    assert found, pattern
+    return pytest.mark.parametrize("archive", found, ids=lambda path: path.name.removesuffix(".tar.xz"))
 
 
 def etcd_layout(folder, first_port):
@@ -107,13 +135,10 @@ def make(archive, catalog):
         with Cluster(folder, workers=3) as cluster, cluster.connect() as db:
             rows = fill(cluster, db)
             assert all(worker.metric("berth_links") > worker.metric("berth_replicas") for worker in cluster.workers)
-            for node in cluster.nodes:
-                node.kill()
+            end(cluster)
         (cluster.dir / "rows.json").write_text(json.dumps(rows))
         # No credentials: `berth up` makes new ones.
-        kept = ["rows.json", "data", *(["config/layout.toml"] if catalog == "etcd" else [])]
-        tar = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=*.tmp", "-I", "xz -9"]
-        subprocess.run([*tar, "-cf", archive, "-C", folder, *kept], check=True)
+        pack(archive, folder, "rows.json", "data", *["config/layout.toml"] * (catalog == "etcd"))
 
 
 if __name__ == "__main__":

@@ -6,11 +6,10 @@ As with `archives.py`, never make an archive again with a later build.
 """
 
 import json
-import subprocess
 import sys
 import tempfile
 
-from archives import HERE, rows_of
+from archives import HERE, pack, rows_of
 from cluster import Cluster, wait_until
 
 FOLDERS = HERE / "folders"
@@ -91,8 +90,7 @@ def make(archive):
             db.execute(f"BACKUP TO '{folder}/backup'")
             for node in cluster.nodes:
                 node.kill()
-        tar = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=*.tmp", "-I", "xz -9"]
-        subprocess.run([*tar, "-cf", archive, "-C", folder, "answers.json", "backup", "data"], check=True)
+        pack(archive, folder, "answers.json", "backup", "data")
 
 
 if __name__ == "__main__":

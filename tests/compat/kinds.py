@@ -6,13 +6,12 @@ As with `archives.py`, never make an archive again with a later build.
 """
 
 import json
-import subprocess
 import sys
 import tempfile
 from decimal import Context, Decimal
 from pathlib import Path
 
-from archives import HERE, etcd_layout
+from archives import HERE, end, etcd_layout, pack
 from cluster import Cluster, wait_until
 
 ZONES = ["UTC", "America/Lima"]
@@ -131,11 +130,6 @@ def answers(cluster):
     return found
 
 
-def pack(archive, folder, *kept):
-    tar = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=*.tmp", "-I", "xz -9"]
-    subprocess.run([*tar, "-cf", archive, "-C", folder, "answers.json", *kept], check=True)
-
-
 def make(name, catalog):
     with tempfile.TemporaryDirectory() as folder:
         if catalog == "etcd":
@@ -144,25 +138,27 @@ def make(name, catalog):
             for statement in [*TABLES.split(";"), SALES.format(1, 20_000), "VACUUM shop.sales"]:
                 db.execute(statement)
             db.execute("SET TIME ZONE 'Europe/Oslo'; SET search_path = shop")
+            # Only in 0.1.0 was that sum a bigint.
+            definitions = DEFINITIONS if name == "5c98419e" else DEFINITIONS.replace("647 + 1", "647::bigint + 1")
             for statement in [
                 SALES.format(20_001, 20_010),
-                *DEFINITIONS.split(";\n"),
+                *definitions.split(";\n"),
                 "DELETE FROM sales WHERE id = 5",
             ]:
                 db.execute(statement)
             wait_until(lambda: any(cluster.dir.glob("data/w0/rollups/*")), "a rollup")
             (Path(folder) / "answers.json").write_text(json.dumps(answers(cluster)))
             db.execute(f"BACKUP TO '{folder}/backup'")
-            for node in cluster.nodes:
-                node.kill()
+            end(cluster)
         pack(
             HERE / f"folders/{name}-kinds-{catalog}.tar.xz",
             folder,
+            "answers.json",
             "data",
             *["config/layout.toml"] * (catalog == "etcd"),
         )
         if catalog == "embedded":
-            pack(HERE / f"backups/{name}-kinds.tar.xz", folder, "backup")
+            pack(HERE / f"backups/{name}-kinds.tar.xz", folder, "answers.json", "backup")
 
 
 if __name__ == "__main__":

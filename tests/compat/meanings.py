@@ -9,9 +9,9 @@ import json
 import tempfile
 from pathlib import Path
 
-from archives import HERE
+from archives import HERE, pack
 from cluster import Cluster
-from kinds import pack, value_of
+from kinds import value_of
 
 BACKUP = HERE / "backups/5c98419e-meanings.tar.xz"
 
@@ -47,4 +47,4 @@ if __name__ == "__main__":
                 cluster.sql(f"CREATE VIEW {name} AS {query}")
             cluster.sql(f"BACKUP TO '{folder}/backup'")
             (Path(folder) / "answers.json").write_text(json.dumps(answers(cluster)))
-        pack(BACKUP, folder, "backup")
+        pack(BACKUP, folder, "answers.json", "backup")

@@ -1,26 +1,11 @@
 """The numerics, CHARs, views and defaults of earlier releases mean what they did. `kinds.py` made them."""
 
-import json
-import shutil
-
-import pytest
-
-from archives import HERE
+from archives import each_archive, unpack
 from cluster import Cluster, ask
 from kinds import CONSTANT, answers
 
 #: 5c98419e told clients that a `char`, a `varchar` and their arrays were `text` and `text[]`.
 AS_TEXT = {1042: 25, 1043: 25, 1014: 1009, 1015: 1009}
-
-
-def archives(folder):
-    found = sorted(HERE.glob(f"{folder}/*-kinds*.tar.xz"))
-    return pytest.mark.parametrize("archive", found, ids=lambda path: path.name.removesuffix(".tar.xz"))
-
-
-def unpack(archive, folder):
-    shutil.unpack_archive(archive, folder)
-    return json.loads((folder / "answers.json").read_text())
 
 
 def with_one_text_type(found):
@@ -47,13 +32,14 @@ def check(cluster, recorded):
         assert ask(db, "INSERT INTO accounts VALUES (2.5000, 'a')") == "23505"
 
 
-@archives("folders")
+@each_archive("folders/*-kinds-*")
 def test_a_folder_means_the_same_before_and_after_the_upgrade_is_finished(archive, tmp_path):
     recorded = unpack(archive, tmp_path)
     with Cluster(tmp_path, workers=3) as cluster:
         check(cluster, recorded)
         stored = "SELECT sql LIKE '%sales.port%' FROM system.views WHERE name LIKE '%by_port'"
-        assert cluster.sql(stored) == [(False,)]
+        # Only 0.1.0 stored it as it was written.
+        assert cluster.sql(stored) == [(not archive.name.startswith("5c98419e"),)]
         cluster.sql("FINISH UPGRADE")
         assert cluster.sql(stored) == [(True,)]
         check(cluster, recorded)
@@ -64,7 +50,7 @@ def test_a_folder_means_the_same_before_and_after_the_upgrade_is_finished(archiv
     assert not cluster.panics()
 
 
-@archives("backups")
+@each_archive("backups/*-kinds")
 def test_a_backup_means_the_same(archive, start_cluster, tmp_path):
     recorded = unpack(archive, tmp_path / "old")
     cluster = start_cluster(workers=1)
@@ -72,7 +58,7 @@ def test_a_backup_means_the_same(archive, start_cluster, tmp_path):
     check(cluster, recorded)
 
 
-@archives("folders")
+@each_archive("folders/5c98419e-kinds-*")
 def test_an_earlier_numeric_keeps_its_scale_once_its_type_is_given_again(archive, tmp_path):
     unpack(archive, tmp_path)
     with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
