@@ -7,13 +7,13 @@ from cluster import ask, wait_until
 COUNT = "SELECT count(note), sum(status) FROM t"
 
 
-def change_and_merge(cluster, change):
+def change_and_merge(cluster, change, note="repeat(md5(id::text), 4)"):
     """Returns what COUNT must give."""
     (worker,) = cluster.workers
     with cluster.connect() as db:
         db.execute(
-            """CREATE TABLE t WITH (buckets = 1) AS
-               SELECT id, nullif(id, 1) AS item, id % 40 AS store, id % 10 AS status, repeat(md5(id::text), 4) AS note
+            f"""CREATE TABLE t WITH (buckets = 1) AS
+               SELECT id, nullif(id, 1) AS item, id % 40 AS store, id % 10 AS status, {note} AS note
                FROM generate_series(1, 20000) AS s(id), generate_series(1, 2)"""
         )
         cluster.vacuum("t")

@@ -13,7 +13,6 @@ import releases
 from cluster import BERTH, ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
 from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -275,32 +274,28 @@ def test_copies_of_all_nodes_that_may_still_run_ask_an_operator(start_cluster, t
 @pytest.mark.without_history
 @pytest.mark.parametrize("keeper", ["empty", "with its disk"])
 def test_a_coordinator_of_the_last_release_is_not_taken_to_have_ended(start_cluster, twin, monkeypatch, keeper):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    monkeypatch.setattr("cluster.BERTH", releases.LAST)
     cluster = start_cluster(workers=3)
     commit(cluster, "s")
     cut_power(old := [*cluster.coordinators, cluster.workers[0]])
     for node in old:
         node.argv[0] = str(BERTH)
     second, _ = start_copy_and_replacement(cluster, twin, copies_disk=keeper != "empty")
-    if keeper == "empty":
-        wait_until(lambda: "make sure that the last coordinator has stopped" in way_on(second)[1], "the question")
-    else:
-        assert first_rows(cluster, SCHEMA, 1) == [(1,)]
+    wait_until(lambda: "make sure that the last coordinator has stopped" in way_on(second)[1], "the question")
 
 
-@known_bug("a coordinator of 0.2.0 is not fenced if it and a keeper are replaced from copies of their disks")
 @pytest.mark.without_history
 def test_a_coordinator_of_the_last_release_gives_no_stale_answer_beside_copied_disks(start_cluster, twin, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    monkeypatch.setattr("cluster.BERTH", releases.LAST)
     cluster = start_cluster(workers=3)
     commit(cluster, "earlier")
-    old, others = [*cluster.coordinators, cluster.workers[0]], cluster.workers[1:]
+    old = [*cluster.coordinators, cluster.workers[0]]
     assert first_rows(cluster, SCHEMA) == [(0,)]
     with paused(old):
         with monkeypatch.context() as twins:
             for node in old:
                 twins.setattr(node, "argv", [str(BERTH), *node.argv[1:]])
             copies = start_copy_and_replacement(cluster, twin, copies_disk=True)
-        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None, "the copy to commit")
-        cut_power([*copies, *others])
-    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 120))
+        confirms = lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", 1) is None
+        assert not comes_true(confirms, 20), "the first copy and the replaced keeper would answer without that"
+        assert "make sure that the last coordinator has stopped" in way_on(copies[0])[1]

@@ -1,5 +1,5 @@
 """The same rows in random files and folders, of several writers and with similar names. No way of reading them gives
-a wrong value, and none refuses what 0.2.0 read rightly, unless another file puts that in doubt."""
+a wrong value, and none refuses what the last release read rightly, unless another file puts that in doubt."""
 
 import contextlib
 import csv
@@ -30,7 +30,7 @@ def earlier(tmp_path_factory):
 
 
 def as_released():
-    return mock.patch("cluster.BERTH", releases.V0_2)
+    return mock.patch("cluster.BERTH", releases.LAST)
 
 
 class Writer:

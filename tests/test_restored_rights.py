@@ -4,8 +4,7 @@ import subprocess
 
 import pytest
 
-import releases
-from cluster import BERTH, ask
+from cluster import ask
 from doors import log_in
 
 IN_ORDER = "analyst TEXT, manager TEXT, region TEXT"
@@ -114,25 +113,6 @@ def test_a_policy_whose_column_was_widened_shows_nothing_until_it_is_made_again(
     assert (ask(db, "SELECT count(*) FROM orders"), ask(ann, "TABLE orders")) == ([(2,)], "2BP01")
     db.execute(policy)
     assert ask(ann, "TABLE orders") == NORTH
-
-
-@pytest.mark.without_history
-def test_a_rename_under_the_release_before_is_known(start_cluster, monkeypatch, tmp_path):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
-    cluster = start_cluster(workers=1)
-    cluster.sql(f"CREATE USER ann PASSWORD 'p'; {territories(IN_ORDER)}; {ORDERS}")
-    cluster.sql("ALTER TABLE territories RENAME analyst TO who")
-    cluster.sql(f"BACKUP TO '{tmp_path}/backup'")
-    for node in cluster.workers + cluster.coordinators:
-        node.argv[0] = str(BERTH)
-        node.restart()
-    cluster.sql("FINISH UPGRADE")
-    restores = [f"RESTORE TABLE {table} FROM '{tmp_path}/backup'" for table in ("orders", "territories")]
-    for statements in (["DROP TABLE orders", "UNDROP TABLE orders"], ["DROP TABLE orders, territories", *restores]):
-        for statement in statements:
-            cluster.sql(statement)
-        with log_in(cluster, "ann") as ann:
-            assert ask(ann, "TABLE orders") == NORTH
 
 
 @pytest.mark.parametrize("restore", ["RESTORE", "RESTORE TABLE analysts"])

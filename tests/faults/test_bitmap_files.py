@@ -1,17 +1,12 @@
-"""Deleted rows stay deleted once a seal has put their positions in a file: through repair, rot, backups and upgrades."""
+"""Deleted rows stay deleted once a seal has put their positions in a file: through repair, rot and backups."""
 
 import contextlib
-from unittest import mock
 
 import psycopg
 import pyarrow.parquet
 import pytest
 
-import cluster as clusters
-import releases
-import upgrade
-from cluster import BERTH, Cluster, berth, comes_true, wait_until
-from keepers import answer
+from cluster import berth, wait_until
 
 ROWS = 1_500_000
 FLAGS = ["--coordinator-set", "seal-after=1s"]
@@ -24,8 +19,10 @@ def is_doomed(id):
 class Table:
     """One bucket, of which a sixth is deleted in no pattern: too little for a rewrite, and too much for a pack."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, exists=False):
         self.cluster, self.ids = cluster, {id for id in range(ROWS) if not is_doomed(id)}
+        if exists:
+            return
         cluster.sql("CREATE TABLE t (id BIGINT PRIMARY KEY) WITH (buckets = 1)")
         self.seal(f"INSERT INTO t SELECT * FROM generate_series(0, {ROWS - 1})")
         self.seal("DELETE FROM t WHERE id * id % 1000003 % 6 = 0")
@@ -55,12 +52,6 @@ def bitmap_files(worker):
         with contextlib.suppress(FileNotFoundError):
             found += [path] * (pyarrow.parquet.read_schema(path).types == [pyarrow.int32()])
     return found
-
-
-def is_at_rest(worker):
-    written = lambda: worker.metric("berth_written_bytes_total")
-    before, is_collected = written(), worker.metric("berth_links") == worker.metric("berth_replicas")
-    return is_collected and not comes_true(lambda: written() != before, 2)
 
 
 def test_a_bitmap_file_is_refilled_mended_backed_up_and_purged(start_cluster, tmp_path):
@@ -98,21 +89,3 @@ def test_a_bitmap_file_is_refilled_mended_backed_up_and_purged(start_cluster, tm
     cluster.sql("DROP TABLE t")
     berth("restore", "--url", cluster.url, "--from", tmp_path / "backups")
     table.check()
-
-
-def test_the_bitmaps_of_the_release_become_files_only_once_the_upgrade_is_finished(tmp_path):
-    with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", releases.V0_1):
-            cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=3, flags=FLAGS))
-        table = Table(cluster)
-        for node in (node for nodes in upgrade.steps(cluster) for node in nodes):
-            upgrade.replace(cluster, node, BERTH)
-            assert table.bring_one_back() > 100_000 and not any(map(bitmap_files, cluster.workers))
-            table.check()
-        wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
-        table.bring_one_back()
-        assert all(map(bitmap_files, cluster.workers))
-        # Or rewriting the packs that have the old manifests would count toward the next seal.
-        wait_until(lambda: all(map(is_at_rest, cluster.workers)), "the old manifests to be collected")
-        assert table.bring_one_back() < 10_000
-        table.check()

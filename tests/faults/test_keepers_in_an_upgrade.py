@@ -1,8 +1,7 @@
-"""The catalog goes back at each step of an upgrade from 5c98419e, which knows no keepers."""
+"""The catalog goes back at each step of an upgrade from the last release, and of its rollback."""
 
 import contextlib
 import itertools
-import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -15,23 +14,12 @@ import cluster as clusters
 import releases
 import upgrade
 from cluster import BERTH, ask, comes_true, wait_until
-from keepers import (
-    SCHEMA,
-    accept_loss,
-    answer,
-    commit,
-    cut_power,
-    first_rows,
-    keepers_of,
-    paused,
-    snapshot,
-    start,
-    way_on,
-)
+from keepers import SCHEMA, answer, commit, cut_power, first_rows, keepers_of, snapshot, start
 
-RELEASED = releases.V0_1
+RELEASED = releases.LAST
 # So many changes take the log past two checkpoints.
 TRIMMED_AFTER = 3500
+STEPS = "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'step%'"
 both_catalogs = pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
 
 
@@ -60,12 +48,6 @@ def switch(nodes, binary):
 
 def commit_on_the_release(cluster, schema):
     wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}", 1) is None, "a commit")
-
-
-def vouch_for_etcd(coordinator):
-    """An operator must, once etcd has stopped together with a coordinator of the release."""
-    version, _ = wait_until(lambda: "etcd has restarted" in (found := way_on(coordinator))[1] and found, "the question")
-    assert "nothing was given up" in accept_loss(coordinator, version).stdout
 
 
 def copy_catalog(cluster):
@@ -135,7 +117,7 @@ def test_no_commit_is_lost_at_any_step_of_an_upgrade_its_rollback_and_another(st
         wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
         put_back()
         check_commits_go_on(cluster, confirmed)
-    assert cluster.coordinators[0].metric("berth_feature_version") == 7
+    assert cluster.coordinators[0].metric("berth_feature_version") == 8
 
 
 def test_this_build_repairs_etcd_for_a_coordinator_of_the_release(start_released):
@@ -144,49 +126,9 @@ def test_this_build_repairs_etcd_for_a_coordinator_of_the_release(start_released
     put_back = copy_catalog(cluster)
     commit(cluster, "s")
     put_back(without=cluster.coordinators[1:])
-    vouch_for_etcd(cluster.coordinators[0])
     assert first_rows(cluster, SCHEMA) == [(1,)]
     cluster.coordinators[1].start()
     assert first_rows(cluster, SCHEMA, 1) == [(1,)]
-
-
-def test_this_build_notices_the_loss_of_what_the_release_confirmed_without_keepers(start_released):
-    cluster = start_released(2)
-    new, old = cluster.coordinators
-    roll(cluster, upgrade.steps(cluster)[:3], BERTH)
-    new.kill()
-    restore = snapshot(cluster.catalogs, cluster.dir.parent)
-    cluster.sql("CREATE SCHEMA s", coordinator=1)
-    cut_power([old, *cluster.catalogs])
-    restore()
-    start([new, *cluster.catalogs])
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 10)
-    assert "behind its workers" in way_on(new)[1]
-
-
-@pytest.mark.parametrize("is_running", [False, True], ids=["starting", "running"])
-def test_this_build_waits_for_the_old_workers_that_alone_were_told_of_a_lost_commit(start_released, is_running):
-    cluster = start_released(2)
-    (new, old), (keeper, *told) = cluster.coordinators, cluster.workers
-    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
-    keeper.kill()
-    cut_power(cluster.catalogs[2:])
-    commit_on_the_release(cluster, "earlier")
-    with paused([new]):
-        restore = snapshot(cluster.catalogs[1:2], cluster.dir.parent)
-        commit_on_the_release(cluster, "s")
-        cut_power([old, *told, *cluster.catalogs])
-    cluster.catalogs[0].wipe()
-    restore()
-    if not is_running:
-        new.restart(wait=False)
-    start([keeper, *cluster.catalogs])
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15)
-    start(told[:1])
-    version, words = way_on(new)
-    assert "behind its workers" in words
-    accept_loss(new, version)
-    commit(cluster, "later")
 
 
 def test_this_build_starts_beside_the_release_or_alone_with_a_zone_down(start_released):
@@ -199,57 +141,8 @@ def test_this_build_starts_beside_the_release_or_alone_with_a_zone_down(start_re
         commit(cluster, f"without_{node.name}")
 
 
-def test_the_release_notices_an_embedded_catalog_that_lacks_what_this_build_confirmed(start_released):
-    cluster = start_released(1)
-    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
-    commit(cluster, "earlier")
-    restore = snapshot(cluster.coordinators, cluster.dir.parent)
-    commit(cluster, "s")
-    cut_power([*cluster.coordinators, cluster.workers[0]])
-    restore()
-    switch(cluster.coordinators, RELEASED)
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 8)
-    wait_until(lambda: "behind its workers" in cluster.coordinators[0].log.read_text(), "the reason")
-
-
-def test_vouching_for_a_member_of_the_release_does_not_replace_the_keepers_log(start_released):
-    cluster = start_released(2)
-    roll(cluster, upgrade.steps(cluster)[:4], BERTH)
-    put_back, nodes = copy_catalog(cluster), cluster.catalogs + cluster.coordinators
-    commit(cluster, "s")
-    put_back(without=nodes)
-    with mock.patch.object(clusters, "BERTH", RELEASED):
-        clusters.berth(*cluster.catalogs[0].argv[1:], "--vouch", "present")
-    start(cluster.catalogs)
-    for member in cluster.catalogs:
-        member.wait_healthy()
-    start(cluster.coordinators[:1])
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 8)
-    accept_loss(cluster.coordinators[0], way_on(cluster.coordinators[0])[0])
-    assert first_rows(cluster, SCHEMA) == [(1,)]
-
-
-def test_a_repair_does_not_overwrite_what_the_release_confirmed_after_etcd_went_back(start_released):
-    cluster = start_released(2)
-    new, old = cluster.coordinators
-    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
-    put_back = copy_catalog(cluster)
-    for schema in "abcdefghijklmnopqrs":
-        commit(cluster, schema)
-    cut_power(cluster.workers)
-    put_back(without=[new])
-    commit_on_the_release(cluster, "forked")
-    old.kill()
-    start([new, *cluster.workers])
-    assert not comes_true(lambda: isinstance(answer(cluster, SCHEMA), list), 8)
-    version, words = way_on(new)
-    assert "an earlier build has made changes" in words
-    accept_loss(new, version)
-    assert first_rows(cluster, SCHEMA) == [(1,)]
-
-
 @pytest.mark.parametrize("members", [RELEASED, BERTH], ids=["old members", "new members"])
-def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_released, members):
+def test_the_release_does_not_serve_without_what_this_build_confirmed(start_released, members):
     cluster = start_released(2)
     (empty, old, left), new = cluster.catalogs, cluster.coordinators[0]
     roll(cluster, upgrade.steps(cluster)[:3], BERTH)
@@ -265,7 +158,6 @@ def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_release
     start([cluster.coordinators[1], *cluster.catalogs])
     assert not comes_true(lambda: answer(cluster, SCHEMA, 1) == [(0,)], 15)
     new.start(wait=False)
-    vouch_for_etcd(new)
     assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
@@ -277,18 +169,6 @@ def test_this_build_reads_what_the_release_has_just_confirmed(start_released):
         for count in range(1, 50):
             old.execute("INSERT INTO t VALUES (1)")
             assert ask(new, "SELECT count(*) FROM t") == [(count,)]
-
-
-def test_a_copy_from_before_the_upgrade_waits_for_the_only_keeper(start_released):
-    cluster = start_released(1)
-    put_back = copy_catalog(cluster)
-    roll(cluster, upgrade.steps(cluster)[:3], BERTH)
-    (keeper,) = keepers_of(cluster)
-    commit(cluster, "s")
-    with paused([keeper]):
-        put_back()
-        assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 10)
-    assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
 @both_catalogs
@@ -308,99 +188,11 @@ def test_a_second_upgrade_goes_on_though_most_keepers_of_the_first_still_run_the
         check_commits_go_on(cluster, confirmed)
 
 
-def test_a_second_upgrade_keeps_the_history_that_an_operator_of_the_release_has_chosen(start_released):
-    cluster = start_released(2)
-    put_back = copy_catalog(cluster)
-    roll(cluster, upgrade.steps(cluster), BERTH)
-    commit(cluster, "s")
-    cut_power(cluster.nodes)
-    put_back(without=cluster.nodes)
-    for spare in cluster.dir.rglob("spare-catalog"):
-        spare.unlink()
-    with mock.patch.object(clusters, "BERTH", RELEASED):
-        clusters.berth(*cluster.catalogs[0].argv[1:], "--vouch", "present")
-    switch(cluster.nodes, RELEASED)
-    commit(cluster, "later")
-    schemas = "SELECT nspname FROM pg_namespace WHERE nspname IN ('s', 'later')"
-    assert first_rows(cluster, schemas) == [("later",)]
-    switch(cluster.coordinators + cluster.workers, BERTH)
-    commit(cluster, "last")
-    assert first_rows(cluster, schemas) == [("later",)]
-
-
-def test_a_coordinator_confirms_nothing_until_some_worker_can_be_a_keeper(start_released):
-    cluster = start_released(1)
-    switch(cluster.coordinators, BERTH)
-    wait_until(lambda: "upgrade the workers of one zone" in cluster.coordinators[0].log.read_text(), "the reason")
-    assert answer(cluster, "CREATE SCHEMA s") is not None
-    switch(cluster.workers[:1], BERTH)
-    commit(cluster, "s")
-
-
-def test_an_operator_ends_the_first_wait_for_a_worker_that_is_gone(start_released):
-    cluster = start_released(1)
-    (coordinator,) = cluster.coordinators
-    commit(cluster, "s")
-    cluster.workers[2].kill()
-    switch([coordinator, *cluster.workers[:2]], BERTH)
-    version, words = way_on(coordinator)
-    assert cluster.workers[2].name in words
-    accept_loss(coordinator, version)
-    assert first_rows(cluster, SCHEMA) == [(1,)]
-    commit(cluster, "later")
-
-
-def test_a_long_history_does_not_overwrite_what_the_release_confirmed_after_etcd_went_back(start_released):
-    cluster = start_released(2)
-    new, old = cluster.coordinators
-    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
-    put_back = copy_catalog(cluster)
-    for number in range(150):
-        commit(cluster, f"s{number}")
-    cut_power(cluster.workers)
-    put_back(without=[new])
-    commit_on_the_release(cluster, "s")
-    old.kill()
-    start([new, *cluster.workers])
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30)
-    accept_loss(new, sides_of_fork(new)["the catalog's"])
-    assert first_rows(cluster, SCHEMA) == [(1,)]
-
-
-def sides_of_fork(coordinator):
-    """By whose history it is, the version to go on from."""
-    words = wait_until(lambda: "and choose" in (words := way_on(coordinator)[1]) and words, "a choice")
-    return {side: version for version, side in re.findall(r"after (\d+)` goes on from (.*?) history", words)}
-
-
 def change_often_on_the_release(cluster, changes):
     commit_on_the_release(cluster, "busy")
     with cluster.connect(1) as db:
         for number in range(changes):
             db.execute(f"COMMENT ON SCHEMA busy IS '{number}'")
-
-
-@pytest.mark.parametrize("changes", [40, TRIMMED_AFTER])
-@pytest.mark.parametrize("side", ["the catalog's", "the keepers'"], ids=["catalog", "keepers"])
-def test_a_long_history_of_the_release_does_not_overwrite_what_the_keepers_hold(start_released, changes, side):
-    cluster = start_released(2)
-    (new, old), (keeper, *others) = cluster.coordinators, cluster.workers
-    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
-    commit(cluster, "earlier")
-    rest = [*cluster.catalogs, old, *others]
-    restore = snapshot(rest, cluster.dir.parent)
-    commit(cluster, "s")
-    cut_power(cluster.nodes)
-    restore()
-    start(rest)
-    change_often_on_the_release(cluster, changes)
-    old.kill()
-    start([new, keeper])
-    assert not comes_true(lambda: isinstance(answer(cluster, SCHEMA), list), 8)
-    accept_loss(new, sides_of_fork(new)[side])
-    schemas = first_rows(cluster, "SELECT nspname FROM pg_namespace WHERE nspname IN ('s', 'busy')")
-    assert schemas == [("s" if side == "the keepers'" else "busy",)]
-    commit(cluster, "later")
 
 
 def test_this_build_goes_on_after_the_release_has_trimmed_the_keepers_tip_from_the_log(start_released):
@@ -413,7 +205,6 @@ def test_this_build_goes_on_after_the_release_has_trimmed_the_keepers_tip_from_t
     change_often_on_the_release(cluster, TRIMMED_AFTER)
     cut_power(cluster.nodes)
     start(node for node in cluster.nodes if node is not old)
-    vouch_for_etcd(new)
     assert first_rows(cluster, "SELECT count(*) FROM pg_namespace WHERE nspname IN ('s', 'busy')") == [(2,)]
     commit(cluster, "later")
 
@@ -426,26 +217,7 @@ def test_an_old_copy_is_repaired_after_many_changes_of_the_release(start_release
     change_often_on_the_release(cluster, TRIMMED_AFTER)
     commit(cluster, "s")
     put_back(without=cluster.coordinators[1:])
-    vouch_for_etcd(cluster.coordinators[0])
     assert first_rows(cluster, SCHEMA) == [(1,)]
-
-
-def test_a_commit_that_the_release_confirmed_without_witnesses_is_not_lost_in_silence(start_released):
-    cluster = start_released(2)
-    new, old = cluster.coordinators
-    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
-    commit_on_the_release(cluster, "earlier")
-    cut_power([new, *cluster.workers])
-    restore = snapshot(cluster.catalogs, cluster.dir.parent)
-    commit_on_the_release(cluster, "s")
-    cut_power([old, *cluster.catalogs])
-    restore()
-    start([new, *cluster.catalogs, *cluster.workers])
-    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30)
-    # The other's session has expired by now.
-    new.restart(wait=False)
-    vouch_for_etcd(new)
-    commit(cluster, "later")
 
 
 def test_coordinators_that_start_together_do_not_keep_outbidding_each_others_repairs(start_released):
@@ -470,3 +242,58 @@ def test_coordinators_that_start_together_do_not_keep_outbidding_each_others_rep
     # A coordinator tries most often while a client waits for it.
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda index: wait_until(lambda: has_repaired(index), "the repair", timeout=120), range(4)))
+
+
+@both_catalogs
+def test_each_build_brings_back_what_the_other_has_confirmed(start_released, tmp_path, coordinators):
+    cluster = start_released(coordinators)
+    control, nodes = cluster.catalogs + cluster.coordinators, list(itertools.chain(*upgrade.steps(cluster)))
+    steps = [(node, BERTH) for node in nodes] + [(node, RELEASED) for node in reversed(nodes)]
+    for number, (node, binary) in enumerate(steps, 1):
+        restore = snapshot(control, tmp_path / str(number))
+        commit(cluster, f"step{number}")
+        stopped = control if node in control else [*control, node]
+        cut_power(stopped)
+        restore()
+        node.argv[0] = str(binary)
+        start(stopped)
+        for at in range(coordinators):
+            assert first_rows(cluster, STEPS, at) == [(number,)]
+        for each in stopped:
+            each.wait_healthy()
+
+
+def test_an_embedded_catalogs_coordinator_is_upgraded_while_a_keeper_is_down(start_released):
+    cluster = start_released(1)
+    commit(cluster, "s")
+    for worker in cluster.workers[:2]:
+        upgrade.replace(cluster, worker, BERTH)
+    cluster.workers[2].kill()
+    upgrade.replace(cluster, cluster.coordinators[0], BERTH)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    commit(cluster, "later")
+
+
+def test_a_power_cut_halfway_needs_no_operator(start_released):
+    cluster = start_released(2)
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit_on_the_release(cluster, "s")
+    cut_power(cluster.nodes)
+    start(cluster.nodes)
+    assert comes_true(lambda: answer(cluster, SCHEMA) == [(1,)], 30)
+
+
+def test_a_commit_of_the_release_outlasts_an_etcd_that_goes_back_while_this_build_is_down(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit_on_the_release(cluster, "earlier")
+    new.kill()
+    restore = snapshot([*cluster.catalogs, old], cluster.dir.parent)
+    commit_on_the_release(cluster, "s")
+    cut_power(cluster.nodes)
+    restore()
+    start(node for node in cluster.nodes if node is not old)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    old.start(wait=False)
+    assert first_rows(cluster, SCHEMA, 1) == [(1,)]

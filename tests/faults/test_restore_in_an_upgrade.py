@@ -1,7 +1,7 @@
-"""Until an upgrade is finished, a restore brings nothing that the release before could not read, or would pass over."""
+"""A backup of a later cluster is restored during an upgrade, and the release before reads what it brings."""
 
 from cluster import ask
-from test_upgrade import earlier, half_upgraded, released  # noqa: F401
+from test_upgrade import earlier, half_upgraded  # noqa: F401
 
 LATER = {
     "priced": "CREATE TABLE priced (price NUMERIC)",
@@ -12,12 +12,13 @@ LATER = {
 }
 
 
-def test_a_later_backup_is_restored_only_as_far_as_every_build_reads_it(start_cluster, half_upgraded, tmp_path_factory):  # noqa: F811
+def test_a_later_backup_is_restored_and_every_build_reads_it(start_cluster, half_upgraded, tmp_path_factory):  # noqa: F811
     source, folder = start_cluster(workers=1), tmp_path_factory.mktemp("backup")
     for sql in [*LATER.values(), "CREATE TABLE plain AS SELECT 1 AS k", f"BACKUP TO '{folder}'"]:
         source.sql(sql)
     _, old, new = half_upgraded
-    assert {name: ask(new, f"RESTORE TABLE {name} FROM '{folder}'") for name in LATER} == dict.fromkeys(LATER, "0A000")
-    assert ask(new, f"RESTORE FROM '{folder}'") == "0A000"
-    new.execute(f"RESTORE TABLE plain FROM '{folder}'")
-    assert ask(old, "SELECT k FROM plain") == [(1,)]
+    new.execute(f"RESTORE FROM '{folder}'")
+    for db in old, new:
+        assert [len(ask(db, f"TABLE {name}")) for name in [*LATER, "plain"]] == [0, 0, 0, 0, 1, 1]
+        assert ask(db, "SELECT relname FROM pg_class WHERE relrowsecurity") == [("secured",)]
+        assert ask(db, "SELECT has_column_privilege('public', 'by_column', 'k', 'SELECT')") == [(True,)]

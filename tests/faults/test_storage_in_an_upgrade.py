@@ -1,4 +1,4 @@
-"""What 0.2.0 has merged reads right, and its named snapshots are kept, even before FINISH UPGRADE."""
+"""What the last release has merged reads right, and its named snapshots are kept, even before FINISH UPGRADE."""
 
 import pytest
 
@@ -19,7 +19,7 @@ def switch(cluster, binary):
 
 @pytest.fixture
 def upgrading(start_cluster, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    monkeypatch.setattr("cluster.BERTH", releases.LAST)
     cluster = start_cluster(workers=1)
     cluster.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
     switch(cluster, BERTH)
@@ -29,7 +29,7 @@ def upgrading(start_cluster, monkeypatch):
 
 @pytest.mark.without_history
 def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_back(start_cluster, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    monkeypatch.setattr("cluster.BERTH", releases.LAST)
     cluster = start_cluster(workers=1)
     right = change_and_merge(cluster, "DELETE FROM t")
     cluster.sql("CREATE SNAPSHOT named")
@@ -43,19 +43,19 @@ def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_b
         db.execute("VACUUM t")
         assert [as_of(db, name, COUNT) for name in ("named", automatic)] == [right, "72000"]
         db.execute("INSERT INTO t (status, note) VALUES (7, '')")
-    switch(cluster, releases.V0_2)
+    switch(cluster, releases.LAST)
     assert first_rows(cluster, COUNT) == [(1, 7)]
 
 
 @pytest.mark.without_history
-@pytest.mark.parametrize("merger", [releases.V0_2, BERTH], ids=["0.2.0", "this build"])
+@pytest.mark.parametrize("merger", [releases.LAST, BERTH], ids=["the release", "this build"])
 def test_unsealed_equal_rows_stay_deleted_back_on_the_earlier_release(start_cluster, monkeypatch, uncached, merger):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
+    monkeypatch.setattr("cluster.BERTH", releases.LAST)
     cluster = start_cluster(workers=1)
     switch(cluster, merger)
     first_rows(cluster, "SELECT 1")
     right = change_and_merge(cluster, "DELETE FROM t")
-    for binary in BERTH, releases.V0_2:
+    for binary in BERTH, releases.LAST:
         switch(cluster, binary)
         assert first_rows(cluster, COUNT) == right
 
@@ -73,24 +73,11 @@ def test_a_vacuum_reaches_automatic_snapshots_once_the_named_one_is_dropped(upgr
             "VACUUM t",
         ):
             db.execute(statement)
-        assert [notice.split('"')[1] for notice in notices_of(db, "VACUUM truncated")] == [automatic, "named"]
+        assert [notice.split('"')[1] for notice in notices_of(db, "VACUUM truncated")] == ["named"]
         db.execute(meanwhile)
         db.execute("DROP SNAPSHOT named")
         assert as_of(db, automatic, "TABLE t") == "72000"
         assert as_of(db, automatic, "TABLE unvacuumed") == [(1,)]
-
-
-@pytest.mark.without_history
-def test_a_new_backup_takes_no_revived_row_from_one_of_the_earlier_release(start_cluster, monkeypatch, tmp_path):
-    monkeypatch.setattr("cluster.BERTH", releases.V0_2)
-    cluster = start_cluster(workers=1)
-    right = change_and_merge(cluster, "DELETE FROM t")
-    for binary, name in (releases.V0_2, "earlier"), (BERTH, "later"):
-        switch(cluster, binary)
-        first_rows(cluster, COUNT)
-        cluster.sql(f"BACKUP TABLE t TO '{tmp_path}/b'")
-        cluster.sql(f"RESTORE TABLE t AS {name} FROM '{tmp_path}/b'")
-        assert (cluster.sql(COUNT.replace("FROM t", f"FROM {name}")) == right) == (binary == BERTH)
 
 
 @pytest.mark.without_history

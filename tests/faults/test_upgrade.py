@@ -1,9 +1,7 @@
-"""Rolling upgrades to this build: from a copy of it under another name, and from earlier releases."""
+"""Rolling upgrades to this build: from a copy of it under another name, and from the last release."""
 
 import contextlib
-import subprocess
 import time
-from datetime import UTC, datetime
 from decimal import Decimal
 from unittest import mock
 
@@ -17,7 +15,6 @@ import run
 import upgrade
 from cluster import BERTH, ask, build_of, fill, total, wait_until
 from keepers import keepers_of
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -32,19 +29,11 @@ def renamed(tmp_path_factory):
 
 @pytest.fixture
 def released():
-    return releases.V0_1
-
-
-@pytest.fixture
-def last_released():
-    return releases.V0_2
-
-
-both_releases = pytest.mark.parametrize("released", [releases.V0_1, releases.V0_2], ids=["0.1.0", "0.2.0"])
+    return releases.LAST
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("old", ["renamed", "released", "last_released"])
+@pytest.mark.parametrize("old", ["renamed", "released"])
 def test_an_upgrade_and_its_rollback_fail_no_statement(tmp_path, old, request):
     options = run.Options(workers=6, coordinators=2, buckets=48, clients=8, writers=3, abandon="")
     upgrade.record(tmp_path / "run", options, request.getfixturevalue(old), pause_s=1)
@@ -129,10 +118,10 @@ def test_an_upgraded_coordinator_that_is_ready_stays_so(start_cluster, renamed):
 
 
 @pytest.fixture
-def earlier(tmp_path, released):
+def earlier(tmp_path):
     """A cluster of the release before, and what upgrades a worker and its second coordinator."""
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", released):
+        with mock.patch.object(clusters, "BERTH", releases.LAST):
             cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
         cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
 
@@ -200,7 +189,6 @@ MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE
 
 @pytest.mark.parametrize("migration", MIGRATIONS, ids=["swap", "retype"])
 @pytest.mark.parametrize("writer", [0, 1], ids=["old", "new"])
-@both_releases
 def test_no_migration_strands_the_open_rows_of_the_other_build(half_upgraded, migration, writer):
     _, *both = half_upgraded
     both[writer].execute("BEGIN; INSERT INTO t VALUES (2, 2)")
@@ -211,7 +199,6 @@ def test_no_migration_strands_the_open_rows_of_the_other_build(half_upgraded, mi
 
 
 @pytest.mark.parametrize("writer", [0, 1], ids=["old", "new"])
-@both_releases
 def test_a_migration_loses_nothing_that_the_other_build_commits_meanwhile(half_upgraded, writer):
     _, *both = half_upgraded
     migrator = both[1 - writer]
@@ -222,17 +209,6 @@ def test_a_migration_loses_nothing_that_the_other_build_commits_meanwhile(half_u
     assert ask(both[writer], "SELECT count(*) FROM t") == [(2,)]
 
 
-def test_views_and_declared_types_of_the_release_before_mean_the_same(half_upgraded):
-    _, old, new = half_upgraded
-    old.execute("CREATE VIEW weeks AS SELECT date_bin('7 days', DATE '2024-07-09' + k::int, '2024-01-01') FROM t")
-    old.execute("CREATE TABLE ports (name VARCHAR); INSERT INTO ports VALUES ('OSL ')")
-    for db in old, new:
-        db.execute("SET TIME ZONE 'Europe/Oslo'")
-    assert ask(new, "TABLE weeks") == ask(old, "TABLE weeks") == [(datetime(2024, 7, 8, tzinfo=UTC),)]
-    assert ask(new, "SELECT name = 'OSL'::char(5) FROM ports") == [(True,)]
-
-
-@both_releases
 def test_the_release_before_reads_the_views_and_defaults_that_this_build_made(half_upgraded):
     _, old, new = half_upgraded
     new.execute("SET TIME ZONE 'Asia/Tokyo'")
@@ -258,57 +234,39 @@ def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote
     assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
 
 
-def test_a_numeric_that_the_release_before_cannot_read_is_stored_only_once_the_upgrade_is_finished(half_upgraded):
+#: A statement, a query, and what the query then gives.
+FEATURES = [
+    (
+        "CREATE TABLE a (x NUMERIC, y NUMERIC(50, 2)); INSERT INTO a VALUES (1e-39, 1), ('NaN', 2.5)",
+        "SELECT (x * 1e39)::float8::text, y::text FROM a ORDER BY 1",
+        [("1", "1.00"), ("NaN", "2.50")],
+    ),
+    (
+        "CREATE TABLE b AS SELECT '1:00:00.55'::time(1) AS at, 2.50 AS x; INSERT INTO b VALUES ('2:00:00.55', 1.10)",
+        "SELECT at::text, x::text FROM b ORDER BY 1",
+        [("01:00:00.6", "2.50"), ("02:00:00.6", "1.10")],
+    ),
+    (
+        "CREATE TABLE c AS SELECT 1 AS id, generate_series(0, 1) AS since; "
+        "CREATE VIEW nearest AS SELECT since FROM t ASOF JOIN c ON k = id AND v >= since",
+        "TABLE nearest",
+        [(1,)],
+    ),
+    ("CREATE VIEW d AS SELECT k FROM t WHERE k = ANY ((SELECT 1) UNION (SELECT 2))", "TABLE d", [(1,)]),
+    ("CREATE RESOURCE GROUP batch", "SELECT count(*) FROM system.resource_groups WHERE name = 'batch'", [(1,)]),
+    ("CREATE ROLE ann BYPASSRLS; ALTER ROLE ann SET timezone = 'UTC'", "SELECT name FROM system.roles", [("ann",)]),
+    ("ALTER TABLE t SET (buckets = 5)", "TABLE t", [(1, 1)]),
+    *((migration, "TABLE t", [(1, 1)]) for migration in MIGRATIONS),
+]
+
+
+def test_the_features_of_the_release_before_work_during_an_upgrade_and_it_reads_what_they_store(half_upgraded):
     _, old, new = half_upgraded
-    new.execute("CREATE TABLE rates (k INT, x NUMERIC, many NUMERIC[]); INSERT INTO rates VALUES (1, 2.50)")
-    for value in ["1e38", "1e-39", "'NaN'::numeric", "'-Infinity'::numeric"]:
-        for sql in [f"UPDATE rates SET x = {value}", f"INSERT INTO rates (many) SELECT ARRAY[{value}]"]:
-            assert ask(new, sql) == "22003", sql
-    assert ask(new, "CREATE TABLE long (x NUMERIC(50, 2))") == "0A000"
-    new.execute("ALTER TABLE rates ALTER x TYPE NUMERIC, ADD y NUMERIC DEFAULT 1.10; UPDATE rates SET x = x * 1.0")
-    assert ask(new, "ALTER TABLE rates ADD z NUMERIC DEFAULT 1e38") == "22003"
-    assert ask(old, "SELECT x::text, y::text FROM rates WHERE x = 2.5 AND y = 1.1") == [("2.5", "1.1")]
+    for statement, query, rows in FEATURES:
+        new.execute(statement)
+        assert ask(old, query) == ask(new, query) == rows, statement
 
 
-def test_a_table_is_made_from_a_time_with_a_precision_before_the_upgrade_is_finished(half_upgraded):
-    _, old, new = half_upgraded
-    new.execute("CREATE TABLE laps AS SELECT '1:00:00.55'::time(1) AS at, '2.55 s'::interval(1) AS took")
-    assert ask(old, "SELECT at::text, took::text FROM laps") == [("01:00:00.6", "00:00:02.6")]
-    assert ask(new, "CREATE TABLE declared (at TIME(1))") == "0A000"
-
-
-def test_no_view_is_stored_that_the_release_before_would_misread(half_upgraded):
-    _, old, new = half_upgraded
-    new.execute("CREATE TABLE rates AS SELECT 1 AS k, generate_series(0, 1) AS since")
-    nearest = "SELECT since FROM t ASOF JOIN rates ON v = rates.k AND v >= since"
-    assert (ask(new, nearest), len(ask(old, nearest))) == ([(1,)], 2)
-    assert ask(new, f"CREATE VIEW nearest AS SELECT * FROM ({nearest}) q") == "0A000"
-
-
-def test_resource_groups_wait_for_the_upgrade_and_queries_go_on_meanwhile(half_upgraded):
-    _, old, new = half_upgraded
-    assert ask(new, "CREATE RESOURCE GROUP batch") == ask(new, "ALTER ROLE reader SET timezone = 'UTC'") == "0A000"
-    new.execute("CREATE ROLE ann")
-    assert ask(old, "SELECT name FROM system.roles") == [("ann",)]
-    assert ask(old, "TABLE t") == ask(new, "TABLE t") == [(1, 1)]
-
-
-def test_a_layout_is_changed_only_once_the_upgrade_is_finished(half_upgraded):
-    cluster, _, new = half_upgraded
-    assert ask(new, "ALTER TABLE t SET (buckets = 5)") == "0A000"
-    try:
-        for node in cluster.coordinators[0], *cluster.workers[1:]:
-            upgrade.replace(cluster, node, BERTH)
-        new.execute("FINISH UPGRADE")
-        new.execute("ALTER TABLE t SET (buckets = 5)")
-        assert [ask(new, migration) for migration in MIGRATIONS] == [None] * 2
-        assert ask(new, "TABLE t") == [(1, 1)]
-    finally:
-        for node in cluster.coordinators[0], *cluster.workers:
-            node.kill()
-
-
-@both_releases
 def test_a_paused_coordinator_of_the_release_before_commits_nothing_after_the_upgrade(earlier):
     cluster, upgrade_half = earlier
     with cluster.connect(0) as old:
@@ -342,88 +300,3 @@ def test_no_migration_strands_the_open_rows_of_a_paused_coordinator_before_the_u
             cluster.coordinators[0].resume()
         assert ask(old, "COMMIT") == "40001"
     assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
-
-
-@pytest.fixture
-def too_old(tmp_path):
-    with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", releases.FCC8F3C):
-            cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
-        stack.callback(lambda: [node.kill() for node in cluster.coordinators + cluster.workers])
-        cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
-        yield cluster
-
-
-def start_as_this_build(*nodes):
-    for node in nodes:
-        node.kill()
-        node.argv[0] = str(BERTH)
-    for node in nodes:
-        node.start(wait=False)
-
-
-def test_no_node_serves_beside_a_build_that_is_too_old(too_old):
-    for node in too_old.coordinators[1], too_old.workers[0]:
-        start_as_this_build(node)
-        wait_until(lambda: "stop all coordinators and workers" in node.log.read_text(), f"{node.name} to refuse")
-        assert not node.is_healthy()
-    too_old.sql("INSERT INTO t VALUES (2, 2)")
-    start_as_this_build(*too_old.coordinators, *too_old.workers)
-    wait_until(lambda: upgrade.attempt(too_old.sql, "SELECT sum(k) FROM t") == [(3,)], "the rows")
-
-
-def test_a_coordinator_that_is_too_old_and_was_only_paused_commits_nothing(too_old):
-    with too_old.connect(0) as old:
-        old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
-        too_old.coordinators[0].pause()
-        try:
-            start_as_this_build(too_old.coordinators[1], *too_old.workers)
-            wait_until(lambda: upgrade.attempt(too_old.sql, "SELECT 1 FROM t", coordinator=1), "the row", 60)
-            too_old.sql(SWAP, coordinator=1)
-        finally:
-            too_old.coordinators[0].resume()
-        assert ask(old, "COMMIT") == "58000"
-    assert too_old.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
-
-
-def test_a_table_and_an_index_of_one_name_are_dumped_and_restored(too_old, start_cluster, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("saved")
-    too_old.sql("CREATE INDEX twin ON t (v); CREATE TABLE twin AS SELECT 2 AS n")
-    too_old.sql(f"BACKUP TO '{folder}/backup'")
-    start_as_this_build(*too_old.coordinators, *too_old.workers)
-    wait_until(lambda: upgrade.attempt(too_old.sql, "SELECT n FROM twin"), "the row")
-    subprocess.run(["pg_dump", too_old.url, "--file", folder / "dump.sql"], check=True, timeout=60)
-    target = start_cluster(workers=1)
-    for source in ["--file", folder / "dump.sql"], ["--command", f"RESTORE FROM '{folder}/backup'"]:
-        subprocess.run(["psql", target.url, "--set=ON_ERROR_STOP=1", *source], check=True, timeout=60)
-        assert target.sql("SELECT v, n FROM t, twin") == [(1, 2)]
-        [(index,)] = target.sql("SELECT indexname FROM pg_indexes")
-        assert index != "twin"
-        target.sql("DROP TABLE t, twin")
-
-
-def test_earlier_views_with_sql_that_postgresql_refuses(earlier):
-    cluster, upgrade_half = earlier
-    cluster.sql("CREATE VIEW lowest AS SELECT min(k::text::bytea) AS b FROM t")
-    cluster.sql("CREATE VIEW wrapped AS SELECT k::text[] AS a FROM t")
-    upgrade_half()
-    with cluster.connect(1) as new:
-        got = [ask(new, f"TABLE {view}") for view in ("lowest", "wrapped")]
-    assert got == [[(b"1",)], [(["1"],)]]
-
-
-def test_an_earlier_view_that_can_be_no_asof_join_keeps_its_alias(half_upgraded):
-    _, old, new = half_upgraded
-    old.execute("CREATE TABLE rates (id INT, since INT); INSERT INTO rates VALUES (1, 0), (1, 1)")
-    for name, condition in ("named", "asof.k = id AND asof.v >= since"), ("equal", "k = id"):
-        old.execute(f"CREATE VIEW {name} AS SELECT since FROM t asof JOIN rates ON {condition}")
-        assert ask(new, f"SELECT count(*) FROM {name}") == [(2,)]
-
-
-@known_bug("a view of 0.1.0 with the alias asof before JOIN becomes an ASOF JOIN")
-def test_an_earlier_view_keeps_its_alias_asof(half_upgraded):
-    _, old, new = half_upgraded
-    old.execute("CREATE TABLE rates (id INT, since INT); INSERT INTO rates VALUES (1, 0), (1, 1)")
-    old.execute("CREATE VIEW both_rates AS SELECT since FROM t asof JOIN rates ON k = id AND v >= since")
-    assert len(ask(old, "TABLE both_rates")) == 2
-    expect(ask(new, "SELECT count(*) FROM both_rates") == [(2,)])
