@@ -44,19 +44,28 @@ def _output_of(program: Path, arguments: tuple) -> str:
     return done.stdout
 
 
-def cpu_s(pids: Iterable[int]) -> float:
-    """What these processes and their descendants have used, living or ended. A coordinator's planners are its children."""
-    total = 0.0
-    for pid in pids:
-        # A child may end at any moment, and then counts in its parent's ticks.
-        with contextlib.suppress(OSError):
-            ended_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[13:15]
-            # Linux numbers a process's CPU clock by its id. That clock is finer than ticks.
-            total += time.clock_gettime(~pid << 3 | 2) + sum(map(int, ended_ticks)) / os.sysconf("SC_CLK_TCK")
+def own_cpu_s(pid: int) -> float:
+    """What a process and its ended children have used. One that has ended itself counts in its parent's ticks."""
+    with contextlib.suppress(OSError):
+        ended_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[13:15]
+        # Linux numbers a process's CPU clock by its id. That clock is finer than ticks.
+        return time.clock_gettime(~pid << 3 | 2) + sum(map(int, ended_ticks)) / os.sysconf("SC_CLK_TCK")
+    return 0
+
+
+def family(pid: int) -> list[int]:
+    """The process and its descendants. A coordinator's planners are its children."""
+    found = [pid]
+    with contextlib.suppress(OSError):
         for listing in Path(f"/proc/{pid}/task").glob("*/children"):
             with contextlib.suppress(OSError):
-                total += cpu_s(map(int, listing.read_text().split()))
-    return total
+                found += [it for child in listing.read_text().split() for it in family(int(child))]
+    return found
+
+
+def cpu_s(pids: Iterable[int]) -> float:
+    """What these processes and their descendants have used, living or ended."""
+    return sum(own_cpu_s(member) for pid in pids for member in family(pid))
 
 
 @dataclass

@@ -17,6 +17,8 @@ from monday.berth import Berth
 from monday.client import Failure
 from monday.driver import Driver
 from monday.oracle import Oracle
+from monday.setup import Setup
+from monday.traffic import Traffic
 
 
 @dataclass(frozen=True)
@@ -48,14 +50,15 @@ async def explained(berth: Berth, sql: str) -> tuple[float, str]:
     return float(re.findall(r"([\d.]+) ms of CPU on workers", plan)[-1]), plan
 
 
-async def replay(on: Berth, oracle: Oracle, rate: float, options: argparse.Namespace, one_in: int) -> list[Pair]:
-    oracle.extend(math.ceil(1.5 * options.pages / rate) + 1)
-    driver, off = Driver(on, oracle, 0), Berth(on.cluster, on.schema, ["berth.query_cache=off"])
+async def replay(on: Berth, oracle: Oracle, setup: Setup, options: argparse.Namespace, one_in: int) -> list[Pair]:
+    oracle.extend(math.ceil(1.5 * options.pages / setup.rate) + 1)
+    driver, off = Driver(on, oracle.mart, setup), Berth(on.cluster, on.schema, ["berth.query_cache=off"])
     pairs: list[Pair] = []
     async with contextlib.aclosing(on), contextlib.aclosing(off):
-        for sent, (number, visit, queries) in enumerate(singly.visits(driver.traffic, options.pages, options.only)):
-            if driver.confirmed <= sent / rate:
-                await driver.commit(on)
+        visits = singly.visits(Traffic(oracle.mart, setup.mix), options.pages, options.only)
+        for sent, (number, visit, queries) in enumerate(visits):
+            if driver.fed.confirmed <= sent / setup.rate:
+                await driver.commit(driver.loads(oracle, driver.fed.confirmed + 1))
             for query in (query for query in queries if query.tile.seed % one_in == 0):
                 sql = query.sql(on.dialect, oracle.mart.today)
                 if number < 0:
@@ -91,7 +94,7 @@ def main() -> None:
     setup = command.setup_of(options)
     with command.mart_of(options, setup) as oracle, command.engine_of(options, setup, oracle) as engine:
         assert isinstance(engine, Berth)
-        pairs = asyncio.run(replay(engine, oracle, setup.rate, options, own.one_in))
+        pairs = asyncio.run(replay(engine, oracle, setup, options, own.one_in))
     describe(pairs)
     if options.json:
         options.json.write_text(json.dumps([*map(asdict, pairs)]))

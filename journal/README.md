@@ -151,6 +151,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
 - [The Monday workload](monday-workload.md): how its answers are checked, how heavy its pages are, and the first results.
 - [Monday, measured](monday-figures.md): on an idle machine, and at its real size.
+- [Monday's driver](monday-driver.md): how it came to be on time in an overload, and why every run ends.
 - [Build time](build-time.md): why the demo is not optimised.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.

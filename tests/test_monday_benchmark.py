@@ -1,12 +1,16 @@
 """The Monday workload, on a small scale: its traffic, its feed, its checker, its verdicts, and a run from end to end."""
 
+import asyncio
 import datetime
 import json
 import math
 import os
 import pickle
+import re
+import socket
 import subprocess
 import sys
+import time
 from collections import Counter
 
 import pytest
@@ -14,17 +18,20 @@ import pytest
 from cluster import ROOT, ask
 
 sys.path.append(str(ROOT / "bench"))
-from monday import background, score, traffic
-from monday.check import Answer, check
+import programs
+from monday import background, driver, host, score, setup, traffic
+from monday.berth import Berth
+from monday.check import Answer, check, utc
 from monday.dashboards import LOOKER_KINDS
 from monday.dialects import DUCKDB, POSTGRES
-from monday.driver import Record, Sample
+from monday.driver import Driver, Record, Sample
 from monday.mart import Mart
 from monday.oracle import Oracle
-from monday.setup import SETUPS
+from monday.setup import SETUPS, Setup
 
 TODAY = datetime.date(2026, 3, 2)
 MART = Mart(seed=3, rows=120_000, feed_rows=300, today=TODAY)
+MIDNIGHT = int(datetime.datetime(2026, 3, 2, tzinfo=datetime.UTC).timestamp())
 
 
 @pytest.fixture(scope="module")
@@ -55,6 +62,31 @@ def test_pages_are_reused_in_the_stated_shares():
     assert len(set(texts.values())) == len(texts)
 
 
+@pytest.mark.parametrize(
+    "mix, shares",
+    [("few-repeats", {"repeat": 0.2, "moved": 0.48, "filtered": 0.24, "unseen": 0.08}), ("unseen", {"unseen": 1})],
+)
+def test_other_mixes_have_their_shares(mix, shares):
+    pages = traffic.Traffic(MART, mix)
+    earlier = {pages.visit(is_warm_up=True).page.dashboard.number for _ in range(2000)}
+    visits = [pages.visit(is_warm_up=False) for _ in range(3000)]
+    found = {reuse: count / len(visits) for reuse, count in Counter(visit.reuse for visit in visits).items()}
+    assert found == pytest.approx(shares, abs=0.02)
+    unseen = [visit.page.dashboard.number for visit in visits if visit.reuse == "unseen"]
+    assert len(set(unseen) - earlier) == len(unseen)
+
+
+def test_some_tiles_use_now_parameters_and_changing_comments():
+    pages, found = traffic.Traffic(MART), Counter()
+    queries = [query for _ in range(500) for query in pages.visit(is_warm_up=True).queries]
+    for query in queries:
+        sent, again = query.statement(POSTGRES, TODAY), query.statement(POSTGRES, TODAY)
+        assert set(re.findall(r"\$(\d+)", sent.text)) == {str(n + 1) for n in range(len(sent.parameters))}
+        found.update(now="< NOW()" in sent.text, bound=bool(sent.parameters), comment=sent.text != again.text)
+        assert pickle.loads(pickle.dumps(query)).sql(DUCKDB, TODAY) == query.sql(DUCKDB, TODAY)
+    assert all(0.04 < found[habit] / len(queries) < 0.25 for habit in ("now", "bound", "comment")), found
+
+
 def test_the_feed_changes_four_rows_in_five_and_a_few_old_ones(oracle):
     is_old = f"booked_at < DATE '{TODAY}' - 365"
     [shares] = oracle.answer(
@@ -75,7 +107,7 @@ def test_twice_the_years_leave_the_last_five_as_they_were(oracle, tmp_path):
 
 def test_the_check_catches_wrong_stale_and_torn_answers(oracle):
     def verdict(query, rows, versions):
-        checked = check(oracle, [Answer(query, versions, frozenset([TODAY]), pickle.dumps(rows))], math.inf)
+        checked = check(oracle, [Answer(query, versions, range(MIDNIGHT, MIDNIGHT + 1), pickle.dumps(rows))], math.inf)
         assert checked.checked == 1
         return "".join(problem.partition(":")[0] for problem in checked.problems) or "right"
 
@@ -94,6 +126,62 @@ def test_the_check_catches_wrong_stale_and_torn_answers(oracle):
         assert verdict(tile, doctored, range(11, 14)) == "wrong"
     probe = background.probe(MART)
     assert verdict(probe, rows_at(probe, 5)[:1] + rows_at(probe, 6)[1:], range(5, 7)) == "wrong"
+
+
+def test_an_answer_with_now_must_be_that_of_an_instant_while_it_ran(oracle):
+    def rows_at(query, second):
+        return oracle.answer(query.sql(DUCKDB, utc(second)), 0)
+
+    pages, later = traffic.Traffic(MART), MIDNIGHT + 40_000
+    visits = (pages.visit(is_warm_up=True) for _ in range(500))
+    tiles = (query for visit in visits if visit.page.dashboard.habit == "rolling" for query in visit.queries)
+    tile = next(it for it in tiles if it.kind == "total" and rows_at(it, MIDNIGHT) != rows_at(it, later))
+    before, after = MIDNIGHT, later
+    while after - before > 1:
+        middle = (before + after) // 2
+        before, after = (middle, after) if rows_at(tile, middle) == rows_at(tile, MIDNIGHT) else (before, middle)
+
+    def is_right(seconds):
+        return not check(
+            oracle, [Answer(tile, range(1), seconds, pickle.dumps(rows_at(tile, after)))], math.inf
+        ).problems
+
+    assert is_right(range(after, after + 1)) and is_right(range(before - 1, after + 1))
+    assert not is_right(range(before - 1, after))
+
+
+def test_the_check_ends_though_an_answer_takes_for_ever(oracle, monkeypatch):
+    monkeypatch.setattr("monday.check.GRACE_S", 0)
+    endless = background.Text("total", "SELECT sum(hash(i)) FROM range(1000000000000000) numbers(i)")
+    checked = check(oracle, [Answer(endless, range(3), range(MIDNIGHT, MIDNIGHT + 1), pickle.dumps([(1,)]))], 2)
+    assert (checked.checked, checked.undecided, score.answers(checked).passes) == (0, 1, None)
+
+
+def test_a_run_against_a_server_that_never_answers_ends_and_fails_its_lines(oracle, monkeypatch, tmp_path):
+    for module in (setup, driver):
+        monkeypatch.setattr(module, "PAGE_PATIENCE_S", 1)
+        monkeypatch.setattr(module, "PATIENCE_S", 2)
+    short = Setup(1, 1, MART.rows, MART.feed_rows, warm_up_s=0, duration_s=2, parts=("feed", "jobs", "analysts"))
+    pages = traffic.Traffic(MART)
+    visits = [(tenth / 10, pages.visit(is_warm_up=True)) for tenth in range(20)]
+
+    async def run():
+        own.begin(time.monotonic())
+        await asyncio.gather(own.pages(visits), own.feed(oracle), own.jobs(), own.analysts(), own.probes())
+
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        node = programs.Node("coordinator", "", f"postgres://admin:x@127.0.0.1:{silent.getsockname()[1]}/berth")
+        own = Driver(Berth(programs.Cluster(tmp_path, [node], []), MART.schema, []), MART, short)
+        asyncio.run(run())
+    own.record.faults.append(Sample("killed w0", 1, math.inf))
+    verdicts = score.page_verdicts(own.record, short) + score.other_verdicts(own.record, short)
+    assert [len(own.record.pages), len(own.record.commits)] == [20, 2]
+    assert [verdict.passes for verdict in verdicts if verdict.passes is not None] == [False] * 8
+
+
+def test_nobody_shares_the_workers_cores():
+    assert host.divide([*range(8, 16)], 3, 2) == host.Cores([8, 9], [10, 11, 12], [13, 14, 15])
+    assert host.divide([*range(5)], 3, 2) == host.Cores([0, 1], [0, 1], [2, 3, 4])
 
 
 @pytest.mark.parametrize(
@@ -129,6 +217,20 @@ def test_every_answer_of_a_tiny_run_with_faults_is_right(tmp_path):
     assert len(record["faults"]) == 3
     for part in ("commits", "jobs", "ad_hoc"):
         assert record[part] and all(math.isfinite(sample["took_s"]) for sample in record[part]), done.stdout
+    assert sorted(strain["part"] for strain in record["strains"]) == ["analysts", "control", "feed", "jobs", "pages"]
+    assert figures["driver_cores"] > 0 and figures["driver_late_ms"] > 0 and 0 <= figures["stolen_percent"] < 100
+
+
+def test_every_habit_of_a_tiny_dense_run_is_answered_rightly(tmp_path):
+    flags = "dense --rows 60000 --feed-rows 100 --pages 24 --mix unseen --cores 2 --check inf --no-build".split()
+    command = [ROOT / "bench/run", "monday", *flags, "--json", tmp_path / "report.json"]
+    done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"BERTH_BENCH_DIR": str(tmp_path)})
+    assert done.returncode == 0, done.stdout + done.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    figures, tiles = report["figures"], report["costs"]["tiles"]
+    assert figures["checked"] == figures["answers"] > 100 and figures["wrong"] == figures["failed_tiles"] == 0
+    assert {tile["habit"] for tile in tiles} == {"plain", "rolling", "bound", "commented"}
+    assert {tile["reuse"] for tile in tiles} == {"unseen"} and all(tile["cpu_ms"] > 0 for tile in tiles)
 
 
 def test_a_median_of_millions_of_values(start_cluster):

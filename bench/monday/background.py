@@ -5,7 +5,7 @@ import itertools
 import random
 from dataclasses import dataclass
 
-from monday.dialects import Dialect
+from monday.dialects import Dialect, Statement
 from monday.mart import FIRST_BOOKING, MODES, SEGMENTS, Mart
 
 JOBS_EVERY_S = 300
@@ -22,8 +22,11 @@ class Text:
     kind: str
     text: str
 
-    def sql(self, dialect: Dialect, today: datetime.date) -> str:
+    def sql(self, dialect: Dialect, now: datetime.date) -> str:
         return self.text
+
+    def statement(self, dialect: Dialect, now: datetime.date) -> Statement:
+        return Statement(self.text)
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
-import multiprocessing
+import math
 import os
 import select
 import shutil
@@ -13,7 +13,6 @@ import subprocess
 import time
 import zlib
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -21,13 +20,16 @@ import clones
 import programs
 import setups
 import stored
+from monday import host
 from monday.client import Client
-from monday.dialects import POSTGRES
+from monday.dialects import POSTGRES, Statement
 from monday.load import load
 from monday.oracle import Oracle, Rows
 
 # Sealed rows leave their packs within this long.
 RECLAIM_S = 35
+# To list the nodes' processes takes as long as a quick tile, so it is not done at each reading of their clocks.
+LIST_EVERY_S = 1
 # An entry of cluster.json.
 Node = dict[str, Any]
 
@@ -56,6 +58,9 @@ class Berth:
     async def ask(self, sql: str) -> Rows:
         return await self.client("pages").ask(sql)
 
+    async def answer(self, statement: Statement) -> bytes:
+        return await self.client("pages").answer(statement)
+
     def _read_clocks(self) -> None:
         for node in self.cluster.coordinators + self.cluster.workers:
             with contextlib.suppress(OSError):
@@ -74,23 +79,43 @@ class Berth:
 class LocalBerth(Berth):
     """Started by `berth up` on this host."""
 
+    def __init__(self, cluster: programs.Cluster, schema: str, settings: Sequence[str], cores: host.Cores | None):
+        super().__init__(cluster, schema, settings)
+        self.cores, self.listed_at = cores, -math.inf
+        # By each node's role and process.
+        self.families: dict[tuple[str, int], list[int]] = {}
+        self._pin()
+
+    def _list(self) -> None:
+        self.families = {(it["role"], it["pid"]): programs.family(it["pid"]) for it in self.nodes() if it.get("pid")}
+        self.listed_at = time.monotonic()
+
+    def _pin(self) -> None:
+        """A worker with one core has pinned itself."""
+        self._list()
+        for (role, pid), family in self.families.items():
+            with contextlib.suppress(ProcessLookupError):
+                if self.cores and len(os.sched_getaffinity(pid)) > 1:
+                    host.pin(family, self.cores.workers if role == "worker" else self.cores.coordinators)
+
     def nodes(self, role: str | None = None) -> list[Node]:
         nodes = json.loads((self.cluster.dir / "cluster.json").read_text())["nodes"]
         return [node for node in nodes if role in (None, node["role"])]
 
     def _read_clocks(self) -> None:
-        for node in self.nodes():
-            if pid := node.get("pid"):
-                self.spent_s[node["role"], pid] = max(programs.cpu_s([pid]), self.spent_s.get((node["role"], pid), 0))
+        if time.monotonic() > self.listed_at + LIST_EVERY_S:
+            self._list()
+        for node, family in self.families.items():
+            self.spent_s[node] = max(sum(map(programs.own_cpu_s, family)), self.spent_s.get(node, 0))
 
     def stored_bytes(self) -> int:
         return setups.stored_bytes(self.cluster)
 
     def evict_files(self) -> None:
         """Takes the workers' files out of the kernel's cache."""
-        # A thread would wait for the busy driver's interpreter lock after each of some 400,000 system calls.
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
-            process.submit(_evict_files, self.cluster).result()
+        for file in stored.files_of(self.cluster):
+            with contextlib.suppress(FileNotFoundError):
+                stored.evict([file])
 
     async def kill(self, node: Node) -> None:
         self._read_clocks()
@@ -100,7 +125,17 @@ class LocalBerth(Berth):
 
     async def start_the_dead(self) -> None:
         """Returns when every node is healthy, which a worker is once it has refilled its disk."""
-        await asyncio.to_thread(programs.up, self.cluster.dir, "--timeout", "30m")
+        # It chooses the workers' cores among its own.
+        command = ["taskset", "-c", ",".join(map(str, host.ALLOWED)), str(programs.BERTH), "up", "--timeout", "1d"]
+        up = await asyncio.create_subprocess_exec(*command, "--dir", self.cluster.dir, stdout=subprocess.DEVNULL)
+        try:
+            if await up.wait():
+                raise ChildProcessError("berth up failed")
+        finally:
+            if up.returncode is None:
+                up.kill()
+                await up.wait()
+        self._pin()
 
     @contextlib.contextmanager
     def cut_off(self, nodes: list[Node]) -> Iterator[None]:
@@ -114,12 +149,6 @@ class LocalBerth(Berth):
             yield
         finally:
             subprocess.run(["nft", f"delete table {table}"], check=True)
-
-
-def _evict_files(cluster: programs.Cluster) -> None:
-    for file in stored.files_of(cluster):
-        with contextlib.suppress(FileNotFoundError):
-            stored.evict([file])
 
 
 def _await_end(process: int) -> None:

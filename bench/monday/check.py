@@ -1,31 +1,40 @@
 """Whether each answer is that of a version that its query may have read."""
 
+import contextlib
 import datetime
+import functools
 import itertools
 import math
 import pickle
 import random
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Protocol
 
 from comparison import difference, in_order
-from monday.dialects import DUCKDB, POSTGRES, Dialect
+from monday.dialects import DUCKDB, POSTGRES, Dialect, Statement
 from monday.oracle import Oracle, Rows
 
 # An answer that is further behind is called wrong.
 STALE_VERSIONS = 20
 # Jobs and ad hoc queries have this part of the time to themselves, or they would take it all.
 HEAVY_PART = 0.25
+# For an answer that has been begun. A wrong one takes longest, since each of its versions must be ruled out.
+GRACE_S = 60
+# The rows of a text at a version.
+Judge = Callable[[str, int], Rows]
 
 
 class Query(Protocol):
     @property
     def kind(self) -> str: ...
 
-    def sql(self, dialect: Dialect, today: datetime.date) -> str: ...
+    def sql(self, dialect: Dialect, now: datetime.date) -> str: ...
+
+    def statement(self, dialect: Dialect, now: datetime.date) -> Statement: ...
 
 
 @dataclass(frozen=True)
@@ -33,8 +42,8 @@ class Answer:
     query: Query
     # From the last commit that was confirmed before it was sent, to the last that began before it returned.
     versions: range
-    # Two, if it ran over midnight.
-    days: frozenset[datetime.date]
+    # Since 1970, from when it was sent to when it returned. Its now() is in one of them.
+    seconds: range
     # Pickled, since a long run keeps hundreds of thousands.
     rows: bytes
 
@@ -44,26 +53,38 @@ class Checked:
     answers: int
     checked: int
     problems: list[str]
+    # Those that were begun, and had no verdict when the time was up.
+    undecided: int = 0
 
 
-def problem(oracle: Oracle, answer: Answer) -> str | None:
-    texts = {answer.query.sql(DUCKDB, day) for day in answer.days}
-    got, differences = _comparable(min(texts), pickle.loads(answer.rows)), []
-    for version in [*answer.versions, *range(answer.versions.start)[::-1][:STALE_VERSIONS]]:
-        for sql in texts:
-            differences.append(difference(_comparable(sql, oracle.answer(sql, version)), got))
-            if not differences[-1]:
-                return (
-                    None
-                    if version in answer.versions
-                    else _described(answer, f"stale: it is that of version {version}")
-                )
+def utc(second: int) -> datetime.datetime:
+    return datetime.datetime.fromtimestamp(second, datetime.UTC)
+
+
+def problem(judge: Judge, answer: Answer) -> str | None:
+    texts = [*dict.fromkeys(answer.query.sql(DUCKDB, utc(second)) for second in answer.seconds)]
+    got, differences = _comparable(texts[0], pickle.loads(answer.rows)), []
+
+    def is_that_of(sql: str, version: int) -> bool:
+        differences.append(difference(_comparable(sql, judge(sql, version)), got))
+        return not differences[-1]
+
+    if any(itertools.starmap(is_that_of, itertools.product(texts, answer.versions))):
+        return None
+    with contextlib.suppress(TimeoutError):
+        for sql, version in itertools.product(texts, range(answer.versions.start)[::-1][:STALE_VERSIONS]):
+            if is_that_of(sql, version):
+                return _described(answer, f"stale: it is that of version {version}")
     return _described(answer, f"wrong: {differences[0]}")
 
 
 def _described(answer: Answer, what: str) -> str:
-    sql = answer.query.sql(POSTGRES, min(answer.days))
-    return f"{what}, at versions {answer.versions[0]} to {answer.versions[-1]}: {sql}"
+    sent = utc(answer.seconds[0])
+    statement = answer.query.statement(POSTGRES, sent)
+    values = f" with {[value for _, value in statement.parameters]}" * bool(statement.parameters)
+    return (
+        f"{what}, at versions {answer.versions[0]} to {answer.versions[-1]}, sent at {sent}: {statement.text}{values}"
+    )
 
 
 def _comparable(sql: str, rows: Rows) -> Rows:
@@ -80,26 +101,32 @@ def _comparable(sql: str, rows: Rows) -> Rows:
 
 
 def check(oracle: Oracle, answers: list[Answer], for_s: float) -> Checked:
-    """Takes answers at random, from each kind in turn. One that has been begun is always finished."""
+    """Takes answers at random, from each kind in turn."""
     by_kind = defaultdict(list)
     for answer in random.Random(0).sample(answers, len(answers)):
         by_kind[answer.query.kind].append(answer)
     probes, *heavy = (by_kind.pop(kind, []) for kind in ("probe", "job", "ad_hoc"))
     oracle.db.execute("SET threads = 1")
-    found = _sample(oracle, [probes], math.inf)
-    found += _sample(oracle, [*by_kind.values()], for_s * (1 - HEAVY_PART))
-    found += _sample(oracle, heavy, for_s * HEAVY_PART)
+    # Probes have one text, so however late they were, they take one query for each version.
+    found = _sample(functools.cache(oracle.answer), [probes], math.inf, oracle.cores)
+    for kinds, part in (([*by_kind.values()], 1 - HEAVY_PART), (heavy, HEAVY_PART)):
+        deadline = time.monotonic() + for_s * part
+        found += _sample(functools.partial(oracle.answer, deadline=deadline + GRACE_S), kinds, deadline, oracle.cores)
     oracle.db.execute(f"SET threads = {oracle.cores}")
-    return Checked(len(answers), len(found), [text for text in found if text])
+    undecided = sum(isinstance(it, TimeoutError) for it in found)
+    return Checked(len(answers), len(found) - undecided, [it for it in found if isinstance(it, str)], undecided)
 
 
-def _sample(oracle: Oracle, kinds: list[list[Answer]], for_s: float) -> list[str | None]:
-    deadline, found = time.monotonic() + for_s, []
+def _sample(judge: Judge, kinds: list[list[Answer]], deadline: float, cores: int) -> list[str | TimeoutError | None]:
+    found: list[str | TimeoutError | None] = []
 
-    def judge(answer: Answer | None) -> None:
+    def take(answer: Answer | None) -> None:
         if answer and time.monotonic() < deadline:
-            found.append(problem(oracle, answer))
+            try:
+                found.append(problem(judge, answer))
+            except TimeoutError as error:
+                found.append(error)
 
-    with ThreadPoolExecutor(oracle.cores) as pool:
-        list(pool.map(judge, itertools.chain(*itertools.zip_longest(*kinds))))
+    with ThreadPoolExecutor(cores) as pool:
+        list(pool.map(take, itertools.chain(*itertools.zip_longest(*kinds))))
     return found

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 import clones
 import lab
 import programs
-from monday import berth, score, singly, timed
+from monday import berth, host, score, singly, timed
 from monday.check import Checked, check
 from monday.dialects import POSTGRES
 from monday.driver import Driver, today
@@ -29,12 +29,14 @@ from monday.load import load
 from monday.mart import Mart
 from monday.oracle import Oracle
 from monday.setup import PARTS, SETUPS, Setup
-from monday.traffic import Traffic
+from monday.traffic import MIXES, Traffic
 
 # A worker's default settings, as parts of its machine's memory.
 MEMORY_DEFAULTS = {"memory": 0.45, "cache": 0.3}
 # The search ends when a rate that passes is this near one that does not, or when even the least fails.
 SEARCH_RATIO, LEAST_RATE = 1.15, 0.1
+# The processes for pages that share one of the driver's cores. The feed, the jobs and the analysts have another.
+PROCESSES_A_CORE = 3
 Report = dict[str, Any]
 Result = TypeVar("Result")
 
@@ -56,6 +58,7 @@ def arguments() -> argparse.Namespace:
     add("--warm-up", dest="warm_up_s", type=float, metavar="SECONDS")
     add("--duration", dest="duration_s", type=float, metavar="SECONDS")
     add("--with", dest="parts", type=names, help=f"only these beside the pages: {','.join(PARTS)}, or nothing")
+    add("--mix", choices=MIXES, help="few-repeats: a fifth of the pages repeat. unseen, with --singly: all are new")
     add("--search", action="store_true", help="for the highest rate at which the pages pass")
     add(
         "--singly",
@@ -63,7 +66,7 @@ def arguments() -> argparse.Namespace:
         help="one tile at a time, for the CPU of each kind; with the feed alone by default",
     )
     add("--pages", type=int, default=300, help="for --singly, and for twice the years")
-    add("--only", type=names, default=[], help="with --singly: kinds of tile, tools or classes of page")
+    add("--only", type=names, default=[], help="with --singly: kinds of tile, tools, classes of page or habits")
     add("--no-reuse", action="store_true", help="no stored results, cached partials or summaries")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="in every session")
     add(
@@ -71,6 +74,7 @@ def arguments() -> argparse.Namespace:
         action="store_true",
         help="for a shared host: a worker has one thread for queries, but may use over a core",
     )
+    add("--driver-cores", type=int, help="its own; by default one, and one more for each 24 pages a second")
     add("--check", type=float, default=120, metavar="SECONDS", help="the time for checking answers; inf checks all")
     add("--cores", type=int, default=len(os.sched_getaffinity(0)), help="for making the rows and checking answers")
     add("--keep", action="store_true", help="keep the loaded data: further runs today load nothing")
@@ -82,6 +86,9 @@ def arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if unknown := set(options.parts or []) - {*PARTS, "nothing"}:
         parser.error(f"--with does not know {', '.join(unknown)}")
+    options.singly |= options.setup == "dense"
+    if options.mix == "unseen" and not (options.singly or options.dump):
+        parser.error("--mix unseen needs --singly")
     if options.setup == "marts" and not options.url:
         parser.error("marts needs --url")
     if options.engine in PEERS and (options.up or options.url):
@@ -130,36 +137,28 @@ def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iter
     """At version 0."""
     settings = options.set + ["berth.query_cache=off", "berth.view_rewrite=off"] * options.no_reuse
     loads = _folder(oracle.mart, programs.WORK if options.keep else options.data or oracle.folder)
+    for_workers = setup.workers * setup.worker_cores
+    for_driver = options.driver_cores or 1 + math.ceil(setup.page_processes / PROCESSES_A_CORE) * (not options.singly)
+    cores = None if options.no_pin else host.divide(host.ALLOWED, for_workers, for_driver)
     if options.engine in PEERS:
-        with PEERS[options.engine](oracle, loads / options.engine, setup.workers) as peer:
-            with contextlib.nullcontext() if options.no_pin else _pinned(setup.workers):
+        with PEERS[options.engine](oracle, loads / options.engine, for_workers) as peer:
+            with host.running_on(cores.workers if cores else host.ALLOWED):
                 yield peer
     elif options.url:
         asyncio.run(load(options.url, oracle))
         yield berth.Berth(lab.found_at(options.url, oracle.folder), oracle.mart.schema, settings)
     else:
         flags = [f"--workers={setup.workers}", f"--coordinators={setup.coordinators}"]
-        flags.append("--worker-set=threads=1" if options.no_pin else "--pin-workers")
+        flags.append(
+            "--pin-workers" if cores and setup.worker_cores == 1 else f"--worker-set=threads={setup.worker_cores}"
+        )
         kept = berth.loaded(oracle, loads, flags, is_shared=not options.keep)
         machine_bytes = (setup.memory_part or 0) * int((kept / "bytes").read_text()) / setup.workers
         limits = [f"--worker-set={name}={part * machine_bytes:.0f}B" for name, part in MEMORY_DEFAULTS.items()]
         with berth.running(kept, oracle.folder, limits if machine_bytes else []) as cluster:
-            yield berth.LocalBerth(cluster, oracle.mart.schema, settings)
-
-
-@contextlib.contextmanager
-def _pinned(cores: int) -> Iterator[None]:
-    """All of this process's threads, to the cores that as many workers would have."""
-
-    def pin(allowed: list[int]) -> None:
-        for thread in os.listdir("/proc/self/task"):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), allowed)
-
-    allowed = sorted(os.sched_getaffinity(0))
-    pin(allowed[-cores:])
-    yield
-    pin(allowed)
+            print(f"{programs.BERTH}; {cores or 'not pinned'}", file=sys.stderr)
+            with host.running_on(cores.driver if cores else host.ALLOWED):
+                yield berth.LocalBerth(cluster, oracle.mart.schema, settings, cores)
 
 
 def _run(engine: Engine, work: Awaitable[Result]) -> Result:
@@ -170,9 +169,14 @@ def _run(engine: Engine, work: Awaitable[Result]) -> Result:
     return asyncio.run(closing())
 
 
-def _checked(options: argparse.Namespace, driver: Driver) -> Checked:
+def _extend(oracle: Oracle, seconds: float) -> None:
+    """While this process still has all the cores."""
+    oracle.extend(math.ceil(seconds) + 1)
+
+
+def _checked(options: argparse.Namespace, oracle: Oracle, driver: Driver) -> Checked:
     print(*driver.record.errors.values(), sep="\n")
-    checked = check(driver.oracle, driver.answers, options.check)
+    checked = check(oracle, driver.answers, options.check)
     print(*checked.problems[:10], sep="\n", flush=True)
     return checked
 
@@ -185,19 +189,22 @@ def _figures(oracle: Oracle, page_ms: float, stored_bytes: int, checked: Checked
         "stored_bytes_a_million_rows": round(stored_bytes / millions),
         "answers": checked.answers,
         "checked": checked.checked,
+        "undecided": checked.undecided,
         "wrong": len(checked.problems),
     }
 
 
 def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
+    _extend(oracle, 1.5 * options.pages / setup.rate)
     with engine_of(options, setup, oracle) as engine:
         stored_bytes = engine.stored_bytes()
         driver, costs = _run(engine, singly.run(engine, oracle, setup, options.pages, options.only))
     print(f"\nOne tile at a time, over {oracle.mart.years} years:\n{singly.describe(costs)}")
-    checked = _checked(options, driver)
-    figures = {"failed_tiles": sum(not tile.is_answered for tile in costs.tiles)} | _figures(
-        oracle, costs.page_ms, stored_bytes, checked
-    )
+    checked, commits_ms = _checked(options, oracle, driver), costs.others.get("commit", [])
+    figures: Report = {"failed_tiles": sum(not tile.is_answered for tile in costs.tiles)}
+    if commits_ms:
+        figures["cpu_ms_a_commit"] = round(sum(commits_ms) / len(commits_ms), 1)
+    figures |= _figures(oracle, costs.page_ms, stored_bytes, checked) | costs.own_figures
     return {
         "figures": figures,
         "problems": checked.problems,
@@ -207,13 +214,14 @@ def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Rep
 
 
 def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
+    _extend(oracle, setup.warm_up_s + setup.end_s)
     with engine_of(options, setup, oracle) as engine:
         stored_bytes = engine.stored_bytes()
         driver = _run(engine, timed.run(engine, oracle, setup))
         growth = engine.stored_bytes() / stored_bytes
     record, by_years = driver.record, []
-    print(score.describe(record, setup))
-    checked = _checked(options, driver)
+    print(score.describe(record, setup), flush=True)
+    checked = _checked(options, oracle, driver)
     if "years" in setup.parts:
         fed = replace(setup, parts=("feed",))
         with mart_of(options, setup, years=10) as longer:
@@ -223,6 +231,7 @@ def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Repo
                 checked.answers + run["figures"]["answers"],
                 checked.checked + run["figures"]["checked"],
                 checked.problems + run["problems"],
+                checked.undecided + run["figures"]["undecided"],
             )
     of_pages = score.page_verdicts(record, setup)
     verdicts = [
@@ -248,6 +257,7 @@ def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Repo
         "disk_growth": round(growth, 2),
     }
     figures |= _figures(oracle, 1000 * sum(record.cpu_s.values()) / max(answered, 1), stored_bytes, checked)
+    figures |= score.own_figures(record)
     return {
         "figures": figures,
         "problems": checked.problems,
@@ -265,7 +275,8 @@ def search(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
         passed, failed = (rate, failed) if runs[-1]["figures"]["pages_pass"] else (passed, rate)
         rate = round(rate * 2 if math.isinf(failed) else math.sqrt(passed * failed) or rate / 2, 2)
     problems = [problem for run in runs for problem in run["problems"]]
-    return {"figures": {"highest_rate": passed, "wrong": len(problems)}, "problems": problems, "runs": runs}
+    worst = {name: max(run["figures"][name] for run in runs) for name in host.FIGURES}
+    return {"figures": {"highest_rate": passed, "wrong": len(problems)} | worst, "problems": problems, "runs": runs}
 
 
 def stay_up(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> None:
@@ -274,15 +285,15 @@ def stay_up(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> None:
         print(*berth.urls_of(engine.cluster), flush=True)
         print(f"The nodes are listed in {engine.cluster.dir}/cluster.json", file=sys.stderr)
         if "feed" in (options.parts or []):
-            oracle.extend(math.ceil(setup.duration_s) + 1)
-            _run(engine, Driver(engine, oracle, 0).feed(engine, setup.duration_s))
+            _extend(oracle, setup.duration_s)
+            _run(engine, Driver(engine, oracle.mart, replace(setup, parts=("feed",))).feed(oracle))
             print("The feed has ended", file=sys.stderr)
         signal.pause()
 
 
 def dump(options: argparse.Namespace, setup: Setup) -> None:
     mart = Mart(options.seed, setup.rows, setup.feed_rows, today())
-    for number, visit, queries in singly.visits(Traffic(mart), options.pages, options.only):
+    for number, visit, queries in singly.visits(Traffic(mart, setup.mix), options.pages, options.only):
         for query in queries * (number >= 0):
             labels = f"page {number} {query.kind} {' '.join(singly.labels_of(visit))}"
             print(f"/* {labels} */", *map(str.strip, f"{query.sql(POSTGRES, mart.today)};".splitlines()))
@@ -307,11 +318,16 @@ def main() -> None:
         if options.up:
             return stay_up(options, setup, oracle)
         report = (run_singly if options.singly else search if options.search else run_timed)(options, setup, oracle)
-    report["figures"] = {"reuse": int(not options.no_reuse and options.engine not in PEERS)} | report["figures"]
+    report["figures"] = {"reuse": int(not options.no_reuse and options.engine not in PEERS), "mix": setup.mix} | report[
+        "figures"
+    ]
     print(_last_line(report))
     if options.json:
         options.json.write_text(
-            json.dumps({"engine": options.engine, "seed": options.seed, "setup": asdict(setup)} | report)
+            json.dumps(
+                {"engine": options.engine, "binary": str(programs.BERTH), "seed": options.seed, "setup": asdict(setup)}
+                | report
+            )
         )
     if report["problems"]:
         sys.exit("a wrong or stale answer voids the run")

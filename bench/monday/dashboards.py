@@ -9,6 +9,8 @@ from monday.mart import SHEETS, Mart
 from monday.model import BOOKINGS, LEGS, LINES, Subject
 
 TOOLS = ["tableau", "looker", "power_bi", "metabase", "superset"]
+# Every other dashboard of these tools has a window that rolls with now(), binds its values, or has a new comment each time.
+HABITS = {"metabase": "rolling", "power_bi": "bound", "looker": "commented"}
 # Whose rows a page reads: one account's, those of a list of hundreds, or everybody's.
 SCOPES = {"account": 0.25, "portfolio": 0.15, "network": 0.6}
 # The shares of pages, by scope and by whether they are trends.
@@ -64,6 +66,10 @@ class Dashboard:
     @property
     def page_class(self) -> str:
         return "trend" if self.is_trend else self.scope
+
+    @property
+    def habit(self) -> str:
+        return HABITS.get(self.tool, "plain") if self.number // len(TOOLS) % 2 == 0 else "plain"
 
 
 @dataclass(frozen=True)

@@ -4,6 +4,13 @@ from dataclasses import dataclass
 
 
 @dataclass(frozen=True)
+class Statement:
+    text: str
+    # The type's number and the text of each value that is bound.
+    parameters: tuple[tuple[int, str], ...] = ()
+
+
+@dataclass(frozen=True)
 class Dialect:
     # For the others, the ends of a window are worked out here and sent as literals.
     is_postgres: bool

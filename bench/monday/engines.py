@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import pickle
 import queue
 import tempfile
 import time
@@ -16,7 +17,7 @@ import pyarrow as pa
 import clickhouse_peer
 import clones
 from monday.client import Failure
-from monday.dialects import CLICKHOUSE, DUCKDB, Dialect
+from monday.dialects import CLICKHOUSE, DUCKDB, Dialect, Statement
 from monday.mart import SHEETS, Table
 from monday.oracle import Oracle, Rows, connect
 
@@ -29,7 +30,8 @@ CLICKHOUSE_SETTINGS = "prefer_column_name_to_alias = 1, aggregate_functions_null
 class Engine(Protocol):
     dialect: Dialect
 
-    async def ask(self, sql: str) -> Rows: ...
+    async def answer(self, statement: Statement) -> bytes:
+        """Its rows, pickled."""
 
     def cpu_s(self) -> dict[str, float]:
         """By the role of the processes."""
@@ -53,8 +55,8 @@ class Peer:
         finally:
             self.sessions.put(session)
 
-    async def ask(self, sql: str) -> Rows:
-        return await asyncio.wrap_future(self.pool.submit(self._ask, sql))
+    async def answer(self, statement: Statement) -> bytes:
+        return pickle.dumps(await asyncio.wrap_future(self.pool.submit(self._ask, statement.text)))
 
     def cpu_s(self) -> dict[str, float]:
         """Without the driver's own thread, which must be the caller."""

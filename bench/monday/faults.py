@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import shutil
 from collections.abc import AsyncIterator
@@ -14,7 +15,20 @@ from monday.traffic import PEAK, PEAK_EVERY_S
 FULL_RUN_S, CUT_S, DEAD_S = 1800, 60, 30
 
 
-async def inflict(driver: Driver, berth: LocalBerth, duration_s: float) -> None:
+async def harm(driver: Driver, berth: LocalBerth) -> None:
+    """If a node does not come back in the run's time, its fault is recorded as endless, and no other follows."""
+    setup = driver.setup
+    try:
+        async with asyncio.timeout(setup.last_s - driver.now_s()):
+            if "faults" in setup.parts:
+                await _inflict(driver, berth, setup.duration_s)
+            if "restart" in setup.parts:
+                await _restart_workers(driver, berth, setup.restart_s)
+    except (TimeoutError, ChildProcessError) as error:
+        driver.note("fault", error, "berth up")
+
+
+async def _inflict(driver: Driver, berth: LocalBerth, duration_s: float) -> None:
     draw, part = random.Random(f"faults {driver.mart.seed}"), min(duration_s / FULL_RUN_S, 1)
     zones: dict[str, str] = dict(await berth.client(None).ask("SELECT name, zone FROM system.workers"))
 
@@ -41,8 +55,8 @@ async def inflict(driver: Driver, berth: LocalBerth, duration_s: float) -> None:
         await berth.start_the_dead()
 
 
-async def restart_workers(driver: Driver, berth: LocalBerth) -> None:
-    async with _fault(driver, driver.now_s(), "restarted all workers"):
+async def _restart_workers(driver: Driver, berth: LocalBerth, at_s: float) -> None:
+    async with _fault(driver, at_s, "restarted all workers"):
         await asyncio.gather(*map(berth.kill, berth.nodes("worker")))
         await asyncio.to_thread(berth.evict_files)
         await berth.start_the_dead()
@@ -52,5 +66,6 @@ async def restart_workers(driver: Driver, berth: LocalBerth) -> None:
 async def _fault(driver: Driver, at_s: float, what: str) -> AsyncIterator[None]:
     await driver.until(at_s)
     began_s = driver.now_s()
+    driver.record.faults.append(Sample(what, began_s, math.inf))
     yield
-    driver.record.faults.append(Sample(what, began_s, driver.now_s() - began_s))
+    driver.record.faults[-1] = Sample(what, began_s, driver.now_s() - began_s)

@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 
-from psycopg import conninfo, sql
-
 from monday import background
-from monday.client import Client
+from monday.client import Client, Login
 from monday.mart import SHEETS, Table
 from monday.oracle import Oracle
 
@@ -28,11 +26,9 @@ async def load(urls: list[str], oracle: Oracle) -> None:
             await admin.copy([(f"{schema}.{table.name}", "MODE upsert", rows)])
 
     async with contextlib.aclosing(Client(urls, settings=["statement_timeout=0"])) as admin:
-        password = sql.quote(conninfo.conninfo_to_dict(urls[0])["password"])
         await admin.ask(f"CREATE ROLE {schema}_readers; CREATE SCHEMA {schema}")
-        await admin.ask(
-            "; ".join(f"CREATE USER {schema}_{role} PASSWORD {password} IN ROLE {schema}_readers" for role in ROLES)
-        )
+        for role in (f"{schema}_{name}" for name in ROLES):
+            await admin.ask(f"CREATE USER {role} PASSWORD '{Login(urls[0], role).verifier}' IN ROLE {schema}_readers")
         for table in mart.tables():
             await admin.ask(
                 f"""CREATE TABLE {schema}.{table.name} ({table.definition()}, PRIMARY KEY ({table.key}))

@@ -45,6 +45,10 @@ class Subject:
     # What tells one row from another, after the booking's id.
     row: str
 
+    def __reduce__(self) -> str:
+        """Another process gets its own constant, since subjects are told apart by identity."""
+        return next(name for name, value in globals().items() if value is self)
+
 
 _ACCOUNT = {
     "@account.segment": mart.SEGMENTS,

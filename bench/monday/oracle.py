@@ -3,7 +3,10 @@
 Version N is the load and the feed's first N commits. Each row is kept with the versions between which it is live, and
 the mart's tables are views of one version, so answers can be checked in any order and on many cores."""
 
+import math
 import shutil
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -27,11 +30,23 @@ def connect(path: Path, cores: int, read_only: bool = False) -> duckdb.DuckDBPyC
 class Oracle:
     def __init__(self, mart: Mart, folder: Path, cores: int, shared: Path | None = None):
         """`shared` is the folder of an earlier oracle. Its file is only read, and is copied if it needs more commits."""
-        self.mart, self.folder, self.cores, self.shared = mart, folder, cores, shared
-        self.db = connect((shared or folder) / FILE, cores, read_only=bool(shared))
-        self.db.execute("SET temp_directory = ?", [str(folder / "spill")])
+        self.mart, self.folder, self.cores, self.home = mart, folder, cores, shared or folder
+        self._open(read_only=bool(shared))
         if not self.db.execute("FROM duckdb_tables() WHERE table_name = 'fed'").fetchall():
             self._generate()
+        self._reopen(read_only=True)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Another process reads the same file, on one core."""
+        return Oracle, (self.mart, self.folder, 1, self.home)
+
+    def _open(self, read_only: bool) -> None:
+        self.db = connect(self.home / FILE, self.cores, read_only)
+        self.db.execute("SET temp_directory = ?", [str(self.folder / "spill")])
+
+    def _reopen(self, read_only: bool) -> None:
+        self.db.close()
+        self._open(read_only)
 
     def _generate(self) -> None:
         db, schema = self.db, self.mart.schema
@@ -58,10 +73,10 @@ class Oracle:
         [(made,)] = self.db.execute("FROM fed").fetchall()
         if batches <= made:
             return
-        if self.shared:
-            self.db.close()
-            shutil.copy(self.shared / FILE, self.folder)
-            self.db, self.shared = connect(self.folder / FILE, self.cores), None
+        if self.home != self.folder:
+            shutil.copy(self.home / FILE, self.folder)
+            self.home = self.folder
+        self._reopen(read_only=False)
         self.db.begin()
         for table in self.mart.fed_tables():
             rows = table.rows(self.mart.fed_keys(table, range(made + 1, batches + 1)))
@@ -75,6 +90,7 @@ class Oracle:
         self.db.execute(f"UPDATE fed SET batches = {batches}")
         self.db.commit()
         self.db.execute("CHECKPOINT")
+        self._reopen(read_only=True)
 
     def loaded(self, table: Table) -> Iterator[pa.Table]:
         """Version 0, in order of time."""
@@ -90,6 +106,17 @@ class Oracle:
                 f"SELECT {table.names()}, {operation} FROM all_{table.name} WHERE since = {batch}"
             ).to_arrow_table()
 
-    def answer(self, sql: str, version: int) -> Rows:
+    def answer(self, sql: str, version: int, deadline: float = math.inf) -> Rows:
+        """Raises TimeoutError once the monotonic clock has passed the deadline."""
+        if (left_s := deadline - time.monotonic()) <= 0:
+            raise TimeoutError
         with self.db.cursor() as cursor:
-            return cursor.execute(f"SET VARIABLE version = {version}").execute(sql).fetchall()
+            alarm = threading.Timer(min(left_s, threading.TIMEOUT_MAX), cursor.interrupt)
+            alarm.start()
+            try:
+                return cursor.execute(f"SET VARIABLE version = {version}").execute(sql).fetchall()
+            except duckdb.InterruptException:
+                raise TimeoutError from None
+            finally:
+                alarm.cancel()
+                alarm.join()

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from monday import host
 from monday.background import JOBS_EVERY_S
 from monday.check import Checked
 from monday.driver import Record, Sample, Summaries
@@ -89,6 +90,7 @@ def other_verdicts(record: Record, setup: Setup) -> list[Verdict]:
         _unsummarised(record.summaries),
         _summaries_disk(record),
         _restart(record, setup),
+        _nodes(record.faults),
     ]
 
 
@@ -146,8 +148,21 @@ def _restart(record: Record, setup: Setup) -> Verdict:
     return Verdict(line, verdict.passes, verdict.figures + f"; back after {late_s} s" * bool(verdict.passes))
 
 
+def _nodes(faults: list[Sample]) -> Verdict:
+    line, endless = "every node comes back", [fault.name for fault in faults if math.isinf(fault.took_s)]
+    return Verdict(line, not endless if faults else None, "".join(f"not after: {name}" for name in endless))
+
+
+def own_figures(record: Record) -> dict[str, float]:
+    """Whether the run measured the engine. The process that makes the faults times nothing."""
+    lags = [strain.p99_lag_s for strain in record.strains if strain.part != "control"]
+    late_s, cores = max(percentile(record.delays, 0.99), *lags), sum(strain.cores for strain in record.strains)
+    return host.figures(late_s, cores, record.stolen_share)
+
+
 def answers(checked: Checked) -> Verdict:
     figures = f"{len(checked.problems)} of the {checked.checked} that were checked, of {checked.answers}"
+    figures += f"; {checked.undecided} undecided" * bool(checked.undecided)
     return Verdict("wrong or stale answers", not checked.problems if checked.checked else None, figures)
 
 
@@ -179,4 +194,12 @@ def describe(record: Record, setup: Setup) -> str:
     lines.append(
         f"the driver sent 99% of the pages within {1000 * percentile(record.delays, 0.99):.0f} ms of their time"
     )
+    for part in dict.fromkeys(strain.part for strain in record.strains):
+        own = [strain for strain in record.strains if strain.part == part]
+        p99_ms, most_ms = 1000 * max(it.p99_lag_s for it in own), 1000 * max(it.most_lag_s for it in own)
+        cores, starved = sum(it.cores for it in own), max(it.starved_share for it in own)
+        lines.append(
+            f"  {part} ({len(own)}): {cores:.2f} cores, behind by {p99_ms:.0f} ms at p99 and {most_ms:.0f} at most,"
+            f" {starved:.0%} of the time waiting for a core"
+        )
     return "\n".join(lines)

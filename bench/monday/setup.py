@@ -1,8 +1,13 @@
 """The set-ups."""
 
+import math
 from dataclasses import dataclass
 
 PARTS = ("feed", "jobs", "analysts", "faults", "restart", "years")
+# A user gives a page up after this long, and an analyst or a scheduler a statement.
+PAGE_PATIENCE_S, PATIENCE_S = 60, 300
+# In an overload at its peak, every tile needs a new connection. A process then stays under a quarter of a core.
+PAGES_A_PROCESS = 8
 
 
 @dataclass(frozen=True)
@@ -18,6 +23,13 @@ class Setup:
     # The part of what a worker stores that its memory holds, if that is limited.
     memory_part: float | None = None
     parts: tuple[str, ...] = PARTS
+    # One of traffic.MIXES.
+    mix: str = "usual"
+    worker_cores: int = 1
+
+    @property
+    def page_processes(self) -> int:
+        return math.ceil(self.rate / PAGES_A_PROCESS)
 
     @property
     def recovery_s(self) -> float:
@@ -33,10 +45,22 @@ class Setup:
     def end_s(self) -> float:
         return self.restart_s + 1.5 * self.recovery_s if "restart" in self.parts else self.duration_s
 
+    @property
+    def give_up_s(self) -> float:
+        """What is still under way by then has missed its line, unless it is a job of the measured time."""
+        return self.end_s + PAGE_PATIENCE_S
+
+    @property
+    def last_s(self) -> float:
+        """No run lasts longer, whatever the cluster does."""
+        return max(self.give_up_s, self.duration_s + PATIENCE_S)
+
 
 SETUPS = {
     "quick": Setup(3, 2, 30_000_000, 1000, warm_up_s=60, duration_s=300),
     "monday": Setup(24, 2, 270_000_000, 8000, memory_part=0.5),
     # One of the four marts. Each has a driver and a seed of its own.
     "marts": Setup(90, 3, 1_000_000_000, 7500, rate=3),
+    # Only for one tile at a time.
+    "dense": Setup(1, 2, 100_000_000, 1000, warm_up_s=60, duration_s=300, worker_cores=4),
 }

@@ -4,12 +4,13 @@ Every ORDER BY tells all rows apart by exact values, so a version has one right 
 
 import datetime
 import random
+import uuid
 from dataclasses import dataclass
 
 from monday.dashboards import Page, Tile
-from monday.dialects import Dialect
+from monday.dialects import Dialect, Statement
 from monday.model import BOOKINGS, LEGS, LINES
-from monday.tools import Writer
+from monday.tools import Writer, bind
 
 
 @dataclass(frozen=True)
@@ -22,8 +23,21 @@ class TileQuery:
     def kind(self) -> str:
         return self.tile.kind
 
-    def sql(self, dialect: Dialect, today: datetime.date) -> str:
-        writer = Writer(self.page, self.tile.subject, self.schema, dialect, today)
+    def sql(self, dialect: Dialect, now: datetime.date) -> str:
+        """With its values as literals. A date stands for its midnight."""
+        return self._text(dialect, now, is_bound=False)
+
+    def statement(self, dialect: Dialect, now: datetime.date) -> Statement:
+        """As its tool sends it. Only PostgreSQL's drivers are given parameters."""
+        habit = self.page.dashboard.habit
+        if habit == "bound" and dialect.is_postgres:
+            return bind(self._text(dialect, now, is_bound=True))
+        comment = f"""-- Query Context '{{"history_slug":"{uuid.uuid4().hex}"}}'\n""" if habit == "commented" else ""
+        return Statement(comment + self.sql(dialect, now))
+
+    def _text(self, dialect: Dialect, now: datetime.date, is_bound: bool) -> str:
+        second = datetime.datetime(*now.timetuple()[:6])
+        writer = Writer(self.page, self.tile.subject, self.schema, dialect, second, is_bound)
         text: str = getattr(_Grammar(writer, random.Random(self.tile.seed)), self.kind)()
         return " ".join(text.split())
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from monday.dashboards import Page
-from monday.dialects import Dialect
+from monday.dialects import Dialect, Statement
 from monday.model import JOINS, LINES, Subject
 
 FIELD = re.compile(r"@(\w+)\.(\w+)")
@@ -14,6 +14,16 @@ DERIVED_TABLES = {"tableau": "Custom SQL Query", "power_bi": "rows", "metabase":
 KEY_NAMES = {"tableau": "none:{}:nk", "looker": "view.{}"}
 MEASURE_NAMES = {"tableau": "usr:{}:ok", "looker": "view.{}"}
 ROW_LIMITS = {"looker": 5000, "power_bi": 1000001, "superset": 10000}
+# A value that is to be bound, with PostgreSQL's number for its type.
+BOUND = re.compile(r"«(\d+) (.*?)»")
+BIGINT, TEXT, TIMESTAMP = 20, 25, 1114
+
+
+def bind(text: str) -> Statement:
+    """Equal values are one parameter, so that an expression in GROUP BY is the same as in the list."""
+    numbers: dict[tuple[int, str], int] = {}
+    text = BOUND.sub(lambda value: f"${numbers.setdefault((int(value[1]), value[2]), len(numbers) + 1)}", text)
+    return Statement(text, tuple(numbers))
 
 
 @dataclass(frozen=True)
@@ -22,7 +32,10 @@ class Writer:
     subject: Subject
     schema: str
     dialect: Dialect
-    today: datetime.date
+    # In UTC, and in whole seconds.
+    now: datetime.datetime
+    # Whether the text is for `bind`.
+    is_bound: bool = False
 
     @property
     def tool(self) -> str:
@@ -45,7 +58,14 @@ class Writer:
     def moment(self, offset: int) -> str:
         """The start of the window's unit that is `offset` after today's."""
         window = self.page.window
-        unit, date = window.unit, window.date(offset, self.today)
+        unit, date = window.unit, window.date(offset, self.now.date())
+        if self.is_bound:
+            return f"«{TIMESTAMP} {date} 00:00:00»"
+        if self.page.dashboard.habit == "rolling" and not window.is_fixed:
+            if self.dialect.is_postgres:
+                return f"(NOW() + INTERVAL '{offset - 1} {unit}')" if offset != 1 else "NOW()"
+            # Rows have whole seconds, so `>=` and `<` treat all instants within a second as they do its end.
+            return f"TIMESTAMP '{window.rolled(offset - 1, self.now) + datetime.timedelta(seconds=1)}'"
         if self.dialect.is_postgres:
             match self.tool, window.is_fixed:
                 case "superset", _ if self.subject is LINES:
@@ -84,8 +104,11 @@ class Writer:
         return truncated
 
     def filters(self) -> list[str]:
+        def written(value: int | str) -> str:
+            return f"«{BIGINT if isinstance(value, int) else TEXT} {value}»" if self.is_bound else repr(value)
+
         return [
-            f"{field} = {values[0]!r}" if len(values) == 1 else f"{field} IN {values!r}"
+            f"{field} = {written(values[0])}" if len(values) == 1 else f"{field} IN ({', '.join(map(written, values))})"
             for field, values in self.page.filters
         ]
 

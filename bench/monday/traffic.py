@@ -13,6 +13,11 @@ from monday.tiles import TileQuery
 
 DASHBOARDS = 2000
 REUSE = {"repeat": 0.5, "moved": 0.3, "filtered": 0.15, "unseen": 0.05}
+FEW_REPEATS = {
+    reuse: 0.2 if reuse == "repeat" else share * 0.8 / (1 - REUSE["repeat"]) for reuse, share in REUSE.items()
+}
+# The shares in the warm-up, and after it.
+MIXES = {"usual": (REUSE, REUSE), "few-repeats": (FEW_REPEATS, FEW_REPEATS), "unseen": (REUSE, {"unseen": 1.0})}
 PEAK_EVERY_S = 600
 # The part of each ten minutes, or of a shorter run, in which arrivals double.
 PEAK = (0.45, 0.55)
@@ -30,7 +35,8 @@ class Visit:
 
 
 class Traffic:
-    def __init__(self, mart: Mart):
+    def __init__(self, mart: Mart, mix: str = "usual"):
+        self.warm_up_shares, self.shares = MIXES[mix]
         self.mart, self.draw = mart, random.Random(f"pages {mart.seed}")
         self.zipf = list(itertools.accumulate(1 / rank for rank in range(1, DASHBOARDS + 1)))
         self.dashboards: list[Dashboard] = []
@@ -44,7 +50,7 @@ class Traffic:
         self.opened: dict[Dashboard, list[Page]] = {}
 
     def visit(self, is_warm_up: bool) -> Visit:
-        reuse, page = weighted(self.draw, REUSE), None
+        reuse, page = weighted(self.draw, self.warm_up_shares if is_warm_up else self.shares), None
         while page is None:
             [board] = self.draw.choices(self.dashboards, cum_weights=self.zipf)
             board = board if is_warm_up else self._nearest_opened(board)

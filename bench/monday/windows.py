@@ -1,5 +1,6 @@
 """A page's window of time."""
 
+import calendar
 import datetime
 import random
 from dataclasses import dataclass
@@ -45,6 +46,13 @@ class Window:
             year, month = divmod(today.year * 12 + today.month - 1 + offset, 12)
             return datetime.date(year, month + 1, 1)
         return today + datetime.timedelta(offset if self.unit == "day" else 7 * offset - today.weekday())
+
+    def rolled(self, offset: int, now: datetime.datetime) -> datetime.datetime:
+        """So many units after `now`, as SQL adds an interval."""
+        if self.unit == "month":
+            first = self.date(offset, now)
+            return now.replace(first.year, first.month, min(now.day, calendar.monthrange(first.year, first.month)[1]))
+        return now + datetime.timedelta(offset if self.unit == "day" else 7 * offset)
 
 
 def first(draw: random.Random, is_trend: bool) -> Window:
