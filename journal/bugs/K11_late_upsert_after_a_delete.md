@@ -17,6 +17,6 @@ An error in place of either answer would stop a feed for good.
 
 **What was mended.** Where the new key only gains a constant or a default, the deletes can have meant no other value, and [are carried over](copy_forgets_a_feeds_deletes.md).
 
-**Test.** `tests/test_late_upserts.py` has both readings of both cases. The second ones pass, on 0.2.0 too, and the first are expected to fail.
+**Decision.** After SQL's `DELETE` any version may follow, and `docs/feeds.md` says so. A copy with another key is [refused](copy_forgets_a_feeds_deletes.md#one-rule) unless it says that it takes only the rows: unlike a feed, it has someone to read the error.
 
-**Still to mend.** An outside test of the fix found that the records are not carried if the key gains `current_date`, or a constant that needs a cast. `constant_of` takes only literals. Its test is expected to fail.
+**Test.** `tests/test_late_upserts.py`.

@@ -23,6 +23,8 @@ The key's zeros can be kept, but only by a new stored form. Two were traced thro
 
 Both can lose rows where this bug loses only zeros, so they need a release's worth of fault tests.
 
-**Test.** `tests/sql/test_open_values.py`, where both are expected to fail.
+**Decision.** Both stay, and `docs/types.md` describes them: the first is rounded to its announced type, and the second is the same number.
+
+**Test.** `tests/sql/test_open_values.py` holds both to that.
 
 **Cost.** None.

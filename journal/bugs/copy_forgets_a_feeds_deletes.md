@@ -10,10 +10,25 @@
 
 A third test found that a key which gained `current_date`, or `1` in a column of text, silently got no markers: the binder converted only literals, by a way of its own.
 It now prints any expression that reads no row and is not volatile, and the session computes that as it does a default, with the statement's parameters (`tests/test_late_upserts.py`). That costs one small query.
-It reads a version of its own, so a subquery whose table changes just then gives the markers another value than the rows. That is open, as are subqueries with `WITH`, `IN` or files, which carry none.
+It reads a version of its own, so a subquery whose table changes just then gives the markers another value than the rows. Subqueries with `WITH`, `IN` or files carried none.
 
 **What cannot be carried.** A marker has no value for a column that the new key gains, unless all rows get one value there: then the markers get it too. Under a narrower key, one row's delete would hide the changes of another. Into a table that others can write, markers could delete their rows.
 
 **Test.** `tests/test_copied_versions.py`.
 
 **Cost.** Such a copy reads and stores every marker, so it no longer gets rid of them. `SELECT k + 0`, or a view, still does. Workers get a `Change` in its old form.
+
+## One rule
+
+Each fix above added a form that is recognised, and every other form still forgot in silence: a join, a subquery, `MERGE`, `CREATE TABLE AS`, and the most usual one, a `CREATE TABLE` that is committed before its `INSERT`.
+
+| Option | |
+|---|---|
+| Recognise more forms | It never ends, and a wider key cannot be carried at all |
+| Refuse if the new key or version can be traced to a table with markers | It spares a lookup in a fed dimension. But it needs the lineage of columns, also for `CREATE TABLE AS`, which the binder sees as a plain query |
+| Refuse every `INSERT` from a table with markers | A nightly merge from a staging table would fail for good |
+| **The statement that gives a table with `version_by` its first rows carries the markers of every table that it names, or is refused** | Chosen. It needs only the tables that the plan's grants already list |
+
+A view stays the way to ask for the rows alone, as in 0.2.1. The carrying of a subquery's value is deleted, since it could race. A marker whose version does not fit the copy was dropped, and now refuses it.
+
+**Cost.** A table without markers is read for them once, at the first fill. A role that a policy binds learns from the refusal that some feed has deleted some key. A table that already has rows is no copy, and takes no markers.

@@ -1,0 +1,36 @@
+# Leaks that stay
+
+Four known issues tell a little of hidden or erased values. None of the ways below was built or measured.
+
+## A query's time
+
+A scan skips rows by the query's comparisons before it tests a policy, so the time tells whether a hidden row passes one. PostgreSQL has the same channel, for its leakproof operators and indexes.
+
+| Way | Why not |
+|---|---|
+| Skip nothing under a policy | Each tile of a restricted role reads all years of its table. The time still tells how many rows are hidden, and how well they compress |
+| Pad each query to a fixed time | Only the statement's timeout is long enough |
+
+No fix closes it while hidden and visible rows share files, caches and cores.
+
+## The workers' one key
+
+Any worker may be given any bucket, and any shuffle's rows. So a worker that is taken over comes to see any row, whatever key it has.
+A key for each worker, with a coordinator's signed permit for each fetch, would limit a key that leaks *without* its machine. That can be built. [Revoking](bugs/k18_workers_key_cannot_be_revoked.md) is what there is.
+
+## The trimmed log, in etcd's and the keepers' files
+
+A commit's entry has the least and greatest value of each column of numbers or times, which for one row are its values.
+
+| Way | What it takes |
+|---|---|
+| Round the ends | [Tried](bugs/g9_backup_has_an_erased_value.md): dates and small numbers stay as they are |
+| Encrypt entries, and destroy the key at a purge | The key cannot pass through etcd, whose write-ahead log would keep it. With it only on the keepers, etcd alone no longer opens |
+| Make etcd turn its files over | 64 MB of filler, a snapshot and a defragmentation on each member for each purge, which stalls that member |
+| Keep ranges on the workers, and out of the log | The likeliest fix. The planner and expiry would have to ask the workers |
+| For a keeper, write each checkpoint to both files, and zero what follows it | Twice the bytes while commits wait. Zeroing the spare alone would turn rot in the other file from an old disk into an empty one |
+
+## A sample's 16 bits
+
+A column's sample has 128 entries, each with 16 bits of a value's hash. Clearing it at a purge is simple, but it would then fill with new rows alone, and the planner would take a week's window for the whole table.
+The fix is to draw it again in the purge, from all files, where today only those with deleted rows are read.
