@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use berth_catalog::Snapshot;
-use berth_types::{Code, Name, Result};
+use berth_types::{Code, Error, Name, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::Deserialize;
 
@@ -60,6 +60,33 @@ impl fmt::Display for Rank {
     }
 }
 
+/// What a restore reads.
+pub(crate) struct Choice {
+    pub backup: String,
+    pub manifest: Manifest,
+    pub notices: Vec<String>,
+}
+
+/// The backup that is `named`, or else the newest for `table`, which has its schema.
+pub(crate) async fn choose(
+    repository: &Repository,
+    address: &str,
+    named: Option<&str>,
+    table: Option<&Name>,
+) -> Result<Choice> {
+    let mut notices = Vec::new();
+    let backup = match named {
+        Some(name) => name.to_owned(),
+        None => newest(repository, address, table, &mut notices).await?,
+    };
+    let manifest = read_manifest(repository, &backup).await.map_err(|error| failed(error, &backup))?;
+    Ok(Choice { backup, manifest, notices })
+}
+
+pub(crate) fn failed(error: Error, backup: &str) -> Error {
+    error.at(format!("cannot restore backup {backup}"))
+}
+
 /// Without those of some tables that lack `table`. To restore everything, they count only if there is no other.
 async fn candidates(repository: &Repository, table: Option<&Name>) -> Result<Vec<String>> {
     let (all, mut names) = (by_version(repository).await?, Vec::new());
@@ -67,9 +94,7 @@ async fn candidates(repository: &Repository, table: Option<&Name>) -> Result<Vec
         let is_fit = match table {
             _ if !name.contains(PARTIAL) => true,
             // What is wrong with it is told if it is chosen.
-            Some(table) => {
-                read_manifest(repository, name).await.ok().is_none_or(|it| it.position(table).is_some())
-            }
+            Some(table) => read_manifest(repository, name).await.ok().is_none_or(|it| it.has(table)),
             None => false,
         };
         names.extend(is_fit.then(|| name.clone()));
@@ -79,7 +104,7 @@ async fn candidates(repository: &Repository, table: Option<&Name>) -> Result<Vec
 
 /// The finished backup of the highest [`Rank`], since the times in the names are those of any coordinator's clock.
 /// Versions of different clusters say nothing about each other, and so the caller must choose among those.
-pub(crate) async fn newest(
+async fn newest(
     repository: &Repository,
     address: &str,
     table: Option<&Name>,

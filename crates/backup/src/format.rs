@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use berth_catalog::{Acl, ColumnSummary, Label, Role};
-use berth_types::{Bucket, Head, Key, Name, PUBLIC, Table, Version};
+use berth_types::{Bucket, Head, Key, Name, Table, Version};
 use serde::{Deserialize, Serialize};
 
 /// A backup's name begins with its time.
@@ -144,10 +144,8 @@ impl Manifest {
         })
     }
 
-    /// A bare name is in `public`.
-    pub fn position(&self, name: &Name) -> Option<usize> {
-        let wanted = (name.schema.as_deref().unwrap_or(PUBLIC), &*name.table);
-        self.tables.iter().position(|it| (it.definition.schema_name(), it.definition.local_name()) == wanted)
+    pub fn has(&self, full_name: &Name) -> bool {
+        self.tables.iter().any(|it| it.definition.full_name() == *full_name)
     }
 }
 

@@ -11,11 +11,13 @@ use berth_catalog::{
 };
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
-use berth_types::{Bucket, Code, Column, CommitId, Name, PUBLIC, PlainSource, RelationKind, Result, Table};
+use berth_types::{
+    Bucket, Code, Column, CommitId, Name, PlainSource, RelationKind, Result, SearchPath, Table,
+};
 use berth_writer::{Imported, Transaction};
 
 use crate::Report;
-use crate::choice::{newest, read_manifest};
+use crate::choice::{Choice, choose, failed};
 use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{Manifest, SavedSchema, SavedTable, TIME_IN_NAMES};
 use crate::repository::Repository;
@@ -44,19 +46,15 @@ pub async fn restore(
     transaction: &mut Transaction,
     location: &Location,
     selection: &Selection,
+    search_path: &SearchPath,
 ) -> Result<Report> {
-    let (repository, mut report) = (Repository::open(location).await?, Report::default());
-    let backup = match &selection.backup {
-        Some(name) => name.clone(),
-        None => {
-            let table = selection.table.as_ref().map(|(name, _)| name);
-            newest(&repository, &location.address, table, &mut report.notices).await?
-        }
-    };
+    let present = catalog.latest().await?.as_edited(transaction.edits())?;
+    let (Choice { backup, mut manifest, notices }, only) =
+        find(location, selection, search_path, &present).await?;
+    let mut report = Report { notices, ..Report::default() };
     let restoration =
         Restoration { catalog, network, location, backup: &backup, stragglers: Stragglers::default() };
     let restored = async {
-        let mut manifest = read_manifest(&repository, &backup).await?;
         retype_views_sources(&mut manifest.tables);
         add_names_that_policies_know(&mut manifest.tables);
         let present = catalog.latest().await?.as_edited(transaction.edits())?;
@@ -73,7 +71,7 @@ pub async fn restore(
         // Before any gets its new name.
         let sources =
             BTreeMap::from_iter(manifest.tables.iter().map(|it| (it.definition.id, it.definition.clone())));
-        let mut tables = selected(manifest, selection, &present)?;
+        let mut tables = selected(manifest, only, &present)?;
         let is_part = Label::is_part_of(tables.iter().map(|saved| &sources[&saved.definition.id]));
         let knows_parts = present.check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok();
         let labels =
@@ -101,8 +99,31 @@ pub async fn restore(
         let origins = tables.iter().map(origin).collect();
         restoration.restore(transaction, tables, origins, &mut report).await
     };
-    restored.await.map_err(|error| error.at(format!("cannot restore backup {backup}")))?;
+    restored.await.map_err(|error| failed(error, &backup))?;
     Ok(Report { backup, ..report })
+}
+
+/// With the selected table's full name and its new one. Each schema has its own turn at all the backups, so that a
+/// later backup of only a namesake does not decide what the name means.
+async fn find<'a>(
+    location: &Location,
+    selection: &'a Selection,
+    search_path: &SearchPath,
+    present: &Snapshot,
+) -> Result<(Choice, Option<(Name, &'a Name)>)> {
+    let (repository, named) = (Repository::open(location).await?, selection.backup.as_deref());
+    let Some((name, new_name)) = &selection.table else {
+        return Ok((choose(&repository, &location.address, named, None).await?, None));
+    };
+    let mut missing = name.missing(RelationKind::Table);
+    for meant in search_path.meanings(name, &present.tables) {
+        let choice = choose(&repository, &location.address, named, Some(&meant)).await?;
+        if choice.manifest.has(&meant) {
+            return Ok((choice, Some((meant, new_name))));
+        }
+        missing = failed(Code::UndefinedTable.error(format!("it has no table \"{meant}\"")), &choice.backup);
+    }
+    Err(missing)
 }
 
 impl Restoration<'_> {
@@ -306,17 +327,20 @@ fn add_names_that_policies_know(tables: &mut [SavedTable]) {
     }
 }
 
-/// A bare name is in `public`, and a bare new one stays in the table's schema.
-fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -> Result<Vec<SavedTable>> {
+/// A bare new name stays in the table's schema.
+fn selected(
+    mut manifest: Manifest,
+    only: Option<(Name, &Name)>,
+    present: &Snapshot,
+) -> Result<Vec<SavedTable>> {
     let mut then = std::mem::take(&mut manifest.sources);
     then.extend(manifest.tables.iter().map(|saved| saved.definition.clone()));
-    if let Some((name, new_name)) = &selection.table {
-        let schema = name.schema.as_deref().unwrap_or(PUBLIC);
-        let found = manifest.position(name);
-        let found = found.ok_or_else(|| Code::UndefinedTable.error(format!("it has no table \"{name}\"")))?;
-        let mut saved = manifest.tables.remove(found);
-        saved.definition.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
-        manifest.tables = vec![saved];
+    if let Some((name, new_name)) = only {
+        manifest.tables.retain(|saved| saved.definition.full_name() == name);
+        for SavedTable { definition, .. } in &mut manifest.tables {
+            let schema = new_name.schema.clone().unwrap_or_else(|| definition.schema_name().to_owned());
+            definition.set_name(&schema, &new_name.table);
+        }
     }
     let then = BTreeMap::from_iter(then.iter().map(|table| (&table.name, table)));
     let restored =

@@ -42,7 +42,9 @@ impl Session {
         let before = self.newest().await?;
         let coordinator = self.frontend.coordinator.clone();
         let (catalog, network) = (coordinator.catalog(), coordinator.network());
-        let report = berth_backup::restore(catalog, network, self.writes(), location, selection).await?;
+        let path = self.settings.query.search_path().clone();
+        let report =
+            berth_backup::restore(catalog, network, self.writes(), location, selection, &path).await?;
         // So that it is this statement that fails, if a view lacks its table.
         self.snapshot().await?;
         self.convert_definitions(|table| before.visible_table(table.id).is_none()).await?;

@@ -23,7 +23,10 @@ impl Session {
     ) -> Result<()> {
         let (as_of, present) = (AsOf::new(snapshot), self.newest().await?);
         let saved = self.pin_as_of(&as_of)?;
-        let then = self.relation_named(&saved, name, Some(RelationKind::Table))?;
+        let path = self.settings.query.search_path();
+        let meanings = path.meanings(name, &present.tables);
+        let meant = meanings.iter().find(|it| path.find(it, &saved.tables).is_some()).or(meanings.last());
+        let then = self.relation_named(&saved, meant.unwrap_or(name), Some(RelationKind::Table))?;
         saved.check_readable(&then)?;
         // The copy would read those changes too.
         if self.writes().written().any(|table| table.id == then.id) {

@@ -108,6 +108,15 @@ impl SearchPath {
             tables.get(&Name::key(schema, &name.table)).filter(|state| state.table.schema_name() == schema)
         })
     }
+
+    /// What `name` may mean in a backup or a snapshot, in order and with the schema. The last is what it means `now`,
+    /// if anything: a table that was not saved must not be taken for a namesake further along the path.
+    pub fn meanings(&self, name: &Name, now: &Tables) -> Vec<Name> {
+        let present = self.find(name, now).map(|state| state.table.full_name());
+        let in_schema = |schema: &str| Name { schema: Some(schema.to_owned()), table: name.table.clone() };
+        let earlier = self.schemas_for(name).map(in_schema).take_while(|it| Some(it) != present.as_ref());
+        earlier.chain(present.clone()).collect()
+    }
 }
 
 impl Table {
