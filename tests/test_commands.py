@@ -153,7 +153,10 @@ def test_flags_come_before_variables_and_variables_before_the_file(tmp_path):
     coordinator = ["--data-dir", tmp_path / "coordinator", "--port", sql_port, "--node-port", node_port]
 
     def workers():
-        with contextlib.suppress(psycopg.OperationalError), psycopg.connect(f"host=127.0.0.1 port={sql_port}") as db:
+        with (
+            contextlib.suppress(psycopg.OperationalError),
+            psycopg.connect(f"postgres://127.0.0.1:{sql_port}/berth") as db,
+        ):
             return db.execute("SELECT name, zone, cores FROM system.workers").fetchall()
 
     berth("coordinator", *coordinator, "--vouch", "new")

@@ -88,3 +88,15 @@ def test_grouping_sets_give_their_keys_as_declared_and_then_their_measures(db, r
     grouped = carriers.filter(sub.col("carrier_id") == 3).group_by("carrier_id", "carrier_name", grouping_sets=sets)
     counted = grouped.agg(sub.f.count(sub.col("carrier_id")).alias("n")).select("carrier_id", "carrier_name", "n")
     assert set(submit(db, [result(counted)])) == {(None, "Carrier 3", 1), (3, None, 1), (None, None, 1)}
+
+
+def test_a_table_of_another_database_is_refused(cluster):
+    def count_in(database):
+        customers = sub.read_named_table([database, "public", "customers"], {"customer_id": sub.i64})
+        read = sub.read_named_table(["fragment", "read"], {"customer_id": sub.i64})
+        with cluster.connect() as db:
+            return submit(db, [fragment("read", customers, "gather"), result(read.limit(1))])
+
+    assert count_in("berth")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="cross-database"):
+        count_in("staging")

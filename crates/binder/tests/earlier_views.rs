@@ -138,3 +138,26 @@ fn a_whole_row_has_the_columns_that_its_table_has_now() {
     let sql = reprinted(&earlier, &beside_call(&earlier), Zone::default()).unwrap().plain_view.unwrap().sql;
     assert!(sql.contains("to_json(c) AS to_json, c.n AS old"), "{sql}");
 }
+
+#[test]
+fn a_view_that_names_another_database_still_reads_its_table() {
+    let sql = "SELECT staging.public.call.n, count(*) FROM staging.public.call GROUP BY 1";
+    let columns = [("n", ColumnType::Integer), ("calls", ColumnType::BigInt)];
+    let seen = SeenColumn { position: 0, name: "n".into(), read_as: Some(ColumnType::Integer) };
+    let binding = Binding { written: call().full_name(), key: "call".into() };
+    let plain = PlainView { sql: sql.into(), sources: vec![PlainSource { binding, columns: vec![seen] }] };
+    let sources = vec![ViewSource { table: call(), columns: vec![0] }];
+    let materialized = View { sql: sql.into(), time_zone: "UTC".into(), sources, bindings: Vec::new() };
+    for written in [
+        Table { plain_view: Some(plain.into()), ..table("counts", &columns) },
+        Table { view: Some(materialized.into()), ..table("counts", &columns) },
+    ] {
+        let converted = reprinted(&written, &beside_call(&written), Zone::default()).unwrap();
+        for tables in [beside_call(&written), beside_call(&converted)] {
+            let bind =
+                |sql| with_statement(sql, |it| bind::statement(&it, &Environment::new(&tables)).map(drop));
+            bind("SELECT * FROM counts").unwrap();
+            assert_eq!(bind(sql).unwrap_err().code.sqlstate(), "0A000");
+        }
+    }
+}

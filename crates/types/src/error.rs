@@ -123,6 +123,7 @@ pub enum Code {
     UndefinedSavepoint,
     InvalidSubstring,
     ProgramLimit,
+    UndefinedDatabase,
 }
 
 impl Code {
@@ -144,6 +145,7 @@ impl Code {
             Code::DuplicateTable => "42P07",
             Code::DuplicateObject => "42710",
             Code::DuplicateSchema => "42P06",
+            Code::UndefinedDatabase => "3D000",
             Code::UndefinedSchema => "3F000",
             Code::ReservedName => "42939",
             Code::InvalidDefinition => "42P16",

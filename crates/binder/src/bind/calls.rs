@@ -1,6 +1,6 @@
 //! Calls that look at more than one row: aggregates, windows and GROUPING.
 
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::sqlparser::ast;
 
 use super::expr::Bound;
@@ -29,11 +29,10 @@ struct Inside<'c> {
 impl Binder<'_> {
     /// `None` for any other call, which then has none of the clauses of these.
     pub(super) fn call_over_rows(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
-        let name = match &words(&call.name)[..] {
-            [name] => name.clone(),
-            [schema, name] if schema == "pg_catalog" => name.clone(),
-            _ => return Ok(None),
-        };
+        let Name { schema, table: name } = self.qualified(words(&call.name))?;
+        if schema.is_some_and(|schema| schema != "pg_catalog") {
+            return Ok(None);
+        }
         let (name, inside) = (self.earlier_name(name), inside(call)?);
         if name == "grouping" {
             return self.grouping(&inside).map(Some);

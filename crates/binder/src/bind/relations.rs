@@ -21,6 +21,14 @@ const FUNCTIONS: Place = Place { has_sets: true, ..Place::plain("functions in FR
 type Seen = Vec<(usize, String)>;
 
 impl Binder<'_> {
+    /// A stored text may name any database, as earlier builds took each for this one.
+    pub(super) fn qualified(&self, mut parts: Vec<String>) -> Result<Name> {
+        if self.is_earlier() && parts.len() == 3 {
+            parts.remove(0);
+        }
+        Name::of_parts(parts)
+    }
+
     pub(super) fn named_relation(
         &mut self,
         name: &ast::ObjectName,
@@ -32,7 +40,7 @@ impl Binder<'_> {
         if let Some(string) = string.filter(|_| !self.is_earlier()) {
             return Err(berth_types::Code::Syntax.error(format!("syntax error at or near \"{string}\"")));
         }
-        let written = Name::of_parts(words(name))?;
+        let written = self.qualified(words(name))?;
         let is_it = |with: &&mut super::WithQuery| written.schema.is_none() && with.name == written.table;
         if let Some(with) = self.with_queries.iter_mut().rfind(is_it) {
             with.reads += 1;
@@ -77,7 +85,7 @@ impl Binder<'_> {
 
     /// The table that a statement changes. No WITH query hides it, and it is not noted as read.
     pub(super) fn find_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableState>> {
-        let written = Name::of_parts(words(name))?;
+        let written = self.qualified(words(name))?;
         if self.environment.given.map(|find| find(&written)).transpose()?.flatten().is_some() {
             return Err(unsupported(format!("changing the rows of {written}")));
         }

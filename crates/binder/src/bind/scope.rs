@@ -20,20 +20,20 @@ impl Binder<'_> {
         if relation.is_empty() {
             return self.bare(name);
         }
-        let found = only(&self.relation(Name::of_parts(relation.to_vec())?)?.columns, name)?;
+        let found = only(&self.relation(self.qualified(relation.to_vec())?)?.columns, name)?;
         found.cloned().ok_or_else(|| no_column(name, &names.join(".")))
     }
 
     /// The columns of `name.*`.
     pub(super) fn all_of(&mut self, name: &ast::ObjectName) -> Result<Vec<(String, Expr)>> {
         self.check_reference("a column")?;
-        Ok(self.relation(Name::of_parts(words(name))?)?.columns.clone())
+        Ok(self.relation(self.qualified(words(name))?)?.columns.clone())
     }
 
     /// `name.*` as one value.
     pub(super) fn whole_row(&mut self, name: &ast::ObjectName) -> Result<Expr> {
         self.check_reference("a column")?;
-        self.relation(Name::of_parts(words(name))?)?.value()
+        self.relation(self.qualified(words(name))?)?.value()
     }
 
     /// A view's text names the fields of a table's whole row as they were when it was made.

@@ -2,7 +2,7 @@
 
 use crate::ast::folded;
 use berth_sql::reference::missing_type;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, ObjectName, TimezoneInfo,
 };
@@ -101,13 +101,13 @@ impl Type {
 }
 
 fn by_name(name: &ObjectName) -> Result<Type> {
-    let words: Vec<String> = name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect();
-    match Vec::from_iter(words.iter().map(String::as_str))[..] {
-        [name] | ["pg_catalog", name] => Type::named(name).ok_or_else(|| missing_type(name)),
-        ["information_schema", "sql_identifier"] => Ok(Type::NAME),
-        ["information_schema", "character_data" | "yes_or_no"] => Ok(Type::VARCHAR),
-        ["information_schema", "cardinal_number"] => Ok(Type::INT4),
-        _ => Err(missing_type(&words.join("."))),
+    let name = Name::of_parts(name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect())?;
+    match (name.schema.as_deref(), &*name.table) {
+        (None | Some("pg_catalog"), name) => Type::named(name).ok_or_else(|| missing_type(name)),
+        (Some("information_schema"), "sql_identifier") => Ok(Type::NAME),
+        (Some("information_schema"), "character_data" | "yes_or_no") => Ok(Type::VARCHAR),
+        (Some("information_schema"), "cardinal_number") => Ok(Type::INT4),
+        _ => Err(missing_type(&name.to_string())),
     }
 }
 

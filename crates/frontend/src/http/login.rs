@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::extract::{FromRequestParts, Request, State};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::Extensions;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result};
 
 use super::bodies::Upload;
 use super::listener::Client;
@@ -70,6 +70,18 @@ fn name_and_password(base64: &str) -> Option<(String, String)> {
     Some((name.to_owned(), password.to_owned()))
 }
 
+/// Neither protocol has a field for a database. Clients name one in a header, or in the address.
+fn check_database(head: &Parts) -> Result<()> {
+    let Query(in_address) = Query::<Vec<(String, String)>>::try_from_uri(&head.uri)
+        .map_err(|rejection| Code::InvalidSetting.error(rejection.body_text()))?;
+    let in_address = in_address.iter().map(|(key, value)| (key.as_str(), value.as_bytes()));
+    let in_headers = head.headers.iter().map(|(key, value)| (key.as_str(), value.as_bytes()));
+    in_headers
+        .chain(in_address)
+        .filter(|(key, name)| ["catalog", "database", "dbname"].contains(key) && !name.is_empty())
+        .try_for_each(|(_, name)| Name::check_database(&String::from_utf8_lossy(name)))
+}
+
 /// Middleware for every route that reads a body. It puts the [`Login`] in the request's extensions.
 pub async fn require_login(State(frontend): State<Arc<Frontend>>, request: Request, next: Next) -> Response {
     let (mut head, body) = request.into_parts();
@@ -78,6 +90,7 @@ pub async fn require_login(State(frontend): State<Arc<Frontend>>, request: Reque
         let client =
             head.extensions.get::<Arc<Client>>().expect("the listener describes every client").clone();
         let login = frontend.log_in(&mut head, &client).await?;
+        check_database(&head)?;
         client.logged_in(&frontend, &login)?;
         let charge = frontend.coordinator.quota(&login.name).charge(REQUEST_OVERHEAD_BYTES)?;
         let (body, upload) = Upload::charge(body, charge);

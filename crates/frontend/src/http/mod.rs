@@ -63,7 +63,7 @@ pub fn grpc_status(Error { code, message, .. }: Error) -> tonic::Status {
     let grpc = match code {
         Code::BadLogin => tonic::Code::Unauthenticated,
         Code::Forbidden => tonic::Code::PermissionDenied,
-        Code::UndefinedTable | Code::UndefinedObject => tonic::Code::NotFound,
+        Code::UndefinedDatabase | Code::UndefinedTable | Code::UndefinedObject => tonic::Code::NotFound,
         Code::DuplicateTable => tonic::Code::AlreadyExists,
         Code::Unsupported => tonic::Code::Unimplemented,
         Code::Busy | Code::TooManyConnections | Code::DiskFull | Code::OutOfMemory => {

@@ -97,7 +97,10 @@ const FUNCTIONS: &[(&str, Body)] = &[
         some(if arguments[0].eq_ignore_ascii_case("UTF8") { 6 } else { -1 })
     }),
     // Of the tables that the asker may see.
-    ("pg_database_size", |facts, _| some(facts.relations.iter().map(|found| found.bytes).sum::<u64>())),
+    ("pg_database_size", |facts, arguments| {
+        check_database(arguments[0])?;
+        some(facts.relations.iter().map(|found| found.bytes).sum::<u64>())
+    }),
     ("pg_describe_object", |facts, arguments| {
         Ok(match arguments[0].parse().ok().and_then(postgres::table_name) {
             Some("pg_namespace") => schema(facts, arguments[1]).map(|found| format!("schema {}", found.name)),
@@ -129,6 +132,7 @@ const FUNCTIONS: &[(&str, Body)] = &[
         })
     }),
     ("has_database_privilege", |facts, arguments| {
+        check_database(arguments[arguments.len() - 2])?;
         has_privilege(facts, arguments, Part::Whole, Code::UndefinedObject, |_, _| {
             Some(Some(Object::Database))
         })
@@ -193,9 +197,9 @@ const FUNCTIONS: &[(&str, Body)] = &[
     ("array_lower", |_, arguments| Ok(subscripts(arguments).next().map(|first| first.to_string()))),
     ("array_upper", |_, arguments| Ok(subscripts(arguments).next_back().map(|last| last.to_string()))),
     ("generate_subscripts", |_, arguments| array(subscripts(arguments).map(|at| at.to_string()))),
-    ("to_regclass", |facts, arguments| Ok(class_id(facts, arguments[0]))),
+    ("to_regclass", |facts, arguments| class_id(facts, arguments[0])),
     ("regclassin", |facts, arguments| {
-        id_or(arguments[0], class_id(facts, arguments[0]), Code::UndefinedTable, "relation")
+        id_or(arguments[0], class_id(facts, arguments[0])?, Code::UndefinedTable, "relation")
     }),
     ("regclassout", |facts, arguments| {
         let named = |found: &Relation, name: &str| match is_visible(facts, found) {
@@ -287,13 +291,27 @@ fn name_or(id: &str, name: Option<String>) -> Result<Option<String>> {
     some(name.unwrap_or_else(|| if id == "0" { "-" } else { id }.into()))
 }
 
-fn parsed(written: &str) -> Option<Name> {
-    let parts = skim::lexemes(written).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
-    Name::of_parts(parts.collect()).ok()
+fn check_database(id_or_name: &str) -> Result<()> {
+    if id_or_name.is_empty() || id_or_name.parse::<u32>().is_ok() {
+        Ok(())
+    } else {
+        Name::check_database(id_or_name)
+    }
 }
 
-fn class_id(facts: &Facts, written: &str) -> Option<String> {
-    let name = parsed(written)?;
+/// Fails for a name in another database. `None` for what is no name, such as an id.
+fn name_in(written: &str) -> Result<Option<Name>> {
+    let parts = skim::lexemes(written).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
+    let parts = Vec::from_iter(parts);
+    (!parts.is_empty()).then(|| Name::of_parts(parts)).transpose()
+}
+
+fn parsed(written: &str) -> Option<Name> {
+    name_in(written).ok()?
+}
+
+fn class_id(facts: &Facts, written: &str) -> Result<Option<String>> {
+    let Some(name) = name_in(written)? else { return Ok(None) };
     let of_postgres = postgres::table_id(&name.table)
         .filter(|_| name.schema.as_deref().is_none_or(|it| it == "pg_catalog"));
     let of_index = || {
@@ -304,7 +322,7 @@ fn class_id(facts: &Facts, written: &str) -> Option<String> {
         schemas.find_map(found).map(|(_, index)| index.oid)
     };
     let own = || relation_named(facts, &name).map(|found| found.oid).or_else(of_index);
-    of_postgres.map(|id| id.to_string()).or_else(|| Some(own()?.to_string()))
+    Ok(of_postgres.map(|id| id.to_string()).or_else(|| Some(own()?.to_string())))
 }
 
 fn schema_id(facts: &Facts, written: &str) -> Option<String> {
@@ -362,6 +380,7 @@ enum Part {
 }
 
 fn has_on_table(facts: &Facts, arguments: &[&str], part: Part) -> Result<Option<String>> {
+    name_in(arguments[arguments.len() - if part == Part::NamedColumn { 3 } else { 2 }])?;
     has_privilege(facts, arguments, part, Code::UndefinedTable, |held, id_or_name| {
         // PostgreSQL's own catalog is not listed.
         let is_of_catalog = ["pg_", "information_schema."].iter().any(|start| id_or_name.starts_with(start));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use berth_protocol::coordinators::SessionKey;
 use berth_rpc::{AnyError, Identity};
 use berth_sql::literals::boolean;
-use berth_types::{Code, Result};
+use berth_types::{Code, Name, Result};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::error::PgWireError;
@@ -136,6 +136,8 @@ async fn start(
 }
 
 async fn open_session(frontend: &Arc<Frontend>, login: Login, startup: &Startup) -> Result<Session> {
+    let database = startup.parameters.get("database").filter(|name| !name.is_empty());
+    database.map_or(Ok(()), |name| Name::check_database(name))?;
     if let Some(role) = &login.principal {
         crate::seats::check_cluster(role, &frontend.coordinator).await?;
     }

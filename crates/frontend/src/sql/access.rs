@@ -144,9 +144,8 @@ pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
 }
 
 fn role_setting(reader: &mut Reader, role: String) -> Result<AccessStatement> {
-    // There is only one.
     if reader.eat("in database") {
-        reader.name()?;
+        Name::check_database(&reader.name()?)?;
     }
     let (name, value) = if reader.eat("reset all") {
         (None, None)
@@ -267,7 +266,7 @@ fn target(reader: &mut Reader) -> Result<Target> {
     } else if reader.eat("schema") {
         Target::Schemas(reader.list(Reader::name)?)
     } else if reader.eat("database") {
-        reader.name().map(|_| Target::Database)?
+        Name::check_database(&reader.name()?).map(|()| Target::Database)?
     } else {
         reader.eat("table");
         Target::Tables(reader.list(Reader::table_name)?)

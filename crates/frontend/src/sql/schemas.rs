@@ -30,11 +30,10 @@ pub fn comment(reader: &mut Reader) -> Result<Statement> {
     let (kind, column, name) = if reader.eat("column") {
         let mut parts = reader.dotted_name()?;
         let column = parts.pop();
-        (
-            None,
-            column,
-            Name::of_parts(parts).map_err(|_| Code::Syntax.error("column name must be qualified"))?,
-        )
+        if parts.is_empty() {
+            return Err(Code::Syntax.error("column name must be qualified"));
+        }
+        (None, column, Name::of_parts(parts)?)
     } else if let Some(kind) = reader.relation_kind() {
         (Some(kind), None, reader.table_name()?)
     } else {

@@ -46,12 +46,24 @@ impl Name {
     /// From `[[database.]schema.]table`.
     pub fn of_parts(mut parts: Vec<String>) -> Result<Name> {
         let written = parts.join(".");
-        match (parts.pop(), parts.pop(), parts.len()) {
-            // A client may connect under any database's name, and then writes that one.
-            (Some(table), schema, 0 | 1) => Ok(Name { schema, table }),
+        match (parts.pop(), parts.pop(), &parts[..]) {
+            (_, _, [other]) if other != DATABASE => {
+                Err(Code::Unsupported
+                    .error(format!("cross-database references are not implemented: {written}")))
+            }
+            (Some(table), schema, [] | [_]) => Ok(Name { schema, table }),
             _ => {
                 Err(Code::Syntax.error(format!("improper qualified name (too many dotted names): {written}")))
             }
+        }
+    }
+
+    /// A client that means another database, such as `staging`, must not reach this one's tables.
+    pub fn check_database(name: &str) -> Result<()> {
+        match name {
+            DATABASE => Ok(()),
+            _ => Err(Code::UndefinedDatabase
+                .error(format!("database \"{name}\" does not exist: the only one is \"{DATABASE}\""))),
         }
     }
 

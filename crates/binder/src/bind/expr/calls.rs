@@ -35,10 +35,10 @@ impl Binder<'_> {
             self.terms.columns += 1;
             return self.earlier_result(value);
         }
-        let name = match &words(&call.name)[..] {
-            [name] => name.clone(),
-            [schema, name] if schema == "pg_catalog" || schema == "information_schema" => name.clone(),
-            other => return Err(reference::missing_call(&other.join("."))),
+        let name = self.qualified(words(&call.name))?;
+        let name = match name.schema.as_deref() {
+            None | Some("pg_catalog" | "information_schema") => name.table,
+            Some(_) => return Err(reference::missing_call(&name.to_string())),
         };
         let written = match (&call.args, &call.parameters) {
             (FunctionArguments::None, FunctionArguments::None) => &[][..],

@@ -194,7 +194,7 @@ impl Binder<'_> {
 
     /// Text is always compared by its bytes.
     fn collated(&mut self, value: &ast::Expr, collation: &ast::ObjectName) -> Result<Bound> {
-        let name = super::words(collation).pop().unwrap_or_default();
+        let name = self.qualified(super::words(collation))?.table;
         if !["C", "POSIX", "default", "ucs_basic"].contains(&&*name) {
             return Err(unsupported(format!("COLLATE {collation}")));
         }

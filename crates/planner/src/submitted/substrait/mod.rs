@@ -122,7 +122,7 @@ fn consume(plan: &Plan, environment: &Environment, tables: &mut Vec<Arc<Table>>)
 }
 
 fn find(name: &TableReference, environment: &Environment) -> Result<Given> {
-    let written = Name { schema: name.schema().map(str::to_owned), table: name.table().to_owned() };
+    let written = Name::of_parts(name.to_vec())?;
     if let Some(given) = environment.given.map(|find| find(&written)).transpose()?.flatten() {
         return Ok(given);
     }
