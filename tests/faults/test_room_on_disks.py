@@ -91,6 +91,32 @@ def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
 
 
 @pytest.mark.root
+def test_a_full_worker_that_falls_behind_frees_the_tail_under_its_seal(tmp_path):
+    dice, flags = random.Random(1), settings(coordinator="seal-bytes=2GiB")
+    with on_small_disks(tmp_path / "cluster", "96m", 1, workers=3, flags=flags) as cluster:
+        full = cluster.workers[0]
+        with cluster.connect() as db, cluster.connect() as reader:
+            db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 1)")
+            load(db, "t", 40_000, dice)
+            # Without it, the tail would stay beside the seal for only some seconds.
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
+            db.execute("DELETE FROM t WHERE id = 0")
+            db.execute("VACUUM t")
+            wait_until(lambda: free_mib(full) < 58 and not full.metric("berth_replicas_sealing"), "the seal")
+            (full.data_dir / "ballast").write_bytes(bytes(shutil.disk_usage(full.data_dir).free - (8 << 20)))
+            load(db, "t", 1, dice)
+            db.execute("DELETE FROM t WHERE id % 3 <> 0")
+            db.execute("VACUUM t")
+            wait_until(lambda: full.metric("berth_replicas_lagging"), "the worker to fall behind")
+            assert ask(reader, "SELECT count(*) FROM t") == [(40_000,)]
+            reader.execute("COMMIT")
+        assert comes_true(lambda: free_mib(full) >= 36 and not full.metric("berth_replicas_lagging"), FREED_WITHIN_S)
+        cluster.workers[1].kill()
+        cluster.sql("INSERT INTO t VALUES (-1, '')")
+        assert cluster.sql("SELECT count(*) FROM t") == [(13_335,)]
+
+
+@pytest.mark.root
 def test_a_table_without_a_key_can_be_deleted_from_on_full_disks(tmp_path):
     dice = random.Random(1)
     with on_small_disks(tmp_path / "cluster", "48m", 1, workers=1) as cluster, cluster.connect() as db:

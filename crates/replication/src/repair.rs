@@ -89,13 +89,13 @@ impl Replicas {
         if lacking.is_empty() {
             return Ok(true);
         }
+        // First, since the links that prove them may be collected, or replaced by a peer's. If it fails, those stay.
+        _ = self.hold_snapshots(&current).await;
         if self.on_disk(Store::is_nearly_full).await?
             && let Err(error) = self.collect_lagging(&current, &lacking).await
         {
             tracing::debug!(%error, "cannot ask the peers what is garbage");
         }
-        // First, since a peer's links may take the place of those that prove them. If it fails, those stay.
-        _ = self.hold_snapshots(&current).await;
         _ = self.reinstate(lacking.iter().map(|(key, _)| *key).collect()).await;
         let before = lacking.len();
         let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);

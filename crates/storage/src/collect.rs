@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use berth_types::{CommitId, Head, Link, ReplicaKey, Seals, TableId, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::proof::Entry;
 use crate::replica::Replica;
 use crate::store::CHANGES_PER_LOCK;
 use crate::stored::Segment;
@@ -103,8 +104,9 @@ impl Store {
         is_thinning
     }
 
-    /// Collects what a replica that lacks its head has of commits that are over. Each of `proofs` is a peer's
-    /// [`Store::chain`] to the head that `intent` names, which has all of those that won.
+    /// Collects what a replica that lacks its head has of commits that are over, and what its seals have replaced. Each of
+    /// `proofs` is a peer's [`Store::chain`] to the head that `intent` names, which has all of the commits that won.
+    /// Hold the heads of snapshots first.
     pub fn collect_lagging(&self, key: ReplicaKey, proofs: &[Vec<Link>], intent: &impl Intent) {
         // What it has acknowledged is listed by a link of its own, unless that link can no longer be read.
         let is_all_read = self.set_aside_bytes() == 0;
@@ -139,6 +141,9 @@ impl Store {
         // They keep segments, until a watermark that it does not have. The peers' come with the head.
         replica.written.retain(|_| false);
         replica.prove();
+        // Compaction would do this at the watermark, which is a head that it may never have.
+        let passed = proofs.iter().flatten().filter(|link| link.compacted || link.head == vote.watermark);
+        replica.drop_below_seal(passed.map(|link| link.height).max().unwrap_or(0));
         replica.drop_lost_candidates(&vote.seals);
         replica.drop_unlisted(|it| offered.contains(&it.label.id) || intent.may_still_win(it.label.commit));
         drop(replicas);
@@ -265,6 +270,16 @@ impl Replica {
                 && (link.generation() > seals.generation || is_published)
         });
         self.candidates = candidates;
+    }
+
+    /// Below the last one that is no higher than the watermark. It has all of their rows that anyone may still read.
+    fn drop_below_seal(&mut self, watermark_height: u64) {
+        let is_passed = |entry: &Entry| {
+            entry.link.manifest.is_some() && entry.link.height <= watermark_height && entry.is_readable()
+        };
+        if let Some(seal) = self.entries.iter().rposition(is_passed) {
+            self.keep_from(seal);
+        }
     }
 
     fn drop_old_links(&mut self) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::{Int64Array, RecordBatch};
-use berth_storage::{Arrival, Intent, Owner, ScrubCursor, Store, Vote, segment};
+use berth_storage::{Arrival, Intent, Owner, ScrubCursor, SealLimits, Store, Vote, segment};
 use berth_types::*;
 use tempfile::TempDir;
 
@@ -45,18 +45,14 @@ struct Disk {
     packs: RefCell<BTreeSet<PathBuf>>,
 }
 
-fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
+fn table(key: ReplicaKey) -> Table {
     let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
     let (group, layout) = (GroupId(0), Layout::Replicated);
-    let table = Table {
-        id: key.table,
-        name: "t".into(),
-        columns,
-        group,
-        layout,
-        sort_by: Vec::new(),
-        ..Table::default()
-    };
+    Table { id: key.table, name: "t".into(), columns, group, layout, sort_by: Vec::new(), ..Table::default() }
+}
+
+fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
+    let table = table(key);
     let values = Int64Array::from_iter_values((0..rows).map(|row| hash::mix(row as u64) as i64));
     let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
     Arrival { key, id: SegmentId::staged(commit, 0), commit, bytes: segment::encode(&table, &rows).unwrap() }
@@ -332,6 +328,47 @@ fn a_replica_that_is_behind_gives_up_only_what_a_peer_shows_to_have_lost() {
     assert_eq!(gone_after(&[]), []);
     assert_eq!(gone_after(&[proof(disk.head)]), []);
     assert_eq!(gone_after(&[proof(peer.head)]), [aborted, outrun]);
+    assert!(disk.is_whole());
+}
+
+#[test]
+fn a_replica_that_is_behind_gives_up_the_tail_under_its_seal_once_the_watermark_has_passed() {
+    struct Passed(Vote);
+    impl Intent for Passed {
+        fn is_dropped(&self, _: TableId) -> bool {
+            false
+        }
+        fn vote(&self, _: ReplicaKey) -> Option<Vote> {
+            Some(self.0)
+        }
+        fn may_still_win(&self, _: CommitId) -> bool {
+            false
+        }
+        fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
+            None
+        }
+    }
+    let (peer, disk) = (Disk::with_commits(5), Disk::with_commits(3));
+    let head = |commits| {
+        (0..commits).fold(Head::EMPTY, |it, sequence| it.then(CommitId { writer: WriterId(1), sequence }))
+    };
+    let begun = Seals { next_base: Some(head(2)), ..Seals::default() };
+    let built = disk.store.build_seal(&table(KEY), 0, &begun, false, SealLimits::within(0)).unwrap();
+    disk.store.keep_built(vec![built]).unwrap();
+    let seals = Seals {
+        generation: 1,
+        manifest: disk.store.sealed(KEY, 1)[0].manifest,
+        base: head(2),
+        next_base: None,
+    };
+    disk.store.install_seals(&[(KEY, Vote { seals, ..Vote::default() })]).unwrap();
+    let proofs = [peer.store.chain(KEY, peer.head, Depth::Watermark).unwrap()];
+    let held_at = |watermark| {
+        disk.store.collect_lagging(KEY, &proofs, &Passed(Vote { head: peer.head, watermark, seals }));
+        [1, 2, 3].map(|commits| disk.store.lacking([(KEY, head(commits))]).is_empty())
+    };
+    assert_eq!(held_at(head(1)), [true; 3]);
+    assert_eq!(held_at(head(4)), [false, true, true]);
     assert!(disk.is_whole());
 }
 
