@@ -47,7 +47,7 @@ def local(location):
 
 
 def read(db, table, columns="*"):
-    return ask(db, f"SELECT {columns} FROM read_iceberg('{local(table.location())}') ORDER BY 1")
+    return ask(db, f"SELECT {columns} FROM read_iceberg('{local(table.location())}', guess_version => true) ORDER BY 1")
 
 
 def with_ids(columns, *ids):
@@ -110,7 +110,7 @@ def test_the_current_snapshot_has_no_row_that_was_replaced(cluster, db, create, 
     assert "use read_iceberg" in failure(db, f"SELECT * FROM read_parquet('{local(table.location())}/data')")
     shutil.move(local(table.location()), cluster.store.path(version))
     db.execute("CREATE TEMP TABLE t (word TEXT, n INT)")
-    db.execute(f"COPY t FROM '{cluster.store.url(version)}' (FORMAT iceberg)")
+    db.execute(f"COPY t FROM '{cluster.store.url(version)}' (FORMAT iceberg, GUESS_VERSION)")
     assert ask(db, "SELECT n, word FROM t ORDER BY n") == expected
 
 
@@ -145,7 +145,7 @@ def test_partitions_are_skipped_and_adopted_files_go_by_name(db, create, tmp_pat
     table.append(pa.table({"n": [2, 3], "at": [day(2), day(3)]}))
     table.add_files([str(parquet(tmp_path / "adopted.parquet", {"at": [day(4)], "n": [4]}))])
     table.update_schema().rename_column("n", "number").commit()
-    query = f"SELECT sum(number) FROM read_iceberg('{local(table.location())}') WHERE at >= '2026-01-03'"
+    query = f"SELECT sum(number) FROM read_iceberg('{local(table.location())}', guess_version => true) WHERE at >= '2026-01-03'"
     assert ask(db, query) == [(7,)] and "reads 2 of 4 files" in str(ask(db, "EXPLAIN " + query))
 
 
@@ -159,7 +159,7 @@ def test_deletes_by_position_are_applied_as_pyiceberg_applies_them(db, create):
     add_file(table, "part=a", 1, deletes, kind=POSITIONS)
     expected = sorted(StaticTable.from_metadata(table.metadata_location).scan().to_arrow()["n"].to_pylist())
     assert [n for (n,) in read(db, table, "n")] == expected and read(db, table, "count(*)") == [(39_995,)]
-    late = f"SELECT n FROM read_iceberg('{local(table.location())}') WHERE n > 39996 ORDER BY n"
+    late = f"SELECT n FROM read_iceberg('{local(table.location())}', guess_version => true) WHERE n > 39996 ORDER BY n"
     assert ask(db, late) == [(39_997,), (39_999,)]
 
 
@@ -199,7 +199,7 @@ def test_a_deletion_vector_is_applied_and_checked(db, create):
 def test_what_cannot_be_read_is_refused_by_name(db, create):
     table = create(pa.table({"n": [1]}))
     folder, current = local(table.location()), local(table.metadata_location)
-    refusal = lambda place=folder: failure(db, f"SELECT * FROM read_iceberg('{place}')")
+    refusal = lambda place=folder: failure(db, f"SELECT * FROM read_iceberg('{place}', guess_version => true)")
     assert "is no table of Iceberg" in refusal(folder / "data")
     next(folder.glob("data/*.parquet")).unlink()
     assert "has vanished" in refusal()

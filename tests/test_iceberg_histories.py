@@ -11,8 +11,7 @@ from pyiceberg.types import LongType, NestedField, StringType
 
 import test_iceberg
 from cluster import ask
-from known_bugs import expect, known_bug
-from lakes import iceberg_catalog
+from lakes import failure, iceberg_catalog
 from test_iceberg import VALUES, add_file, local, read, with_ids
 
 create = test_iceberg.create
@@ -64,7 +63,9 @@ def test_a_timestamp_that_a_file_marks_as_utc_does_not_move(db, create):
     table = create(pa.table({"at": [noon]}))
     add_file(table, ".parquet", 1, lambda _: with_ids({"at": [noon.replace(tzinfo=datetime.UTC)]}, 1), kind=0)
     db.execute("SET TIME ZONE 'Asia/Tokyo'")
-    query = f"SELECT at FROM read_iceberg('{local(table.location())}') WHERE at < '2026-01-02 15:00'"
+    query = (
+        f"SELECT at FROM read_iceberg('{local(table.location())}', guess_version => true) WHERE at < '2026-01-02 15:00'"
+    )
     assert read(db, table) == ask(db, query) == [(noon,), (noon,)]
 
 
@@ -103,14 +104,35 @@ def test_a_hint_against_the_highest_metadata_file_is_a_doubt(db, create):
     assert read(db, table) == [(1,)]
 
 
-@known_bug("only its catalog knows that a table's last commit failed")
 def test_a_failed_commit_that_leaves_no_sign_is_not_read(db, create):
     table = create(pa.table({"n": [1]}))
     committed = table.metadata_location
     table.append(pa.table({"n": [2]}))
     table.catalog.drop_table("n.t")
     table = table.catalog.register_table("n.t", committed)
-    expect(read(db, table) in ([(1,)], "58030"))
+    folder = local(table.location())
+    db.execute("CREATE TEMP TABLE t (n INT)")
+    for sql in (
+        f"SELECT * FROM read_iceberg('{folder}')",
+        f"COPY t FROM '{folder}' (FORMAT iceberg, GUESS_VERSION false)",
+    ):
+        refusal = failure(db, sql)
+        assert refusal.startswith("58030 only its catalog knows") and "GUESS_VERSION" in refusal
+    assert ask(db, f"SELECT * FROM read_iceberg('{local(committed)}')") == [(1,)]
+
+
+def test_a_folder_that_tells_its_current_version_needs_no_guess(db, create):
+    table = create(pa.table({"n": [1]}))
+    current, query = local(table.metadata_location), f"SELECT * FROM read_iceberg('{local(table.location())}')"
+    (hint := current.with_name("version-hint.text")).write_text(current.name)
+    assert ask(db, query) == [(1,)]
+    hint.unlink()
+    first, second = sorted(current.parent.glob("*.metadata.json"))
+    second.rename(second.with_name("v2.metadata.json"))
+    # A catalog that takes over such a table counts from 0 again.
+    assert ask(db, query) == "58030"
+    first.rename(first.with_name("v1.metadata.json"))
+    assert ask(db, query) == [(1,)]
 
 
 def test_a_dropped_table_is_not_read_for_its_successor(db, tmp_path):

@@ -7,14 +7,15 @@ An outside test of the lake found it at c10d57bf.
 
 **Fix.** `iceberg/current.rs` refuses if the hint disagrees, or if a file of another `table-uuid` is newer. Refusing any other UUID would have closed a table that has outgrown its predecessor. `vN` names need no hint: getting the name is the commit.
 
-**Why a failed last commit is still read.** No reader of the folder can mend that. With pyiceberg, an append failed on a locked catalog, and a second catalog then registered the file that it had left.
+**Why a folder that does not tell is refused.** No reader of the folder can know of a failed last commit. With pyiceberg, an append failed on a locked catalog, and a second catalog then registered the file that it had left.
 The folder's nine files kept their bytes and times. The table had one row by the first catalog, and two by the second. So either answer is wrong for one of two tables that share every byte.
 
-| Weighed | Why not |
+| Weighed | Outcome |
 |---|---|
 | Read the last file but one | It loses every table's last commit |
 | Wait until the last file is old | pyiceberg leaves it there |
-| Refuse each folder that has no hint and no `vN` names | That is every table that a catalog keeps, and 0.2.0 documents their folders as places |
+| Read it with a notice | A job does not read notices, and the rows are still wrong |
+| Refuse each folder that has no hint and no `vN` names, unless `guess_version` is given | Chosen for 0.3.0. 0.2.1 left it out, since that is every table that a catalog keeps. But it is the only way in which the default gives no wrong row. A mix of both kinds of name needs the option too, since a catalog that takes a table over may number its files anew |
 | Ask the catalog | It is the only fix, and a new feature: the folder does not say which catalog that is. Giving its `metadata_location` does the same |
 
 **Test.** `tests/test_iceberg_histories.py`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_objects::place::Place;
-use berth_sql::literals::Zone;
+use berth_sql::literals::{Zone, boolean};
 use berth_sql::suffix::NAME_SUFFIX;
 use berth_types::{
     Code, Column, ColumnRange, ColumnType, DealtFiles, FileCall, FileFormat, FileTable, Result,
@@ -105,9 +105,13 @@ impl Files {
     }
 
     fn listed(reach: &Reach, mut reading: Reading) -> Result<Files> {
+        let is_iceberg = reading.format == FileFormat::Iceberg;
+        // Workers are given the files, and need not know how they were found.
+        let may_guess = is_iceberg.then(|| reading.options.remove("guess_version")).flatten();
+        let may_guess = may_guess.map_or(Ok(false), |it| boolean(&it))?;
         reading.parsed_options()?;
-        if reading.format == FileFormat::Iceberg {
-            let Snapshot { fields, pieces } = iceberg::snapshot(reach)?;
+        if is_iceberg {
+            let Snapshot { fields, pieces } = iceberg::snapshot(reach, may_guess)?;
             reading.fields = fields;
             reading.settled = with_names(&reading, &[])?;
             return Files::of_snapshot(pieces, reading);

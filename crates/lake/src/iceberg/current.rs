@@ -28,8 +28,8 @@ struct Identity {
 }
 
 /// The place is that file, or the table's folder. There it has the highest number: `v7.metadata.json`, or
-/// `00007-UUID.metadata.json`.
-pub fn metadata(reach: &Reach) -> Result<File> {
+/// `00007-UUID.metadata.json`. The second is written before the catalog accepts it, so without a hint it is a guess.
+pub fn metadata(reach: &Reach, may_guess: bool) -> Result<File> {
     let (table, mut within) = (&reach.place.address, reach.clone());
     if stem(table).is_some() {
         return reach.file(table);
@@ -44,20 +44,27 @@ pub fn metadata(reach: &Reach) -> Result<File> {
     let mut files = Vec::from_iter(all.iter().filter_map(|file| Some((number(stem(&file.address)?), file))));
     files.sort_by_key(|(number, _)| *number);
     let &(_, highest) = files.last().ok_or_else(none)?;
+    // Getting such a name is the commit itself, and the hint is written after that.
+    let is_commit =
+        |file: &File| stem(&file.address).and_then(|it| it.strip_prefix('v')?.parse::<u64>().ok()).is_some();
+    let is_hinted = if is_commit(highest) { None } else { is_hinted(reach, &all, highest)? };
     let is_in_doubt = match &files[..] {
         // The first two are of a table that was dropped and made again, and the last two of a commit that failed.
         [(first, _), (second, _), ..] => {
             first.is_none()
                 || first == second
                 || files[files.len() - 2].0 == files[files.len() - 1].0
-                || is_against_hint(reach, &all, highest)?
+                || is_hinted == Some(false)
                 || has_successor(reach, &files, highest)?
         }
         _ => false,
     };
-    if is_in_doubt {
+    let is_known = is_hinted == Some(true) || files.iter().all(|(_, file)| is_commit(file));
+    if is_in_doubt || !is_known && !may_guess {
+        let guess = ", or GUESS_VERSION to read the newest, which a commit that failed may have left";
         return Err(Code::FileError.error(format!(
-            "only its catalog knows which metadata file of {table} is current: give that file's address as the place"
+            "only its catalog knows which metadata file of {table} is current: give that file's address as the place{}",
+            if is_in_doubt { "" } else { guess }
         )));
     }
     Ok(highest.clone())
@@ -80,20 +87,18 @@ fn number(stem: &str) -> Option<u64> {
     stem.trim_start_matches('v').split(['-', '.']).next()?.parse().ok()
 }
 
-fn is_against_hint(reach: &Reach, all: &[File], highest: &File) -> Result<bool> {
-    let own = stem(&highest.address).unwrap_or_default();
-    // Getting such a name is the commit itself, and the hint is written after that.
-    let is_committed = own.strip_prefix('v').is_some_and(|number| number.parse::<u64>().is_ok());
-    let Some(hint) = all.iter().find(|file| !is_committed && file.address.rsplit('/').next() == Some(HINT))
-    else {
-        return Ok(false);
+/// None if the table has no hint.
+fn is_hinted(reach: &Reach, all: &[File], file: &File) -> Result<Option<bool>> {
+    let own = stem(&file.address).unwrap_or_default();
+    let Some(hint) = all.iter().find(|file| file.address.rsplit('/').next() == Some(HINT)) else {
+        return Ok(None);
     };
     let hint = reach.open(hint.clone())?.range(0..hint.bytes.min(HINT_BYTES_MAX))?;
     let hint = String::from_utf8_lossy(hint.trim_ascii());
-    Ok(match hint.parse() {
-        Ok(hinted) => number(own) != Some(hinted),
-        Err(_) => stem(&hint).unwrap_or(hint.trim_end_matches(".gz")) != own,
-    })
+    Ok(Some(match hint.parse() {
+        Ok(hinted) => number(own) == Some(hinted),
+        Err(_) => stem(&hint).unwrap_or(hint.trim_end_matches(".gz")) == own,
+    }))
 }
 
 /// Whether another table was written in this folder after `highest`. Its numbers are below those of the dropped one, or

@@ -72,8 +72,8 @@ struct Properties {
 
 impl Table {
     /// The place is its folder, or one of its metadata files.
-    pub fn at(reach: &Reach) -> Result<Table> {
-        let file = current::metadata(reach)?;
+    pub fn at(reach: &Reach, may_guess: bool) -> Result<Table> {
+        let file = current::metadata(reach, may_guess)?;
         let mut table: Table = current::parse(reach, &file)?;
         if table.format_version > FORMAT_VERSION_MAX {
             return Err(unsupported(format_args!("format version {}", table.format_version)));

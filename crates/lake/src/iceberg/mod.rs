@@ -40,8 +40,9 @@ enum Scope {
     File(String),
 }
 
-pub fn snapshot(reach: &Reach) -> Result<Snapshot> {
-    let table = Table::at(reach)?;
+/// It `may_guess` that the newest commit in a folder is one that its catalog accepted.
+pub fn snapshot(reach: &Reach, may_guess: bool) -> Result<Snapshot> {
+    let table = Table::at(reach, may_guess)?;
     let (fields, mut entries) = (table.fields()?, Vec::new());
     let manifests = table.manifest_list()?.map_or(Ok(Vec::new()), |list| Manifest::all(reach, &list))?;
     let sources = table.partition_sources();
