@@ -15,10 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::fields::{Field, in_json};
 use crate::file::File;
+use crate::formats::doubt::Doubt;
 use crate::formats::folders;
 use crate::formats::names::Names;
 use crate::formats::options::{Options, Settled};
-use crate::formats::spelling::{Class, Doubt, Speller};
+use crate::formats::spelling::{Class, Speller};
 
 /// The columns of a bad row that is set aside.
 pub const REJECTS: [(&str, ColumnType); 4] = [
@@ -172,12 +173,12 @@ impl Reading {
         };
         let respelt = |at: usize, text: String| {
             let class = Class::of(&pg_type(&self.columns[at].data_type()));
-            let mut speller = Speller::new(class);
+            let mut speller = Speller { unit: options.duration_unit, ..Speller::new(class) };
             Ok(match class {
-                _ if class.has_dates() => {
+                _ if class.is_temporal() => {
                     let root = folders::root(&piece.file.address).to_owned();
                     speller.order = options.dates.or_else(|| *self.settled.folder_orders.get(&(root, at))?);
-                    speller.dates(&text)?.into_owned()
+                    speller.temporal(&text)?.into_owned()
                 }
                 // Programs name folders with a point, whatever mark the files have.
                 _ if class.is_number()

@@ -135,7 +135,9 @@ fn look_at(
             let kind = if *it.field.data_type() == DataType::UInt64 {
                 DataType::Decimal128(20, 0)
             } else {
-                it.column_type()?
+                // The scan judges whether it fits a type that was declared.
+                it.column_type()
+                    .or_else(|error| declared.closest(it.field.name()).map(|_| DataType::Null).ok_or(error))?
             };
             let written = footer.written.as_ref().and_then(|schema| schema.fields().get(it.position));
             let seen =

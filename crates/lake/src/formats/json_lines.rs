@@ -20,7 +20,7 @@ pub struct Values<'a> {
     file: &'a (dyn Readable + Sync),
     names: &'a Names,
     options: &'a Options,
-    /// Each with a speller if it is a column of dates.
+    /// Each with a speller if it is a column of dates or durations.
     columns: Vec<(Type, Option<Speller>)>,
 }
 
@@ -129,7 +129,7 @@ impl<'a> Values<'a> {
     ) -> Values<'a> {
         let with_speller = |kind: Type| {
             let class = Class::of(&kind);
-            (kind, class.has_dates().then(|| options.speller(class)))
+            (kind, class.is_temporal().then(|| options.speller(class)))
         };
         Values { file, names, options, columns: kinds.into_iter().map(with_speller).collect() }
     }
@@ -142,12 +142,12 @@ impl<'a> Values<'a> {
             (Some(text), Some(speller)) => (text, speller),
             (text, _) => return Ok(text),
         };
-        let mut dates = speller.dates(&text);
-        if dates.as_ref().is_err_and(|doubt| doubt.is_open) {
+        let mut respelt = speller.temporal(&text);
+        if respelt.as_ref().is_err_and(|doubt| doubt.is_open) {
             settle(speller, (self.file, self.options), (self.names, column, kind))?;
-            dates = speller.dates(&text);
+            respelt = speller.temporal(&text);
         }
-        Ok(Some(dates.map_err(|doubt| doubt.at(line, name))?.into_owned()))
+        Ok(Some(respelt.map_err(|doubt| doubt.at(line, name))?.into_owned()))
     }
 }
 

@@ -2,6 +2,8 @@
 
 pub mod columns;
 pub mod csv;
+pub mod doubt;
+mod durations;
 pub mod folders;
 pub mod guess;
 pub mod json_lines;
@@ -19,11 +21,12 @@ use anyhow::{Result, bail};
 pub const COLUMNS_MAX: usize = 10_000;
 
 /// How files begin that would otherwise be taken for CSV in a wrong encoding.
-const UNREAD_FORMATS: [(&[u8], &str); 7] = [
+const UNREAD_FORMATS: [(&[u8], &str); 8] = [
     (b"PK\x03\x04", "a workbook or a zip archive"),
     (b"\xd0\xcf\x11\xe0", "a workbook"),
     (b"BZh91AY&", "in bzip2"),
     (b"\xfd7zXZ", "in xz"),
+    (b"\x04\x22\x4d\x18", "in lz4"),
     (b"Obj\x01", "Avro"),
     (b"ORC\x11", "ORC"),
     (b"ARROW1\0", "an Arrow file"),

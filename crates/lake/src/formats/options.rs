@@ -9,6 +9,7 @@ use clap::{Args, Command, FromArgMatches};
 use encoding_rs::Encoding;
 use serde::{Deserialize, Serialize};
 
+use super::durations::DurationUnit;
 use super::names::{Names, kinship};
 use super::spelling::{Class, DateOrder, DecimalMark, Neighbours, Speller};
 
@@ -24,6 +25,9 @@ pub struct Options {
     /// The order in dates such as 03/04/2024 [default: the one that the column's other dates show]
     #[arg(long, value_name = "ORDER")]
     pub dates: Option<DateOrder>,
+    /// Of the first number in durations such as 90 or 12:30 [default: fail]
+    #[arg(long, value_name = "UNIT")]
+    pub duration_unit: Option<DurationUnit>,
     /// Whether the first line names the columns [default: if most of its fields are columns of the table]
     #[arg(long, help_heading = "CSV", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_parser = clap::builder::BoolishValueParser::new())]
@@ -151,7 +155,12 @@ impl Options {
     }
 
     pub fn speller(&self, class: Class) -> Speller {
-        Speller { order: self.dates, mark: self.decimal_mark, ..Speller::new(class) }
+        Speller {
+            order: self.dates,
+            mark: self.decimal_mark,
+            unit: self.duration_unit,
+            ..Speller::new(class)
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Dates and numbers as people write them, respelt as SQL reads them.
+//! Dates, [durations] and numbers as people write them, respelt as SQL reads them.
 //!
 //! `03/04/2024` and `1,234` each have two readings. A column of a file keeps to one convention, which is settled by an
 //! option, or by a value that has only one reading, such as `25/04/2024`.
@@ -8,6 +8,9 @@ use std::borrow::Cow;
 use berth_sql::literals::excerpt;
 use postgres_types::Type;
 use serde::{Deserialize, Serialize};
+
+use super::doubt::Doubt;
+use super::durations::{self, DurationUnit};
 
 /// What programs write for a missing number or date.
 const NULL_WORDS: [&str; 7] = ["NA", "N/A", "#N/A", "NULL", "None", "NaT", r"\N"];
@@ -56,6 +59,7 @@ pub enum Class {
     Fraction,
     Dated,
     DatedArray,
+    Duration,
     Other,
 }
 
@@ -74,35 +78,10 @@ pub struct Speller {
     pub class: Class,
     pub order: Option<DateOrder>,
     pub mark: Option<DecimalMark>,
+    pub unit: Option<DurationUnit>,
     /// The file is likely to be from where `1.234` is over a thousand.
     pub doubts_points: bool,
     pub neighbours: Option<Neighbours>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Doubt {
-    message: String,
-    /// Another value of the column may yet settle it.
-    pub is_open: bool,
-}
-
-impl std::fmt::Display for Doubt {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        out.write_str(&self.message)
-    }
-}
-
-impl std::error::Error for Doubt {}
-
-impl Doubt {
-    pub fn at(self, line: u64, column: &str) -> anyhow::Error {
-        Doubt { message: format!("line {line}, column {column}: {self}"), ..self }.into_error()
-    }
-
-    /// One that is open is about the whole column, and no fault of this row.
-    pub fn into_error(self) -> anyhow::Error {
-        if self.is_open { self.into() } else { super::BadRow::of(self.into()) }
-    }
 }
 
 impl Class {
@@ -114,12 +93,18 @@ impl Class {
             Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => Class::Fraction,
             Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => Class::Dated,
             Type::DATE_ARRAY | Type::TIMESTAMP_ARRAY | Type::TIMESTAMPTZ_ARRAY => Class::DatedArray,
+            Type::INTERVAL => Class::Duration,
             _ => Class::Other,
         }
     }
 
     pub fn has_dates(self) -> bool {
         matches!(self, Class::Dated | Class::DatedArray)
+    }
+
+    /// Its text is respelt in every format, and not only in CSV.
+    pub fn is_temporal(self) -> bool {
+        self.has_dates() || self == Class::Duration
     }
 
     pub fn is_number(self) -> bool {
@@ -133,11 +118,16 @@ pub fn is_null_word(text: &str) -> bool {
 
 impl Speller {
     pub fn new(class: Class) -> Speller {
-        Speller { class, order: None, mark: None, doubts_points: false, neighbours: None }
+        Speller { class, order: None, mark: None, unit: None, doubts_points: false, neighbours: None }
     }
 
     pub fn is_settled(&self) -> bool {
-        if self.class.has_dates() { self.order.is_some() } else { self.mark.is_some() }
+        match self.class {
+            Class::Dated | Class::DatedArray => self.order.is_some(),
+            // No value shows the unit of another.
+            Class::Duration => true,
+            _ => self.mark.is_some(),
+        }
     }
 
     /// Learns what it can from a value. Its doubts are told when the value is read.
@@ -159,16 +149,19 @@ impl Speller {
             _ if is_null_word(text) => {
                 let message =
                     format!("{text} is no value of the column's type: if it is NULL, give --null '{text}'");
-                Err(Doubt { message, is_open: false })
+                Err(Doubt::closed(message))
             }
             Class::Boolean => Ok(Some(text.into())),
             Class::Whole | Class::Fraction => self.number(text).map(Some),
-            Class::Dated | Class::DatedArray => self.dates(text).map(Some),
+            Class::Dated | Class::DatedArray | Class::Duration => self.temporal(text).map(Some),
         }
     }
 
-    /// One, or the literal of an array of them.
-    pub fn dates<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+    /// A duration, a date, or the literal of an array of dates.
+    pub fn temporal<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+        if self.class == Class::Duration {
+            return durations::respell(text, self.unit).map(Cow::from);
+        }
         if self.class == Class::Dated || !text.contains('{') {
             return self.date(text);
         }
@@ -192,7 +185,7 @@ impl Speller {
         if is_count_of_time(text.trim()) {
             let message =
                 format!("{} is a count of days or seconds, and no date: load it as a number", excerpt(text));
-            return Err(Doubt { message, is_open: false });
+            return Err(Doubt::closed(message));
         }
         let plain = |text| with_plain_offset(without_dash(text));
         let Some(date) = NumericDate::of(text.trim()) else { return Ok(plain(text.into())) };
@@ -218,7 +211,7 @@ impl Speller {
                  point or comma, and read apart any files that differ in that",
                 text.replace('.', "")
             );
-            return Err(Doubt { message, is_open: true });
+            return Err(Doubt::open(message));
         }
         let marks = if is_plain { &DECIMAL_MARKS[..1] } else { &DECIMAL_MARKS };
         let read = |mark| number(text, mark);

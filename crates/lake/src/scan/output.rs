@@ -17,10 +17,10 @@ use berth_sql::values::{column_for, foreign, items_of};
 use berth_types::{Code, Column, ColumnType, Error, FileScan, Result, Textual};
 
 use super::Consumer;
+use crate::formats::doubt::Doubt;
 use crate::formats::names::{Kinship, Names, check_distinct, kinship};
 use crate::formats::options::Options;
 use crate::formats::parquet::as_json;
-use crate::formats::spelling::Doubt;
 use crate::reading::{BadRows, FolderValue, Piece, Purpose, Reading};
 
 pub struct Output<'a> {

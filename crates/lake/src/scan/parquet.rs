@@ -306,7 +306,8 @@ fn sources<'a>(footer: &Footer, options: &Options, output: &Output<'a>) -> Resul
     let all = named_columns(footer, &reading.fields, is_load.then_some(&table), options)?;
     for (column, Named { position, field, .. }) in output.columns_of(&all)?.into_iter().zip(all) {
         if let Some((column, position)) = column.zip(position) {
-            let conversion = Conversion::of(footer, position, Some(&table[column]), options)?;
+            let conversion = Conversion::of(footer, position, Some(&table[column]), options)
+                .with_context(|| format!("column {}", table[column].0))?;
             let conversion = if field.is_some() { conversion.reshaped() } else { conversion };
             sources.push(Source { column, conversion, field });
         }

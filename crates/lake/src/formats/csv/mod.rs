@@ -9,9 +9,10 @@ use std::borrow::Cow;
 use anyhow::{Context, Result, bail};
 
 pub use self::layout::{Layout, Rows};
+use super::doubt::Doubt;
 use super::names::Names;
 use super::options::Options;
-use super::spelling::{Class, DecimalMark, Doubt, Neighbours, Speller, mark_shown};
+use super::spelling::{Class, DecimalMark, Neighbours, Speller, mark_shown};
 use super::{BadRow, Readable};
 
 /// Respells the fields of a file's rows as SQL reads them.

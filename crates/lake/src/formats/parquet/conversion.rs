@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
@@ -15,13 +15,15 @@ use chrono::NaiveDate;
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use postgres_types::Type;
 
+use super::annotations::unread_type;
 use super::calendar::LegacyCalendar;
 use super::footer::{self, Footer};
 use super::nested::{self, map_leaves};
 use crate::formats::BadRow;
+use crate::formats::doubt::Doubt;
 use crate::formats::names::Names;
 use crate::formats::options::Options;
-use crate::formats::spelling::{Class, Doubt, Speller};
+use crate::formats::spelling::{Class, Speller};
 
 pub struct Conversion {
     /// In the file.
@@ -29,6 +31,8 @@ pub struct Conversion {
     /// As it is sent.
     pub field: Field,
     is_json: bool,
+    /// The name of its type, if only its bytes can be read.
+    unread: Option<String>,
     calendar: Option<LegacyCalendar>,
     step: Step,
 }
@@ -36,16 +40,26 @@ pub struct Conversion {
 enum Step {
     Keep,
     Cast,
-    /// With whether each leaf is a UUID or an enum, if any is.
-    Json(Vec<bool>),
+    /// Lists of nothing but NULLs.
+    Untyped,
+    /// With what each leaf is, unless all are plain.
+    Json(Vec<Leaf>),
     /// Times that do not say so are in UTC.
     Instants,
     Interval,
     SoManyMonths,
     /// From pandas' periods of so many months, counted from 1970, to their first days.
     Months(i64),
-    /// Text for a column of dates. The second has been shown the file's values.
-    Dates(Speller, OnceLock<Speller>),
+    /// Text for a column of dates or durations. The second has been shown the file's values.
+    Respell(Speller, OnceLock<Speller>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Leaf {
+    Plain,
+    /// A UUID or an enum.
+    Text,
+    Json,
 }
 
 impl Conversion {
@@ -92,6 +106,12 @@ impl Conversion {
         let leaves = Vec::from_iter(leaves.map(|leaf| all.column(leaf)));
         let is_int96 = leaves.iter().any(|leaf| leaf.physical_type() == Physical::INT96);
         let (kind, class) = (field.data_type(), target.map(Class::of));
+        let unread = unread_type(footer, position);
+        if let Some((name, target)) = unread.as_ref().zip(target)
+            && (*kind != DataType::Binary || *target != Type::BYTEA)
+        {
+            return Err(unsupported(name, field));
+        }
         let is_held = column_for(field.name(), &foreign(kind)).is_some();
         let is_for_json = target.is_some_and(|target| [Type::JSON, Type::JSONB].contains(target));
         let item = if let DataType::List(item) = kind { item.data_type() } else { kind };
@@ -118,14 +138,18 @@ impl Conversion {
                 }
             }
             DataType::List(item) if item.data_type().is_null() && !is_for_json => {
-                (Step::Cast, DataType::new_list(DataType::Utf8, true))
+                (Step::Untyped, DataType::new_list(DataType::Utf8, true))
             }
             _ if kind.is_nested() && (is_for_json || !is_held) => {
-                let texts = Vec::from_iter(leaves.iter().map(|it| {
-                    it.logical_type_ref() == Some(&LogicalType::Uuid)
-                        || it.converted_type() == ConvertedType::ENUM
+                let leaves = Vec::from_iter(leaves.iter().map(|it| {
+                    match (it.logical_type_ref(), it.converted_type()) {
+                        (Some(LogicalType::Uuid), _) | (_, ConvertedType::ENUM) => Leaf::Text,
+                        (_, ConvertedType::JSON) => Leaf::Json,
+                        _ => Leaf::Plain,
+                    }
                 }));
-                (Step::Json(if texts.contains(&true) { texts } else { Vec::new() }), DataType::LargeUtf8)
+                let are_plain = leaves.iter().all(|it| *it == Leaf::Plain);
+                (Step::Json(if are_plain { Vec::new() } else { leaves }), DataType::LargeUtf8)
             }
             // Hive writes instants so too. Only Arrow's schema can say that they are none.
             _ if is_int96
@@ -135,10 +159,11 @@ impl Conversion {
             {
                 (Step::Instants, with_item(DataType::Timestamp(*unit, Some(UTC.into()))))
             }
-            DataType::Binary
-                if leaves[0].converted_type() == ConvertedType::ENUM && target != Some(&Type::BYTEA) =>
+            _ if *item == DataType::Binary
+                && leaves[0].converted_type() == ConvertedType::ENUM
+                && target.is_none_or(|it| ![Type::BYTEA, Type::BYTEA_ARRAY].contains(it)) =>
             {
-                (Step::Cast, DataType::Utf8)
+                (Step::Cast, with_item(DataType::Utf8))
             }
             DataType::Int32 | DataType::Int64
                 if !class.is_some_and(Class::is_number) && is_sparks_interval(footer, position) =>
@@ -152,9 +177,9 @@ impl Conversion {
                 (Step::Cast, DataType::Binary)
             }
             _ if *item == DataType::Utf8
-                && let Some(class) = class.filter(|it| it.has_dates()) =>
+                && let Some(class) = class.filter(|it| it.is_temporal()) =>
             {
-                (Step::Dates(options.speller(class), OnceLock::new()), kind.clone())
+                (Step::Respell(options.speller(class), OnceLock::new()), kind.clone())
             }
             _ => (Step::Keep, kind.clone()),
         };
@@ -163,6 +188,7 @@ impl Conversion {
             field: Field::new(field.name(), sent, true),
             is_json: matches!(step, Step::Json(_))
                 || declared.get_basic_info().converted_type() == ConvertedType::JSON,
+            unread,
             calendar: LegacyCalendar::of(
                 footer,
                 is_int96 && footer.value("org.apache.spark.version").is_some(),
@@ -175,9 +201,12 @@ impl Conversion {
     pub fn column_type(&self) -> Result<DataType> {
         let (name, kind) = (self.field.name(), self.field.data_type());
         Ok(match (&self.step, kind) {
+            _ if let Some(unread) = &self.unread => {
+                return Err(unsupported(unread, &self.field).context(format!("column {name}")));
+            }
             _ if self.is_json => Textual::Jsonb.arrow(),
             (_, DataType::Null) => DataType::Null,
-            (Step::Cast, DataType::List(_)) => DataType::new_list(DataType::Null, true),
+            (Step::Untyped, _) => DataType::new_list(DataType::Null, true),
             _ => column_for(name, &foreign(kind))
                 .with_context(|| {
                     format!("no column can hold {name}, a {kind}: give --ignore to leave it out")
@@ -201,13 +230,13 @@ impl Conversion {
     where
         I: Iterator<Item = Result<ArrayRef>>,
     {
-        let Step::Dates(told, settled) = &self.step else { return Ok(()) };
+        let Step::Respell(told, settled) = &self.step else { return Ok(()) };
         if told.is_settled() || settled.get().is_some() {
             return Ok(());
         }
         let texts = |values: &ArrayRef| cast(&items_of(values), &DataType::Utf8View);
         let mut speller = told.clone();
-        let needs_order = |text| speller.dates(text).is_err() || speller.is_settled();
+        let needs_order = |text| speller.temporal(text).is_err() || speller.is_settled();
         if texts(values)?.as_string_view().iter().flatten().any(needs_order) {
             let (mut speller, mut all) = (told.clone(), all()?);
             while !speller.is_settled()
@@ -230,16 +259,17 @@ impl Conversion {
         let counts = || values.as_primitive_opt::<Int64Type>().context("its periods are no numbers");
         Ok(match &self.step {
             Step::Keep => values.clone(),
-            Step::Cast | Step::Instants => {
+            Step::Cast | Step::Untyped | Step::Instants => {
                 let strictly = CastOptions { safe: false, ..CastOptions::default() };
                 cast_with_options(values, self.field.data_type(), &strictly)
                     .map_err(|it| BadRow::of(it.into()))?
             }
-            Step::Json(texts) if texts.is_empty() => nested::as_json(values)?,
-            Step::Json(texts) => {
-                let mut texts = texts.iter();
-                nested::as_json(&map_leaves(values, &mut |leaf| match texts.next() {
-                    Some(true) => nested::bytes_as_text(leaf),
+            Step::Json(leaves) if leaves.is_empty() => nested::as_json(values)?,
+            Step::Json(leaves) => {
+                let mut leaves = leaves.iter();
+                nested::as_json(&map_leaves(values, &mut |leaf| match leaves.next() {
+                    Some(Leaf::Text) => nested::bytes_as_text(leaf),
+                    Some(Leaf::Json) => Ok(cast(leaf, &DataType::LargeUtf8)?),
                     _ => Ok(leaf.clone()),
                 })?)?
             }
@@ -258,16 +288,24 @@ impl Conversion {
                     .context("a period is out of range")
                     .map_err(BadRow::of)
             })?),
-            Step::Dates(told, settled) => map_leaves(values, &mut |texts| {
+            Step::Respell(told, settled) => map_leaves(values, &mut |texts| {
                 let speller = settled.get().unwrap_or(told);
                 let texts = cast(texts, &DataType::Utf8)?;
                 // Each by itself, so that it does not matter how the rows are cut into batches.
-                let date = |text| speller.clone().dates(text).map_err(Doubt::into_error);
-                let dates = texts.as_string::<i32>().iter().map(|text| text.map(date).transpose());
-                Ok(Arc::new(dates.collect::<Result<StringArray>>()?))
+                let respell = |text| speller.clone().temporal(text).map_err(Doubt::into_error);
+                let respelt = texts.as_string::<i32>().iter().map(|text| text.map(respell).transpose());
+                Ok(Arc::new(respelt.collect::<Result<StringArray>>()?))
             })?,
         })
     }
+}
+
+fn unsupported(name: &str, field: &Field) -> anyhow::Error {
+    let bytes = if *field.data_type() == DataType::Binary { ", or read its bytes as a BYTEA" } else { "" };
+    anyhow!(
+        "Parquet's type {name} is not supported: write it as JSON or text, give --ignore {}{bytes}",
+        field.name()
+    )
 }
 
 /// The name of an index whose values count up evenly. pandas then writes only where they start and stop.
@@ -291,10 +329,7 @@ fn period(footer: &Footer, position: usize) -> Option<String> {
 
 /// Spark writes one as a count of months or of microseconds, and says so only in its own schema.
 fn is_sparks_interval(footer: &Footer, position: usize) -> bool {
-    let schema =
-        footer.value("org.apache.spark.sql.parquet.row.metadata").filter(|it| it.contains("\"interval "));
-    let schema: serde_json::Value = schema.and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
-    schema["fields"][position]["type"].as_str().is_some_and(|kind| kind.starts_with("interval "))
+    footer.sparks_type(position, "\"interval ").as_str().is_some_and(|kind| kind.starts_with("interval "))
 }
 
 /// Of the month that is so many after January 1970.

@@ -6,12 +6,10 @@ use anyhow::Result;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use berth_types::UTC;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::{ConvertedType, Type as Physical};
-use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
+use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::ChunkReader;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
-
-pub const INTERVAL_BYTES: i32 = 12;
 
 #[derive(Clone)]
 pub struct Footer {
@@ -25,13 +23,11 @@ pub struct Footer {
 impl Footer {
     pub fn of(file: &impl ChunkReader) -> Result<Footer> {
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let mut reader = ArrowReaderMetadata::load(file, options.clone())?;
-        let declared: Arc<[TypePtr]> = reader.parquet_schema().root_schema().get_fields().into();
+        let metadata = ParquetMetaDataReader::new().parse_and_finish(file)?;
+        let declared: Arc<[TypePtr]> = metadata.file_metadata().schema().get_fields().into();
+        let mut reader = ArrowReaderMetadata::try_new(with_bare_types(metadata).into(), options.clone())?;
         let written = ArrowReaderMetadata::try_new(reader.metadata().clone(), ArrowReaderOptions::new());
         let written = written.ok().map(|written| written.schema().clone());
-        if declared.iter().any(|column| is_interval(column)) {
-            reader = ArrowReaderMetadata::try_new(with_bare_intervals(reader.metadata())?, options.clone())?;
-        }
         let (leaves, mut fields) = (reader.parquet_schema(), reader.schema().fields().to_vec());
         let mut keys = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
         let is_of_spark = keys.any(|pair| pair.key.starts_with("org.apache.spark."));
@@ -80,6 +76,14 @@ impl Footer {
         Ok(ArrowReaderMetadata::try_new(self.reader.metadata().clone(), options)?)
     }
 
+    /// That of a column in Spark's own schema, which is parsed only if it has the `word`.
+    pub fn sparks_type(&self, position: usize, word: &str) -> serde_json::Value {
+        let schema = self.value("org.apache.spark.sql.parquet.row.metadata").filter(|it| it.contains(word));
+        let schema: serde_json::Value =
+            schema.and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
+        schema["fields"][position]["type"].clone()
+    }
+
     /// One of the writer's own keys.
     pub fn value(&self, key: &str) -> Option<&str> {
         let pairs = self.reader.metadata().file_metadata().key_value_metadata()?;
@@ -91,28 +95,42 @@ pub fn is_interval(column: &Type) -> bool {
     column.get_basic_info().converted_type() == ConvertedType::INTERVAL
 }
 
-/// The library would read an interval without its months, so it is told that they are only bytes.
-fn with_bare_intervals(metadata: &ParquetMetaData) -> Result<Arc<ParquetMetaData>> {
+/// The library would read an interval without its months, and fail the whole file for one number of a type that it does
+/// not know. So it is told only their physical types.
+fn bare(part: &TypePtr) -> TypePtr {
+    let info = part.get_basic_info();
+    match &**part {
+        Type::GroupType { fields, .. } => {
+            Arc::new(Type::GroupType { basic_info: info.clone(), fields: fields.iter().map(bare).collect() })
+        }
+        &Type::PrimitiveType { physical_type, type_length, .. }
+            if is_interval(part) || matches!(info.logical_type_ref(), Some(LogicalType::_Unknown { .. })) =>
+        {
+            let bare = Type::primitive_type_builder(part.name(), physical_type)
+                .with_repetition(info.repetition())
+                .with_length(type_length)
+                .with_id(info.has_id().then(|| info.id()));
+            bare.build().map_or_else(|_| part.clone(), Arc::new)
+        }
+        Type::PrimitiveType { .. } => part.clone(),
+    }
+}
+
+fn with_bare_types(metadata: ParquetMetaData) -> ParquetMetaData {
     let file = metadata.file_metadata();
-    let bare = |column: &TypePtr| match is_interval(column) {
-        true => Type::primitive_type_builder(column.name(), Physical::FIXED_LEN_BYTE_ARRAY)
-            .with_repetition(column.get_basic_info().repetition())
-            .with_length(INTERVAL_BYTES)
-            .build()
-            .map(Arc::new),
-        false => Ok(column.clone()),
-    };
-    let columns = file.schema().get_fields().iter().map(bare).collect::<Result<_, _>>()?;
-    let root = Type::group_type_builder(file.schema().name()).with_fields(columns).build()?;
+    let root = bare(&file.schema_descr().root_schema_ptr());
+    if *root == *file.schema() {
+        return metadata;
+    }
     let file = FileMetaData::new(
         file.version(),
         file.num_rows(),
         file.created_by().map(str::to_owned),
         file.key_value_metadata().cloned(),
-        Arc::new(SchemaDescriptor::new(Arc::new(root))),
+        Arc::new(SchemaDescriptor::new(root)),
         file.column_orders().cloned(),
     );
-    Ok(Arc::new(ParquetMetaData::new(file, metadata.row_groups().to_vec())))
+    ParquetMetaData::new(file, metadata.row_groups().to_vec())
 }
 
 /// With the types that `change` gives for its plain parts.

@@ -1,5 +1,6 @@
 //! Parquet, with what pandas and Spark leave unsaid in its types.
 
+mod annotations;
 mod calendar;
 mod conversion;
 mod footer;

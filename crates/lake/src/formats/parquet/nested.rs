@@ -9,9 +9,11 @@ use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_sql::functions::text::print::printed;
+use serde_json::value::RawValue;
 
 use crate::formats::BadRow;
 
+/// A leaf of `LargeUtf8` is JSON already.
 pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
     let field = Arc::new(Field::new("", values.data_type().clone(), true));
     let options =
@@ -63,7 +65,7 @@ pub fn bytes_as_text(values: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
-/// For the types of which the library would write some values as `null`, or as the text of an error.
+/// For the types of which the library would write some values as `null`, as the text of an error, or in quotes.
 #[derive(Debug)]
 struct Lossless;
 
@@ -78,8 +80,14 @@ impl EncoderFactory for Lossless {
         _: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let kind = values.data_type();
-        if matches!(kind, DataType::Interval(_)) {
-            return Err(ArrowError::NotYetImplemented("an interval inside another value".into()));
+        if let Some(documents) = values.as_string_opt::<i64>() {
+            let json = |text: Option<&str>| {
+                let json = serde_json::from_str::<&RawValue>(text.unwrap_or("null"));
+                json.map(|it| it.get().into())
+                    .map_err(|it| ArrowError::CastError(format!("invalid JSON: {it}")))
+            };
+            let printed = Printed(documents.iter().map(json).collect::<Result<_, _>>()?);
+            return Ok(Some(NullableEncoder::new(Box::new(printed), values.nulls().cloned())));
         }
         if !kind.is_floating() && !kind.is_temporal() {
             return Ok(None);

@@ -1,0 +1,92 @@
+"""A duration in a file is what its writer meant, or an error, by every way of loading. `durations.rs` tests each spelling."""
+
+import csv
+import json
+from datetime import timedelta
+from urllib.parse import quote
+
+import pandas as pd
+import psycopg
+import pytest
+
+from cluster import ask, berth
+from lakes import failure, parquet, text
+
+WAYS = [(way, format) for way in ("berth load", "COPY", "query") for format in ("csv", "json", "parquet")]
+SPANS = [timedelta(hours=hours, microseconds=us) for hours in (-50, -2, 0, 36) for us in (0, 1500)]
+MEANT = {
+    str(write(span)): span for span in SPANS for write in (str, pd.Timedelta, lambda it: pd.Timedelta(it).isoformat())
+}
+MEANT |= {
+    "1.12:00:00": timedelta(hours=36),
+    "-1.02:00:00.5000000": -timedelta(hours=26, seconds=0.5),
+    "-1h30m0s": -timedelta(minutes=90),
+    "-01 02:00:00.000000": -timedelta(hours=26),
+    "1-02:00:00": timedelta(hours=26),
+}
+
+
+def write(folder, format, values):
+    rows = [{"id": id, "took": value} for id, value in enumerate(values)]
+    if format == "folders":
+        for row in rows:
+            parquet(folder / f"took={quote(row['took'])}/a.parquet", {"id": [row["id"]]})
+    elif format == "parquet":
+        parquet(folder / "a.parquet", pd.DataFrame(rows))
+    elif format == "json":
+        text(folder / "a.jsonl", "\n".join(map(json.dumps, rows)))
+    else:
+        with text(folder / "a.csv", "id,took\n").open("a") as file:
+            csv.writer(file, lineterminator="\n").writerows(enumerate(values))
+
+
+@pytest.fixture(params=[*WAYS, ("COPY", "folders"), ("query", "folders")], ids=" ".join)
+def load(request, cluster, db, tmp_path_factory):
+    """Gives the stored values, or the error."""
+    way, format = request.param
+
+    def load(values, unit=None):
+        write(folder := tmp_path_factory.mktemp("durations"), format, values)
+        db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT, took INTERVAL) WITH (buckets = 1)")
+        kind = "parquet" if format == "folders" else format
+        try:
+            if way == "COPY":
+                db.execute(f"COPY t FROM '{folder}' (FORMAT {kind}{f', DURATION_UNIT {unit}' if unit else ''})")
+            elif way == "query":
+                options = "types => 'took interval'" + (f", duration_unit => '{unit}'" if unit else "")
+                db.execute(f"INSERT INTO t SELECT id, took FROM read_{kind}('{folder}', {options})")
+            else:
+                flags = ["--duration-unit", unit] if unit else []
+                if (
+                    done := berth("load", "--url", cluster.url, "--table", "t", *flags, folder, check=False)
+                ).returncode:
+                    return done.stderr
+        except psycopg.Error as error:
+            return str(error)
+        return [took for (took,) in ask(db, "SELECT took FROM t ORDER BY id")]
+
+    return load
+
+
+def test_a_duration_is_what_its_writer_meant(load):
+    assert load(list(MEANT)) == list(MEANT.values())
+
+
+def test_one_with_two_readings_is_refused_until_an_option_settles_it(load):
+    assert "-1 22:00:00 may be negative as a whole" in load(["-1 22:00:00"])
+    assert "(1:30:00) is no duration" in load(["(1:30:00)"])
+    assert "3:45 may begin with hours or with minutes" in load(["3:45"])
+    assert load(["3:45", "1.5"], "minutes") == [timedelta(seconds=225), timedelta(seconds=90)]
+
+
+def test_a_number_of_json_has_no_unit_of_its_own(db, tmp_path):
+    text(tmp_path / "a.jsonl", '{"took": 90000}')
+    query = f"SELECT * FROM read_json('{tmp_path}', types => 'took interval'"
+    assert "90000 has no unit: give DURATION_UNIT" in failure(db, query + ")")
+    assert ask(db, query + ", duration_unit => 'milliseconds')") == [(timedelta(seconds=90),)]
+
+
+@pytest.mark.parametrize("values", [[90], [1.5], [b"1.12:00:00"]], ids=str)
+def test_parquets_numbers_and_bytes_are_no_durations(db, tmp_path, values):
+    db.execute("CREATE TEMP TABLE own (took INTERVAL)")
+    assert "took" in failure(db, f"COPY own FROM '{parquet(tmp_path / 'a.parquet', {'took': values})}'")
