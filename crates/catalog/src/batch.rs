@@ -7,7 +7,6 @@ use berth_types::Result;
 use crate::room::encoded_bytes;
 use crate::{Change, Edit, SavedChange, Snapshot};
 
-const SINCE_FEATURE_VERSION: u32 = 6;
 /// Before compression. The last change may pass it.
 const BYTES_MAX: usize = 256 << 10;
 
@@ -19,8 +18,7 @@ pub struct Batch {
 
 impl Batch {
     pub fn after(base: Arc<Snapshot>) -> Batch {
-        let bytes_left = if base.feature_version >= SINCE_FEATURE_VERSION { BYTES_MAX } else { 1 };
-        Batch { so_far: base, changes: Vec::new(), bytes_left }
+        Batch { so_far: base, changes: Vec::new(), bytes_left: BYTES_MAX }
     }
 
     /// What the next change follows. It has the earlier ones, and still the version of the base.
@@ -71,6 +69,8 @@ fn stands_alone(change: &Change) -> bool {
         Change::Commit(commit) => {
             commit.edits.iter().any(|edit| matches!(edit, Edit::Save { .. } | Edit::Rewind { .. }))
         }
+        // The oldest builds read no batch, and must learn why they are shut out.
+        Change::RaiseFeatureVersion(_) => true,
         _ => matches!(change, Change::Saved(SavedChange::Save { .. })),
     }
 }

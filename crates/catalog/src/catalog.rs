@@ -18,9 +18,7 @@ use crate::log::{Log, Progress};
 use crate::pins::Pins;
 use crate::publisher::Publisher;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
-use crate::site::outcome_unknown;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
-use crate::watch::Watch;
 use crate::{
     CasOutcome, Change, EtcdConfig, KeepersConfig, Presence, Reach, SessionId, SessionList, Snapshot,
     VersionGuard,
@@ -91,16 +89,13 @@ impl Catalog {
             reach: Reach::Unknown,
         };
         // Nothing is written until all has been found to be in a known format.
-        let earlier = read_sessions(&*store).await?;
+        read_sessions(&*store).await?;
         let log = Arc::new(Log::open(store).await?);
         let publisher = Arc::new(Publisher::new(log.clone(), keepers));
         if log.store.is_exclusive() {
-            publisher.site.find_predecessor(earlier.iter().map(|(session, _)| session)).await?;
             publisher.begin_run().await?;
             // Whoever had the file open before is gone.
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
-        } else if let Some(config) = &publisher.site.config {
-            Watch::end_if_rolled_back(&*log.store, config).await?;
         }
         let shared = Arc::new(Shared {
             publisher,
@@ -226,30 +221,17 @@ impl Catalog {
     /// Appends `change` if `condition` holds of what it would follow. After [`CasOutcome::Lost`] the cached snapshot has
     /// what came first. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
     pub async fn append_if(&self, change: Change, condition: Condition, date: Dater) -> Result<CasOutcome> {
-        let needs_witnesses = change.needs_witnesses();
         let version = self.appender.append_if(change, condition, date).await?;
-        self.tell_witnesses(version.filter(|_| needs_witnesses)).await?;
         Ok(version.map_or(CasOutcome::Lost, CasOutcome::Won))
     }
 
     /// Appends what `decide` makes of all that it would follow, asking again whenever another change comes first.
     pub async fn change(
         &self,
-        mut decide: impl FnMut(&Snapshot) -> Result<Option<Change>>,
+        decide: impl FnMut(&Snapshot) -> Result<Option<Change>>,
     ) -> Result<Option<Version>> {
         self.sync().await?;
-        let mut needs_witnesses = false;
-        let noting = |snapshot: &Snapshot| {
-            decide(snapshot).inspect(|change| needs_witnesses = change.iter().any(Change::needs_witnesses))
-        };
-        let version = self.appender.change(noting).await?;
-        self.tell_witnesses(version.filter(|_| needs_witnesses)).await?;
-        Ok(version)
-    }
-
-    async fn tell_witnesses(&self, version: Option<Version>) -> Result<()> {
-        let Some(version) = version else { return Ok(()) };
-        self.shared.publisher.site.tell_witnesses(version).await.map_err(outcome_unknown)
+        self.appender.change(decide).await
     }
 
     /// Lists this coordinator, in place of any earlier run of it. A failure is made good by a later lease renewal.
@@ -262,8 +244,7 @@ impl Catalog {
         };
         let announced = async {
             self.shared.end_sessions(sessions.all().filter(is_earlier_run).collect()).await?;
-            self.shared.renew_lease().await?;
-            self.shared.publisher.keep_watch().await
+            self.shared.renew_lease().await
         };
         if let Err(error) = announced.await {
             tracing::warn!(%error, "cannot announce this coordinator yet");
@@ -300,11 +281,6 @@ impl Catalog {
     /// An error unless the cached snapshot has been found to be no older than what the workers know.
     pub fn check(&self) -> Result<()> {
         self.shared.publisher.check()
-    }
-
-    /// Whether it may need the heartbeats of an earlier build's workers before it can serve from etcd.
-    pub fn awaits_witnesses(&self) -> bool {
-        !self.is_embedded() && self.shared.publisher.awaits_witnesses()
     }
 
     /// Takes note of a worker's heartbeat, with what its disk remembers. An error if it must not be answered.
@@ -423,7 +399,7 @@ impl Shared {
         session.oldest_load = self.loads.oldest(&self.log);
         let progress = &self.publisher.site.progress;
         let mut writes = vec![Write::Put(self.id.key(), encode(&*session))];
-        writes.extend(progress.note(&session, &self.log.cached()));
+        writes.extend(progress.note(&session));
         let reads = vec![sessions::read_all(), Progress::read()];
         let mut reply =
             self.log.store.transact(Transaction { writes, ..Transaction::reading(reads) }).await?;

@@ -16,19 +16,10 @@ const TABLE_IDS_SKIPPED: u32 = 1 << 18;
 /// A worker that claims to have seen more than these is not believed.
 const ERAS_LOST_MAX: u64 = 16;
 
-pub(crate) fn is_of_later_era(version: Version, than: Version) -> bool {
-    version.0 / VERSIONS_PER_ERA > than.0 / VERSIONS_PER_ERA
-}
-
 impl Snapshot {
-    /// The last version that it has kept, if it begins an era of feature version 5 that no coordinator has gone on from.
-    pub(crate) fn unsettled_after(&self) -> Option<Version> {
-        self.era_follows.filter(|_| self.is_shared() && self.version.0 % VERSIONS_PER_ERA <= 1)
-    }
-
     /// Goes on from this version, in a later era than that of `seen`.
     pub(crate) fn next_era(&self, seen: Version, unix_s: u64) -> Result<Snapshot> {
-        let mut first = Snapshot { era_follows: None, ..self.clone() };
+        let mut first = self.clone();
         for _ in 0..=(seen.0 / VERSIONS_PER_ERA)
             .saturating_sub(self.version.0 / VERSIONS_PER_ERA)
             .min(ERAS_LOST_MAX)

@@ -2,32 +2,53 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Column, Modifier, Result, StoredSql, Table, Textual};
+pub use berth_protocol::FEATURE_VERSION_MIN;
+use berth_types::{Code, Result};
 
-use crate::{AccessEdit, Change, Edit, Member, MemberState, Role, Snapshot};
+use crate::{Change, Edit, Member, MemberState, Snapshot};
 
-/// That of the oldest release that may run beside this build.
-pub const FEATURE_VERSION_MIN: u32 = 5;
-/// Rights on places, columns and rows, and the limits of a login.
-const FINE_RIGHTS_SINCE_FEATURE_VERSION: u32 = 6;
+/// That of 0.1.0, which confirmed commits without keepers, even once later coordinators beside it had seated some.
+const LAST_FEATURE_VERSION_WITHOUT_KEEPERS: u32 = 5;
 
 impl Snapshot {
     /// Whether a build that is too old to run beside this one could still serve. A new cluster has version 0 too.
     pub fn admits_old_builds(&self) -> bool {
+        let is_old =
+            |it: &Member| it.state != MemberState::Removed && it.feature_version < FEATURE_VERSION_MIN;
         (1..FEATURE_VERSION_MIN).contains(&self.feature_version)
-            || self.feature_version == 0 && self.workers.iter().any(Member::last_ran_old_build)
+            || self.feature_version == 0 && self.workers.iter().any(is_old)
     }
 
+    pub fn check_old_builds_are_shut_out(&self) -> Result<()> {
+        if !self.admits_old_builds() {
+            return Ok(());
+        }
+        Err(Code::Unavailable.error("this coordinator has not shut out the cluster's old build yet"))
+    }
+
+    pub(crate) fn is_of_release_without_keepers(&self) -> bool {
+        self.feature_version == LAST_FEATURE_VERSION_WITHOUT_KEEPERS
+    }
+
+    /// Keepers of such a catalog and its store may each have commits that the other lacks, and only 0.2 can tell.
+    pub(crate) fn check_may_have_keepers(&self) -> Result<()> {
+        if !self.is_of_release_without_keepers() {
+            return Ok(());
+        }
+        Err(Code::Unsupported.error(
+            "the cluster's upgrade from 0.1.0 was begun and not finished, and its catalog was left as it is: run 0.2.1 on \
+             every node, run FINISH UPGRADE, and then upgrade to this build. If it was finished, this is an old copy of the \
+             catalog: empty it, and the keepers bring the newest back",
+        ))
+    }
+
+    /// The first change to an old cluster shuts out its build, so no other has to mind that build.
     pub(crate) fn check_features(&self, change: &Change) -> Result<()> {
+        if !matches!(change, Change::RaiseFeatureVersion(_)) {
+            self.check_old_builds_are_shut_out()?;
+        }
         match change {
             Change::Commit(commit) => self.check_features_of(&commit.edits),
-            Change::Draft { table, .. } | Change::CreateTable { table, .. } => {
-                self.check_feature_version(needed_by_table(table))
-            }
-            Change::Adopt { .. } | Change::EnterFound { .. } | Change::Settle(_) => {
-                self.check_feature_version(crate::survivors::SINCE_FEATURE_VERSION)
-            }
-            Change::Saved(_) => self.check_feature_version(crate::SNAPSHOTS_SINCE_FEATURE_VERSION),
             _ => Ok(()),
         }
     }
@@ -38,19 +59,12 @@ impl Snapshot {
 
     /// Whether no build can come back that needs views and defaults as they were written.
     pub fn stores_resolved_sql(&self) -> bool {
-        self.check_feature_version(StoredSql::SINCE_FEATURE_VERSION).is_ok()
+        true
     }
 
     /// Refuses the stored text of numerics that the build before this one could not read, while it may come back.
-    pub fn check_numeric(&self, text: &str) -> Result<()> {
-        if self.check_feature_version(Textual::SCALES_SINCE_FEATURE_VERSION).is_ok()
-            || !Textual::is_long_numeric(text)
-        {
-            return Ok(());
-        }
-        Err(Code::OutOfRange.error(
-            "until FINISH UPGRADE has been run, a stored numeric must be finite, with at most 38 digits on each side of its point",
-        ))
+    pub fn check_numeric(&self, _text: &str) -> Result<()> {
+        Ok(())
     }
 
     pub fn check_feature_version(&self, needed: u32) -> Result<()> {
@@ -63,77 +77,16 @@ impl Snapshot {
     }
 }
 
-impl Member {
-    pub fn last_ran_old_build(&self) -> bool {
-        self.state != MemberState::Removed && self.feature_version < FEATURE_VERSION_MIN
-    }
-}
-
 /// It names every kind, so that a new one cannot be added without its version.
 fn needed_by_edit(edit: &Edit) -> u32 {
     match edit {
         Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
-        Edit::Rewind { .. } | Edit::Fill { .. } => crate::Label::REWINDS_SINCE_FEATURE_VERSION,
+        Edit::Rewind { .. } | Edit::Fill { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
         Edit::FormerNames { .. } => crate::policies::FORMER_NAMES_SINCE_FEATURE_VERSION,
-        Edit::Save { .. } => crate::SNAPSHOTS_SINCE_FEATURE_VERSION,
-        Edit::Undrop(table) | Edit::Alter { after: table, .. } => needed_by_table(table),
-        Edit::Access(AccessEdit::Restore { acl, .. })
-            if acl.row_security.is_some() || !acl.columns.is_empty() =>
-        {
-            FINE_RIGHTS_SINCE_FEATURE_VERSION
-        }
-        Edit::Labels(labels) if labels.iter().any(|label| label.3.is_some()) => {
-            crate::labelled::TABLES_SINCE_FEATURE_VERSION
-        }
-        Edit::Access(
-            AccessEdit::CreateResourceGroup(_)
-            | AccessEdit::AlterResourceGroup(..)
-            | AccessEdit::DropResourceGroup(_)
-            | AccessEdit::RoleSetting { .. },
-        ) => crate::resource_groups::SINCE_FEATURE_VERSION,
-        Edit::Access(AccessEdit::AlterRole(_, change)) => {
-            let mut role = Role::default();
-            role.apply(change);
-            if role.has_later_options() { FINE_RIGHTS_SINCE_FEATURE_VERSION } else { FEATURE_VERSION_MIN }
-        }
-        Edit::Access(
-            AccessEdit::GrantOnPlace { .. }
-            | AccessEdit::GrantOnColumns { .. }
-            | AccessEdit::RowSecurity { .. }
-            | AccessEdit::Policy { .. },
-        ) => FINE_RIGHTS_SINCE_FEATURE_VERSION,
-        Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
+        Edit::Save { .. } | Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
+        Edit::Access(_) | Edit::Schema { .. } => FEATURE_VERSION_MIN,
     }
-}
-
-/// Wherever its definition comes from: a backup may be of a later cluster.
-fn needed_by_table(table: &Table) -> u32 {
-    use Textual::*;
-    let of_type = |column: &Column| match column.textual {
-        Some(ScaledNumeric | ScaledNumericArray) => Textual::SCALES_SINCE_FEATURE_VERSION,
-        None | Some(Time | Interval | Bytea | Uuid | Json | Jsonb | Array(_) | Numeric | NumericArray) => {
-            FEATURE_VERSION_MIN
-        }
-    };
-    let of_modifier = |column: &Column| match column.modifier {
-        Some(Modifier::Digits { .. }) => Textual::SCALES_SINCE_FEATURE_VERSION,
-        Some(Modifier::Bpchar) => Modifier::BPCHAR_SINCE_FEATURE_VERSION,
-        Some(Modifier::Places(_)) if matches!(column.textual, Some(Time | Interval)) => {
-            Modifier::TIME_PLACES_SINCE_FEATURE_VERSION
-        }
-        None
-        | Some(Modifier::Varchar(_) | Modifier::Char(_) | Modifier::Places(_) | Modifier::Unrounded(_)) => {
-            FEATURE_VERSION_MIN
-        }
-    };
-    let of_sql = |sql| match StoredSql::of(sql).0 {
-        StoredSql::Resolved | StoredSql::Converted => StoredSql::SINCE_FEATURE_VERSION,
-        StoredSql::Written => FEATURE_VERSION_MIN,
-    };
-    let texts = table.columns.iter().filter_map(|column| column.default.as_deref()).chain(table.view_sql());
-    let of_columns = table.columns.iter().flat_map(|column| [of_type(column), of_modifier(column)]);
-    of_columns.chain(texts.map(of_sql)).fold(FEATURE_VERSION_MIN, u32::max)
 }
 
 #[cfg(test)]
@@ -157,7 +110,9 @@ mod tests {
 
     #[test]
     fn old_builds_are_shut_out_though_their_workers_never_come_back() {
-        for old in [cluster(0, 0), cluster(2, 2), cluster(4, FEATURE_VERSION_MIN)] {
+        for old in
+            [cluster(0, 0), cluster(2, 2), cluster(5, 5), cluster(6, 6), cluster(6, FEATURE_VERSION_MIN)]
+        {
             assert!(old.admits_old_builds());
             assert!(
                 !old.then(&Change::RaiseFeatureVersion(FEATURE_VERSION_MIN)).unwrap().admits_old_builds()
@@ -166,34 +121,6 @@ mod tests {
         assert!(
             !Snapshot::default().admits_old_builds() && !cluster(0, FEATURE_VERSION_MIN).admits_old_builds()
         );
-    }
-
-    #[test]
-    fn resource_groups_and_roles_settings_wait_for_the_end_of_an_upgrade() {
-        let setting = AccessEdit::RoleSetting { role: "ann".into(), name: "timezone".into(), value: None };
-        for edit in [AccessEdit::CreateResourceGroup("batch".into()), setting] {
-            let edits = [Edit::Access(edit)];
-            assert_eq!(
-                [5, 6].map(|version| cluster(version, 6).check_features_of(&edits).is_ok()),
-                [false, true]
-            );
-        }
-    }
-
-    #[test]
-    fn rights_that_the_release_before_would_pass_over_wait_too() {
-        let (table, role) = (berth_types::TableId(1), |change| AccessEdit::AlterRole("ann".into(), change));
-        let is_taken = |edit: &AccessEdit| {
-            [5, 6].map(|version| cluster(version, 6).check_features_of(&[Edit::Access(edit.clone())]).is_ok())
-        };
-        let later = [
-            AccessEdit::RowSecurity { table, is_enabled: Some(true), is_forced: None },
-            AccessEdit::Policy { table, name: "own".into(), policy: None },
-            role(crate::RoleChange { valid_until_us: Some(1), ..Default::default() }),
-            role(crate::RoleChange { connection_limit: Some(0), ..Default::default() }),
-        ];
-        later.iter().for_each(|edit| assert_eq!(is_taken(edit), [false, true], "{edit:?}"));
-        assert_eq!(is_taken(&role(Role::default().as_change())), [true, true]);
     }
 
     #[test]

@@ -20,8 +20,6 @@
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
 //! | `eras`, `survivors`, `lost_and_found` | going on after an operator has accepted a loss |
-//! | `sharing`, `inquiry` | keepers beside the build that has none, until an upgrade is finished |
-//! | `lineage`, `marks` | proof that the keepers' history has all of a shared store's, or the reverse |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -45,14 +43,11 @@ mod format;
 mod grants;
 mod history;
 mod images;
-mod inquiry;
 mod labelled;
 mod labels;
-mod lineage;
 mod lock_queue;
 mod log;
 mod lost_and_found;
-mod marks;
 mod names;
 mod pins;
 mod policies;
@@ -71,7 +66,6 @@ mod saved;
 mod schemas;
 mod seals;
 mod sessions;
-mod sharing;
 mod site;
 mod snapshot;
 mod store;
@@ -80,7 +74,6 @@ mod summary;
 mod survivors;
 mod system_schema;
 mod views;
-mod watch;
 mod zones;
 
 pub use access::{

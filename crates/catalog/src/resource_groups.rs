@@ -8,7 +8,6 @@ use crate::access::Access;
 
 /// The setting.
 pub const RESOURCE_GROUP: &str = "berth.resource_group";
-pub(crate) const SINCE_FEATURE_VERSION: u32 = 6;
 /// Each has its own series of metrics.
 const GROUPS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;

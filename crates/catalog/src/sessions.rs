@@ -24,7 +24,7 @@ const MISSED_RENEWALS_SUSPECTED: u32 = 6;
 /// After this many the coordinator's pins and unfinished commits are given up.
 const MISSED_RENEWALS_EXPIRED: u32 = 30;
 const SESSIONS_MAX: usize = 4096;
-/// A session does not say what its build is, so ids begin with these bits since feature version 7.
+/// Release 0.2.1 takes a session without these bits for one of 0.2.0, and does not fence its coordinator.
 const ID_PREFIX: u64 = 0xbe271;
 const ID_DRAWN_BITS: u32 = 44;
 
@@ -44,7 +44,7 @@ pub struct Presence {
 /// What a coordinator's probes of the workers have found, by which the others tell who leads.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reach {
-    /// Its build does not say, and leads whenever its name sorts first.
+    /// In a record that a build before feature version 4 has left.
     Unsaid,
     /// Its catalog is not known to be up to date.
     Unknown,
@@ -90,10 +90,6 @@ impl Session {
 impl SessionId {
     pub(crate) fn draw() -> SessionId {
         SessionId(ID_PREFIX << ID_DRAWN_BITS | rand::random_range(0..1 << ID_DRAWN_BITS))
-    }
-
-    pub(crate) fn is_of_earlier_build(self) -> bool {
-        self.0 >> ID_DRAWN_BITS != ID_PREFIX
     }
 
     pub(crate) fn key(self) -> String {

@@ -8,11 +8,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
-    Ballot, Candidate, Chain, Checkpoint, Entry, Fork, Obstacle, Position, Reply, Request, Seat, Status,
-    Step, Term, choose,
+    Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Step, Term, choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
-use berth_rpc::{Network, Symptom};
+use berth_rpc::Network;
 use berth_types::{ClusterId, Code, Error, Result, Version};
 use futures::FutureExt;
 use futures::future::Either;
@@ -21,13 +20,11 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::MemberState;
 use crate::cipher::{Key, OuterKey, Place};
-use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, Progress, rewritten, under_repair};
 use crate::runs::Runs;
-use crate::sessions::Session;
-use crate::{MemberState, Reach};
 
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For a keeper that answers probes while its disk hangs.
@@ -47,8 +44,6 @@ pub struct KeepersConfig {
     pub outer_key: Arc<dyn Fn() -> OuterKey + Send + Sync>,
     /// Names the machine and the port where this coordinator listens, and where no other can run meanwhile.
     pub home: String,
-    /// Where other nodes call it.
-    pub address: SocketAddr,
     pub data_dir: PathBuf,
     /// Whether an operator has said so. Otherwise a catalog without workers has lost its disk.
     pub is_new_cluster: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -76,8 +71,6 @@ pub(crate) struct Site {
     last_claim: Mutex<Option<(Ballot, OuterKey)>>,
     /// By name, the last ballot in which a repair here has sent a term without that keeper.
     unseated: Mutex<BTreeMap<String, Ballot>>,
-    /// The last ballot of an earlier build that served from this embedded store, at this address.
-    predecessor: OnceLock<Ballot>,
     /// Those of an embedded store.
     pub runs: OnceLock<Runs>,
 }
@@ -97,20 +90,8 @@ impl Site {
             published_ballot: Mutex::default(),
             last_claim: Mutex::default(),
             unseated: Mutex::default(),
-            predecessor: OnceLock::new(),
             runs: OnceLock::new(),
         }
-    }
-
-    /// An earlier build's ballots name no home, but its session says where it ran. If it served, it had a ballot of its own.
-    pub async fn find_predecessor(&self, mut sessions: impl Iterator<Item = &Session>) -> Result<()> {
-        let own = self.config.as_ref().map(|config| config.address);
-        if sessions.any(|it| it.id.is_of_earlier_build() && it.address() == own && it.reach != Reach::Unknown)
-            && let Some(ballot) = self.log.claimed().await?
-        {
-            let _ = self.predecessor.set(ballot);
-        }
-        Ok(())
     }
 
     pub fn has_claimed_after(&self, earlier: Ballot) -> bool {
@@ -147,12 +128,18 @@ impl Site {
             Some(why) => format!("{name} ({why})"),
             None => name,
         };
+        let cached = self.log.cached();
         let cause = match obstacle {
             Obstacle::Silent(names) => format!(
                 "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
                 names.into_iter().sorted().map(with_cause).join(", ")
             ),
             Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
+            Obstacle::FewWorkers if cached.is_of_release_without_keepers() => {
+                let names = cached.active_members().map(|(_, member)| member.name.clone());
+                let silent = Vec::from_iter(names.filter(|name| !self.rooms.lock().contains_key(name)));
+                return self.describe(Obstacle::Silent(silent), found, seen);
+            }
             Obstacle::FewWorkers => {
                 "too few workers have confirmed that the catalog is up to date: start most of them".into()
             }
@@ -160,11 +147,6 @@ impl Site {
                 "the catalog's keepers have two changes for its last version: start them all".into()
             }
             Obstacle::Unfenced(seats) => return describe_unfenced(&seats, found.unwrap_or_default()),
-            Obstacle::Fork(fork) => return describe_fork(fork),
-            Obstacle::NoKeeper => {
-                "no worker runs this build, so none can keep the catalog's log: upgrade the workers of one zone".into()
-            }
-            Obstacle::Unwitnessed => return describe_unwitnessed(found.unwrap_or_default()),
             Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
         };
         let known_lost = |found: Version| match seen > found {
@@ -209,9 +191,12 @@ impl berth_keepers::Site for Site {
         address: SocketAddr,
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
-        let asks_room = self.log.cached().feature_version >= AskKeeper::ROOM_SINCE_FEATURE_VERSION;
-        let call =
-            AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone(), asks_room };
+        let call = AskKeeper {
+            cluster: self.cluster(),
+            name: name.into(),
+            request: request.clone(),
+            asks_room: true,
+        };
         let sent = self.config.as_ref().map(|config| config.network.peer(address)).map(|peer| {
             if !is_bulky(request) {
                 return Either::Right(timeout(CALL_TIME_MAX, peer.call(&call, SILENCE_MAX)).map(Result::ok));
@@ -226,10 +211,6 @@ impl berth_keepers::Site for Site {
         let (cached, failures, name) = (self.log.cached(), self.failures.clone(), name.to_owned());
         async move {
             let reply = match sent?.await {
-                Some(Err(error)) if error.symptom == Symptom::Declined => Ok(Reply {
-                    status: Status { has_declined: true, ..Status::default() },
-                    ..Reply::default()
-                }),
                 Some(Err(error)) => Err(error.to_string()),
                 Some(Ok(reply)) => reply.map_err(|error| error.message),
                 None => Err("no answer in time".into()),
@@ -265,43 +246,13 @@ impl berth_keepers::Site for Site {
     }
 
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool {
-        self.config.is_none() || self.log.cached().most_workers(|member| has_answered(&member.name))
-    }
-
-    fn is_shared(catalog: &Arc<Applied>) -> bool {
-        catalog.snapshot.is_shared()
-    }
-
-    fn unsettled_after(catalog: &Arc<Applied>) -> Option<Version> {
-        catalog.snapshot.unsettled_after()
-    }
-
-    async fn mark(&self, tip: &Arc<Applied>) -> Result<bool> {
-        self.log.mark(tip.position).await
-    }
-
-    async fn has_passed(&self, stored: &Arc<Applied>, at: Position) -> Result<bool> {
-        let version = stored.position.version;
-        Ok(stored.descends_from(at)
-            || is_of_later_era(version, at.version)
-            || at.version < version && self.log.mark_of(at).await?.is_some())
-    }
-
-    async fn is_own(&self, tip: &Arc<Applied>) -> Result<bool> {
-        Ok(self.log.mark_of(tip.position).await?.is_some_and(|mark| mark.is_own))
-    }
-
-    fn descends_from(catalog: &Arc<Applied>, at: Position) -> bool {
-        catalog.descends_from(at)
-    }
-
-    fn last_in_common(stored: &Arc<Applied>, kept: &Arc<Applied>) -> Option<Version> {
-        let mut positions = [stored.position].into_iter().chain(stored.snapshot.lineage.newest_first());
-        positions.find(|at| kept.descends_from(*at)).map(|at| at.version)
-    }
-
-    fn members(catalog: &Arc<Applied>) -> Vec<(String, SocketAddr)> {
-        catalog.snapshot.active_members().map(|(_, member)| (member.name.clone(), member.address)).collect()
+        let cached = self.log.cached();
+        match cached.is_of_release_without_keepers() {
+            _ if self.config.is_none() => true,
+            // Any two workers may be the only ones that were told of its last commit.
+            true => cached.active_members().all(|(_, member)| has_answered(&member.name)),
+            false => cached.most_workers(|member| has_answered(&member.name)),
+        }
     }
 
     fn choose(&self, catalog: &Arc<Applied>, present: Vec<Seat>) -> Vec<Seat> {
@@ -332,10 +283,6 @@ impl berth_keepers::Site for Site {
 
     fn is_store_exclusive(&self) -> bool {
         self.log.store.is_exclusive()
-    }
-
-    fn was_claimed_here(&self, ballot: Ballot) -> bool {
-        self.predecessor.get().is_some_and(|it| it.owner == ballot.owner)
     }
 
     fn has_ended(&self, ballot: Ballot) -> bool {
@@ -387,10 +334,6 @@ impl berth_keepers::Site for Site {
         term: Option<&Term>,
         catalog: Option<&Arc<Applied>>,
     ) -> Result<bool> {
-        // The other build's appends do not pause for a repair, and could win every race for the tip.
-        if let (Some(term), None) = (term.filter(|_| tip.is_some_and(Self::is_shared)), catalog) {
-            return self.log.raise_term(term, self.outer_key_for(term)).await;
-        }
         let tip = match tip {
             Some(tip) => Some(tip.position),
             None => self
@@ -436,6 +379,7 @@ impl berth_keepers::Site for Site {
                     key.decrypt(Place(ballot, position), &sealed).filter(|_| follows == catalog.position);
                 catalog = catalog.then(position.nonce, change.ok_or_else(unreadable)?)?;
             }
+            catalog.snapshot.check_may_have_keepers()?;
             Ok::<_, Error>((key, Arc::new(catalog)))
         };
         let (key, catalog) = spawn_blocking(restore).await.map_err(Error::internal)??;
@@ -446,9 +390,7 @@ impl berth_keepers::Site for Site {
 
     fn begin_era(&self, catalog: &Arc<Applied>, seen: Version) -> Result<Arc<Applied>> {
         let unix_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let mut snapshot = catalog.snapshot.next_era(seen, unix_s)?;
-        catalog.hand_down(&mut snapshot);
-        let snapshot = Arc::new(snapshot);
+        let snapshot = Arc::new(catalog.snapshot.next_era(seen, unix_s)?);
         let position = Position { version: snapshot.version, nonce: rand::random() };
         Ok(Arc::new(Applied::new(position, snapshot)))
     }
@@ -459,44 +401,12 @@ pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
         .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
 }
 
-fn describe_fork(Fork { stored, kept, common }: Fork) -> Error {
-    let first = common.map_or("up".into(), |common| (common.0 + 1).to_string());
-    let way_on = |from: &str, version: Version, other: &str, last: Version| {
-        format!(
-            "`berth coordinator --config FILE --accept-loss-after {version}` goes on from {from} history, and gives up \
-             what only {other} has, of versions {first} to {last}"
-        )
-    };
-    let ways = [
-        way_on("the catalog's", stored, "the keepers'", kept),
-        way_on("the keepers'", kept, "the catalog's", stored),
-    ];
-    let cause = match common {
-        Some(_) => "the catalog went back, and an earlier build has made changes since that its keepers lack",
-        None => {
-            "the catalog went back, too far to tell whether an earlier build has made changes since that its keepers lack"
-        }
-    };
-    Code::Unavailable.error(format!(
-        "{cause}: stop that build's coordinators, and choose. {}",
-        ways[usize::from(stored == kept)..].join(". ")
-    ))
-}
-
 fn describe_unfenced(seats: &[Seat], found: Version) -> Error {
     Code::Unavailable.error(format!(
         "the catalog's last coordinator ran elsewhere, and may still answer from there beside a worker's old address: start \
          {}. If that cannot be, make sure that the last coordinator has stopped. Then `berth coordinator --config FILE \
          --accept-loss-after {found}` goes on from version {found}, and gives up nothing",
         seats.iter().map(|seat| format!("{} at {}", seat.name, seat.address)).join(", ")
-    ))
-}
-
-fn describe_unwitnessed(found: Version) -> Error {
-    Code::Unavailable.error(format!(
-        "etcd has restarted since a coordinator of an earlier release ran on it, and only etcd may have had that one's last \
-         commits. If etcd's disks were restored or emptied, put their newest copies back. If they were not, or that cannot be, \
-         `berth coordinator --config FILE --accept-loss-after {found}` goes on from version {found}"
     ))
 }
 

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::labels::{Labels, WeakLabels};
-use crate::lineage::Lineage;
 use crate::saved::{Image, Refusals, Saved};
 use crate::{ColumnSummary, Find, LockRequest, PendingMove, SessionId};
 
@@ -62,11 +61,6 @@ pub struct Snapshot {
     /// Oldest first. Each began an [era](crate::eras).
     #[serde(default)]
     pub losses: Vec<Loss>,
-    /// The last version that an era of feature version 5 has kept.
-    #[serde(default, skip_serializing)]
-    pub(crate) era_follows: Option<Version>,
-    #[serde(default, skip_serializing_if = "Lineage::is_empty")]
-    pub(crate) lineage: Lineage,
     #[serde(default, skip_serializing_if = "Saved::is_unused")]
     pub(crate) saved: Saved,
     /// The last version that has lost values which the log before it may have, and must not keep.

@@ -11,8 +11,6 @@ use crate::change::{conflict, require};
 use crate::snapshot::{AsKept, KeptTable};
 use crate::{Edit, SealState, Snapshot};
 
-pub(crate) const SINCE_FEATURE_VERSION: u32 = 6;
-
 impl Snapshot {
     pub(crate) fn as_kept(&self) -> AsKept {
         let tables = self.retained_tables().map(|(state, _)| {

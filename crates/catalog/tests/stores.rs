@@ -350,7 +350,7 @@ async fn an_embedded_file_in_an_unknown_format_is_left_as_it_is() {
 }
 
 #[tokio::test]
-async fn an_edit_waits_for_the_feature_version_that_it_needs() {
+async fn an_old_cluster_takes_no_change_until_its_build_is_shut_out() {
     let dir = TempDir::new().unwrap();
     let catalog = Catalog::embedded(dir.path(), None).await.unwrap();
     let append = async |change: Change| catalog.change(|_| Ok(Some(change.clone()))).await;
@@ -359,7 +359,7 @@ async fn an_edit_waits_for_the_feature_version_that_it_needs() {
     }
     let create = SchemaEdit::Create { if_not_exists: false, temporary_of: None };
     let create = edit(0, vec![Edit::Schema { name: "sales".into(), edit: create }]);
-    assert_eq!(append(create.clone()).await.unwrap_err().code, Code::Unsupported);
+    assert_eq!(append(create.clone()).await.unwrap_err().code, Code::Unavailable);
     assert!(catalog.cached().then(&create).is_ok(), "a log that has it already is still replayed");
     append(Change::RaiseFeatureVersion(berth_catalog::FEATURE_VERSION_MIN)).await.unwrap();
     append(create).await.unwrap();

@@ -13,8 +13,6 @@ use berth_types::{Bucket, Code, Head, Incarnation, Layout, ReplicaKey, Result, T
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-/// An earlier build's workers would take the tables that are not listed for dropped.
-const CHANGES_SINCE_FEATURE_VERSION: u32 = 6;
 /// A worker that has missed the going of more tables is sent all that remain.
 const GONE_MAX: usize = 4096;
 /// Replicas, columns and tables in one message, which is about a megabyte.
@@ -123,7 +121,6 @@ impl DesiredStates {
         newest: impl FnOnce() -> Arc<Snapshot>,
         worker: WorkerId,
         (held, rest): (Option<Definitions>, Option<Rest>),
-        feature_version: u32,
     ) -> Result<DesiredState> {
         let mut changes = self.changes.lock();
         changes.follow(newest());
@@ -134,8 +131,7 @@ impl DesiredStates {
             return Err(Code::Unavailable.error("the rest of the desired state is no longer known"));
         }
         let held = held.filter(|held| held.coordinator == self.coordinator).map_or(0, |held| held.up_to);
-        let takes_parts = feature_version >= CHANGES_SINCE_FEATURE_VERSION;
-        let from = rest.map(|rest| rest.from).or((takes_parts && held > known_after).then_some(held + 1));
+        let from = rest.map(|rest| rest.from).or((held > known_after).then_some(held + 1));
         let listed = changes.in_order.range(from.unwrap_or(0)..);
         let listed =
             Vec::from_iter(listed.map(|(&number, &id)| (number, id, changes.tables[&id].definition <= held)));
@@ -146,7 +142,7 @@ impl DesiredStates {
         let (mut tables, mut gone, mut rest, mut items) = (Vec::new(), Vec::new(), None, 0);
         for (number, id, is_left_out) in listed {
             // What has changed since the first page goes in the last, or that might never come.
-            if takes_parts && items >= PAGE_ITEMS && number <= began_at.up_to {
+            if items >= PAGE_ITEMS && number <= began_at.up_to {
                 rest = Some(Rest { from: number, began_at, known_after });
                 break;
             }
@@ -206,7 +202,7 @@ mod tests {
 
     impl DesiredStates {
         fn of_release(&self, at: &Snapshot, worker: WorkerId, held: Option<Definitions>) -> DesiredState {
-            self.of_worker(|| Arc::new(at.clone()), worker, (held, None), 5).unwrap()
+            self.of_worker(|| Arc::new(at.clone()), worker, (held, None)).unwrap()
         }
     }
 
@@ -221,7 +217,7 @@ mod tests {
     fn pages_add_up_to_the_last_version_though_tables_change_between_them() {
         let (desired_states, mut snapshot) = (DesiredStates::default(), cluster(3));
         let ask = |at: &Snapshot, rest| {
-            desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), (None, rest), 6).unwrap()
+            desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), (None, rest)).unwrap()
         };
         (0..1000).for_each(|_| snapshot = snapshot.then(&another_table(&snapshot)).unwrap());
         let (mut state, mut pages) = (ask(&snapshot, None), 1);
@@ -242,8 +238,7 @@ mod tests {
     fn a_worker_is_sent_the_tables_that_have_changed_or_all_if_it_has_missed_too_many() {
         let (desired_states, mut snapshot) = (DesiredStates::default(), cluster(3));
         let ask = |at: &Snapshot, held| {
-            let state =
-                desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), (held, None), 6).unwrap();
+            let state = desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), (held, None)).unwrap();
             ((Vec::from_iter(state.tables.iter().map(|it| it.table.id.0)), state.gone), state.definitions)
         };
         let (listed, first) = ask(&snapshot, None);

@@ -98,19 +98,13 @@ impl Membership {
         let (worker, _) =
             snapshot.member_named(&joiner.name).ok_or_else(|| Error::internal("a join was lost"))?;
         self.reports.lock().insert(worker, (Instant::now(), lagging));
-        let desired_state = (applied_stamp != Some(snapshot.version.0)).then(|| {
-            self.desired_states.of_worker(
-                || self.catalog.cached(),
-                worker,
-                (definitions, rest),
-                feature_version,
-            )
-        });
+        let desired_state = (applied_stamp != Some(snapshot.version.0))
+            .then(|| self.desired_states.of_worker(|| self.catalog.cached(), worker, (definitions, rest)));
         Ok(HeartbeatReply {
             cluster: snapshot.cluster,
             worker,
             desired_state: desired_state.transpose()?,
-            unpinned: Some(self.catalog.sessions().unpinned()),
+            unpinned: self.catalog.sessions().unpinned(),
         })
     }
 
@@ -172,13 +166,12 @@ impl Membership {
                     joiners.filter(|joiner| !is_on_record(snapshot, joiner)).cloned().collect();
                 Ok((!news.is_empty()).then_some(Change::Join(news)))
             });
-            // Version 0 is that of a new cluster, or of one from before rolling upgrades. Neither can go back.
+            // A new cluster takes the highest version that its first workers know.
             let raise = |snapshot: &Snapshot| {
-                let is_ready = |member: &Member| {
-                    member.state == MemberState::Removed || member.feature_version >= FEATURE_VERSION
-                };
-                let is_due = snapshot.feature_version == 0 && snapshot.workers.iter().all(is_ready);
-                Ok(is_due.then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
+                let members = snapshot.workers.iter().filter(|member| member.state != MemberState::Removed);
+                let known = members.map(|member| member.feature_version).min();
+                let first = known.filter(|_| snapshot.feature_version == 0);
+                Ok(first.map(|known| Change::RaiseFeatureVersion(known.min(FEATURE_VERSION))))
             };
             let outcome = join.and_then(|_| self.catalog.change(raise)).await.map(drop);
             // So that a worker which is healthy counts, and another may stop.

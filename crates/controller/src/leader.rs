@@ -40,12 +40,11 @@ fn reaches_most(snapshot: &Snapshot, away: &[WorkerId]) -> bool {
 
 /// The first by name of those that miss fewest workers.
 fn leader<'a>(by_name: &[(&'a Presence, &Reach)]) -> Option<&'a Presence> {
-    let rank = |(place, (_, reach)): &(usize, &(_, &Reach))| match reach {
-        Reach::Unsaid if *place == 0 => 0,
+    let rank = |(_, reach): &&(_, &Reach)| match reach {
         Reach::AllBut(away) => away.len(),
         Reach::Unsaid | Reach::Unknown => usize::MAX,
     };
-    by_name.iter().enumerate().min_by_key(rank).map(|(_, (presence, _))| *presence)
+    by_name.iter().min_by_key(rank).map(|(presence, _)| *presence)
 }
 
 #[cfg(test)]
@@ -68,7 +67,5 @@ mod tests {
         assert_eq!(leader_of([misses(2), misses(1)]), 1);
         assert_eq!(leader_of([Reach::Unknown, misses(5)]), 1, "one that is not trusted gives way");
         assert_eq!(leader_of([Reach::Unknown, Reach::Unknown]), 0);
-        assert_eq!(leader_of([Reach::Unsaid, misses(0)]), 0, "an earlier build leads by its name alone");
-        assert_eq!(leader_of([misses(5), Reach::Unsaid]), 0, "and never otherwise");
     }
 }

@@ -158,11 +158,6 @@ impl Controller {
         self.catalog.check()
     }
 
-    /// Not while the catalog may be a stray copy, unless only heartbeats can tell.
-    pub fn invites_heartbeats(&self) -> bool {
-        self.check().is_ok() || self.catalog.awaits_witnesses()
-    }
-
     async fn tend_keepers(&self) {
         loop {
             tokio::time::sleep(TEND_KEEPERS_EVERY).await;

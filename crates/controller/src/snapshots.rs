@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use berth_catalog::{Cause, Change, Image, SNAPSHOTS_SINCE_FEATURE_VERSION, SavedChange, Snapshot};
+use berth_catalog::{Cause, Change, Image, SavedChange, Snapshot};
 use berth_protocol::data::Addressee;
 use berth_protocol::snapshots::{MeasureSnapshots, Room, SnapshotRoom, Taken};
 use berth_types::{Code, Result, TableId};
@@ -110,8 +110,7 @@ impl Controller {
         self.change_if_due(|snapshot| {
             let last = snapshot.saved_versions().iter().rfind(|saved| saved.cause == Cause::Periodic);
             let is_due = !every.is_zero() && last.map_or(started.elapsed(), |it| age(it.unix_us)) >= every;
-            (is_due && snapshot.feature_version >= SNAPSHOTS_SINCE_FEATURE_VERSION)
-                .then(|| self.save_now(None))
+            is_due.then(|| self.save_now(None))
         })
         .await?;
         self.change_if_due(|snapshot| {

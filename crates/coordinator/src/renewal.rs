@@ -41,7 +41,7 @@ impl Coordinator {
                 let renewal = Renewal {
                     cluster: snapshot.cluster,
                     worker: member.name.clone(),
-                    coordinator: self.controller.invites_heartbeats().then_some(self.address),
+                    coordinator: self.controller.check().is_ok().then_some(self.address),
                     from: self.address,
                     renew: self.records.renewal(),
                 };

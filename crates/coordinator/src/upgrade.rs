@@ -15,8 +15,8 @@
 //! A coordinator whose build lacks some bucket on the workers that are up, while another coordinator's has them all,
 //! *stands aside*: it sends its clients there, as if it were stopping.
 //!
-//! Builds below [`FEATURE_VERSION_MIN`] may not run beside this one. A coordinator does not start while one of them
-//! answers, and serves only once it has raised the cluster's version that far, which stops any that was only paused.
+//! A cluster below [`FEATURE_VERSION_MIN`] upgrades by a stop. A coordinator does not start while a node of another build
+//! answers, and serves only once it has raised the version that far, which stops any old one that was only paused.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -57,19 +57,26 @@ impl Coordinator {
     }
 
     pub(crate) async fn check_no_old_build_runs(&self) -> Result<()> {
-        let snapshot = self.catalog.cached();
+        let Some(node) = self.node_that_must_stop().await else { return Ok(()) };
+        // The cached version may be from just before the raise.
+        match self.catalog.sync().await {
+            Ok(newest) if !newest.admits_old_builds() => Ok(()),
+            _ => Err(Error::too_old(node)),
+        }
+    }
+
+    async fn node_that_must_stop(&self) -> Option<String> {
+        let (snapshot, own) = (self.catalog.cached(), self.network.build());
         if !snapshot.admits_old_builds() {
-            return Ok(());
+            return None;
         }
-        let mut coordinators = self.ask_others(&DescribeBuild).await;
-        if let Some((build, _)) = coordinators.find(|(_, knows)| *knows < FEATURE_VERSION_MIN) {
-            return Err(Error::too_old(format!("a coordinator of build {build}")));
+        let cluster = format!("in a cluster of feature version {},", snapshot.feature_version);
+        if let Some((build, _)) = self.ask_others(&DescribeBuild).await.find(|(build, _)| build != own) {
+            return Some(format!("{cluster} a coordinator of build {build}"));
         }
-        let old = snapshot.members().filter(|(_, it)| it.last_ran_old_build()).map(|(worker, _)| worker);
-        match self.answering(&snapshot, old.collect()).await.iter().min() {
-            Some(worker) => Err(Error::too_old(format!("worker {}", snapshot.workers[worker.index()].name))),
-            None => Ok(()),
-        }
+        let others = snapshot.members().filter(|(_, it)| it.state != MemberState::Removed && it.build != own);
+        let running = self.answering(&snapshot, others.map(|(worker, _)| worker).collect()).await;
+        Some(format!("{cluster} worker {}", snapshot.workers[running.iter().min()?.index()].name))
     }
 
     pub(crate) async fn shut_out_old_builds(self: Arc<Self>) {
@@ -86,11 +93,7 @@ impl Coordinator {
 
     /// Fails while it stands aside, or an old build could still serve.
     pub fn check_build(&self) -> Result<()> {
-        if self.catalog.cached().admits_old_builds() {
-            return Err(
-                Code::Unavailable.error("this coordinator has not shut out the cluster's old build yet")
-            );
-        }
+        self.catalog.cached().check_old_builds_are_shut_out()?;
         if !self.stands_aside.load(Relaxed) {
             return Ok(());
         }

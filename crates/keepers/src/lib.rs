@@ -15,11 +15,6 @@
 //!
 //! Invariant: every later ballot's chain has every published version, unless the store and a majority of the keepers lose it together.
 //!
-//! Until an upgrade is finished the store is *shared* with a build that knows no keepers, and appends without them. So a shared
-//! store that is further on than the keepers has the best chain. But that build's forks have any length, so neither chain replaces
-//! the other without proof that it has all of it. Keepers that go back to that build count as empty disks, and a
-//! term *lapses* once too few are left for a quorum. New keepers are then chosen as the first were, when every worker has answered.
-//!
 //! No timeout decides what is chosen. There is no I/O here: a coordinator lends its own as a [`Site`], and so does the simulation.
 
 mod choice;
@@ -43,4 +38,4 @@ pub use reading::{Reading, keep, read, silent_half};
 pub use repair::{Failure, Plan, repair};
 pub use site::{Rule, Site, Stored};
 pub use tending::{Look, Probes, Tending, Worker};
-pub use verdict::{Fork, Obstacle};
+pub use verdict::Obstacle;

@@ -111,9 +111,6 @@ pub struct Status {
     /// The last runs that have had this disk.
     #[serde(default)]
     pub starts: Vec<Incarnation>,
-    /// Its build keeps nothing, and has declined the call.
-    #[serde(skip)]
-    pub has_declined: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

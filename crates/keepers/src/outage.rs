@@ -34,7 +34,7 @@ pub async fn standing<S: Site>(site: &S, term: &Term, are_silent: bool) -> Stand
     let is_same = |other: &Vec<Seat>| have_same_places(other, list);
     let (mut heard, mut following, mut unchanged) = (0, 0, 0);
     while let Some((seat, status)) = answers.next().await {
-        let Some(status) = status.filter(|it| !it.has_declined) else { continue };
+        let Some(status) = status else { continue };
         let mut ballots = status.held.iter().map(|held| held.term.ballot).chain([status.promised]);
         if ballots.any(|ballot| ballot > term.ballot && ballot.owner != term.ballot.owner) {
             return Standing::InDoubt;
@@ -72,8 +72,7 @@ pub async fn read_in_outage<S: Site>(
         return Ok(Some(stored.tip));
     }
     let chosen = S::position(&stored.chosen);
-    let is_newest = !S::is_shared(&stored.tip)
-        && (chosen == published || chosen.version > published.version)
+    let is_newest = (chosen == published || chosen.version > published.version)
         && half_hold_nothing_after(site, term, chosen).await;
     Ok(is_newest.then_some(stored.chosen))
 }

@@ -28,7 +28,7 @@ pub enum Reading<C> {
 }
 
 /// `known` is the term and the position of what was last published here. Unless `to_tip` is set, it passes over an entry that
-/// no keeper has yet, which nobody can have been told of if the store is not shared.
+/// no keeper has yet, which nobody can have been told of.
 pub async fn read<S: Site>(
     site: &S,
     known: Option<(&Term, Position)>,
@@ -57,8 +57,7 @@ pub async fn read<S: Site>(
         let own = S::position(&stored.tip);
         let mut others = tips.iter().copied().chain(known.map(|(_, published)| published));
         let is_behind = seen > own.version || others.any(|tip| tip.version >= own.version && tip != own);
-        let is_unsettled = S::unsettled_after(&stored.tip).is_some() && !tips.contains(&own);
-        is_unsettled || is_behind && site.follows(Rule::CheckEachRead)
+        is_behind && site.follows(Rule::CheckEachRead)
     };
     // The keepers may have answered after the store.
     if is_behind(&stored) {
@@ -70,7 +69,7 @@ pub async fn read<S: Site>(
     let tip = S::position(&stored.tip);
     let holders = tips.iter().filter(|it| **it == tip).count();
     let is_published = S::position(&stored.chosen) == tip && known.is_some_and(|(_, at)| at == tip);
-    Ok(if holders == 0 && !to_tip && !S::is_shared(&stored.tip) {
+    Ok(if holders == 0 && !to_tip {
         Reading::Fresh(term, stored.chosen)
     } else if is_published || is_majority(holders, &term.lists[0]) || keep(site, &term, &stored).await {
         Reading::Fresh(term, stored.tip)
@@ -85,7 +84,6 @@ async fn read_store<S: Site>(site: &S, known: Option<&Term>) -> Result<Option<St
         && site.is_store_unbroken()
         && let Some(stored) = site.glance().await?
         && stored.term.as_ref() == known
-        && !S::is_shared(&stored.tip)
         && site.is_store_unbroken()
     {
         return Ok(Some(stored));
@@ -129,7 +127,7 @@ pub async fn silent_half<S: Site>(site: &S, term: &Term) -> Option<Vec<String>> 
     let mut replies = FuturesUnordered::new();
     for seat in term.seats() {
         let reply = site.ask(&seat.name, seat.address, &Request::Tell);
-        replies.push(async move { reply.await.filter(|it| !it.status.has_declined).map(|_| seat) });
+        replies.push(async move { reply.await.map(|_| seat) });
     }
     while let Some(answered) = replies.next().await {
         silent.retain(|name| answered.is_none_or(|seat| seat.name != *name));
@@ -143,13 +141,8 @@ pub async fn silent_half<S: Site>(site: &S, term: &Term) -> Option<Vec<String>> 
 /// Whether the store's tip is chosen afterwards.
 pub async fn keep<S: Site>(site: &S, term: &Term, stored: &Stored<S::Catalog>) -> bool {
     let (chosen, tip) = (S::position(&stored.chosen), S::position(&stored.tip));
-    // The other build's checkpoints are not known to be chosen.
-    let is_shared = S::is_shared(&stored.tip);
-    if chosen == tip && !is_shared || term.ballot == Ballot::default() {
+    if chosen == tip || term.ballot == Ballot::default() {
         return term.ballot != Ballot::default();
-    }
-    if is_shared && site.mark(&stored.tip).await != Ok(true) {
-        return false;
     }
     let entries = site.entries(term, chosen.version, &stored.tip).unwrap_or_default();
     spread(site, term, Chain { checkpoint: None, entries }, &stored.chosen, &stored.tip).await
@@ -168,12 +161,7 @@ pub(crate) async fn spread<S: Site>(
     let mut replies = FuturesUnordered::new();
     for seat in term.seats() {
         let reply = site.ask(&seat.name, seat.address, &request);
-        replies.push(async move {
-            match reply.await {
-                Some(reply) if has_other_history(site, term, &reply, base).await => (seat, None),
-                reply => (seat, fill_gap(site, term, seat, reply, base, tip).await),
-            }
-        });
+        replies.push(async move { (seat, fill_gap(site, term, seat, reply.await, base, tip).await) });
     }
     let (mut holders, mut failed) = (Vec::new(), Vec::new());
     while let Some((seat, reply)) = replies.next().await {
@@ -186,14 +174,6 @@ pub(crate) async fn spread<S: Site>(
         }
     }
     false
-}
-
-/// Whether a checkpoint of a shared store could overwrite what the keeper has helped to choose.
-async fn has_other_history<S: Site>(site: &S, term: &Term, reply: &Reply, stored: &S::Catalog) -> bool {
-    match reply.status.held_under(term.ballot).filter(|_| !reply.holds && S::is_shared(stored)) {
-        Some(held) => site.has_passed(stored, held.tip).await != Ok(true),
-        None => false,
-    }
 }
 
 /// Has one keeper hold a chosen version, and start from a checkpoint of it if it has more than `entries_max` entries.

@@ -88,48 +88,8 @@ pub trait Site {
     /// Whether that catalog has a worker of this name at this address.
     fn is_member(&self, catalog: &Self::Catalog, name: &str, address: SocketAddr) -> bool;
 
-    /// Whether `has_answered` holds for most of the cluster's workers.
+    /// Whether `has_answered` holds for enough of the cluster's workers to go on without keepers: most of them, at least.
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool;
-
-    /// Whether a build that knows no keepers may have appended this version, and may append the next.
-    fn is_shared(_catalog: &Self::Catalog) -> bool {
-        false
-    }
-
-    /// The last version that it has kept, if it begins an era of that build in which nothing has been confirmed yet.
-    fn unsettled_after(_catalog: &Self::Catalog) -> Option<Version> {
-        None
-    }
-
-    /// Records in a shared store that its log has this tip, before keepers get it. False if it no longer has.
-    async fn mark(&self, _tip: &Self::Catalog) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Whether a shared store is proved to have come through `at`, or an operator has begun an era since.
-    async fn has_passed(&self, _stored: &Self::Catalog, _at: Position) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Whether this build is known to have appended a shared store's tip.
-    async fn is_own(&self, _tip: &Self::Catalog) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Whether it is proved to have come through `at` while it was shared.
-    fn descends_from(_catalog: &Self::Catalog, _at: Position) -> bool {
-        false
-    }
-
-    /// The last version of a shared store that `kept` is proved to have too.
-    fn last_in_common(_stored: &Self::Catalog, _kept: &Self::Catalog) -> Option<Version> {
-        None
-    }
-
-    /// The active workers of a catalog that is shared.
-    fn members(_catalog: &Self::Catalog) -> Vec<(String, SocketAddr)> {
-        Vec::new()
-    }
 
     /// Which of these should be the keepers, when there are none to go by.
     fn choose(&self, catalog: &Self::Catalog, present: Vec<Seat>) -> Vec<Seat>;
@@ -147,11 +107,6 @@ pub trait Site {
 
     /// Whether no other coordinator can use this store. Another may run on a copy of it.
     fn is_store_exclusive(&self) -> bool;
-
-    /// Whether its coordinator is known to have run at this one's home, though the ballot does not say so.
-    fn was_claimed_here(&self, _ballot: Ballot) -> bool {
-        false
-    }
 
     /// Whether its sole writer is proved to answer nothing more.
     fn has_ended(&self, ballot: Ballot) -> bool;
@@ -182,8 +137,7 @@ pub trait Site {
     /// Gives the store its first term, unless it has one.
     async fn found(&self, term: &Term) -> Result<()>;
 
-    /// Sets the store's term, and replaces its log if there is a `catalog`. False if its tip is no longer `tip`, though a
-    /// shared store may take a term alone at any tip.
+    /// Sets the store's term, and replaces its log if there is a `catalog`. False if its tip is no longer `tip`.
     async fn write(
         &self,
         tip: Option<&Self::Catalog>,

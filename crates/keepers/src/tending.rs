@@ -100,7 +100,7 @@ impl Tending {
                 Either::Right(_) => None,
             };
             // One that is still being sent a checkpoint has not failed.
-            let status = ended.unwrap_or(heard).filter(|status| !status.has_declined);
+            let status = ended.unwrap_or(heard);
             status.map(|status| (Seat { name: name.clone(), address, start: status.start }, status))
         });
         Probes(join_all(probes).await.into_iter().flatten().collect(), S::position(chosen).version)

@@ -1,7 +1,5 @@
 //! Whether a repair has heard enough to know every chosen version, and which chain has them all.
 
-use std::net::SocketAddr;
-
 use berth_types::Version;
 use itertools::Itertools;
 
@@ -28,31 +26,8 @@ pub enum Obstacle {
     Unfenced(Vec<Seat>),
     /// Two changes took one version, and either may have been confirmed.
     Tie,
-    Fork(Fork),
     /// A worker has seen a later version than any that is left.
     Lost,
-    /// The build without keepers may have confirmed changes that only the store had, and the store may have gone back.
-    Unwitnessed,
-    /// No worker runs a build that can be a keeper.
-    NoKeeper,
-}
-
-/// The build without keepers may have gone on from a store that had gone back, so each history may have confirmed changes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Fork {
-    pub stored: Version,
-    pub kept: Version,
-    /// The last that both are known to have.
-    pub common: Option<Version>,
-}
-
-/// A store that a build without keepers may append to.
-pub(crate) struct Shared {
-    pub tip: Position,
-    /// See [`Site::unsettled_after`].
-    pub unsettled_after: Option<Version>,
-    /// The active ones.
-    pub members: Vec<(String, SocketAddr)>,
 }
 
 pub(crate) struct Evidence<'a> {
@@ -69,9 +44,6 @@ pub(crate) struct Evidence<'a> {
     pub last_change: Option<Step>,
     /// Most workers have answered already, and none knew of later keepers.
     pub has_heard_most: bool,
-    pub shared: Option<&'a Shared>,
-    /// All members of a shared store have answered already.
-    pub has_heard_all: bool,
     /// An operator has said to go on from this version.
     pub accepted: Option<Version>,
 }
@@ -102,7 +74,6 @@ pub(crate) fn is_takeover(site: &impl Site, own: Ballot, claim: &Claim) -> bool 
     site.is_store_exclusive()
         && last != Ballot::default()
         && last.home() != own.home()
-        && !site.was_claimed_here(last)
         && site.follows(Rule::TakeOverFromAll)
 }
 
@@ -120,24 +91,13 @@ fn is_fencing_step(term: &Term) -> bool {
 
 impl Evidence<'_> {
     pub fn highest_seen(&self) -> Version {
-        let era = self.era_behind_keepers().map(|tip| tip.version);
-        self.answers.values().map(|(_, status)| status.seen).chain(era).fold(self.seen, Version::max)
-    }
-
-    /// The store's tip, if that has only skipped past what the keepers hold. It is then no better a chain for being further on.
-    fn era_behind_keepers(&self) -> Option<Position> {
-        let (tip, kept) = (self.shared?.tip, self.shared?.unsettled_after?);
-        let best =
-            self.answers.values().filter_map(|(_, status)| Claim::of(status)).max_by_key(Claim::rank)?;
-        (kept < best.tip.version && best.tip.version < tip.version).then_some(tip)
+        self.answers.values().map(|(_, status)| status.seen).fold(self.seen, Version::max)
     }
 
     /// The chain to go on from, which is only the likeliest if there is an obstacle.
     pub fn weigh(&self, site: &impl Site) -> (Option<Claim>, Option<Obstacle>) {
         let claims = self.answers.values().filter_map(|(_, status)| Claim::of(status));
-        let era = self.era_behind_keepers();
-        let own = self.own.iter().filter(|claim| Some(claim.tip) != era);
-        let best = claims.chain(own.cloned()).max_set_by_key(Claim::rank);
+        let best = claims.chain(self.own.iter().cloned()).max_set_by_key(Claim::rank);
         let Some(first) = best.first().cloned() else { return (None, Some(Obstacle::FewWorkers)) };
         match first.term.as_ref().filter(|_| !self.is_own_whole && site.follows(Rule::PassOverPredecessors)) {
             Some(term) => {
@@ -155,20 +115,11 @@ impl Evidence<'_> {
         first: Claim,
         mut best: Vec<Claim>,
     ) -> (Option<Claim>, Option<Obstacle>) {
-        let era = self.era_behind_keepers();
         let lists = first.term.as_ref().map_or(&[][..], |term| &term.lists);
-        let mut obstacle = match self.shared {
-            Some(shared) if lists.is_empty() || self.has_lapsed(&first) => self.check_all(shared, &first),
-            _ if lists.is_empty() => self.check_workers(site),
+        let mut obstacle = match lists {
+            [] => self.check_workers(site),
             _ => lists.iter().find_map(|list| self.check_quorum(site, &first, list)),
         };
-        // This build's forks are one entry long, so such a store has all that was chosen, or the other build has given it up.
-        if let Some(&Shared { tip, .. }) =
-            self.shared.filter(|it| era.is_none() && it.tip.version > first.tip.version)
-        {
-            let is_lost = self.highest_seen() > tip.version;
-            return (Some(Claim { tip, ..first }), obstacle.or(is_lost.then_some(Obstacle::Lost)));
-        }
         if site.follows(Rule::WeighTies) && !best.iter().map(|claim| claim.tip).all_equal() {
             best.retain(|claim| lists.iter().all(|list| self.may_be_chosen(claim, list)));
             obstacle =
@@ -207,30 +158,6 @@ impl Evidence<'_> {
         self.answers.get(&seat.name).map(|(_, status)| status)
     }
 
-    pub fn has_lapsed(&self, claim: &Claim) -> bool {
-        let left = |list: &[Seat]| list.iter().filter(|seat| !self.has_left(claim, seat)).count();
-        claim.term.iter().flat_map(|term| &term.lists).any(|list| !is_majority(left(list), list))
-    }
-
-    /// Whether it has gone back to the build without keepers, or that build has given it up.
-    fn has_left(&self, claim: &Claim, seat: &Seat) -> bool {
-        self.shared.is_some_and(|shared| match self.status(seat) {
-            Some(status) => status.has_declined,
-            None => {
-                shared.tip.version >= claim.tip.version && shared.members.iter().all(|it| it.0 != seat.name)
-            }
-        })
-    }
-
-    /// While few workers run this build, any one of them may be the only keeper.
-    fn check_all(&self, shared: &Shared, claim: &Claim) -> Option<Obstacle> {
-        let members = shared.members.iter().filter(|_| !self.has_heard_all).map(|(name, _)| name);
-        let keepers = claim.term.iter().flat_map(Term::seats).filter(|seat| !self.has_left(claim, seat));
-        let awaited = members.chain(keepers.map(|seat| &seat.name)).unique();
-        let silent = Vec::from_iter(awaited.filter(|name| !self.answers.contains_key(*name)).cloned());
-        (!silent.is_empty()).then_some(Obstacle::Silent(silent))
-    }
-
     fn check_workers(&self, site: &impl Site) -> Option<Obstacle> {
         let are_most = self.has_heard_most || site.are_most(&|name| self.answers.contains_key(name));
         (!are_most).then_some(Obstacle::FewWorkers)
@@ -247,8 +174,7 @@ impl Evidence<'_> {
             && site.follows(Rule::RecordChanges);
         let trusts_restarts = self.is_own_whole && !may_hide_change || !site.follows(Rule::DistrustRestarts);
         let counts = |seat: &Seat, status: &Status| {
-            status.counts_for(seat)
-                || trusts_restarts && !status.has_declined && !has_moved(site, self.answers, seat)
+            status.counts_for(seat) || trusts_restarts && !has_moved(site, self.answers, seat)
         };
         // A keeper that has moved with its disk to a silent one's address proves that that run has ended, as a restart would.
         let is_vacated = |seat: &Seat| {
@@ -269,7 +195,7 @@ impl Evidence<'_> {
         }
         let have_most_a_log = are_most(&|_, status| status.held.is_some());
         let is_enough = !site.follows(Rule::AllAfterPowerCut) && have_most_a_log;
-        let silent = list.iter().filter(|seat| self.status(seat).is_none() && !self.has_left(claim, seat));
+        let silent = list.iter().filter(|seat| self.status(seat).is_none());
         let silent = Vec::from_iter(silent.map(|seat| seat.name.clone()));
         if !silent.is_empty() && !is_enough {
             return Some(Obstacle::Silent(silent));

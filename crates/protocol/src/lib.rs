@@ -24,6 +24,9 @@ pub mod writes;
 
 use berth_rpc::{Call, Parties};
 
+/// That of the oldest release that may run beside this build. A cluster below it upgrades by a stop.
+pub const FEATURE_VERSION_MIN: u32 = 7;
+
 /// A worker may make only the calls that are listed here.
 const fn parties(number: u16) -> Parties {
     match number {

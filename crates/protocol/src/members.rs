@@ -50,10 +50,8 @@ pub struct HeartbeatReply {
     pub worker: WorkerId,
     /// Left out if nothing has changed since the one that it has applied.
     pub desired_state: Option<DesiredState>,
-    /// Versions that no query reads, and none will. They become more without a new version. Only a coordinator that is
-    /// too old to run beside this build leaves them out.
-    #[serde(default)]
-    pub unpinned: Option<Vec<Range<Version>>>,
+    /// Versions that no query reads, and none will. They become more without a new version.
+    pub unpinned: Vec<Range<Version>>,
 }
 
 /// The intended state of one worker's disk, as of one version.

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use berth_protocol::coordinators::{RelayCancel, RelayQuestion, RelayedCancel};
+use berth_protocol::coordinators::{RelayCancel, RelayQuestion, RelayedCancel, SealedQuestion};
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock};
-use berth_rpc::Router;
+use berth_rpc::{Router, Symptom};
 use berth_storage::Owner;
 use berth_types::{ClusterId, Code, Error, FEATURE_VERSION, Result};
 use futures::StreamExt;
@@ -128,7 +128,22 @@ impl Replicas {
         Ok(reply)
     }
 
+    /// A coordinator that is too old would admit this worker, and its reply would not show its age. But it lacks this call.
+    async fn check_release(&self, coordinator: SocketAddr) -> Result<()> {
+        let reply = self.network.peer(coordinator).call(&SealedQuestion(Default::default()), TIMEOUT);
+        match tokio::time::timeout(DEADLINE, reply).await {
+            Ok(Err(error)) if error.symptom == Symptom::Declined => {
+                Err(Error::too_old(format!("the coordinator at {coordinator}")))
+            }
+            Ok(reply) => Ok(reply.map(drop)?),
+            Err(_) => Err(Code::Unavailable.error(format!("{coordinator} did not answer in time"))),
+        }
+    }
+
     async fn heartbeat(self: &Arc<Self>, coordinator: SocketAddr) -> Result<()> {
+        if *self.coordinator.lock() != Some(coordinator) {
+            self.check_release(coordinator).await?;
+        }
         let held = self.current.borrow().clone();
         let seen = self.identity.seen();
         let heartbeat = Heartbeat {
@@ -149,7 +164,6 @@ impl Replicas {
         let sent_at = Instant::now();
         let HeartbeatReply { cluster, worker, desired_state, unpinned } =
             self.whole_reply(coordinator, heartbeat).await?;
-        let unpinned = unpinned.ok_or_else(|| Error::too_old(format!("the coordinator at {coordinator}")))?;
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {

@@ -112,13 +112,6 @@ impl Identity {
         let words = [version.0, mix(version.0)].map(u64::to_le_bytes);
         file.write_all_at(words.as_flattened(), 0).map_err(|error| unusable(&self.directory, error))
     }
-
-    /// Blocks.
-    pub fn remember_durably(&self, version: Version) -> Result<()> {
-        self.remember(version)?;
-        let (_, file) = self.cluster.get().expect("it was just written");
-        file.sync_data().map_err(|error| unusable(&self.directory, error))
-    }
 }
 
 fn claim(directory: &Path, cluster: ClusterId) -> io::Result<File> {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use berth_keepers::{Chain, Keeper, Reply, Request};
-use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk, MakeRoom, Remember};
+use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk, MakeRoom};
 use berth_rpc::Router;
 use berth_types::{ClusterId, Code, Error, Incarnation, Result};
 use parking_lot::Mutex;
@@ -97,8 +97,6 @@ impl Replicas {
         let this = self.clone();
         router.on(move |AskKeeperInBulk(call)| this.clone().keep(call));
         let this = self.clone();
-        router.on(move |call: Remember| this.clone().remember(call));
-        let this = self.clone();
         router.on(move |call: MakeRoom| this.clone().make_room_for_entry(call));
     }
 
@@ -107,17 +105,7 @@ impl Replicas {
         self.with_kept_log(move |_, log| log.make_room(bytes.into())).await
     }
 
-    async fn remember(self: Arc<Self>, Remember { to, version }: Remember) -> Result<()> {
-        self.check_addressee(to)?;
-        let this = self.clone();
-        let remember = move || this.identity.remember_durably(version);
-        self.runtime.spawn_blocking(remember).await.map_err(Error::internal)?
-    }
-
-    async fn keep(
-        self: Arc<Self>,
-        AskKeeper { cluster, name, request, asks_room }: AskKeeper,
-    ) -> Result<Reply> {
+    async fn keep(self: Arc<Self>, AskKeeper { cluster, name, request, .. }: AskKeeper) -> Result<Reply> {
         self.check_disk()?;
         let kept_cluster = self.keeping.synced.lock().0;
         if name != self.config.name
@@ -125,11 +113,8 @@ impl Replicas {
         {
             return Err(Code::Unavailable.error(format!("{} has its address now", self.config.name)));
         }
-        // Only a cluster that asks has the feature version at which logs note starts.
-        if asks_room {
-            let note = async || _ = self.clone().with_kept_log(Keeping::note_start).await;
-            self.keeping.start_noted.get_or_init(note).await;
-        }
+        let note = async || _ = self.clone().with_kept_log(Keeping::note_start).await;
+        self.keeping.start_noted.get_or_init(note).await;
         let mut reply = match self.keeping.answer_at_once(cluster, &request) {
             Some(reply) => reply,
             None => {
@@ -137,7 +122,7 @@ impl Replicas {
             }
         };
         reply.status.seen = reply.status.seen.max(self.identity.seen());
-        reply.status.room_bytes = self.keeping.room_bytes.lock().filter(|_| asks_room);
+        reply.status.room_bytes = *self.keeping.room_bytes.lock();
         Ok(reply)
     }
 

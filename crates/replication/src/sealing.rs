@@ -7,12 +7,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use berth_protocol::FEATURE_VERSION_MIN;
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
 use berth_storage::{Built, Contents, Crew, Intent, SealLimits, Vote};
-use berth_types::{
-    Code, Error, Head, ManifestId, Ranges, ReplicaKey, Result, Sealed, SealedFile, Seals, Table,
-};
+use berth_types::{Code, Error, Head, ManifestId, Ranges, ReplicaKey, Result, Sealed, Seals, Table};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -100,13 +99,14 @@ impl Replicas {
         PrepareSeals { to, tables, orders, feature_version }: PrepareSeals,
     ) -> Result<Vec<SealProgress>> {
         self.check_addressee(to)?;
+        // Its other workers could not read the seal.
+        if (1..FEATURE_VERSION_MIN).contains(&feature_version) {
+            return Err(Error::too_old(format_args!("a cluster of feature version {feature_version}")));
+        }
         let new =
             self.claim(orders.iter().copied().filter(|order| order.measures || self.held(order).is_none()));
         let (copies, builds): (Vec<_>, Vec<_>) = new.into_iter().partition(|order| order.built.is_some());
-        let (tables, mut limits) = (Arc::<[Table]>::from(tables), self.sealer.limits);
-        if feature_version < SealedFile::BITMAPS_SINCE_FEATURE_VERSION {
-            limits.listed_bitmap_bytes = usize::MAX;
-        }
+        let (tables, limits) = (Arc::<[Table]>::from(tables), self.sealer.limits);
         let job = |orders: &[SealOrder]| Job {
             replicas: self.clone(),
             orders: orders.to_vec(),

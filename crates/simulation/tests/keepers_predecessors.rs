@@ -5,7 +5,7 @@ use berth_keepers::Rule;
 use berth_simulation::keeping::{
     Hazard, cut_a_repair_short, forget_a_replacement, move_and_move_back, move_during_a_start,
     move_every_node, move_to_a_lost_keepers_address, run_with, take_over_from_a_copy,
-    take_over_from_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    take_over_from_a_replacement, wake_a_deposed_copy, wake_a_replaced_keeper,
     wake_a_replaced_keeper_beside_an_old_disk,
 };
 use rayon::prelude::*;
@@ -55,11 +55,6 @@ fn no_read_without_a_majority_is_stale_though_the_store_goes_back_at_every_fault
     let is_caught =
         |seed| run_with(seed, Some(Rule::ReadOnlyUnbrokenStore), Some(Hazard::ImpatientMembers)).is_err();
     assert!((0..500).any(is_caught));
-}
-
-#[test]
-fn an_upgrade_in_place_is_no_takeover() {
-    assert_eq!(upgrade_without_a_keeper(), Ok(()));
 }
 
 #[test]

@@ -7,14 +7,12 @@
 //! 3. If this member has no usable log or database, or the donor's log does not reach back so far, it copies the
 //!    donor's snapshot, database and log instead.
 //! 4. Either way it records the highest term seen, with a vote for itself, so that it cannot vote twice in that term.
-//!    If entries may be lost, it records a later one, which raises a [doubt](EtcdConfig::TERMS_PER_DOUBT).
 
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail, ensure};
-use berth_catalog::EtcdConfig;
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -38,8 +36,6 @@ pub struct Survey<'a> {
     others: Vec<(&'a Member, Summary)>,
     /// Nobody has any data, and the operator has said that the cluster is new.
     pub is_founding: bool,
-    /// A disk is missing or has lost entries, and nothing proves that the others have them all.
-    is_in_doubt: bool,
 }
 
 /// The databases that a member has had since it started.
@@ -124,15 +120,7 @@ impl<'a> Survey<'a> {
         }
         let own = logs.iter().find(|(member, _)| member.is_none()).map(|(_, log)| *log);
         let others = Vec::from_iter(logs.iter().filter_map(|&(member, log)| Some((member?, log))));
-        let logs = Vec::from_iter(logs.into_iter().map(|(_, log)| log));
-        let commit = logs.iter().map(|log| log.commit).max().unwrap_or(0);
-        let (all, holders) =
-            (members.others().len() + 1, logs.iter().filter(|log| log.last.index >= commit).count());
-        let mut is_in_doubt = !is_unused && !is_proved && (logs.len() < all || 2 * holders <= all);
-        for (member, _) in &others {
-            is_in_doubt = is_in_doubt && ask_for_whole_log(members, member).await.is_err();
-        }
-        Ok(Survey { members, disk, own, others, is_founding, is_in_doubt })
+        Ok(Survey { members, disk, own, others, is_founding })
     }
 
     /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.
@@ -206,8 +194,6 @@ impl<'a> Survey<'a> {
     /// The member may have forgotten a vote in the last term, and a vote for itself keeps it from giving another.
     fn hard_state(&self, own: Identity, log: Summary) -> HardState {
         let term = self.logs().map(|seen| seen.term).fold(log.term, u64::max);
-        let term =
-            if self.is_in_doubt { (term + 1).next_multiple_of(EtcdConfig::TERMS_PER_DOUBT) } else { term };
         HardState { term, vote: own.member, commit: log.commit }
     }
 

@@ -122,7 +122,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     crate::allocator::pool_large_blocks();
     let home = format!("{} {} {advertise}", host::name(), server.address());
     let word = founding::Word::in_folder(&node.data_dir);
-    let catalog = open_catalog(&args, network.clone(), home, advertise, word.clone()).await?;
+    let catalog = open_catalog(&args, network.clone(), home, word.clone()).await?;
     tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
@@ -158,13 +158,7 @@ fn load_bytes(asked_bytes: Option<usize>, memory_bytes: usize) -> usize {
     }
 }
 
-async fn open_catalog(
-    args: &Args,
-    network: Network,
-    home: String,
-    address: SocketAddr,
-    word: founding::Word,
-) -> Result<Catalog> {
+async fn open_catalog(args: &Args, network: Network, home: String, word: founding::Word) -> Result<Catalog> {
     let identity = args.node.credentials().map(|it| it.identity(Holder::Coordinator)).transpose()?;
     let outer_key = Arc::new(move || match identity.as_ref().map(|it| it.get()) {
         Some(own) => OuterKey::new(&own.key, issued_at(&own).unwrap_or_default().as_secs()),
@@ -175,7 +169,6 @@ async fn open_catalog(
         network,
         outer_key,
         home,
-        address,
         data_dir: args.node.data_dir.clone(),
         is_new_cluster: Arc::new(move || !is_established || word.is_given()),
     });

@@ -6,13 +6,11 @@
 //! | `log/VERSION` | the change that made that version |
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
-//! | `mark/VERSION` | until an upgrade is finished, a [position](crate::marks) that keepers may have been given |
 //! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
 //! | `ballot` | that of the last repair to begin |
-//! | `change` | since feature version 7, the ballot and step of the last change of keepers to begin |
-//! | `progress` | since feature version 7, a note that changes while a repair copies the catalog |
+//! | `change` | the ballot and step of the last change of keepers to begin |
+//! | `progress` | a note that changes while a repair copies the catalog |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
-//! | `watch` | until an upgrade is finished, the [coordinators](crate::watch) that know no keepers |
 //!
 //! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
 //! and starts again from the checkpoint.
@@ -50,14 +48,12 @@ pub(crate) use self::progress::Progress;
 use self::terms::{TERM, TermRecord};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
-use crate::marks::{Mark, mark_in};
-use crate::store::{Read, Reply, Store, Transaction, Write, only};
+use crate::store::{Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot};
 
 pub(crate) const TIP: &str = "tip";
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const ENTRIES: &str = "log/";
-pub(crate) const WATCH: &str = "watch";
 const CONTENDER: &str = "contender";
 const ENTRIES_PER_READ: usize = 128;
 /// The log may be trimmed or replaced while it is read.
@@ -116,9 +112,6 @@ pub(crate) struct Log {
     /// The ballot and the outer key of the last term that was read.
     last_term: Mutex<(Ballot, Option<OuterKey>)>,
     newest: ArcSwap<Applied>,
-    /// Whether `newest` was published here, and not only found in the store at the start.
-    is_borne_out: Mutex<bool>,
-    last_marked: Mutex<Option<Position>>,
     /// Names this process as a contender.
     id: u64,
     /// The last version for which another is known to have lost a CAS.
@@ -146,10 +139,9 @@ impl Applied {
         Ok(self.followed_by(&change, self.snapshot.then(&change).map_err(Error::internal)?, nonce, bytes))
     }
 
-    fn followed_by(&self, change: &Change, mut snapshot: Snapshot, nonce: u64, bytes: Vec<u8>) -> Applied {
+    fn followed_by(&self, change: &Change, snapshot: Snapshot, nonce: u64, bytes: Vec<u8>) -> Applied {
         let changes = if let Change::Batch(changes) = change { changes.len() as u64 } else { 1 };
         let weight = self.weight + changes + bytes.len() as u64 / BYTES_PER_CHANGE;
-        self.hand_down(&mut snapshot);
         let (position, mut size) = (Position { version: snapshot.version, nonce }, bytes.len());
         let fits = |earlier: &&Encoded| {
             size += earlier.bytes.len();
@@ -163,19 +155,6 @@ impl Applied {
 
     pub fn changes_per_checkpoint(&self) -> u64 {
         CHANGES_PER_TABLE * self.snapshot.retained.len() as u64
-    }
-
-    /// Adds this position to the lineage of the snapshot that follows it.
-    pub fn hand_down(&self, next: &mut Snapshot) {
-        match self.snapshot.is_shared() {
-            true => next.lineage.push(self.position),
-            false => next.lineage.expire(self.position.version),
-        }
-    }
-
-    /// Whether it is known to have passed through a position of a shared catalog.
-    pub fn descends_from(&self, at: Position) -> bool {
-        self.position == at || self.snapshot.lineage.contains(at)
     }
 
     /// None if that version is later, or no longer at hand.
@@ -202,8 +181,6 @@ impl Log {
             key: ArcSwapOption::empty(),
             last_term: Mutex::default(),
             newest: ArcSwap::default(),
-            is_borne_out: false.into(),
-            last_marked: None.into(),
             id: rand::random(),
             contended: 0.into(),
             checkpointed: Mutex::default(),
@@ -267,47 +244,6 @@ impl Log {
         self.newest.rcu(|newest| if is_newer(newest) { applied.clone() } else { newest.clone() });
     }
 
-    /// Publishes what the keepers hold. The shared store that was found at the start may have had a longer history.
-    pub fn publish_kept(&self, applied: &Arc<Applied>) {
-        let mut is_borne_out = self.is_borne_out.lock();
-        match std::mem::replace(&mut *is_borne_out, true) || !self.cached().is_shared() {
-            true => self.publish(applied),
-            false => self.newest.store(applied.clone()),
-        }
-    }
-
-    pub async fn mark_of(&self, at: Position) -> Result<Option<Mark>> {
-        let reply = self.store.transact(Transaction::reading(vec![Mark::read(at.version)])).await?;
-        mark_in(&reply, at)
-    }
-
-    /// False if the store's log does not have that position.
-    pub async fn mark(&self, position: Position) -> Result<bool> {
-        if *self.last_marked.lock() == Some(position) {
-            return Ok(true);
-        }
-        let (key, read) = (entry_key(position.version), Mark::read(position.version));
-        let mut reply =
-            self.store.transact(Transaction::reading(vec![read.clone(), Read::one(&key)])).await?;
-        if mark_in(&reply, position)?.is_none()
-            && let Some(entry) = reply[1].pop()
-            && decode::<Record>(&entry)?.position == position
-        {
-            let chosen = if *self.is_borne_out.lock() { self.cached().version } else { Version(0) };
-            let writes = Mark { position, is_own: false }.add(chosen).into();
-            reply = self
-                .store
-                .transact(Transaction {
-                    requires: None,
-                    guard: Some((key, Some(entry))),
-                    writes,
-                    reads: vec![read],
-                })
-                .await?;
-        }
-        Ok(mark_in(&reply, position)?.is_some())
-    }
-
     /// What the store holds, whether or not that has what is published here. None if it is empty.
     pub async fn read(&self) -> Result<Option<Found>> {
         let base = self.published();
@@ -332,11 +268,6 @@ impl Log {
             ],
             reads: tail_after(version).into(),
         };
-        if next.snapshot.is_shared() {
-            cas.writes.extend(Mark { position, is_own: true }.add(version));
-        } else if base.snapshot.is_shared() {
-            cas.writes.extend([Mark::delete_all(), Write::Delete(only(WATCH))]);
-        }
         cas.writes
             .push(Write::PutOtherwise(CONTENDER.into(), encode(&Position { nonce: self.id, ..position })));
         cas.reads.push(Read::one(CONTENDER));
@@ -363,7 +294,6 @@ impl Log {
             return self.follow(base.clone(), base.clone(), tail).await;
         }
         tail.records.remove(0);
-        *self.last_marked.lock() = Some(next.position);
         self.follow(base.clone(), next.clone(), tail).await
     }
 
@@ -386,10 +316,6 @@ impl Log {
                 Write::Delete(entry_key(Version(0))..entry_key(Version(u64::MAX))),
                 Write::Delete(chunks_key(Version(0))..chunks_key(catalog.position.version)),
             ]);
-            match catalog.snapshot.is_shared() {
-                true => writes.extend(Mark { position: catalog.position, is_own: false }.replace_all()),
-                false => writes.push(Mark::delete_all()),
-            }
         }
         let guard = Some((TIP.into(), tip.map(|tip| encode(&tip))));
         let reads = vec![Read::one(TIP), Read::one(TERM)];
@@ -458,10 +384,9 @@ impl Log {
         loop {
             let Some(end) = tail.tip else { return Ok(None) };
             let next = tail.records.first().filter(|it| it.position.version.0 == tip.position.version.0 + 1);
-            // Another history is read only if no worker has joined, or to be weighed against the keepers'.
-            let may_differ =
-                tip.snapshot.workers.is_empty() || tip.snapshot.is_shared() && tail.term.is_some();
-            let goes_on = |it: &Record| it.previous_nonce == tip.position.nonce || !may_differ;
+            // Another history is read only if no worker has joined.
+            let goes_on =
+                |it: &Record| it.previous_nonce == tip.position.nonce || !tip.snapshot.workers.is_empty();
             if next.is_some_and(goes_on) {
                 for record in &tail.records {
                     if record.previous_nonce != tip.position.nonce {
@@ -479,7 +404,10 @@ impl Log {
                 chosen = tip.clone();
             }
             if tip.position == end {
-                tail.term.iter().for_each(|record| self.note_keys(record));
+                if let Some(record) = &tail.term {
+                    tip.snapshot.check_may_have_keepers()?;
+                    self.note_keys(record);
+                }
                 return Ok(Some(Found { term: tail.term.map(|record| record.term), chosen, tip }));
             }
             tail = self.read_tail(tip.position.version).await?;

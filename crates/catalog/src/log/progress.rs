@@ -8,14 +8,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::SessionId;
 use crate::copies::Copies;
 use crate::format::{Stored, decode, encode};
 use crate::sessions::Session;
 use crate::store::{Read, Write};
-use crate::{SessionId, Snapshot};
 
 const KEY: &str = "progress";
-const NOTES_SINCE_FEATURE_VERSION: u32 = 7;
 /// A quicker repair is not worth a note.
 const SLOW_AFTER: Duration = Duration::from_millis(250);
 /// By then a coordinator that renews nothing is suspected.
@@ -81,12 +80,8 @@ impl Progress {
     }
 
     /// How long another coordinator's repair may be slow and not be heard of, if the last one here `took` so long.
-    pub fn unheard_for(took: Duration, snapshot: &Snapshot) -> Duration {
-        if snapshot.feature_version >= NOTES_SINCE_FEATURE_VERSION {
-            took.min(SLOW_AFTER) * 2
-        } else {
-            took * 2
-        }
+    pub fn unheard_for(took: Duration) -> Duration {
+        took.min(SLOW_AFTER) * 2
     }
 
     pub fn is_another_copying(&self) -> bool {
@@ -94,9 +89,8 @@ impl Progress {
     }
 
     /// To go with this renewal.
-    pub fn note(&self, session: &Session, snapshot: &Snapshot) -> Option<Write> {
-        let is_due = self.is_copying() && snapshot.feature_version >= NOTES_SINCE_FEATURE_VERSION;
-        is_due
+    pub fn note(&self, session: &Session) -> Option<Write> {
+        self.is_copying()
             .then(|| Write::Put(KEY.into(), encode(&Note { session: session.id, renewal: session.renewal })))
     }
 

@@ -12,8 +12,6 @@ use crate::store::{Read, Transaction, Write};
 pub(super) const TERM: &str = "term";
 const BALLOT: &str = "ballot";
 const CHANGE: &str = "change";
-const CHANGES_SINCE_FEATURE_VERSION: u32 = 7;
-const OUTER_KEYS_SINCE_FEATURE_VERSION: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct TermRecord {
@@ -58,9 +56,6 @@ impl Log {
 
     /// False if a later ballot has been claimed.
     pub async fn record_change(&self, step: Step) -> Result<bool> {
-        if self.cached().check_feature_version(CHANGES_SINCE_FEATURE_VERSION).is_err() {
-            return Ok(true);
-        }
         let guard = Some((BALLOT.into(), Some(encode(&step.0))));
         let (writes, reads) = (vec![Write::Put(CHANGE.into(), encode(&step))], vec![Read::one(CHANGE)]);
         Ok(self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0]
@@ -93,23 +88,6 @@ impl Log {
         Ok(())
     }
 
-    /// Sets the term at any tip. False if the store has one of a later ballot, or another repair comes between.
-    pub async fn raise_term(&self, term: &Term, outer: OuterKey) -> Result<bool> {
-        let last = self.store.transact(Transaction::reading(vec![Read::one(TERM)])).await?.remove(0).pop();
-        if last
-            .as_deref()
-            .map(decode::<TermRecord>)
-            .transpose()?
-            .is_some_and(|it| it.term.ballot > term.ballot)
-        {
-            return Ok(false);
-        }
-        let record = self.term_record(term, outer)?;
-        let (writes, reads) = (vec![Write::Put(TERM.into(), record.clone())], vec![Read::one(TERM)]);
-        let guard = Some((TERM.into(), last));
-        Ok(self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0] == [record])
-    }
-
     /// None unless the store's term was last found to have this ballot, and says.
     pub fn outer_key_of(&self, ballot: Ballot) -> Option<OuterKey> {
         let (own, outer) = *self.last_term.lock();
@@ -117,13 +95,51 @@ impl Log {
     }
 
     pub(super) fn term_record(&self, term: &Term, outer: OuterKey) -> Result<Vec<u8>> {
-        let outer =
-            self.cached().check_feature_version(OUTER_KEYS_SINCE_FEATURE_VERSION).is_ok().then_some(outer);
-        Ok(encode(&TermRecord { term: term.clone(), key: self.key()?, outer }))
+        Ok(encode(&TermRecord { term: term.clone(), key: self.key()?, outer: Some(outer) }))
     }
 
     pub(super) fn note_keys(&self, record: &TermRecord) {
         self.key.store(Some(record.key.into()));
         *self.last_term.lock() = (record.term.ballot, record.outer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_types::Code;
+
+    use super::*;
+    use crate::store::Embedded;
+    use crate::{Catalog, Change};
+
+    #[tokio::test]
+    async fn of_old_catalogs_with_keepers_only_one_that_is_halfway_up_is_refused() {
+        for (version, has_keepers, opens) in [(5, false, true), (5, true, false), (6, true, true)] {
+            let dir = tempfile::tempdir().unwrap();
+            let log = Log::open(Box::new(Embedded::new(dir.path()))).await.unwrap();
+            let raise = Change::RaiseFeatureVersion(version);
+            let proposal =
+                log.propose(log.published(), &raise, log.cached().then(&raise).unwrap()).await.unwrap();
+            log.swap(&proposal).await.unwrap();
+            if has_keepers {
+                log.found(&Term::default()).await.unwrap();
+            }
+            let all = || Transaction::reading(vec![Read { keys: "a".into().."zz".into(), limit: 100 }]);
+            let before = log.store.transact(all()).await.unwrap();
+            drop(log);
+
+            let opened = Catalog::embedded(dir.path(), None).await;
+            assert_eq!(opened.is_ok(), opens, "{version}");
+            if let Err(error) = opened {
+                assert!(
+                    error.code == Code::Unsupported && error.message.contains("FINISH UPGRADE"),
+                    "{error}"
+                );
+                assert_eq!(
+                    crate::store::Store::transact(&Embedded::new(dir.path()), all()).await.unwrap(),
+                    before
+                );
+            }
+        }
     }
 }

@@ -23,9 +23,6 @@ impl Publisher {
             callers.insert(name.into(), address);
         }
         drop(callers);
-        if seen.is_none_or(|(cluster, _)| cluster == cached.cluster) {
-            self.inquiries.note_heartbeat(&self.site, name, seen.map_or(Version(0), |(_, version)| version));
-        }
         match seen {
             Some((cluster, _)) if cached.workers.is_empty() && cluster != cached.cluster => {
                 *self.site.sought.lock() = Some(cluster);

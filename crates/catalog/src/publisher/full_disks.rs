@@ -1,6 +1,6 @@
 //! Refuses a change that too few keepers have room for. Once it were in the store, it would hold up every later one.
 
-use berth_protocol::keepers::{AskKeeper, MakeRoom};
+use berth_protocol::keepers::MakeRoom;
 use berth_types::{Code, Error, Result};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -36,9 +36,7 @@ impl Publisher {
 
     /// A keeper finds out that its disk is full only when its log must grow. So it is asked before a large entry.
     pub(super) async fn make_room(&self, change: &Change, bytes: usize) -> Result<()> {
-        if bytes as u64 <= RESERVE_BYTES
-            || self.site.log.cached().feature_version < AskKeeper::ROOM_SINCE_FEATURE_VERSION
-        {
+        if bytes as u64 <= RESERVE_BYTES {
             return Ok(());
         }
         let (Some(term), Some(config)) = (self.state.lock().term.clone(), &self.site.config) else {

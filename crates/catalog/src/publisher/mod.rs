@@ -1,6 +1,6 @@
 //! Publishes a version only once the [keepers](berth_keepers) hold it, and repairs the store whenever it is behind them.
 //!
-//! The store's word counts only until a new or a very old cluster has raised its feature version, which is before it serves.
+//! The store's word counts only until a new cluster, or one from before keepers, has raised its feature version, which is before it serves.
 //! An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
 
 mod callers;
@@ -21,12 +21,9 @@ use tokio::time::{Instant, sleep};
 
 use self::outage::Expiry;
 use crate::cipher::Key;
-use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, Progress, rewritten, under_repair};
 use crate::runs::Runs;
 use crate::site::{EMPTY, Site, outcome_unknown};
-use crate::store::Transaction;
-use crate::watch::Watch;
 use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig, Snapshot};
 
 const READ_WAIT_MAX: Duration = Duration::from_secs(4);
@@ -64,7 +61,6 @@ enum Aim {
 pub(crate) struct Publisher {
     pub site: Site,
     state: Mutex<State>,
-    inquiries: Inquiries,
     /// Held for a whole repair. It has the last ballot that was used.
     repairing: tokio::sync::Mutex<Ballot>,
     tending: Mutex<Tending>,
@@ -111,7 +107,6 @@ impl Publisher {
             site: Site::new(log, config),
             state: State { is_confirmed, ..State::default() }.into(),
             repairing: Ballot::first(home, rand::random()).into(),
-            inquiries: Inquiries::default(),
             tending: Mutex::default(),
             opened_at: Instant::now(),
         }
@@ -140,15 +135,11 @@ impl Publisher {
         if cached.workers.is_empty() && (state.is_missing || self.site.sought.lock().is_some()) {
             return Err(state.obstacle.clone().unwrap_or_else(|| Code::Unavailable.error(EMPTY)));
         }
-        if state.is_confirmed && state.seen <= cached.version && !self.awaits_witnesses() {
+        if state.is_confirmed && state.seen <= cached.version {
             return Ok(());
         }
         let unconfirmed = "too few workers have confirmed that this coordinator's catalog is up to date";
         Err(state.obstacle.clone().unwrap_or_else(|| Code::Unavailable.error(unconfirmed)))
-    }
-
-    pub fn awaits_witnesses(&self) -> bool {
-        self.inquiries.is_open(&self.site)
     }
 
     /// Whether the cached snapshot is the newest, with no need to ask.
@@ -203,16 +194,7 @@ impl Publisher {
 
     /// The same for every change in the store, with one try.
     pub async fn follow_store(&self) -> Result<()> {
-        self.settle(true, Instant::now()).await?;
-        self.keep_watch().await
-    }
-
-    /// Brings the store's [record](crate::watch) of the other build's coordinators up to date.
-    pub async fn keep_watch(&self) -> Result<()> {
-        match self.site.config.is_some() && self.site.log.cached().is_shared() {
-            true => Watch::renew(&*self.site.log.store, || self.check().is_ok()).await,
-            false => Ok(()),
-        }
+        self.settle(true, Instant::now()).await
     }
 
     /// Called before an append, so that no outcome is in doubt for a fault that is known already.
@@ -244,7 +226,7 @@ impl Publisher {
                 Some(found) if self.try_publishing(&found, read).await => found.tip,
                 _ => log.published(),
             };
-            if published.position.version < own.version || self.awaits_witnesses() {
+            if published.position.version < own.version {
                 self.settle(true, deadline).await.map_err(outcome_unknown)?;
                 published = log.published();
             }
@@ -290,7 +272,6 @@ impl Publisher {
     /// Whether the store's tip is published now, though it may not be the newest.
     async fn try_publishing(&self, found: &Found, read: Expiry) -> bool {
         let is_kept = match &found.term {
-            _ if self.awaits_witnesses() || found.tip.snapshot.unsettled_after().is_some() => false,
             Some(term) => {
                 self.state.lock().term.as_ref() == Some(term)
                     && keep(&self.site, term, found).await
@@ -317,7 +298,7 @@ impl Publisher {
     }
 
     fn publish(&self, term: Option<Term>, catalog: &Arc<Applied>) {
-        self.site.log.publish_kept(catalog);
+        self.site.log.publish(catalog);
         let mut state = self.state.lock();
         if term.as_ref().map(|it| it.ballot) > state.term.as_ref().map(|it| it.ballot) {
             state.term = term;
@@ -330,20 +311,8 @@ impl Publisher {
         let mut has_read_again = false;
         loop {
             self.refusal().map_or(Ok(()), Err)?;
-            let settled = match self.hear_witnesses().await {
-                Ok(finding) => match self.try_reading(to_tip).await? {
-                    Some(promised) => self.repair(promised, Aim::Reading).await.map(|()| finding),
-                    None => Ok(finding),
-                },
-                Err(Failure::Failed(error)) => return Err(error),
-                blocked => blocked,
-            };
-            let settled = match settled {
-                Ok(Some(finding)) => self.close_inquiry(&finding).await,
-                settled => settled.map(drop),
-            };
-            let failure = match settled {
-                Ok(()) if self.awaits_witnesses() && Instant::now() < deadline => continue,
+            let Some(promised) = self.try_reading(to_tip).await? else { break };
+            let failure = match self.repair(promised, Aim::Reading).await {
                 Ok(()) => break,
                 // The time may be up just as the keepers are back.
                 Err(Failure::Needless)
@@ -369,27 +338,6 @@ impl Publisher {
             tracing::info!("the catalog's keepers are back");
         }
         self.check()
-    }
-
-    async fn close_inquiry(&self, finding: &Finding) -> Result<(), Failure> {
-        if finding.is_unwitnessed {
-            let found = self.site.log.cached().version;
-            return Err(Failure::Blocked {
-                obstacle: Obstacle::Unwitnessed,
-                found: Some(found),
-                seen: found,
-            });
-        }
-        self.inquiries.close(&self.site, finding);
-        Ok(self.keep_watch().await?)
-    }
-
-    async fn hear_witnesses(&self) -> Result<Option<Finding>, Failure> {
-        let finding = self.inquiries.hear(&self.site).await?;
-        if let Some(Finding { missing: Some(version), .. }) = finding {
-            self.note_seen(version);
-        }
-        Ok(finding)
     }
 
     /// If a repair is needed, the highest ballot that a keeper has promised.
@@ -458,9 +406,6 @@ impl Publisher {
             }
         };
         self.state.lock().found_keepers_well = false;
-        // Or it would hide from the other build's coordinators that the store has gone back.
-        self.inquiries.look_for_loss(&self.site).await?;
-        self.hear_witnesses().await?;
         let (began, is_exclusive) = (Instant::now(), self.site.log.store.is_exclusive());
         let mut plan = {
             let state = &mut *self.state.lock();
@@ -470,7 +415,7 @@ impl Publisher {
             }
             let promised = state.rival.map_or(promised, |(rival, _)| rival.max(promised));
             let has_rival = promised > known && promised.owner != ballot.owner && !is_exclusive;
-            let unheard_for = Progress::unheard_for(state.last_repair_took, &self.site.log.cached());
+            let unheard_for = Progress::unheard_for(state.last_repair_took);
             if has_rival && self.note_rival(state, promised).elapsed() < RIVAL_WAIT_MAX + unheard_for {
                 return busy();
             }
@@ -555,13 +500,7 @@ impl Publisher {
         let deadline = Instant::now() + APPEND_WAIT_MAX;
         while self.refusal().is_none() && Instant::now() < deadline {
             match self.repair(Ballot::default(), Aim::Loss(kept)).await {
-                Ok(()) => {
-                    let now = self.site.log.cached();
-                    if now.version == kept || now.losses.last().is_some_and(|loss| loss.kept == kept) {
-                        self.site.log.store.transact(Transaction::writing(vec![Watch::end()])).await?;
-                    }
-                    return self.settle(true, deadline).await;
-                }
+                Ok(()) => return self.settle(true, deadline).await,
                 Err(failure @ Failure::Blocked { .. }) => return Err(self.explain(failure)),
                 Err(failure) => error = self.explain(failure),
             }

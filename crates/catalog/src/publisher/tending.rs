@@ -44,7 +44,7 @@ impl Publisher {
             zone: it.zone,
             is_reached_by_another: missed_by_others.iter().any(|away| away.binary_search(&id).is_err()),
         };
-        let workers = Vec::from_iter(published.snapshot.possible_keepers().into_iter().map(worker));
+        let workers = Vec::from_iter(published.snapshot.active_members().map(worker));
         // The leader trims first, and the others only if it cannot.
         let entries_max =
             KEPT_ENTRIES_MIN.max(published.changes_per_checkpoint()) * if is_leader { 1 } else { 4 };

@@ -62,12 +62,6 @@ pub struct EtcdConfig {
     pub from: Option<IpAddr>,
 }
 
-impl EtcdConfig {
-    /// A member that cannot rule out lost entries raises a *doubt*: it leaps to the next Raft term that is a multiple of this.
-    /// Until an upgrade is finished, coordinators of both builds then wait for their witnesses.
-    pub const TERMS_PER_DOUBT: u64 = 1 << 18;
-}
-
 pub(crate) struct Etcd {
     members: Vec<String>,
     /// One for each.
@@ -84,7 +78,6 @@ pub(crate) struct Etcd {
 /// come again in the new history, but not without a request that failed, or a long time in which none was made.
 struct Continuity {
     breaks: u64,
-    setbacks: u64,
     term: u64,
     /// When a request last succeeded. By both clocks, since the first stands still while a machine is suspended.
     heard_at: (Instant, SystemTime),
@@ -96,10 +89,7 @@ impl Continuity {
         let was_away =
             self.heard_at.0.elapsed().max(self.heard_at.1.elapsed().unwrap_or_default()) > SILENCE_MAX;
         self.breaks += u64::from(term != Some(self.term) || was_away);
-        let doubts = |term| term / EtcdConfig::TERMS_PER_DOUBT;
         let Some(term) = term else { return };
-        let has_missed_election = term != self.term && was_away;
-        self.setbacks += u64::from(has_missed_election || doubts(term) != doubts(self.term));
         (self.term, self.heard_at) = (term, (Instant::now(), SystemTime::now()));
     }
 }
@@ -120,13 +110,8 @@ impl Etcd {
             members,
             clients,
             highest_revision: AtomicI64::new(0),
-            continuity: Continuity {
-                breaks: 0,
-                setbacks: 0,
-                term: 0,
-                heard_at: (Instant::now(), SystemTime::now()),
-            }
-            .into(),
+            continuity: Continuity { breaks: 0, term: 0, heard_at: (Instant::now(), SystemTime::now()) }
+                .into(),
             is_full: watch::Sender::new(false),
         })
     }
@@ -198,47 +183,46 @@ impl Etcd {
         while waited < wait_max {
             let began = Instant::now();
             tokio::select! {
-                            biased;
-                            Some((member, response)) = asked.next() => match response {
-                                Ok(reply) => {
-                                    self.preferred.store(member, Relaxed);
-                                    if has_put {
-                                        self.is_full.send_replace(false);
-                                    }
-                                    return Ok(reply);
-                                }
-                                Err(failure) => {
-                                    if failure.contains(NO_SPACE) {
-                                        self.is_full.send_replace(true);
-                                        if waited >= WAIT_FOR_ROOM_MAX {
-                                            return Err(Code::DiskFull.error(FULL));
-                                        }
-                                    }
-                                    failures[member] = failure;
-                                    // One member that goes back is damaged. If most have, the keepers make up for it.
-                                    if self.is_most(failures.iter().filter(|it| it.starts_with(WENT_BACK)).count()) {
-                                        self.continuity.lock().setbacks += 1;
-            self.highest_revision.store(0, Relaxed);
-                                    }
-                                    unanswered[member] -= 1;
-                                    repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);
-                                }
-                            },
-                            () = sleep_until(repeat_at) => {
-                                member = (member + 1) % self.members.len();
-                                asked.push(self.ask(member, request.clone()));
-                                unanswered[member] += 1;
-                                repeat_after = (repeat_after * 3 / 2).min(REPEAT_AFTER_MAX * slowness);
-                                repeat_at = Instant::now() + repeat_after;
-                            }
-                            () = &mut leader_found => {
-                                // Members that refuse at once are not slow.
-                                if self.is_most(unanswered.iter().filter(|&&requests| requests > 0).count()) {
-                                    wait_max = (waited + WAIT_MAX).min(WAIT_WITH_LEADER_MAX);
-                                }
-                                leader_found.set(self.leader_found());
+                biased;
+                Some((member, response)) = asked.next() => match response {
+                    Ok(reply) => {
+                        self.preferred.store(member, Relaxed);
+                        if has_put {
+                            self.is_full.send_replace(false);
+                        }
+                        return Ok(reply);
+                    }
+                    Err(failure) => {
+                        if failure.contains(NO_SPACE) {
+                            self.is_full.send_replace(true);
+                            if waited >= WAIT_FOR_ROOM_MAX {
+                                return Err(Code::DiskFull.error(FULL));
                             }
                         }
+                        failures[member] = failure;
+                        // One member that goes back is damaged. If most have, the keepers make up for it.
+                        if self.is_most(failures.iter().filter(|it| it.starts_with(WENT_BACK)).count()) {
+                                        self.highest_revision.store(0, Relaxed);
+                        }
+                        unanswered[member] -= 1;
+                        repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);
+                    }
+                },
+                () = sleep_until(repeat_at) => {
+                    member = (member + 1) % self.members.len();
+                    asked.push(self.ask(member, request.clone()));
+                    unanswered[member] += 1;
+                    repeat_after = (repeat_after * 3 / 2).min(REPEAT_AFTER_MAX * slowness);
+                    repeat_at = Instant::now() + repeat_after;
+                }
+                () = &mut leader_found => {
+                    // Members that refuse at once are not slow.
+                    if self.is_most(unanswered.iter().filter(|&&requests| requests > 0).count()) {
+                        wait_max = (waited + WAIT_MAX).min(WAIT_WITH_LEADER_MAX);
+                    }
+                    leader_found.set(self.leader_found());
+                }
+            }
             waited += began.elapsed().min(2 * REPEAT_AFTER_MAX * slowness);
         }
         Err(self.out_of_reach(&failures))
@@ -261,14 +245,6 @@ impl Store for Etcd {
         let mut is_full = self.is_full.subscribe();
         let room = timeout(WAIT_FOR_ROOM_MAX, is_full.wait_for(|is_full| !is_full)).await;
         room.map(drop).map_err(|_| Code::DiskFull.error(FULL))
-    }
-
-    fn setbacks(&self) -> u64 {
-        self.continuity.lock().setbacks
-    }
-
-    fn last_election(&self) -> Option<u64> {
-        Some(self.continuity.lock().term)
     }
 
     fn continuity(&self) -> u64 {
@@ -395,7 +371,7 @@ mod tests {
         for (suspended_for, breaks) in [(Duration::ZERO, 0), (Duration::from_secs(3600), 1)] {
             let ahead = Duration::from_secs(600);
             let heard_at = (Instant::now() + ahead, SystemTime::now() + ahead - suspended_for);
-            let mut continuity = Continuity { breaks: 0, setbacks: 0, term: 2, heard_at };
+            let mut continuity = Continuity { breaks: 0, term: 2, heard_at };
             continuity.note(Some(2));
             assert_eq!(continuity.breaks, breaks);
         }

@@ -36,16 +36,6 @@ pub(crate) trait Store: Send + Sync {
     /// Stays the same only for as long as the store cannot have gone back.
     fn continuity(&self) -> u64;
 
-    /// Grows whenever the store shows a sign of having gone back. An election is none, unless this process was away for it.
-    fn setbacks(&self) -> u64 {
-        0
-    }
-
-    /// The number of the last election among its members that this process has heard of. None if it has no members.
-    fn last_election(&self) -> Option<u64> {
-        None
-    }
-
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;
 }

@@ -8,7 +8,6 @@
 //!
 //! It may stop at any point, and run beside another.
 
-mod forks;
 mod survey;
 
 use std::net::SocketAddr;
@@ -21,14 +20,11 @@ use itertools::Itertools;
 use crate::messages::{Answers, have_same_places, is_majority};
 use crate::predecessors::Namesakes;
 use crate::reading::spread;
-use crate::verdict::{Claim, Evidence, Shared, has_moved, is_takeover, must_fence};
+use crate::verdict::{Claim, Evidence, has_moved, is_takeover, must_fence};
 use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Step, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
-/// Workers that have gone back to the build without keepers still have their logs, whose ballots nobody can ask for. So a
-/// shared store's ballots grow with its version.
-const ROUNDS_PER_SHARED_VERSION: u64 = 1 << 10;
 const WRITE_TRIES: usize = 3;
 
 pub struct Plan<C> {
@@ -79,20 +75,17 @@ pub async fn repair<S: Site>(
         site,
         plan,
         stored: None,
-        shared: None,
         namesakes: Namesakes::default(),
         is_own_whole: false,
         last_change: None,
         is_loss: false,
         has_heard_most: false,
-        has_heard_all: false,
     };
     repair.read_store().await?;
     let surveyed = repair.survey().await;
     repair.has_heard_most = site.are_most(&|name| surveyed.contains_key(name));
     // Appends go on meanwhile, and workers may have seen them.
     repair.read_store().await?;
-    repair.has_heard_all = repair.members().iter().all(|(name, _)| surveyed.contains_key(name));
     repair.find_members(&surveyed).await?;
     let best = match repair.judge(&surveyed) {
         Err(Failure::Blocked { found: Some(found), .. }) if repair.plan.accepted == Some(found) => {
@@ -110,11 +103,6 @@ pub async fn repair<S: Site>(
     }
     repair.plan.seen = repair.evidence(&surveyed, |it| it.highest_seen());
     match &best.term {
-        // Nothing will be fetched, so the store needs a key of its own.
-        Some(term) if repair.shared_with(&best).is_some_and(|stored| stored.term.is_none()) => {
-            site.found(&Term { lists: term.lists.clone(), ..Term::default() }).await?;
-            Err(interrupted())
-        }
         Some(term) => {
             // A predecessor gets its seat back only if it is wanted, or needed.
             let others = repair.namesakes.pass_over_predecessors(&surveyed, term);
@@ -130,7 +118,6 @@ struct Repair<'a, S: Site> {
     site: &'a S,
     plan: &'a mut Plan<S::Catalog>,
     stored: Option<Stored<S::Catalog>>,
-    shared: Option<Shared>,
     namesakes: Namesakes,
     /// The store, or this coordinator, had all that was published when the store was read.
     is_own_whole: bool,
@@ -139,31 +126,15 @@ struct Repair<'a, S: Site> {
     is_loss: bool,
     /// In its survey, of all workers.
     has_heard_most: bool,
-    has_heard_all: bool,
 }
 
 impl<S: Site> Repair<'_, S> {
     async fn read_store(&mut self) -> Result<(), Failure> {
         self.last_change = self.site.last_change().await?;
         self.stored = self.site.read().await?;
-        let tip = self.stored.as_ref().map(|stored| &stored.tip).filter(|tip| S::is_shared(tip));
-        self.shared = tip.map(|tip| Shared {
-            tip: S::position(tip),
-            unsettled_after: S::unsettled_after(tip),
-            members: S::members(tip),
-        });
         let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
         self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
         Ok(())
-    }
-
-    fn members(&self) -> &[(String, SocketAddr)] {
-        self.shared.as_ref().map_or(&[], |shared| &shared.members)
-    }
-
-    /// The store, if it is shared and has that chain.
-    fn shared_with(&self, claim: &Claim) -> Option<&Stored<S::Catalog>> {
-        self.stored.as_ref().filter(|it| S::is_shared(&it.tip) && S::position(&it.tip) == claim.tip)
     }
 
     /// A later repair may go by an unbroken store, though the keepers that promised this one have forgotten it.
@@ -180,8 +151,8 @@ impl<S: Site> Repair<'_, S> {
 
     fn evidence<T>(&self, answers: &Answers, weigh: impl FnOnce(&Evidence) -> T) -> T {
         let own = Vec::from_iter(self.at_hand().map(|(claim, _)| claim));
-        let Repair { is_own_whole, has_heard_most, has_heard_all, .. } = *self;
-        let (ballot, seen, shared) = (self.plan.ballot, self.plan.seen, self.shared.as_ref());
+        let Repair { is_own_whole, has_heard_most, .. } = *self;
+        let (ballot, seen) = (self.plan.ballot, self.plan.seen);
         weigh(&Evidence {
             answers,
             namesakes: &self.namesakes,
@@ -191,8 +162,6 @@ impl<S: Site> Repair<'_, S> {
             is_own_whole,
             last_change: self.last_change,
             has_heard_most,
-            shared,
-            has_heard_all,
             accepted: self.plan.accepted,
         })
     }
@@ -247,9 +216,6 @@ impl<S: Site> Repair<'_, S> {
     fn choose(&self, catalog: &S::Catalog, surveyed: &Answers) -> Result<Vec<Seat>, Failure> {
         let list =
             self.site.choose(catalog, surveyed.keys().filter_map(|it| seat_of(surveyed, it)).collect());
-        if list.is_empty() && surveyed.values().any(|(_, status)| status.has_declined) {
-            return Err(Failure::Blocked { obstacle: Obstacle::NoKeeper, found: None, seen: self.plan.seen });
-        }
         if list.is_empty() { Err(Code::Unavailable.error("no worker is running").into()) } else { Ok(list) }
     }
 
@@ -259,8 +225,6 @@ impl<S: Site> Repair<'_, S> {
         surveyed: &Answers,
     ) -> Result<(Option<Term>, S::Catalog), Failure> {
         let rounds = surveyed.values().map(|(_, status)| status.promised.round).chain([term.ballot.round]);
-        let least = self.shared.as_ref().map(|it| it.tip.version.0.saturating_mul(ROUNDS_PER_SHARED_VERSION));
-        let rounds = rounds.chain(least);
         let skipped = if self.is_loss { ROUNDS_SKIPPED_BY_A_LOSS } else { 1 };
         self.plan.ballot.round = rounds.fold(self.plan.ballot.round, u64::max).saturating_add(skipped);
         self.plan.ballot = self.site.claim(self.plan.ballot).await?;
@@ -284,23 +248,17 @@ impl<S: Site> Repair<'_, S> {
         }
         self.read_store().await?;
         self.check_claim().await?;
-        let judged = self.judge(&promised);
-        let side = match &judged {
+        let best = match self.judge(&promised) {
             Err(Failure::Blocked { obstacle: Obstacle::Silent(_) | Obstacle::FewWorkers, .. }) => {
                 return Err(interrupted());
             }
-            Err(Failure::Deposed) => None,
-            _ => self.side_of_fork(&promised).await?,
+            judged => judged?,
         };
-        let best = side.map_or(judged, Ok)?;
         let Some(found) = best.term.as_ref().filter(|term| term.ballot < self.plan.ballot) else {
             return Err(interrupted());
         };
         let catalog = self.load(&best, &promised).await?;
-        if !self.is_loss && self.shared_with(&best).is_some() && !self.site.mark(&catalog).await? {
-            return Err(interrupted());
-        }
-        let (lists, wanted) = match self.is_loss || self.evidence(&promised, |it| it.has_lapsed(&best)) {
+        let (lists, wanted) = match self.is_loss {
             true => (vec![self.choose(&catalog, surveyed)?], wanted),
             false => {
                 let moved = found.lists.last().map(refreshed).filter(|it| have_most(&promised, it));
@@ -391,7 +349,7 @@ impl<S: Site> Repair<'_, S> {
         while let Some(reply) = replies.next().await {
             let Some((name, address, status)) = reply else { continue };
             let is_asked = seats.iter().any(|seat| seat.start == status.start);
-            if status.promised == self.plan.ballot && is_asked || status.has_declined {
+            if status.promised == self.plan.ballot && is_asked {
                 answers.insert(name, (address, status));
             }
             if !self.is_loss
@@ -414,9 +372,8 @@ impl<S: Site> Repair<'_, S> {
     async fn chain_of(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
         let at_hand =
             self.at_hand().find(|(claim, _)| claim.tip == best.tip && claim.rank().0 == best.rank().0);
-        let shared = self.shared_with(best).map(|stored| &stored.tip);
-        match at_hand.map(|(_, catalog)| catalog).or(shared).cloned() {
-            Some(catalog) => Ok(catalog),
+        match at_hand {
+            Some((_, catalog)) => Ok(catalog.clone()),
             None => self.fetch(best, answers).await,
         }
     }
@@ -473,23 +430,14 @@ impl<S: Site> Repair<'_, S> {
     }
 
     async fn write(&mut self, term: &Term, catalog: &S::Catalog) -> Result<(), Failure> {
-        let weighed = self.stored.as_ref().map(|it| S::position(&it.tip));
         for _ in 0..WRITE_TRIES {
             let stored = self.stored.as_ref();
             if stored.and_then(|it| it.term.as_ref()).is_some_and(|other| other.ballot >= term.ballot) {
                 return Ok(());
             }
             // An entry that was appended meanwhile stays, to be kept under the new ballot.
-            let has_it = stored.is_some_and(|it| {
-                let [chosen, tip, own] = [&it.chosen, &it.tip, catalog].map(S::position);
-                own == chosen || own == tip || S::is_shared(&it.tip) && tip.version > own.version
-            });
-            // The other build may have confirmed what it has appended meanwhile.
-            if !has_it
-                && stored.is_some_and(|it| S::is_shared(&it.tip) && Some(S::position(&it.tip)) != weighed)
-            {
-                break;
-            }
+            let has_it = stored
+                .is_some_and(|it| [&it.chosen, &it.tip].map(S::position).contains(&S::position(catalog)));
             if self.site.write(stored.map(|it| &it.tip), Some(term), (!has_it).then_some(catalog)).await? {
                 return Ok(());
             }
@@ -504,7 +452,7 @@ fn have_most(answers: &Answers, list: &[Seat]) -> bool {
 }
 
 fn seat_of(answers: &Answers, name: &str) -> Option<Seat> {
-    answers.get(name).filter(|(_, status)| !status.has_declined).map(|(address, status)| Seat {
+    answers.get(name).map(|(address, status)| Seat {
         name: name.into(),
         address: *address,
         start: status.start,

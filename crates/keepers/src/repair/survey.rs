@@ -12,7 +12,6 @@ impl<S: Site> Repair<'_, S> {
     pub(super) async fn survey(&mut self) -> Answers {
         let seats = |claim: Claim| claim.term.into_iter().flat_map(|term| term.lists).flatten();
         let mut unasked = self.site.workers();
-        unasked.extend(self.members().iter().cloned());
         unasked.extend(self.at_hand().flat_map(|(claim, _)| seats(claim)).map(|it| (it.name, it.address)));
         let (mut asked, mut replies) = (std::collections::BTreeSet::new(), FuturesUnordered::new());
         let mut answers = Answers::new();
@@ -29,8 +28,7 @@ impl<S: Site> Repair<'_, S> {
             if answers.get(&name).is_none_or(|(_, other)| rank(other) < rank(&status)) {
                 answers.insert(name, (address, status));
             }
-            // The other build tells its commits to workers that need not be keepers.
-            if (self.shared.is_none() || self.is_own_whole) && self.judge(&answers).is_ok() {
+            if self.judge(&answers).is_ok() {
                 return answers;
             }
         }
@@ -56,7 +54,6 @@ impl<S: Site> Repair<'_, S> {
             wanted.len() == term.seats().count() && term.seats().all(|it| wanted.contains(it))
         };
         !self.plan.insists
-            && self.shared.is_none()
             && self.plan.wanted.iter().all(is_seated)
             && known.ballot.max(self.plan.promised) <= term.ballot
             && is_stored(published)

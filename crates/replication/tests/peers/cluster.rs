@@ -130,7 +130,7 @@ impl Catalog {
             cluster: self.cluster,
             worker: WorkerId(worker as u32),
             desired_state,
-            unpinned: Some(Vec::new()),
+            unpinned: Vec::new(),
         }
     }
 
@@ -158,6 +158,7 @@ impl Cluster {
         let catalog = Arc::new(Mutex::new(catalog));
         let (server, mut router) = (bind(), Router::default());
         let shared = catalog.clone();
+        router.on(|_: berth_protocol::coordinators::SealedQuestion| std::future::ready(None));
         router.on(move |heartbeat: Heartbeat| std::future::ready(Ok(shared.lock().answer(heartbeat))));
         let shared = catalog.clone();
         router.on(move |locate: Locate| {

@@ -32,8 +32,6 @@ pub(super) struct Coordinator {
     own_store: Option<Rc<RefCell<(Store, Claimed)>>>,
     is_deposed: Cell<bool>,
     unseated: RefCell<BTreeMap<String, Ballot>>,
-    /// The owner of ballots that name no home, and were claimed at this one's.
-    predecessor: Option<u64>,
     /// The owners that its store proves to have ended.
     ended: Vec<u64>,
 }
@@ -51,7 +49,6 @@ impl Coordinator {
             own_store: None,
             is_deposed: false.into(),
             unseated: RefCell::default(),
-            predecessor: None,
             ended: Vec::new(),
         }
     }
@@ -66,12 +63,6 @@ impl Coordinator {
 
     pub fn owner(&self) -> u64 {
         self.id
-    }
-
-    /// The next run on this one's store and in its place, as if this one's build had drawn its ballots' home.
-    pub fn upgraded(self) -> Coordinator {
-        let next = Coordinator::embedded(self.world, u32::MAX);
-        Coordinator { own_store: self.own_store, predecessor: Some(self.id), ..next }
     }
 
     pub async fn keep_serving(self: Rc<Self>) {
@@ -357,10 +348,6 @@ impl Site for Coordinator {
 
     fn is_store_exclusive(&self) -> bool {
         self.own_store.is_some()
-    }
-
-    fn was_claimed_here(&self, ballot: Ballot) -> bool {
-        self.predecessor == Some(ballot.owner)
     }
 
     fn has_ended(&self, ballot: Ballot) -> bool {

@@ -33,7 +33,7 @@ pub use self::one_keeper::{
     take_over_from_a_replacement,
 };
 pub use self::predecessors::{
-    forget_a_replacement, upgrade_without_a_keeper, wake_a_deposed_copy, wake_a_replaced_keeper,
+    forget_a_replacement, wake_a_deposed_copy, wake_a_replaced_keeper,
     wake_a_replaced_keeper_beside_an_old_disk,
 };
 pub use self::resumed_store::restart_beside_a_dead_keeper;

@@ -63,16 +63,6 @@ pub fn wake_a_deposed_copy(without: Option<Rule>) -> Result<(), String> {
     world.borrow_mut().outcome(has_committed)
 }
 
-/// An embedded store's coordinator is upgraded in its place while keeper 2 is down.
-pub fn upgrade_without_a_keeper() -> Result<(), String> {
-    let world = World::of_three(None);
-    let first = Coordinator::embedded(world.clone(), 1);
-    drive(&world, pin!(first.commit()));
-    world.borrow_mut().take_down_only(&[2]);
-    let has_committed = drive(&world, pin!(first.upgraded().commit()));
-    world.borrow_mut().outcome(has_committed)
-}
-
 /// Keeper 1 hangs and is replaced, and keeper 0 is not told: it is down and has `lost_its_address` to the replacement, or else it
 /// has moved and is slow. Then the store and keeper 2 are put back, and only the new keeper 1 is away.
 pub fn forget_a_replacement(lost_its_address: bool, without: Option<Rule>) -> Result<(), String> {
