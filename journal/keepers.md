@@ -78,6 +78,8 @@ Our wrong guess was that half is enough because it meets every majority. It does
 
 ## Beside a release that has none
 
+All of this section was [deleted in 0.3.0](one-release-back.md).
+
 Keepers first began at `FINISH UPGRADE`, because a rollback takes them away under running coordinators. But the five mechanisms of 5c98419e had been deleted, so until then an old copy of an embedded catalog
 lost confirmed commits with no error, which that release had noticed. Operators stay in that state for days.
 
