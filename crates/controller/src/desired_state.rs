@@ -201,8 +201,13 @@ mod tests {
     use crate::fixture::{GROUP, cluster, create_table, join};
 
     impl DesiredStates {
-        fn of_release(&self, at: &Snapshot, worker: WorkerId, held: Option<Definitions>) -> DesiredState {
-            self.of_worker(|| Arc::new(at.clone()), worker, (held, None)).unwrap()
+        fn all_pages(&self, at: &Snapshot, worker: WorkerId, held: Option<Definitions>) -> DesiredState {
+            let page = |rest| self.of_worker(|| Arc::new(at.clone()), worker, (held, rest)).unwrap();
+            let mut state = page(None);
+            while let rest @ Some(_) = state.rest {
+                state = state.followed_by(page(rest));
+            }
+            state
         }
     }
 
@@ -231,7 +236,7 @@ mod tests {
             BTreeMap::from_iter(state.tables.iter().map(|it| (it.table.id, format!("{it:?}"))))
         };
         assert!(pages > 3 && state.gone.is_none() && state.version == snapshot.version);
-        assert!(by_id(state) == by_id(DesiredStates::default().of_release(&snapshot, WorkerId(0), None)));
+        assert!(by_id(state) == by_id(DesiredStates::default().all_pages(&snapshot, WorkerId(0), None)));
     }
 
     #[test]
@@ -267,7 +272,7 @@ mod tests {
         let mut counts_after = |change: &dyn Fn(&Snapshot) -> Change| {
             snapshot = snapshot.then(&change(&snapshot)).unwrap();
             [0, 3].map(|worker| {
-                desired_states.of_release(&snapshot, WorkerId(worker), None).tables[0].replicas.len()
+                desired_states.all_pages(&snapshot, WorkerId(worker), None).tables[0].replicas.len()
             })
         };
         let planned = |at: &Snapshot| PendingMove {
@@ -291,8 +296,8 @@ mod tests {
     fn a_definition_is_left_out_only_for_a_worker_that_has_it() {
         let (desired_states, first) = (DesiredStates::default(), cluster(3));
         let ask = |snapshot, held| {
-            let state = desired_states.of_release(snapshot, WorkerId(0), held);
-            (state.tables[0].is_left_out, state.definitions)
+            let state = desired_states.all_pages(snapshot, WorkerId(0), held);
+            (state.tables.iter().all(|it| it.is_left_out), state.definitions)
         };
         let before = first.table(TableId(0)).unwrap().table.clone();
         let after = Arc::new(Table { comment: Some("new".into()), ..Table::clone(&before) });
@@ -304,17 +309,23 @@ mod tests {
 
         let (_, of_first) = ask(&first, None);
         assert!(ask(&first, of_first).0 && !ask(&first, None).0);
-        assert!(!DesiredStates::default().of_release(&first, WorkerId(0), of_first).tables[0].is_left_out);
+        assert!(!DesiredStates::default().all_pages(&first, WorkerId(0), of_first).tables[0].is_left_out);
         let (is_left_out, of_second) = ask(&second, of_first);
         assert!(!is_left_out && ask(&second, of_second).0 && !ask(&first, of_second).0);
+
+        let (joined, held) = (join(&first, 4), ask(&first, None).1);
+        let incoming =
+            vec![PendingMove { bucket: 7, from: Some(WorkerId(0)), to: WorkerId(3), since: joined.version }];
+        let moving = joined.then(&Change::PlanMoves { group: GROUP, incoming }).unwrap();
+        assert!(desired_states.all_pages(&moving, WorkerId(0), held).tables[0].is_left_out);
     }
 
     #[test]
     fn a_dropped_table_stays_assigned_above_the_watermark() {
         let dropped = cluster(3).then(&Change::DropTable(TableId(0))).unwrap();
-        let replica = DesiredStates::default().of_release(&dropped, WorkerId(0), None).tables[0].replicas[0];
+        let replica = DesiredStates::default().all_pages(&dropped, WorkerId(0), None).tables[0].replicas[0];
         assert!(replica.watermark == Head::EMPTY && replica.head != Head::EMPTY);
         let passed = dropped.then(&Change::Watermark(dropped.version)).unwrap();
-        assert!(DesiredStates::default().of_release(&passed, WorkerId(0), None).tables.is_empty());
+        assert!(DesiredStates::default().all_pages(&passed, WorkerId(0), None).tables.is_empty());
     }
 }
