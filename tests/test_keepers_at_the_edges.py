@@ -121,7 +121,7 @@ def test_an_old_embedded_catalog_is_noticed_before_the_upgrade_is_finished(tmp_p
     with tarfile.open(ROOT / "tests/compat/folders/5c98419e-kinds-embedded.tar.xz") as files:
         files.extractall(tmp_path / "cluster")
     with Cluster(tmp_path / "cluster", workers=3) as cluster:
-        assert cluster.coordinators[0].metric("berth_feature_version") == 5
+        assert cluster.coordinators[0].metric("berth_feature_version") == 7
         # So that no heartbeat tells them of the commit.
         with paused(cluster.workers):
             restore = snapshot(cluster.coordinators, tmp_path)
@@ -152,4 +152,4 @@ def test_keepers_bring_back_an_embedded_catalog_before_the_upgrade_is_finished(t
         start(cluster.nodes)
         assert first_rows(cluster, SCHEMA) == [(1,)]
         commit(cluster, "later")
-        assert coordinator.metric("berth_feature_version") == 5
+        assert coordinator.metric("berth_feature_version") == 7
