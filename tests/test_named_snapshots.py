@@ -155,7 +155,7 @@ def test_nor_does_one_inside_a_transaction(db, other, place):
     assert as_of(db, name, TOTAL) == ("72000" if other.endswith(" t") else RIGHT)
 
 
-def test_a_table_that_has_left_the_bin_comes_back_with_its_last_owner_and_row_security(start_cluster):
+def test_a_table_that_has_left_the_bin_comes_back_to_the_admins_with_its_row_security(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(coordinator="keep-dropped=1s"))
     with cluster.connect() as db:
         make(db)
@@ -165,7 +165,7 @@ def test_a_table_that_has_left_the_bin_comes_back_with_its_last_owner_and_row_se
         db.execute("DROP TABLE t")
         wait_until(lambda: cluster.workers[0].metric("berth_replicas") == 4, "only the snapshot to have the table")
         db.execute("RESTORE TABLE t FROM SNAPSHOT s")
-        assert ask(db, "SELECT tableowner, rowsecurity FROM pg_tables WHERE tablename = 't'") == [("etl", True)]
+        assert ask(db, "SELECT tableowner, rowsecurity FROM pg_tables WHERE tablename = 't'") == [("admin", True)]
 
 
 def options_of(db):

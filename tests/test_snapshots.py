@@ -1,4 +1,4 @@
-"""Snapshots give the tables as they were, with today's rights, and a table can be restored from one."""
+"""Snapshots give the tables as they were, under today's rights too, and a table can be restored from one."""
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -220,24 +220,25 @@ def test_a_snapshot_refuses_writes_and_bad_statements(cluster, db):
             assert ask(reader, sql) == "42501"
 
 
-def test_todays_grants_hold(cluster, db):
+def test_the_grants_of_then_and_of_today_hold(cluster, db):
     with log_in(cluster, db, "ann") as ann:
-        for name in "revoked", "granted", "emptied", "dropped", "narrowed":
+        for name in "revoked", "granted", "emptied", "dropped", "narrowed", "kept", "unchanged":
             make(db, name)
         make(ann, "own")
-        db.execute("CREATE VIEW v AS SELECT id, n FROM revoked; GRANT SELECT ON revoked, emptied, dropped TO ann")
+        db.execute("CREATE VIEW v AS SELECT id, n FROM revoked")
+        db.execute("GRANT SELECT ON revoked, emptied, dropped, kept TO ann")
         db.execute("CREATE SNAPSHOT s")
         for _ in range(20):
-            db.execute("TRUNCATE emptied, granted")
+            db.execute("TRUNCATE emptied, granted, kept")
         db.execute(
             """REVOKE SELECT ON revoked, emptied FROM ann; DROP TABLE dropped, own; ALTER TABLE narrowed DROP n;
                CREATE OR REPLACE VIEW v AS SELECT id, n FROM revoked WHERE id = 1;
-               GRANT SELECT ON granted, narrowed, v TO ann"""
+               GRANT SELECT ON granted, narrowed, v, unchanged TO ann"""
         )
-        for name in "revoked", "emptied", "dropped", "narrowed", "v":
+        for name in "revoked", "emptied", "dropped", "narrowed", "v", "granted":
             for sql in f"SELECT sum(n) FROM {name}", f"EXPLAIN TABLE {name}", f"SELECT nn FROM {name}":
                 assert as_of(ann, "s", sql) == "42501", sql
-        for name in "granted", "own":
+        for name in "kept", "unchanged", "own":
             assert as_of(ann, "s", f"SELECT sum(n) FROM {name}") == [(1000,)]
 
 

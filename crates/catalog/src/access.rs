@@ -18,7 +18,7 @@ use std::fmt;
 use std::ops::BitOr;
 use std::sync::Arc;
 
-use berth_types::{PUBLIC, Policy, RowSecurity, ShareLimit, ShareLimits, TableId};
+use berth_types::{PUBLIC, Policy, RowSecurity, ShareLimit, ShareLimits, TableId, Tables};
 use serde::{Deserialize, Serialize};
 
 /// As a grantee, every role.
@@ -41,6 +41,25 @@ pub struct Access {
     /// By folder, or by prefix in S3: SELECT is to read the files there, and INSERT to write them.
     #[serde(default)]
     pub places: BTreeMap<String, Grants>,
+    /// Only [while an older version is read](crate::Snapshot::with_grants_for).
+    #[serde(skip)]
+    pub(crate) earlier: Option<Arc<Earlier>>,
+}
+
+/// What a version that [checks queries of an older one](crate::Snapshot::with_grants_for) knows of that.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Earlier {
+    /// The rights of then. If those are unknown, it has no roles.
+    pub access: Arc<Access>,
+    pub tables: Tables,
+    /// The name of the snapshot that it is, if any.
+    pub snapshot: Option<String>,
+    /// The tables and views that have changed since.
+    pub forms: BTreeSet<TableId>,
+    /// The forms, the views over them, and all that those views and their policies read.
+    pub related: BTreeSet<TableId>,
+    /// The forms of which today's rights are unknown.
+    pub untraced: BTreeSet<TableId>,
 }
 
 /// What sessions start with, by role and then by setting. A user of the coordinators' file may have some too.

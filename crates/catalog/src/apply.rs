@@ -33,6 +33,9 @@ impl Snapshot {
     pub(crate) fn into_next(mut self, change: &Change) -> Result<Snapshot> {
         self.version.0 += 1;
         let before = self.prepare_images(change);
+        // Each change of a batch notes its own.
+        let access = (!self.saved.rights.is_empty() && !matches!(change, Change::Batch(_)))
+            .then(|| self.access.clone());
         match change {
             Change::Batch(changes) => {
                 self.version.0 -= 1;
@@ -97,6 +100,9 @@ impl Snapshot {
         }
         self.drop_abandoned_drafts();
         before.iter().for_each(|before| self.make_images(before, change));
+        if let Some(before) = access.filter(|before| !Arc::ptr_eq(before, &self.access)) {
+            self.saved.rights.note(&before, &self.access);
+        }
         Ok(self)
     }
 

@@ -1,7 +1,7 @@
 //! Reading as of a [saved version](crate::saved): its tables, with the workers, roles and grants of the newest.
 //!
 //! Invariant: nobody but its owner and the admins reads a column, a view or a table that today's grants could not have
-//! been meant for.
+//! been meant for. The [rights of then](crate::rights::earlier) are asked besides.
 
 use std::sync::Arc;
 
@@ -66,6 +66,7 @@ impl Snapshot {
                 refusals.insert(table.id, refusal);
             }
         }
+        view.saved.read_as_of = Some(saved.number);
         // Rollups are kept for the newest rows.
         Ok(Snapshot { views_by_fact_table: Arc::default(), refusals: Some(refusals), ..view })
     }
@@ -100,7 +101,7 @@ impl Snapshot {
         self.saved.pasts.get(&id).and_then(|past| past.successor).unwrap_or(id)
     }
 
-    /// A grant may have been made because a column or a view had just been replaced.
+    /// A column may have been dropped, or a view replaced, to hide it from those who have a grant.
     fn is_granted_alike(&self, then: &Table) -> bool {
         self.present_of(then.id).is_some_and(|now| {
             then.view_sql() == now.view_sql()
@@ -114,10 +115,12 @@ impl Snapshot {
     fn present_acl(&self, then: &Table) -> Acl {
         let newest = Some(self.newest_id(then.id)).filter(|id| self.retained.contains_key(id));
         let acl = self.access.table(newest.unwrap_or(then.id));
+        // No statement reaches what only snapshots have, so its owner there may be so no longer.
+        let owner = acl.owner.clone().filter(|_| newest.is_some_and(|id| !self.is_discarded(id)));
         if self.is_granted_alike(then) {
             acl.clone()
         } else {
-            Acl { owner: acl.owner.clone(), row_security: acl.row_security.clone(), ..Acl::default() }
+            Acl { owner, row_security: acl.row_security.clone(), ..Acl::default() }
         }
     }
 
@@ -138,7 +141,7 @@ fn erased(table: &Table, saved: &SavedVersion) -> Error {
 
 fn for_its_owner(table: &Table, saved: &SavedVersion) -> Error {
     Code::Forbidden.error(format!(
-        "permission denied for {} {}: it has been dropped or redefined since snapshot \"{}\", so only its owner may read it there",
+        "permission denied for {} {}: it has been dropped or redefined since snapshot \"{}\", so only admins may read or restore it, and its owner while it has one",
         table.kind(),
         table.name,
         saved.name

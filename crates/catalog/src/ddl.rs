@@ -27,10 +27,10 @@ use crate::change::{conflict, require};
 use crate::history::History;
 use crate::premises::overtaken;
 use crate::snapshot::{Draft, Retained};
-use crate::{Acl, ColumnSummary, Edit, Group, NewGroup, SchemaEdit, Snapshot};
+use crate::{ColumnSummary, Edit, Group, NewGroup, SchemaEdit, Snapshot};
 
 /// A transaction that outlasts more truncations of a table is told that the table was dropped.
-const REPLACED_IDS_MAX: usize = 16;
+pub(crate) const REPLACED_IDS_MAX: usize = 16;
 
 impl Snapshot {
     /// The tables as a transaction sees them that has made `edits` and not committed them. Its own table hides one
@@ -251,44 +251,6 @@ impl Snapshot {
             Some(name) => Err(overtaken(format_args!("truncated table \"{name}\", or changed its layout"))),
             None => Ok(()),
         }
-    }
-
-    /// This version, to check a query of the `older` one by. GRANT and REVOKE reach a table that has been truncated
-    /// since only under its newest id, so that one's grants count.
-    pub fn with_grants_for(mut self: Arc<Self>, older: &Snapshot) -> Arc<Snapshot> {
-        if older.refusals.is_some() {
-            return Arc::new(self.with_grants_as_of(older));
-        }
-        let newest = self.clone();
-        let changed = newest.tables_changed_since(older).into_iter().filter_map(|id| older.visible_table(id));
-        for Table { id, group, name, .. } in changed.map(|state| &*state.table) {
-            if newest.table(*id).is_some() || newest.is_recycled(*id) {
-                continue;
-            }
-            let mut later = newest.retained.range(*id..).rev();
-            let may_have_forgotten = |(successor, table): (&TableId, &Arc<Retained>)| {
-                table.replaces.get(REPLACED_IDS_MAX - 1).is_some_and(|oldest| oldest > id)
-                    && newest
-                        .retained_table(*successor)
-                        .is_some_and(|it| it.table.group == *group || it.table.name == *name)
-            };
-            let acl = match later.clone().find(|(_, table)| table.replaces.contains(id)) {
-                Some((&successor, _)) if !later.any(may_have_forgotten) => {
-                    newest.access.table(successor).clone()
-                }
-                None if !later.any(may_have_forgotten) => continue,
-                // No grants. But `pg_read_all_data` needs none, so what bound it then must still do so.
-                _ => {
-                    let then = older.access.table(*id);
-                    let is_view =
-                        older.visible_table(*id).is_some_and(|it| it.table.sources().next().is_some());
-                    let owner = then.owner.clone().filter(|_| is_view);
-                    Acl { owner, row_security: then.row_security.clone(), ..Acl::default() }
-                }
-            };
-            Arc::make_mut(&mut Arc::make_mut(&mut self).access).tables.insert(*id, acl);
-        }
-        self
     }
 
     /// This version, with the drafts that `newer` has besides, and what they stand on.

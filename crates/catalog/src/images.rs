@@ -8,7 +8,9 @@ use std::sync::Arc;
 use berth_types::{Code, RelationKind, Result, TableId, TableState};
 
 use crate::room::encoded_bytes;
-use crate::saved::{Cause, Image, Past, SPARING_SINCE_FEATURE_VERSION, SavedChange, SavedVersion};
+use crate::saved::{
+    Cause, Image, Past, SPARING_SINCE_FEATURE_VERSION, SavedChange, SavedVersion, past_rights,
+};
 use crate::{Change, Edit, Label, Snapshot};
 
 /// Of each cause. A further named one is refused, and any other takes the place of the oldest.
@@ -186,6 +188,9 @@ impl Snapshot {
         let versions = Arc::make_mut(&mut self.saved.versions);
         versions.push(SavedVersion { number, name, cause, unix_us, version: self.version });
         self.saved.next_number = number + 1;
+        if self.feature_version >= past_rights::SINCE_FEATURE_VERSION {
+            self.saved.rights.save(number);
+        }
         if let Some(oldest) = versions.iter().rev().filter(|it| it.cause == cause).nth(VERSIONS_MAX) {
             let number = oldest.number;
             self.drop_saved(&[number]);
@@ -193,6 +198,7 @@ impl Snapshot {
     }
 
     fn drop_saved(&mut self, numbers: &[u64]) {
+        numbers.iter().for_each(|number| self.saved.rights.forget(*number, &self.access));
         Arc::make_mut(&mut self.saved.versions).retain(|it| !numbers.contains(&it.number));
         let saved = self.saved.clone();
         let is_needed = |image: &Image| !saved.among(&image.numbers).is_empty();
@@ -400,11 +406,11 @@ impl Snapshot {
         self.purging_since_s(id).or(self.deleted_since_s(id))
     }
 
-    fn is_discarded(&self, id: TableId) -> bool {
+    pub(crate) fn is_discarded(&self, id: TableId) -> bool {
         self.retained.get(&id).is_some_and(|table| table.discarded_at().is_some())
     }
 
-    fn unchanged_from(&self, id: TableId) -> u64 {
+    pub(crate) fn unchanged_from(&self, id: TableId) -> u64 {
         self.saved.pasts.get(&id).map_or(0, |past| past.unchanged_from)
     }
 

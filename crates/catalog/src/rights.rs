@@ -1,5 +1,7 @@
 //! Whether a role may do something. It reads nothing but the snapshot.
 
+pub(crate) mod earlier;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ impl Snapshot {
         self.clone().as_seen_under(&self, principal)
     }
 
-    /// The same by the grants of a later version. Those open no definition that had been replaced by then.
+    /// The same by a later version, [with its grants for](Snapshot::with_grants_for) this one.
     pub fn as_seen_under(
         self: Arc<Self>,
         newest: &Snapshot,
@@ -30,11 +32,13 @@ impl Snapshot {
     ) -> Result<Arc<Snapshot>> {
         let Some(principal) = principal else { return Ok(self) };
         let (rights, mut seen) = (newest.access.rights(principal)?, Snapshot::clone(&self));
-        let saw = |table| self.access.rights(principal).is_ok_and(|then| then.sees(table));
-        let is_seen = |table| rights.sees(table) && (saw(table) || newest.has_unchanged(table));
-        let listed = self.tables.iter().filter(|(_, state)| is_seen(&state.table));
+        let saw = |table: &Table| {
+            let then = newest.earlier_for(principal).filter(|it| it.forms.contains(&table.id));
+            then.is_none_or(|it| it.access.rights(principal).is_ok_and(|then| then.sees(table)))
+        };
+        let listed = self.tables.iter().filter(|(_, state)| rights.sees(&state.table) && saw(&state.table));
         // A table's sizes and ranges tell of its hidden rows too.
-        let shown = |state: &Arc<TableState>| match rights.is_restricted(state.table.id) {
+        let shown = |state: &Arc<TableState>| match newest.is_or_was_restricted(principal, state.table.id) {
             true => Arc::new(TableState::empty(state.table.clone())),
             false => state.clone(),
         };
@@ -60,6 +64,15 @@ impl Access {
             None => {
                 Err(Code::Forbidden.error(format!("permission denied: role {} was dropped", principal.name)))
             }
+        }
+    }
+
+    /// Fails unless the role with the id `member` may act as `role`.
+    pub fn check_membership(&self, member: u32, role: &str) -> Result<()> {
+        let member = self.roles.iter().find(|(_, it)| it.id == member).map(|(name, _)| self.rights_of(name));
+        match member.is_some_and(|it| it.is_admin || it.is_in(role) && !self.rights_of(role).is_admin) {
+            true => Ok(()),
+            false => Err(Code::Forbidden.error(format!("permission denied to set role \"{role}\""))),
         }
     }
 

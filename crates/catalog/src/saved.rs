@@ -12,12 +12,16 @@
 //!
 //! Invariant: a saved version has each table exactly as it was, or says that its image was *erased*.
 
+pub(crate) mod past_rights;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use berth_types::{Error, RelationKind, TableId, TableState, Version};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+
+use self::past_rights::PastRights;
 
 pub const SNAPSHOTS_SINCE_FEATURE_VERSION: u32 = 6;
 /// Before it, applying a purge or a drop erased more images than it had to, those of named snapshots too.
@@ -62,6 +66,11 @@ pub(crate) struct Saved {
     pub next_number: u64,
     /// Of the tables and views that some saved version has otherwise than they are.
     pub pasts: OrdMap<TableId, Arc<Past>>,
+    #[serde(default, skip_serializing_if = "PastRights::is_empty")]
+    pub rights: PastRights,
+    /// The number of the one that this version is [read as of](crate::Catalog::pin_as_of).
+    #[serde(skip)]
+    pub read_as_of: Option<u64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

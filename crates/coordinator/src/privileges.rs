@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Pinned, Privileges, Rights, Snapshot};
+use berth_catalog::{Access, Edit, Pinned, Privileges, Rights, Snapshot};
 use berth_planner::Options;
 use berth_sql::change::Change;
 use berth_types::{Code, ColumnsRead, Error, Result};
@@ -16,19 +16,20 @@ use crate::{Caller, Coordinator, Mode, Request, Settings, Site, Source};
 const PLANS_MAX: usize = 4;
 
 impl Caller {
-    /// `planned` is valid in `read`. The grants are those of `newest`, which is the same unless `read` is a
-    /// transaction's old version.
+    /// `planned` is valid in `read`, and `newest` has the [grants for](Snapshot::with_grants_for) that.
     pub(crate) fn check(&self, planned: &Planned, read: &Snapshot, newest: &Snapshot) -> Result<()> {
-        self.check_by(planned, read, newest)?;
-        // A grant may have been made because a column or a view had just been replaced.
-        if !std::ptr::eq(read, newest) && !planned.tables().all(|table| newest.has_unchanged(table)) {
-            self.check_by(planned, read, read)?;
-        }
-        Ok(())
+        let tables = Vec::from_iter(planned.tables().map(|table| &**table));
+        let has_set_role = |id: &u32| *id != self.principal.id && !self.is_admins_session;
+        newest.check_then_and_now(&self.principal, tables.into_iter(), |granting| {
+            if let Some(member) = self.session_role.filter(has_set_role) {
+                granting.check_membership(member, &self.principal.name)?;
+            }
+            self.check_by(planned, read, granting)
+        })
     }
 
-    fn check_by(&self, planned: &Planned, read: &Snapshot, granting: &Snapshot) -> Result<()> {
-        let (rights, mut checked) = (granting.access.rights(&self.principal)?, BTreeSet::new());
+    fn check_by(&self, planned: &Planned, read: &Snapshot, granting: &Access) -> Result<()> {
+        let (rights, mut checked) = (granting.rights(&self.principal)?, BTreeSet::new());
         let target = planned.change.as_ref().map(|change| change.table.id);
         planned.change.iter().try_for_each(|change| check_change(&rights, change))?;
         let reads = &planned.reads.columns;
@@ -100,9 +101,6 @@ impl Coordinator {
             return Ok(false);
         }
         request.caller.iter().try_for_each(|caller| caller.check(planned, read, &newest))?;
-        if request.settings.as_of.is_none() && !Arc::ptr_eq(read, &newest) {
-            check_rules_of_old_forms(request, planned, read, &newest)?;
-        }
         // One of its tables may say who sees which rows of another, and its old rows would give that right back.
         if let Some(view) = planned.reads.opaque_join.as_ref().filter(|_| request.settings.as_of.is_some()) {
             return Err(Code::Forbidden.error(format!(
@@ -136,7 +134,7 @@ impl Coordinator {
         let newest = self.catalog.cached().as_edited(edits)?;
         let read = version.map_or(Ok(newest.clone()), |version| version.snapshot().as_edited(edits))?;
         let newest = newest.with_grants_for(&read);
-        let rights = newest.access.rights(principal)?;
+        newest.access.rights(principal)?;
         let options = &settings.planner;
         let mut job = match source {
             Source::Sql { text, .. } => Job::Named { sql: text.clone(), options: options.clone() },
@@ -147,7 +145,10 @@ impl Coordinator {
         let reader = berth_catalog::Subject { principal: Some(principal), sender: None };
         let all = job.restrict(&read.tables, reader, &newest);
         let mut seen = all.clone();
-        seen = seen.into_iter().filter(|(_, state)| rights.check_seen(&state.table).is_ok()).collect();
+        seen = seen
+            .into_iter()
+            .filter(|(_, state)| newest.check_seen_by(principal, &state.table).is_ok())
+            .collect();
         if seen.len() == all.len() {
             return outcome;
         }
@@ -160,31 +161,8 @@ impl Coordinator {
         let reply = self.planners.run(&principal.name, &job, &all).await?;
         // Its own error is one of the text alone.
         let named: Vec<String> = reply.decode().map_err(|_| Error::clone(error))?;
-        named.iter().try_for_each(|key| rights.check_seen(&all[key].table)).and(outcome)
+        named.iter().try_for_each(|key| newest.check_seen_by(principal, &all[key].table)).and(outcome)
     }
-}
-
-/// A policy may have been lifted just because the rows or the columns that it hid had gone.
-fn check_rules_of_old_forms(
-    request: &Request,
-    planned: &Planned,
-    read: &Snapshot,
-    newest: &Snapshot,
-) -> Result<()> {
-    let Some(changed) = planned.tables().find(|table| !newest.has_unchanged(table)) else { return Ok(()) };
-    let (then, now) = (read.row_rules(request.reader(), planned.tables()), &planned.rules);
-    // A policy that has only been altered binds in its new form.
-    let has_same_policies = then.tables.iter().all(|(table, then)| {
-        now.tables.get(table).is_some_and(|now| now.policies.keys().eq(then.policies.keys()))
-    });
-    if then.is_empty() || has_same_policies && then.readers == now.readers {
-        return Ok(());
-    }
-    let name = planned.named.contains(&changed.name).then(|| format!("\"{}\"", changed.name));
-    Err(Code::Conflict.error(format!(
-        "{} has meanwhile been altered or replaced, and the policies have changed too: try again",
-        name.as_deref().unwrap_or("a table or a view")
-    )))
 }
 
 fn check_under_policies(
@@ -194,14 +172,14 @@ fn check_under_policies(
     newest: &Snapshot,
 ) -> Result<()> {
     // Its old rows would give rights that have been taken away.
-    if let Some(key) = planned.rules.sources().next().filter(|_| request.settings.as_of.is_some()) {
+    if let Some(key) = planned.rules.todays_sources().next().filter(|_| request.settings.as_of.is_some()) {
         return Err(Code::Forbidden
             .error(format!("permission denied to read a snapshot under a policy that reads \"{key}\"")));
     }
     // Today's policy names its tables by today's keys.
     let is_another =
         |key: &&str| read.tables.get(*key).is_some_and(|then| !newest.has_unchanged(&then.table));
-    if let Some(key) = planned.rules.sources().find(is_another) {
+    if let Some(key) = planned.rules.todays_sources().find(is_another) {
         return Err(Code::Conflict.error(format!(
             "\"{key}\", which a policy reads, has meanwhile been altered or replaced: try again"
         )));

@@ -55,6 +55,8 @@ pub struct RowRules {
     pub readers: BTreeMap<Option<TableId>, RestrictedReader>,
     /// The views, of either kind, that read rows or columns which the statement's role may not.
     pub opaque_views: BTreeSet<TableId>,
+    /// Where an earlier form of a table is read, the policies of then. A row must pass those too.
+    pub earlier: Option<Box<RowRules>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -125,7 +127,7 @@ impl PolicyCondition {
 
 impl RowRules {
     pub fn is_empty(&self) -> bool {
-        self.tables.is_empty()
+        self.tables.is_empty() && self.earlier.is_none()
     }
 
     /// By a policy, or by a view.
@@ -133,21 +135,35 @@ impl RowRules {
         !self.is_empty() || !self.opaque_views.is_empty()
     }
 
-    /// Those that bind whoever reads `table` through that view, by name. `None` if all of its rows are open.
-    pub fn policies(&self, through: Option<TableId>, table: TableId) -> Option<Vec<(&String, &Policy)>> {
-        let reader = self.readers.get(&through).filter(|reader| reader.tables.contains(&table))?;
-        let all = self.tables[&table].policies.iter();
-        Some(all.filter(|(_, policy)| reader.roles.iter().any(|role| policy.roles.contains(role))).collect())
+    /// Those that bind whoever reads `table` through that view: today's, and those of then. `None` if all of its rows
+    /// are open.
+    pub fn policies(&self, through: Option<TableId>, table: TableId) -> Option<Vec<Vec<(&String, &Policy)>>> {
+        let sets = self.now_and_then().filter_map(|rules| {
+            let reader = rules.readers.get(&through).filter(|reader| reader.tables.contains(&table))?;
+            let all = rules.tables[&table].policies.iter();
+            Some(all.filter(|(_, it)| reader.roles.iter().any(|role| it.roles.contains(role))).collect())
+        });
+        Some(Vec::from_iter(sets)).filter(|sets| !sets.is_empty())
     }
 
     /// Whether one of its readers is shown `table`'s rows by a policy that reads a table.
     pub fn hides_by_other_rows(&self, table: TableId) -> bool {
-        let policies = self.readers.keys().filter_map(|through| self.policies(*through, table)).flatten();
+        let readers = self.now_and_then().flat_map(|rules| rules.readers.keys());
+        let policies = readers.filter_map(|through| self.policies(*through, table)).flatten().flatten();
         let for_reads = policies.filter(|(_, it)| it.command.is_none_or(|own| own == Command::Select));
         for_reads.flat_map(|(_, it)| &it.using).any(|condition| !condition.sources.is_empty())
     }
 
+    /// The keys of what its policies read.
     pub fn sources(&self) -> impl Iterator<Item = &str> {
+        self.now_and_then().flat_map(RowRules::todays_sources)
+    }
+
+    pub fn todays_sources(&self) -> impl Iterator<Item = &str> {
         self.tables.values().flat_map(|security| security.sources())
+    }
+
+    fn now_and_then(&self) -> impl Iterator<Item = &RowRules> {
+        [self].into_iter().chain(self.earlier.as_deref())
     }
 }

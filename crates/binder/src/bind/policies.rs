@@ -15,6 +15,9 @@ use crate::parse::with_expression;
 use crate::tree::{Body, Expr, FromItem, Kind, Query, Relation, Restriction, Select, Source};
 use crate::types::Type;
 
+/// Those of one time that bind one reader.
+type NamedPolicies<'a> = Vec<(&'a String, &'a Policy)>;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Clause {
     /// For a row that the table has.
@@ -62,7 +65,7 @@ impl<'a> Binder<'a> {
     }
 
     /// `None` if all of the table's rows are open.
-    pub(super) fn policies(&self, table: &Table) -> Result<Option<Vec<(&'a String, &'a Policy)>>> {
+    pub(super) fn policies(&self, table: &Table) -> Result<Option<Vec<NamedPolicies<'a>>>> {
         match self.environment.rules.policies(self.rights.through, table.id) {
             Some(_) if self.environment.actor.refuses_policies => Err(Code::Forbidden.error(format!(
                 "query would be affected by row-level security policy for table \"{}\"",
@@ -93,10 +96,12 @@ impl<'a> Binder<'a> {
         clauses: &[(Command, Clause)],
         row: &[Option<Expr>],
     ) -> Result<Expr> {
-        let policies = self.policies(table)?.unwrap_or_default();
+        let sets = self.policies(table)?.unwrap_or_else(|| vec![Vec::new()]);
         // A row must pass one condition of each. A policy for all commands would be in several.
         let mut choices = Vec::new();
-        for &(command, clause) in clauses {
+        for (policies, &(command, clause)) in
+            sets.iter().flat_map(|set| clauses.iter().map(move |it| (set, it)))
+        {
             let mut own = vec![Vec::new()];
             for (name, policy) in
                 policies.iter().filter(|(_, it)| it.command.is_none_or(|own| own == command))

@@ -28,7 +28,20 @@ pub struct Subject<'a> {
 
 impl Snapshot {
     /// For a statement that may read these tables and views. Without a `principal`, only views' owners are bound.
-    pub fn row_rules<'a>(
+    pub fn row_rules<'a>(&self, subject: Subject, tables: impl Iterator<Item = &'a Arc<Table>>) -> RowRules {
+        let tables = Vec::from_iter(tables);
+        let mut rules = self.own_row_rules(subject, tables.iter().copied());
+        if let Some(earlier) = subject.principal.and_then(|principal| self.earlier_for(principal)) {
+            let related = tables.into_iter().filter(|table| earlier.related.contains(&table.id));
+            let (access, tables) = (earlier.access.clone(), earlier.tables.clone());
+            let mut then = Snapshot { access, tables, ..Snapshot::default() }.own_row_rules(subject, related);
+            rules.opaque_views.append(&mut then.opaque_views);
+            rules.earlier = (!then.is_empty()).then(|| Box::new(then));
+        }
+        rules
+    }
+
+    fn own_row_rules<'a>(
         &self,
         Subject { principal, sender }: Subject,
         tables: impl Iterator<Item = &'a Arc<Table>>,

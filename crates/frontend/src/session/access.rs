@@ -74,18 +74,14 @@ impl Session {
 
     /// A role may learn the columns only of those tables that are listed for it.
     pub(super) fn check_seen(&self, keys: &[String]) -> Result<()> {
-        if self.login.principal.is_none() {
-            return Ok(());
-        }
+        let Some(principal) = &self.login.principal else { return Ok(()) };
         let newest = self.frontend.coordinator.catalog().cached().as_edited(self.edits())?;
         let read =
             self.pinned_version().map(|version| version.snapshot().as_edited(self.edits())).transpose()?;
         let read = read.as_ref().unwrap_or(&newest);
-        let tables = || keys.iter().filter_map(|key| Some(&*read.tables.get(key)?.table));
+        let mut tables = keys.iter().filter_map(|key| Some(&*read.tables.get(key)?.table));
         let granting = newest.clone().with_grants_for(read);
-        self.check(&granting, |rights| tables().try_for_each(|table| rights.check_seen(table)))?;
-        let mut changed = tables().filter(|table| !newest.has_unchanged(table));
-        self.check(read, |rights| changed.try_for_each(|table| rights.check_seen(table)))
+        tables.try_for_each(|table| granting.check_seen_by(principal, table))
     }
 
     /// Nor may it learn them from a mistake in `source`, whose planning has this outcome.
