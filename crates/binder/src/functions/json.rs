@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Operator, binary_expr};
 
 use super::aggregates::sorted_set;
 use super::line::*;
-use super::{Call, Function, Value, padded};
+use super::{Call, Function, Value, padded, row};
 use crate::types::{Base, Type};
 
 pub const LINES: &[&[Function]] = &[OPERATORS, READERS, PATHS, EDITORS, BUILDERS];
@@ -200,5 +200,13 @@ fn gather_items(mut call: Call) -> Result<Value> {
 
 fn gather_members(mut call: Call) -> Result<Value> {
     let [key, value] = call.take()?;
-    document("{ ", gathered(member(key, value)?, ", ")?, " }", call.result)
+    let text = member(key.clone(), value.clone())?;
+    let Some(order) = call.order else { return document("{ ", gathered(text, ", ")?, " }", call.result) };
+    let pair = |first, second| row(vec![("first".into(), first), ("second".into(), second)]);
+    let keyed = Value::aggregate("array_agg", vec![pair(pair(key, value)?, text)?], Type::RECORD.array())?;
+    let [descending, nulls_first] =
+        [order.descending, order.nulls_first].map(|flag| Value::constant(flag, Type::BOOL));
+    let texts =
+        Value::kernel("array_sorted_set_by_key", vec![keyed, descending, nulls_first], Type::TEXT.array())?;
+    document("{ ", of_texts("array_to_string", vec![texts, Value::text(", ")])?, " }", call.result)
 }

@@ -106,7 +106,7 @@ pub struct Call<'a> {
     pub function: &'static Function,
     pub arguments: Vec<Value>,
     pub result: Type,
-    /// That of WITHIN GROUP, or that in which an aggregate [sorts its own set](Function::sorts_its_set).
+    /// That of WITHIN GROUP, or that in which an aggregate with DISTINCT sorts its own set.
     pub order: Option<SortOptions>,
     pub zone: &'a Zone,
 }
@@ -133,14 +133,6 @@ pub enum CastKind {
 impl PartialEq for Function {
     fn eq(&self, other: &Function) -> bool {
         (self.name, self.arguments) == (other.name, other.arguments)
-    }
-}
-
-impl Function {
-    /// Whether, with DISTINCT and without OVER, it is given its [order](Call::order) and takes no ORDER BY. Each run
-    /// can then send its own set, and not all its rows.
-    pub fn sorts_its_set(&self) -> bool {
-        matches!(self.name, "array_agg" | "string_agg" | "json_agg" | "jsonb_agg")
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
+use berth_sql::functions::keys::has_spellings;
 use berth_sql::session::SESSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result, UnnestOptions, internal_err, not_impl_err};
@@ -102,8 +103,17 @@ impl<'a> Lowerer<'a> {
         if call.is_distinct && call.function.name == "count" {
             arguments = arguments.into_iter().map(functions::key).collect::<Result<_>>()?;
         }
-        let sorts_itself = matches!(call.function.lowering, Lowering::OrderedSet(_))
-            || call.function.sorts_its_set() && call.is_distinct && !is_window;
+        // Otherwise these would compare the values as they are written.
+        let has_spellings =
+            arguments.iter().any(|value| has_spellings(&value.form) || functions::has_key(value));
+        let makes_set = match call.function.name {
+            "array_agg" | "string_agg" | "json_agg" | "jsonb_agg" => !is_window || has_spellings,
+            "json_object_agg" | "jsonb_object_agg" => call.order.is_empty() && has_spellings,
+            _ => false,
+        };
+        // It is given its order and takes no ORDER BY. Each run can then send its own set, and not all its rows.
+        let sorts_itself =
+            matches!(call.function.lowering, Lowering::OrderedSet(_)) || call.is_distinct && makes_set;
         let (descending, nulls_first) =
             call.order.first().map_or((false, false), |key| (key.is_descending, key.nulls_first));
         let mut order = Vec::new();

@@ -33,7 +33,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
-         array_elements canonical nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
+         array_elements canonical float_bits nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
          fit_varchar fit_char pad_chars cut_varchar cut_char round_timestamps items_at_zone
          counted_percentile_cont counted_percentile_disc cast_row row_is_null row_is_not_null row_with_chars
          numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number",
@@ -45,7 +45,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except
          map arraycontains arrayoverlap array_sorted_set array_sorted_set_chars array_mode_chars
-         order_key greatest_by_key least_by_key",
+         array_sorted_set_by_key order_key greatest_by_key least_by_key",
     ),
     (
         CostBound::EachArgument,

@@ -20,7 +20,7 @@ pub use casts::{uncast, unwidened};
 /// These fail for no value. None makes a longer one, which a limit on memory could refuse.
 pub const NEVER: &str =
     "labelled coalesce nullif nullif_by_key greatest least greatest_by_key least_by_key canonical to_numeric
-    isnan character_length octet_length starts_with ends_with";
+    float_bits isnan character_length octet_length starts_with ends_with";
 /// Begins the name of a call that stands for a comparison with constants, in a [shape](crate::shapes).
 pub(crate) const SLOT: &str = "slot_";
 /// They fail only by an overflow, and give equal results for 0 and -0.

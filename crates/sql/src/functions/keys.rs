@@ -9,8 +9,8 @@ use arrow::array::{
     StructArray, UInt32Array, make_comparator,
 };
 use arrow::buffer::OffsetBuffer;
-use arrow::compute::{SortOptions, interleave, nullif, take};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
+use arrow::compute::{SortOptions, cast, interleave, nullif, take};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, Int64Type, IntervalMonthDayNanoType};
 use arrow::row::{RowConverter, SortField};
 use berth_types::{JSONB, NUMERIC};
 use datafusion::common::exec_err;
@@ -46,6 +46,17 @@ pub const ORDER_KEY: Scalar = Scalar {
     compute: |arguments| order_key(&arguments[0]),
 };
 
+/// An integer that is equal for just the equal floats.
+pub const FLOAT_BITS: Scalar = Scalar {
+    name: "float_bits",
+    takes: |kinds| matches!(kinds, [kind] if kind.is_floating()).then(|| kinds.to_vec()),
+    gives: |_| DataType::Int64,
+    compute: |arguments| {
+        let values = canonical(&cast(&arguments[0], &DataType::Float64)?)?;
+        Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Int64Type>(|x| x.to_bits() as i64)))
+    },
+};
+
 /// Takes an array, whether its order is descending, and whether NULL is first. Of equal items, one stays.
 pub const SORTED_SET: Scalar = Scalar {
     name: "array_sorted_set",
@@ -57,6 +68,21 @@ pub const SORTED_SET: Scalar = Scalar {
         other => other.clone(),
     },
     compute: |arguments| sorted_set(arguments, sortable),
+};
+
+/// The same for an array of rows that have a key and a text. It goes by the keys, and gives the texts.
+pub const SORTED_SET_BY_KEY: Scalar = Scalar {
+    name: "array_sorted_set_by_key",
+    takes: |kinds| {
+        let [DataType::List(item), DataType::Boolean, DataType::Boolean] = kinds else { return None };
+        matches!(item.data_type(), DataType::Struct(fields) if fields.len() == 2).then(|| kinds.to_vec())
+    },
+    gives: |_| DataType::new_list(DataType::Utf8View, true),
+    compute: |arguments| {
+        let set = sorted_set(arguments, |rows| sortable(rows.as_struct().column(0)))?;
+        let Items { values, offsets } = Items::of(&set);
+        Ok(lists(offsets, cast(values.as_struct().column(1), &DataType::Utf8View)?, &set))
+    },
 };
 
 /// `greatest`, of values that have been given one type.

@@ -35,7 +35,8 @@ use crate::functions::aggregate::{distinct_numerics, in_order};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
 use crate::functions::keys::{
-    GREATEST, LEAST, NULLIF, has_order_key, has_parts, has_spellings, is_told_apart, shows_spellings,
+    FLOAT_BITS, GREATEST, LEAST, NULLIF, has_order_key, has_parts, has_spellings, is_told_apart,
+    shows_spellings,
 };
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -46,6 +47,14 @@ use crate::search::rewrite_node;
 
 const ORDERED_AGGREGATES: [&str; 6] =
     ["array_agg", "first_value", "last_value", "nth_value", "string_agg", "sum_in_order"];
+
+/// Repeats do not change their results.
+const IGNORING_REPEATS: &str =
+    "min max bool_and bool_or bit_and bit_or any_value first_value last_value approx_distinct";
+/// Their accumulators drop repeats. DataFusion leaves that to each, and the others would pass over DISTINCT.
+const DROPPING_REPEATS: &str =
+    "count sum avg bit_xor array_agg string_agg var var_pop stddev stddev_pop median
+    percentile_cont approx_median approx_percentile_cont";
 
 /// DataFusion's functions that compare their arguments, or the items of those.
 const COMPARING: &str =
@@ -217,17 +226,29 @@ fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
         (call.func, call.params.distinct) = (of_distinct, false);
     }
     let AggregateFunctionParams { args, distinct, order_by, .. } = &mut call.params;
+    let drops_repeats = drops_repeats(call.func.name(), *distinct)?;
     // `array_sorted_set` drops the equal items that this leaves.
     let is_sorted_later = call.func.name() == "array_agg" && order_by.is_empty();
-    compared_arguments(call.func.name(), args, *distinct && !is_sorted_later, schema)?;
+    compared_arguments(call.func.name(), args, drops_repeats && !is_sorted_later, schema)?;
     // These keys must stay the same as the arguments.
-    if *distinct {
+    if drops_repeats {
         for_equality(sort_keys(order_by), schema)?;
     } else if !call.func.supports_within_group_clause() {
         for_order(sort_keys(order_by), schema)?;
     }
     guard_arguments(&mut call.params, schema)?;
     Ok(Expr::AggregateFunction(call))
+}
+
+/// Whether the call must tell equal values from others. It fails for DISTINCT that nothing is known to honour.
+fn drops_repeats(function: &str, is_distinct: bool) -> Result<bool> {
+    let is_among = |names: &str| names.split_whitespace().any(|name| name == function);
+    match is_distinct && !is_among(IGNORING_REPEATS) {
+        true if !is_among(DROPPING_REPEATS) => {
+            not_impl_err!("{function}(DISTINCT ...); use SELECT DISTINCT in a subquery")
+        }
+        drops => Ok(drops),
+    }
 }
 
 fn of_distinct_numerics(
@@ -250,7 +271,8 @@ fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
     {
         (call.fun, call.params.distinct) = (WindowFunctionDefinition::AggregateUDF(of_distinct), false);
     }
-    compared_arguments(call.fun.name(), &mut call.params.args, call.params.distinct, schema)?;
+    let drops_repeats = drops_repeats(call.fun.name(), call.params.distinct)?;
+    compared_arguments(call.fun.name(), &mut call.params.args, drops_repeats, schema)?;
     for_equality(&mut call.params.partition_by, schema)?;
     for_order(sort_keys(&mut call.params.order_by), schema)?;
     widen_range(&mut call.params, schema)?;
@@ -344,11 +366,14 @@ fn compared_arguments(
             not_impl_err!("{function} of arrays of intervals or of JSON in this place; use first_value")
         }
         ("min" | "max" | "approx_distinct", _) if is_told_apart(&kind) => for_equality(arguments, schema),
+        // DataFusion's takes no floats.
+        ("approx_distinct", _) if kind.is_floating() => {
+            arguments[0] = FLOAT_BITS.call(vec![std::mem::take(&mut arguments[0])]);
+            Ok(())
+        }
         _ if !is_distinct => Ok(()),
         // DataFusion would count each array as large as the batch that it came in.
         ("count", DataType::List(_)) => for_order(arguments, schema),
-        // DataFusion would pass over the word.
-        ("regr_count", _) => not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery"),
         _ if difference(&arguments[0]).is_some() => Ok(()),
         // A second zero adds nothing, and a sum of nothing but -0 is -0.
         ("sum", _) if kind.is_floating() => Ok(()),

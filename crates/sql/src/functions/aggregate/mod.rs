@@ -2,7 +2,9 @@
 //!
 //! Upstream bug: a sum of integers wraps around.
 
+mod approximate;
 pub mod counts_by_value;
+mod distinct_floats;
 pub mod distinct_numerics;
 pub mod distributions;
 mod finishing;
@@ -66,7 +68,7 @@ pub fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         "max" => return MAX.clone(),
         "bool_and" | "bool_or" => Kind::Recomputed,
         name if name.starts_with("bit_") => Kind::Recomputed,
-        _ => return builtin,
+        _ => return approximate::in_place_of(&builtin).unwrap_or(builtin),
     };
     Aggregate::of(kind, builtin)
 }

@@ -14,7 +14,6 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_types::NUMERIC;
 use datafusion::common::{internal_datafusion_err, not_impl_err, plan_err};
 use datafusion::error::Result;
-use datafusion::functions_aggregate::array_agg::DistinctArrayAggAccumulator;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{
@@ -22,6 +21,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
+use super::distinct_floats::DistinctFloats;
 use super::numerics::Formula;
 use crate::functions::scalar::is_untyped;
 use moments::{Moments, OfMoments};
@@ -122,10 +122,7 @@ impl AggregateUDFImpl for Statistic {
         let formula = self.formula;
         match (call.is_distinct, self.arity) {
             (false, _) => Ok(Box::new(Groups::new(formula, 1))),
-            (true, 1) => {
-                let values = DistinctArrayAggAccumulator::try_new(&DataType::Float64, None, true)?;
-                Ok(Box::new(Distinct { values, formula }))
-            }
+            (true, 1) => DistinctFloats::before(Groups::new(formula, 1)),
             (true, _) => not_impl_err!("{}(DISTINCT ...); use SELECT DISTINCT in a subquery", self.name),
         }
     }
@@ -140,7 +137,7 @@ impl AggregateUDFImpl for Statistic {
 }
 
 /// As an [`Accumulator`] it has one group.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Groups {
     sums: Vec<Moments>,
     formula: OfMoments,
@@ -223,36 +220,5 @@ impl Accumulator for Groups {
 
     fn size(&self) -> usize {
         size_of::<Self>() + size_of::<Moments>()
-    }
-}
-
-#[derive(Debug)]
-struct Distinct {
-    values: DistinctArrayAggAccumulator,
-    formula: OfMoments,
-}
-
-impl Accumulator for Distinct {
-    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        self.values.update_batch(columns)
-    }
-
-    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        self.values.merge_batch(states)
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        self.values.state()
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        let values = self.values.evaluate()?.to_array()?.as_list::<i32>().value(0);
-        let mut sums: Box<dyn Accumulator> = Box::new(Groups::new(self.formula, 1));
-        sums.update_batch(&[values])?;
-        sums.evaluate()
-    }
-
-    fn size(&self) -> usize {
-        self.values.size()
     }
 }
