@@ -76,6 +76,21 @@ def test_misplaced_statements_get_the_errors_of_postgresql(db):
     assert db.pgconn.transaction_status == FAILED
 
 
+@pytest.mark.parametrize("first", ["SELECT 1", "SET TIME ZONE 'UTC'", "TABLE t", "VACUUM t"])
+def test_what_needs_no_transaction_is_refused_after_another_statement(db, tmp_path, first):
+    resume = f"COPY t FROM '{tmp_path}/*.csv' (FORMAT csv, RESUME ledger)"
+    own = "CREATE SNAPSHOT s", "DROP SNAPSHOT IF EXISTS s", f"PRUNE BACKUPS FROM '{tmp_path}' KEEP 1", resume
+    for sql in "VACUUM t", "DISCARD ALL", "FINISH UPGRADE", "DRAIN WORKER 'none'", *own:
+        assert pipeline(db, first, sql)[1:] == ["25001"], sql
+    assert pipeline(db, first, "COMMIT", "VACUUM t")[1:] == ["COMMIT", "VACUUM"]
+
+
+def test_discard_all_ends_its_transaction_at_once(db):
+    db.execute("SET TIME ZONE 'Asia/Tokyo'; CREATE TEMPORARY TABLE mine (n INT)")
+    assert pipeline(db, "DISCARD ALL", "DISCARD ALL", "SELECT 1 / 0") == ["DISCARD ALL", "DISCARD ALL", "22012"]
+    assert (ask(db, "SHOW timezone"), ask(db, "TABLE mine")) == ([("UTC",)], "42P01")
+
+
 def test_a_cancel_between_two_statements_ends_their_request(db, connect):
     raw, other = db.pgconn, connect()
     raw.nonblocking = 0

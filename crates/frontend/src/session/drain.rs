@@ -10,7 +10,6 @@ use crate::interrupt::Interrupt;
 
 impl Session {
     pub(super) async fn finish_upgrade(&mut self) -> Result<Outcome> {
-        self.check_outside_block("FINISH UPGRADE")?;
         if !self.frontend.coordinator.finish_upgrade(|| self.point_of_no_return.pass()).await? {
             self.notices.push("the cluster has this build's feature version already".into());
         }

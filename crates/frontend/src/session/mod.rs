@@ -233,6 +233,7 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.check_allowed(statement)?;
+        self.check_outside_block(statement)?;
         if let Statement::Change(Change { plain: Some(insert), .. }) = statement
             && let Some(outcome) = self.insert_plainly(insert, parameters).await?
         {
@@ -293,7 +294,6 @@ impl Session {
                 done("DISCARD TEMP")
             }
             Statement::DiscardAll => {
-                self.check_outside_block("DISCARD ALL")?;
                 self.reset_settings()?;
                 self.refresh_login(false).await?;
                 self.discard_temporary();
@@ -322,18 +322,13 @@ impl Session {
             Statement::Access(statement) => self.access_statement(statement).await?,
             Statement::Snapshot(statement) => self.snapshot_statement(statement, cancel).await?,
             Statement::Backup(location, statement) => {
-                match statement {
-                    BackupStatement::Take { tables, .. } => self.note_backup(tables).await?,
-                    BackupStatement::Prune(_) => self.check_outside_block("PRUNE BACKUPS")?,
-                    BackupStatement::List => {}
+                if let BackupStatement::Take { tables, .. } = statement {
+                    self.note_backup(tables).await?;
                 }
                 self.backup_statement(location, statement).await?
             }
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
-            Statement::DrainWorker(name) => {
-                self.check_outside_block("DRAIN WORKER")?;
-                self.drain_worker(name, interrupt).await?
-            }
+            Statement::DrainWorker(name) => self.drain_worker(name, interrupt).await?,
             Statement::FinishUpgrade => self.finish_upgrade().await?,
             Statement::CancelQuery(id) => {
                 self.confirm_admin().await?;

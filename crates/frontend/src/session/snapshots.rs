@@ -7,7 +7,7 @@ use berth_coordinator::{AS_OF, AsOf};
 use berth_types::{Code, Result};
 use tokio_util::sync::CancellationToken;
 
-use super::{Block, Outcome, Session, done};
+use super::{Outcome, Session, done};
 use crate::sql::SnapshotStatement;
 use crate::users::Role;
 
@@ -22,12 +22,6 @@ impl Session {
             SnapshotStatement::Restore { table, new_name, snapshot } => {
                 let restoring = self.restore_from_snapshot(table, new_name.as_ref(), snapshot, cancel);
                 (Box::pin(restoring).await, None)
-            }
-            // No rollback would undo it, and it would lack the transaction's own changes.
-            _ if self.block() != Block::Implicit || self.transaction.writes.is_some() => {
-                return Err(
-                    Code::ActiveTransaction.error(format!("{tag} cannot run inside a transaction block"))
-                );
             }
             SnapshotStatement::Create { name, if_not_exists } => (
                 coordinator.controller().create_snapshot(name, || self.point_of_no_return.pass()).await,

@@ -26,7 +26,7 @@ use crate::audit;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::settings::Settings;
-use crate::sql::Control;
+use crate::sql::{Control, Statement};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 1024;
@@ -67,6 +67,8 @@ pub struct Transaction {
     pub is_one_statement: bool,
     /// It is that of a request with several statements, which stands for a BEGIN before a cursor or a lock.
     is_script: bool,
+    /// A statement of the extended protocol has run in it, and no Sync has followed.
+    is_pipeline: bool,
     /// Its isolation level is settled once it has.
     pub has_read: bool,
     /// Under REPEATABLE READ, what it reads and since when.
@@ -144,15 +146,26 @@ impl Session {
         }
     }
 
-    /// For a statement that no rollback would undo.
-    pub(super) fn check_outside_block(&self, statement: &str) -> Result<()> {
-        match self.block() != Block::Implicit || self.transaction.writes.is_some() {
-            true => {
-                Err(Code::ActiveTransaction
-                    .error(format!("{statement} cannot run inside a transaction block")))
-            }
-            false => Ok(()),
+    /// After each Execute of the extended protocol. As in PostgreSQL, nearly any begins a transaction.
+    pub async fn end_execute(&mut self, statement: &Statement, interrupt: &Interrupt) -> Result<()> {
+        match statement {
+            Statement::Control(_) => {}
+            Statement::DiscardAll => self.sync(interrupt).await?,
+            Statement::Vacuum(_) => self.transaction.is_pipeline = true,
+            _ => self.transaction.is_pipeline |= statement.outside_transactions().is_none(),
         }
+        Ok(())
+    }
+
+    pub(super) fn check_outside_block(&self, statement: &Statement) -> Result<()> {
+        let has_begun = self.block() != Block::Implicit || self.holds_resources();
+        let Some(name) = statement.outside_transactions() else { return Ok(()) };
+        let place = match (has_begun, self.transaction.is_pipeline) {
+            (false, false) => return Ok(()),
+            (true, _) => "inside a transaction block",
+            (false, true) => "after another statement of a pipeline",
+        };
+        Err(Code::ActiveTransaction.error(format!("{name} cannot run {place}")))
     }
 
     pub fn savepoints_made(&self) -> u64 {

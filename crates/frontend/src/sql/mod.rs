@@ -288,6 +288,20 @@ impl Statement {
         })
     }
 
+    /// Its name, if no rollback would undo it.
+    pub fn outside_transactions(&self) -> Option<&'static str> {
+        Some(match self {
+            Statement::Backup(_, BackupStatement::Prune(_)) => "PRUNE BACKUPS",
+            Statement::DiscardAll => "DISCARD ALL",
+            Statement::DrainWorker(_) => "DRAIN WORKER",
+            Statement::FinishUpgrade => "FINISH UPGRADE",
+            Statement::LoadFiles(load) if load.ledger.is_some() => "COPY with RESUME",
+            Statement::Snapshot(statement) if !self.edits_catalog() => statement.tag(),
+            Statement::Vacuum(_) => "VACUUM",
+            _ => return None,
+        })
+    }
+
     /// If so, it can fail only because another transaction changed the same rows first.
     pub fn may_change_rows(&self) -> bool {
         matches!(self, Statement::Change(_) | Statement::Execute { .. })

@@ -237,6 +237,7 @@ impl Connection {
         if let State::Bound(parameters) = &mut state {
             self.make_room_for(&named.prepared).await?;
             if name.is_empty() && self.gather(&named, parameters).await? {
+                self.session.end_execute(statement, &Interrupt::default()).await?;
                 return self
                     .portals
                     .put(name, Portal { named, formats, state: State::Done, savepoints_made, charge });
@@ -275,6 +276,7 @@ impl Connection {
                 }
             }
         }
+        self.session.end_execute(statement, &interrupt).await?;
         self.portals.put(name, Portal { named, formats, state, savepoints_made, charge })
     }
 
