@@ -12,7 +12,7 @@ WITH category AS (
 ), calls (name, arguments, repeated) AS (
   SELECT proname, (proargtypes::oid[])[0:given - 1], provariadic
   FROM pg_proc, generate_series(pronargs - pronargdefaults, pronargs::int) given
-  WHERE pronamespace = 'pg_catalog'::regnamespace
+  WHERE pronamespace IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)
     AND NOT (proargtypes::oid[] || prorettype) && ARRAY['internal'::regtype::oid, 'cstring'::regtype::oid]
   UNION ALL
   SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 0 FROM pg_operator

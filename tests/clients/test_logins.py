@@ -24,16 +24,14 @@ def test_a_reader_changes_nothing(cluster, access):
             "COPY guarded FROM STDIN",
             "CREATE TABLE other (n INTEGER)",
             "CREATE TABLE other AS SELECT 1",
+            "SELECT * INTO other FROM guarded",
+            "SELECT * INTO other FROM system.workers",
             "DROP TABLE guarded",
             "DRAIN WORKER 'w0'",
         ]:
             with pytest.raises(errors.InsufficientPrivilege):
                 db.execute(sql)
-        for sql in [
-            "EXPLAIN ANALYZE INSERT INTO guarded VALUES (1)",
-            "SELECT * INTO other FROM guarded",
-            "SELECT * INTO other FROM system.workers",
-        ]:
+        for sql in ["EXPLAIN ANALYZE INSERT INTO guarded VALUES (1)"]:
             with pytest.raises(errors.FeatureNotSupported):
                 db.execute(sql)
         assert db.execute("SELECT count(*) FROM guarded").fetchone() == (0,)

@@ -14,7 +14,6 @@ const VERBS: [(&str, &str); 4] =
 /// None if `sql` is another kind of statement.
 pub fn change(sql: &str) -> Option<Change> {
     let tag_of = |lexeme: Lexeme| VERBS.iter().find(|(verb, _)| lexeme.is_word(verb)).map(|(_, tag)| *tag);
-    let is_label = |before: Lexeme| before == Lexeme::Symbol(b'.') || before.is_word("as");
     let mut pairs = outside_brackets(sql);
     let tag = match pairs.next()? {
         (_, first) if first.is_word("with") => {
@@ -37,6 +36,11 @@ pub fn change(sql: &str) -> Option<Change> {
         returns,
         plain: PlainInsert::of(sql).map(Into::into),
     })
+}
+
+/// Whether the word after this is a name, even if it is a keyword.
+pub fn is_label(before: Lexeme) -> bool {
+    before == Lexeme::Symbol(b'.') || before.is_word("as")
 }
 
 /// Each with the one before it. Of a pair of parentheses and what is inside, only the closing one is left.

@@ -1,5 +1,6 @@
 //! CREATE TABLE.
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_binder::types::{Base, Type, TypeModifier};
 use berth_types::{Code, Column, ColumnType, Name, Result, TEMPORARY};
 use berth_writer::TableSpec;
@@ -7,6 +8,7 @@ use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::Statement;
+use super::change::is_label;
 use super::query::{query, split_data_clause};
 use super::reader::{Reader, boolean, unsupported};
 
@@ -49,6 +51,38 @@ pub fn table(reader: &mut Reader, is_temporary: bool) -> Result<Statement> {
         });
     }
     Ok(Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from })
+}
+
+/// `SELECT ... INTO [TEMPORARY] [TABLE] name ...`, as the CREATE TABLE AS that it is. `None` for a query without INTO.
+pub fn select_into(sql: &str) -> Option<Result<Statement>> {
+    const CLAUSES: &str =
+        "from where group having window union intersect except order limit offset fetch for";
+    let (mut lexemes, mut depth, mut before) = (skim::lexemes(sql), 0, None);
+    let (_, into) = lexemes.find(|(lexeme, _)| {
+        depth += i64::from(*lexeme == Lexeme::Symbol(b'(')) - i64::from(*lexeme == Lexeme::Symbol(b')'));
+        !before.replace(*lexeme).is_some_and(is_label) && depth == 0 && lexeme.is_word("into")
+    })?;
+    let clause = lexemes.find(|(lexeme, _)| CLAUSES.split(' ').any(|word| lexeme.is_word(word)));
+    let end = clause.map_or(sql.len(), |(_, place)| place.start);
+    let statement = || {
+        let target = &sql[into.end..end];
+        let (mut reader, mut is_temporary) = (Reader::new(target)?, false);
+        // Alone, `temp` is the table's name.
+        if skim::lexemes(target).nth(1).is_some_and(|(second, _)| second.name().is_some()) {
+            reader.eat_any(&["global", "local"]);
+            is_temporary = reader.eat_any(&["temporary", "temp"]);
+            reader.eat("unlogged");
+            reader.eat("table");
+        }
+        let Name { schema, table: name } = new_name(&mut reader, is_temporary)?;
+        if !reader.at_end() {
+            return Err(reader.expected("FROM"));
+        }
+        let spec = Box::new(TableSpec { name, schema, ..TableSpec::default() });
+        let rows_from = Some(query(&format!("{} {}", &sql[..into.start], &sql[end..]))?);
+        Ok(Statement::CreateTable { spec, if_not_exists: false, rows_from })
+    };
+    Some(statement())
 }
 
 pub fn new_name(reader: &mut Reader, is_temporary: bool) -> Result<Name> {

@@ -31,7 +31,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
         return Ok(Statement::Change(change));
     }
     if starts_query(sql) {
-        return Ok(Statement::Query(query(sql)?));
+        return create::select_into(sql).unwrap_or_else(|| query(sql).map(Statement::Query));
     }
     whole_statement(sql).map_err(|error| berth_binder::parse::unless_valid(sql, error))
 }
