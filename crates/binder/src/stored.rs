@@ -8,37 +8,22 @@ use berth_sql::Tables;
 use berth_sql::literals::Zone;
 use berth_sql::optimise::Optimiser;
 use berth_types::{
-    Binding, Code, Column, PlainSource, PlainView, PolicyCondition, Result, SeenColumn, StoredSql, Table,
-    View,
+    Binding, Column, PlainSource, PlainView, PolicyCondition, Result, SeenColumn, StoredSql, Table, View,
 };
 
-use crate::bind::{Environment, Uses, definitions, policies};
+use crate::bind::{Environment, definitions, policies};
 use crate::lower::lower;
-use crate::parse::{for_script, with_statement, with_tokens_replaced};
-use crate::tree::{Body, FromItem, JoinKind, Query, Relation, Source};
+use crate::parse::{for_script, with_statement};
+use crate::tree::{Query, Relation, Source};
 use crate::{plan, print};
 
 /// The query of a new view of either kind, with its sources. `replaced` is the view whose place it takes.
-pub fn new_view(
-    sql: &str,
-    replaced: Option<&Table>,
-    environment: &Environment,
-    is_upgraded: bool,
-) -> Result<PlainView> {
+pub fn new_view(sql: &str, replaced: Option<&Table>, environment: &Environment) -> Result<PlainView> {
     let was_earlier =
         replaced.and_then(Table::view_sql).is_some_and(|sql| StoredSql::of(sql).0 != StoredSql::Resolved);
-    let sql = &if is_upgraded { sql.to_owned() } else { for_script(sql)? };
     with_statement(sql, |statement| {
         let bound = definitions::new_view(&statement, replaced, environment)?;
         check_runs(&bound.query, environment)?;
-        if !is_upgraded {
-            check_no_as_of_join(&bound.query)?;
-            let sql = as_written(sql, &bound.uses)?;
-            return Ok(PlainView {
-                sql,
-                sources: sources(&bound.query, bound.uses.bindings, environment.tables),
-            });
-        }
         printed(
             &bound.query,
             if was_earlier { StoredSql::Converted } else { StoredSql::Resolved },
@@ -48,15 +33,11 @@ pub fn new_view(
 }
 
 /// The text to keep for a column's new default.
-pub fn new_default(column: &Column, environment: &Environment, is_upgraded: bool) -> Result<String> {
+pub fn new_default(column: &Column, environment: &Environment) -> Result<String> {
     let sql = for_script(column.default.as_deref().unwrap_or("NULL"))?;
-    let column = Column { default: Some(sql.clone()), ..column.clone() };
-    let (value, uses) = definitions::default(&column, StoredSql::Resolved, environment)?;
-    match is_upgraded {
-        true => Ok(StoredSql::Resolved.mark(&print::expression(&value)?)),
-        // An expression is parsed as a query's output, and its places are counted so.
-        false => Ok(as_written(&format!("SELECT {sql}"), &uses)?.split_off("SELECT ".len())),
-    }
+    let column = Column { default: Some(sql), ..column.clone() };
+    let value = definitions::default(&column, StoredSql::Resolved, environment)?;
+    Ok(StoredSql::Resolved.mark(&print::expression(&value)?))
 }
 
 /// A condition of a policy on the table with this key, by the names that tables and columns have now.
@@ -81,37 +62,6 @@ pub fn policy_condition(
 fn check_runs(query: &Query, environment: &Environment) -> Result<()> {
     let optimiser = Optimiser::new(&environment.zone, environment.times);
     lower(query, &[], usize::MAX, &optimiser).map(drop).map_err(berth_sql::planning_error)
-}
-
-/// 0.1.0 would take `ASOF` for an alias, and give the rows of a plain join.
-fn check_no_as_of_join(query: &Query) -> Result<()> {
-    let mut items = Vec::new();
-    query.each_query(&mut |query| {
-        if let Body::Select(select) = &query.body {
-            items.extend(&select.from);
-        }
-    });
-    while let Some(item) = items.pop() {
-        let FromItem::Join(join) = item else { continue };
-        if matches!(join.kind, JoinKind::AsOf | JoinKind::LeftAsOf) {
-            return Err(not_until_upgraded("ASOF JOIN"));
-        }
-        items.extend([&join.left, &join.right]);
-    }
-    Ok(())
-}
-
-fn not_until_upgraded(what: &str) -> berth_types::Error {
-    Code::Unsupported
-        .error(format!("{what} cannot be stored until the cluster's upgrade is over: run FINISH UPGRADE"))
-}
-
-/// While an earlier build may have to read it. Its instants get offsets, or each reader would take them in its own zone.
-fn as_written(sql: &str, uses: &Uses) -> Result<String> {
-    if uses.reads_actor {
-        return Err(not_until_upgraded("current_user"));
-    }
-    with_tokens_replaced(sql, |start| uses.instants.get(&start).map(print::quoted))
 }
 
 /// The table with its query and its defaults printed anew, by the names that tables and columns have now. An instant
@@ -141,7 +91,7 @@ pub fn reprinted(table: &Table, tables: &Tables, zone: Zone) -> Result<Table> {
     }
     for column in now.columns.iter_mut().filter(|column| column.is_visible()) {
         if let Some((StoredSql::Written, _)) = column.default.as_deref().map(StoredSql::of) {
-            let (value, _) = definitions::default(column, StoredSql::Written, &environment)?;
+            let value = definitions::default(column, StoredSql::Written, &environment)?;
             column.default = Some(StoredSql::Converted.mark(&print::expression(&value)?));
         }
     }

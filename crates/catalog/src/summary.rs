@@ -26,8 +26,6 @@ impl Default for ColumnSummary {
 }
 
 impl ColumnSummary {
-    pub const SAMPLED_SINCE_FEATURE_VERSION: u32 = 6;
-
     /// Draws a sample of `rows`, once the range is set. `value` gives a row's hash and its number, unless it is NULL.
     pub fn draw(&mut self, rows: usize, value: impl Fn(usize) -> Option<(u64, Option<f64>)>) {
         let gap = || (rand::random::<f64>().ln() / (-1.0 / sample::ROWS_FOR_EACH_DRAWN).ln_1p()) as usize;
@@ -35,10 +33,6 @@ impl ColumnSummary {
         for (hash, number) in drawn.take_while(|row| *row < rows).filter_map(value) {
             self.sample.add(rand::random::<f64>() as f32, hash, number, self.range);
         }
-    }
-
-    pub fn drop_sample(&mut self) {
-        self.sample = Sample::default();
     }
 
     #[inline]

@@ -19,10 +19,10 @@ impl Coordinator {
         settings: &Settings,
         snapshot: &Snapshot,
     ) -> Result<(PlainView, Description)> {
-        let (options, is_upgraded) = (settings.planner.clone(), snapshot.stores_resolved_sql());
+        let options = settings.planner.clone();
         let describe = Job::Describe { sql: sql.to_owned(), options: options.clone() };
         let description = self.planners.run(user, &describe, &snapshot.tables).await?.decode()?;
-        let define = Job::DefinePlainView { sql: sql.into(), replaced, options, is_upgraded };
+        let define = Job::DefinePlainView { sql: sql.into(), replaced, options };
         Ok((self.planners.run(user, &define, &snapshot.tables).await?.decode()?, description))
     }
 
@@ -62,9 +62,8 @@ impl Coordinator {
 
     /// Checks a column's new default, and gives the text that the catalog is to keep.
     pub async fn define_default(&self, user: &str, column: &Column, settings: &Settings) -> Result<String> {
-        let (options, is_upgraded) =
-            (settings.planner.clone(), self.catalog.recent().await?.stores_resolved_sql());
-        let job = Job::DefineDefault { column: column.clone(), options, is_upgraded };
+        let options = settings.planner.clone();
+        let job = Job::DefineDefault { column: column.clone(), options };
         self.planners.run(user, &job, &Tables::new()).await?.decode()
     }
 

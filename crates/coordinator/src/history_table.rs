@@ -15,7 +15,6 @@ use tokio::time::timeout;
 use crate::Coordinator;
 use crate::history_queue::rows;
 
-const SINCE_FEATURE_VERSION: u32 = 6;
 const COMMIT_EVERY: Duration = Duration::from_secs(10);
 /// For a query of the history, and for a coordinator that is stopping.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -45,7 +44,6 @@ impl Coordinator {
         if let Some(table) = snapshot.query_history() {
             return Ok(table.clone());
         }
-        snapshot.check_feature_version(SINCE_FEATURE_VERSION)?;
         let made = async {
             let mut transaction = self.writer().begin();
             let (table, _) = transaction.create_table(&definition(&snapshot)?).await?;

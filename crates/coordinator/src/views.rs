@@ -47,8 +47,7 @@ impl Coordinator {
     ) -> Result<DefinedView> {
         let snapshot = self.catalog.latest().await?.as_edited(edits)?;
         let (tables, options) = (&snapshot.tables, settings.planner.clone());
-        let define =
-            Job::DefineView { sql: sql.into(), options, is_upgraded: snapshot.stores_resolved_sql() };
+        let define = Job::DefineView { sql: sql.into(), options };
         let (view, compiled): (View, _) = self.planners.run(user, &define, tables).await?.decode()?;
         let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
         let description = self.planners.run(user, &describe, tables).await?.decode()?;
@@ -113,20 +112,13 @@ impl Coordinator {
             let (mut total, mut workers) =
                 (ViewStatus { error: error.map(|it| it.message), ..ViewStatus::default() }, 0);
             // A worker may not have heard that another table has taken the name.
-            let is_own = |it: &&ViewStatus| {
-                it.view == table.id && (it.fact_table.is_none() || it.fact_table == fact_table)
-            };
+            let is_own = |it: &&ViewStatus| it.view == table.id && it.fact_table == fact_table;
             for status in answers.iter().flatten().filter(is_own) {
                 total.source_rows += status.source_rows;
                 total.built_source_rows += status.built_source_rows;
                 total.rows += status.rows;
                 total.bytes += status.bytes;
-                // An earlier build's error may be about any table of that name.
-                let error = status.error.as_ref().map(|error| match status.fact_table {
-                    Some(_) => error.clone(),
-                    None => "a worker of an earlier build cannot build it".to_owned(),
-                });
-                total.error = total.error.or(error);
+                total.error = total.error.or_else(|| status.error.clone());
                 workers += 1;
             }
             let built_fraction = match total.source_rows {

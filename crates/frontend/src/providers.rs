@@ -21,7 +21,6 @@ const LDAP: &str = "berth_ldap";
 const OIDC: &str = "berth_oidc";
 pub const WAIT_MAX: Duration = Duration::from_secs(4);
 const BINDS_AT_ONCE: usize = 64;
-const SINCE_FEATURE_VERSION: u32 = 6;
 
 #[derive(Clone, Default)]
 pub struct ProvidersConfig {
@@ -123,8 +122,6 @@ impl Providers {
         let (catalog, mut turn, mut tries) = (self.coordinator.catalog(), None, 0);
         loop {
             let snapshot = catalog.sync().await?;
-            // An earlier build would let such a role in by a password that it has given itself.
-            snapshot.check_feature_version(SINCE_FEATURE_VERSION)?;
             let Some(edits) = self.edits_for(person, provider, &snapshot.access) else { return Ok(false) };
             if edits.is_empty() {
                 return Ok(!self.roles_of(person, &snapshot.access).is_empty());

@@ -129,9 +129,8 @@ pub fn plain_view(
     replaced: Option<&Table>,
     tables: &Tables,
     options: &Options,
-    is_upgraded: bool,
 ) -> Result<PlainView> {
-    stored::new_view(sql, replaced, &options.environment(tables), is_upgraded)
+    stored::new_view(sql, replaced, &options.environment(tables))
 }
 
 /// See [`stored::policy_condition`].
@@ -145,8 +144,8 @@ pub fn policy_condition(
 }
 
 /// See [`stored::new_default`].
-pub fn default(column: &Column, options: &Options, is_upgraded: bool) -> Result<String> {
-    stored::new_default(column, &options.environment(&Tables::new()), is_upgraded)
+pub fn default(column: &Column, options: &Options) -> Result<String> {
+    stored::new_default(column, &options.environment(&Tables::new()))
 }
 
 /// A statement with its exchanges, before it is cut at them.

@@ -35,8 +35,6 @@ pub struct Run {
     pub caching: Caching,
     /// Unless that is off: of every table that the query reads, at its version.
     pub purges: Vec<berth_types::Purges>,
-    /// Otherwise they stay in memory.
-    pub may_write_summaries: bool,
     /// The reply is to say what each operator did.
     pub is_profiled: bool,
     pub limits: AttemptLimits,

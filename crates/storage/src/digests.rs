@@ -20,7 +20,6 @@ use crate::segment::{Shape, arrow_bytes, encode_change};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
-pub const DIGESTS_SINCE_FEATURE_VERSION: u32 = 6;
 /// Fewer rows stay whole, so that those of small statements are alike, and can be merged.
 const ROWS_MIN: usize = 16;
 /// For each row, as Arrow. No wider column keeps its values, and a digest stands for no less.

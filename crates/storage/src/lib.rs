@@ -75,7 +75,7 @@ pub use collect::{Intent, Versions, Vote};
 pub use contents::{Contents, Part};
 pub use copy_out::PartFile;
 pub use derived::DerivedFile;
-pub use digests::{DIGESTS_SINCE_FEATURE_VERSION, encode_tombstones};
+pub use digests::encode_tombstones;
 pub use disk::{DiskAccount, DiskLoad};
 pub use held::SavedHead;
 pub use holding::HeldRoom;

@@ -46,10 +46,6 @@ pub struct KeyColumn {
     pub missing: Option<Constant>,
 }
 
-impl Operation {
-    pub const DROP_PARTITIONS_SINCE_FEATURE_VERSION: u32 = 6;
-}
-
 impl Key {
     /// That of a change which was computed from the live row, and so cannot be late.
     pub fn of(table: &Table) -> Key {

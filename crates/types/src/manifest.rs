@@ -55,7 +55,6 @@ pub struct Sealed {
 }
 
 impl SealedFile {
-    pub const BITMAPS_SINCE_FEATURE_VERSION: u32 = 6;
     /// What a bitmap file has for `deleted`.
     pub const BITMAP: Bytes = Bytes::from_static(&[0]);
 

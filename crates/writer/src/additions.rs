@@ -197,9 +197,6 @@ impl Additions {
                 .iter_mut()
                 .zip(snapshot.summaries(table))
                 .for_each(|(added, known)| added.omit_known(known));
-            if snapshot.feature_version < ColumnSummary::SAMPLED_SINCE_FEATURE_VERSION {
-                columns.iter_mut().for_each(ColumnSummary::drop_sample);
-            }
             let buckets = additions.buckets.iter();
             let buckets = buckets.map(|(&bucket, BucketAdditions { segments, .. })| BucketDelta {
                 bucket,

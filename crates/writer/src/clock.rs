@@ -21,8 +21,6 @@ const RETRY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator may share its clock with a worker, so of three clocks two may be wrong together.
 const OUTVOTING_CLOCKS_MIN: usize = 4;
-/// Earlier builds take a delete that is dated after their earliest clock for an overdue one.
-const LATE_DELETES_SINCE_FEATURE_VERSION: u32 = 7;
 
 pub struct Clock {
     catalog: Catalog,
@@ -68,7 +66,6 @@ impl Clock {
     /// from the automatic snapshots.
     pub(crate) fn deletes_at_s(&self, snapshot: &Snapshot) -> u64 {
         let unix_us = match self.latest() {
-            _ if snapshot.feature_version < LATE_DELETES_SINCE_FEATURE_VERSION => self.earliest_us(),
             Some(latest) => unix_us(Some(latest)),
             None => unix_us(None).max(snapshot.saved_versions().last().map_or(0, |saved| saved.unix_us)),
         };

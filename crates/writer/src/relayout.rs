@@ -23,7 +23,7 @@ use crate::ids::nothing_committed;
 use crate::layout::define_beside;
 use crate::readout::{Readout, Suspects};
 use crate::successor::Successor;
-use crate::{LayoutChange, Rewrite, Transaction, Writer};
+use crate::{LayoutChange, Transaction, Writer};
 
 /// A writer that has waited this long still has time to commit within a second.
 const PAUSE_MAX: Duration = Duration::from_millis(700);
@@ -74,7 +74,6 @@ impl Relayout {
         check: impl Fn(&Snapshot, &Table) -> Result<()>,
     ) -> Result<Option<Relayout>> {
         let newest = writer.context.catalog.latest().await?;
-        Rewrite::check_supported(&newest)?;
         let change = change.with_group_if_needed(&old, &newest)?;
         if change.keeps(&old, &newest)? {
             return Ok(None);

@@ -10,13 +10,10 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Pinned, Premise, Snapshot};
+use berth_catalog::{Edit, Pinned, Premise};
 use berth_types::{Result, Table, Version};
 
 use crate::{LayoutChange, Transaction, View};
-
-/// The first whose workers give readouts.
-const SINCE_FEATURE_VERSION: u32 = 6;
 
 /// A change of layout whose new table is a draft without rows. The transaction still sees the old one.
 pub struct Rewrite {
@@ -30,16 +27,6 @@ pub struct Rewrite {
     view: View,
 }
 
-impl Rewrite {
-    pub fn is_supported(snapshot: &Snapshot) -> bool {
-        Rewrite::check_supported(snapshot).is_ok()
-    }
-
-    pub(crate) fn check_supported(snapshot: &Snapshot) -> Result<()> {
-        snapshot.check_feature_version(SINCE_FEATURE_VERSION)
-    }
-}
-
 impl Transaction {
     /// `old` is the table as this transaction sees it, and `base` is what its statement reads. The commit fails if another
     /// changes the table after `base`. None if the table has that layout already.
@@ -50,7 +37,6 @@ impl Transaction {
         base: Arc<Pinned>,
     ) -> Result<Option<Rewrite>> {
         let newest = self.context().catalog.latest().await?;
-        Rewrite::check_supported(&newest)?;
         if change.keeps(&old, &*newest.as_edited(self.edits())?)? {
             return Ok(None);
         }

@@ -12,7 +12,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, concat_batches, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
-use berth_storage::{DIGESTS_SINCE_FEATURE_VERSION, encode_tombstones, segment};
+use berth_storage::{encode_tombstones, segment};
 use berth_types::{Bucket, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash, range_of};
 use bytes::Bytes;
 use rayon::ThreadPool;
@@ -299,8 +299,7 @@ pub(crate) fn encode_chunk(
     match write {
         Write::Append if table.primary_key.is_empty() => Ok(vec![encode(None, rows)?]),
         Write::Append => Ok(vec![encode(effect(Operation::Insert, Key::of(table)), rows)?]),
-        // Workers, which are told of no version, write only in clusters that know digests.
-        Write::Delete(read) if read.iter().all(|it| it.feature_version >= DIGESTS_SINCE_FEATURE_VERSION) => {
+        Write::Delete(_) => {
             let (arrow_bytes, bytes) = (tombstone_bytes(rows) as u64, encode_tombstones(table, rows)?);
             Ok(vec![Segment {
                 bucket,
@@ -310,7 +309,6 @@ pub(crate) fn encode_chunk(
                 small: if_small(Operation::Delete, rows),
             }])
         }
-        Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
         Write::Expire | Write::DropPartitions(_) => unreachable!("times go to every bucket"),
         Write::Feed => {
             let key = Key::versioned(table);

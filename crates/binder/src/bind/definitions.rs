@@ -11,11 +11,10 @@ use berth_types::{
 };
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::tokenizer::Span;
 use serde::{Deserialize, Serialize};
 
 use super::expr::{Bound, Unknown};
-use super::{Binder, Draft, Environment, OpenView, Place, Statement, Uses};
+use super::{Binder, Draft, Environment, OpenView, Place, Statement};
 use crate::tree::{Expr, Kind, Query};
 use crate::types::{Base, Context, Type};
 
@@ -99,9 +98,8 @@ pub fn as_created<T>(
 }
 
 /// The value of a column's default, which its type can be given by assignment. `form` is how to read its text.
-pub fn default(column: &Column, form: StoredSql, environment: &Environment) -> Result<(Expr, Uses)> {
-    let mut binder = in_own_zone(environment);
-    Ok((binder.default_as(column, form)?, binder.uses))
+pub fn default(column: &Column, form: StoredSql, environment: &Environment) -> Result<Expr> {
+    in_own_zone(environment).default_as(column, form)
 }
 
 /// For an environment whose zone is the definition's, and not a reader's.
@@ -292,16 +290,6 @@ impl Binder<'_> {
         };
         self.stored = outer;
         Ok(value)
-    }
-
-    /// `span` is that of the quoted constant which `value` was read from.
-    pub(super) fn note_instant(&mut self, value: &Expr, span: Span) {
-        if let (Kind::Constant(instant), Base::Timestamptz) = (&value.kind, value.of.base)
-            && self.stored.is_some()
-            && self.open_views.is_empty()
-        {
-            self.uses.instants.insert(span.start, instant.clone());
-        }
     }
 
     fn standalone(&mut self, sql: &str, place: Standalone) -> Result<Bound> {

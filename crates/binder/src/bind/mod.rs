@@ -20,7 +20,7 @@ mod sets;
 mod windows;
 mod with;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::SessionValues;
@@ -33,10 +33,8 @@ use berth_sql::times::Times;
 use berth_types::{
     Actor, Binding, Code, ColumnsRead, Error, Name, Result, RowRules, SearchPath, StoredSql, Table, TableId,
 };
-use datafusion::common::ScalarValue;
 use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::tokenizer::Location;
 
 use crate::tree::{Column, ColumnId, Expr, Kind, Query, WithId};
 use crate::types::Type;
@@ -105,8 +103,6 @@ pub struct Uses {
     pub reads_actor: bool,
     /// The name of an [opaque view](RowRules::opaque_views) in which a join or a subquery chooses rows or values.
     pub opaque_join: Option<String>,
-    /// In a new view or default, the quoted constants that were read as instants, by where each begins.
-    pub instants: BTreeMap<Location, ScalarValue>,
 }
 
 impl<'a> Environment<'a> {

@@ -19,6 +19,6 @@ pub use dialect::Postgres;
 pub use grammar::unless_valid;
 pub use nesting::with_expression;
 pub use nesting::with_statement;
-pub use script::{default_for_dump, for_script, with_asof_as_a_name, with_tokens_replaced};
+pub use script::{default_for_dump, for_script, with_asof_as_a_name};
 pub use strings::with_byte_escapes;
 pub use tokens::{DEFAULT_VALUES, DO_NOTHING, THE_LIMIT};

@@ -5,7 +5,7 @@
 
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::DollarQuotedString;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::nesting::{raw_tokens, with_expression};
 use super::{screen, tokens};
@@ -30,27 +30,17 @@ pub fn default_for_dump(sql: &str) -> Result<String> {
     Ok(text)
 }
 
-/// `sql`, with other text for each token that `replacement` gives one for, by where it begins.
-pub fn with_tokens_replaced(
-    sql: &str,
-    replacement: impl Fn(Location) -> Option<Result<String>>,
-) -> Result<String> {
+/// `sql` as 0.1.0 read it, which had no ASOF JOIN.
+pub fn with_asof_as_a_name(sql: &str) -> Result<String> {
     let tokens = raw_tokens(sql)?;
     let words = tokens.iter().filter(|each| !matches!(each.token, Token::Whitespace(_)));
     let (mut out, mut copied) = (String::new(), 0);
     for (word, place) in words.zip(screen::places(sql, &tokens)) {
-        if let Some(text) = replacement(word.span.start) {
-            out.extend([&sql[std::mem::replace(&mut copied, place.end)..place.start], &text?]);
+        if tokens::is_word(&word.token, "asof") {
+            out.extend([&sql[std::mem::replace(&mut copied, place.end)..place.start], "\"asof\""]);
         }
     }
     Ok(out + &sql[copied..])
-}
-
-/// `sql` as 0.1.0 read it, which had no ASOF JOIN.
-pub fn with_asof_as_a_name(sql: &str) -> Result<String> {
-    let words = raw_tokens(sql)?.into_iter().filter(|each| tokens::is_word(&each.token, "asof"));
-    let starts = std::collections::BTreeSet::from_iter(words.map(|word| word.span.start));
-    with_tokens_replaced(sql, |start| starts.contains(&start).then(|| Ok("\"asof\"".to_owned())))
 }
 
 fn as_parsed(tokens: Vec<TokenWithSpan>) -> Vec<Token> {

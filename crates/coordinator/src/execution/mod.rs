@@ -65,8 +65,6 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// worker's next message, which is at the latest a renewal.
 const RELEASED_AT_ONCE_MAX: usize = 16;
 const LINGERING_BYTES_MAX: u64 = 512 << 10;
-/// Until then a worker may go back to a build that would never erase them.
-const SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION: u32 = 6;
 
 /// An attempt that got no reply.
 struct Lost {
@@ -261,8 +259,6 @@ impl QueryExecution {
             cost_us: task.cost_us,
             caching: self.caching[task.fragment.index()],
             purges: self.purges(task.fragment),
-            may_write_summaries: self.workers.snapshot.feature_version
-                >= SUMMARIES_ON_DISK_SINCE_FEATURE_VERSION,
             is_profiled: self.is_profiled,
             limits: AttemptLimits {
                 inline_bytes_max,

@@ -21,7 +21,6 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::TIMEOUT;
 use crate::Coordinator;
 
-const DETOURS_SINCE_FEATURE_VERSION: u32 = 7;
 const RELAYS: usize = 5;
 /// No limit counts it on the workers.
 const REPLY_BYTES_MAX: usize = 4 << 20;
@@ -38,8 +37,7 @@ impl Coordinator {
     }
 
     pub(super) async fn ask_by_detour<C: Call>(&self, to: SocketAddr, call: C) -> Option<C::Reply> {
-        let is_known = self.catalog.cached().feature_version >= DETOURS_SINCE_FEATURE_VERSION;
-        let envelopes = self.catalog.envelopes().filter(|_| is_known)?;
+        let envelopes = self.catalog.envelopes()?;
         // Another build might encode it otherwise, so it opens only for this one.
         let sealed =
             envelopes.seal(self.network.build().as_bytes(), postcard::to_stdvec(&(C::NUMBER, call)).ok()?);

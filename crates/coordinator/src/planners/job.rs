@@ -29,7 +29,7 @@ pub enum Job {
     /// Gives the JSON of a plan.
     Export { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::View`], and what it is [compiled](berth_planner::views::Compiled) to.
-    DefineView { sql: Arc<str>, options: Options, is_upgraded: bool },
+    DefineView { sql: Arc<str>, options: Options },
     /// Gives the latter, for the view that has this key.
     CompileView { name: String, sql: Arc<str> },
     /// Gives a list of [`advice::Proposal`].
@@ -39,11 +39,11 @@ pub enum Job {
     /// Gives what [`berth_planner::named`] does.
     Named { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::PlainView`].
-    DefinePlainView { sql: Arc<str>, replaced: Option<Arc<Table>>, options: Options, is_upgraded: bool },
+    DefinePlainView { sql: Arc<str>, replaced: Option<Arc<Table>>, options: Options },
     /// Gives a [`PolicyCondition`] for the table that has this key: a new one, or one that is `stored`, printed anew.
     DefinePolicy { key: String, sql: Arc<str>, stored: Option<Arc<PolicyCondition>>, options: Options },
     /// Gives what [`berth_planner::default`] does.
-    DefineDefault { column: Column, options: Options, is_upgraded: bool },
+    DefineDefault { column: Column, options: Options },
     /// Gives what [`berth_planner::reprinted`] does, for the table or view that has this key and query.
     Reprint { key: String, sql: Arc<str>, zone: Zone },
     /// Gives, for each, what [`berth_planner::check_standalone`] does.
@@ -207,9 +207,7 @@ impl Job {
             Job::Export { sql, options } => {
                 reply(&runtime.block_on(submitted::export(&sql, tables, &options)))
             }
-            Job::DefineView { sql, options, is_upgraded } => {
-                reply(&berth_planner::views::define(&sql, tables, &options, is_upgraded))
-            }
+            Job::DefineView { sql, options } => reply(&berth_planner::views::define(&sql, tables, &options)),
             Job::CompileView { name, .. } => {
                 let view = tables[&name].table.view.as_ref().expect("it is a materialized view");
                 reply(&berth_planner::views::compile(view, tables))
@@ -230,17 +228,15 @@ impl Job {
                 let samples: Result<Vec<_>> = dashboards.into_iter().map(sample).collect();
                 reply(&samples.map(|samples| advice::advise(&samples, tables, &views)))
             }
-            Job::DefinePlainView { sql, replaced, options, is_upgraded } => {
-                reply(&berth_planner::plain_view(&sql, replaced.as_deref(), tables, &options, is_upgraded))
+            Job::DefinePlainView { sql, replaced, options } => {
+                reply(&berth_planner::plain_view(&sql, replaced.as_deref(), tables, &options))
             }
             Job::DefinePolicy { key, sql, stored, options } => {
                 let text = stored.as_deref().map_or(PolicyText::New(&sql), PolicyText::Stored);
                 reply(&berth_planner::policy_condition(text, &key, tables, &options))
             }
             Job::Named { sql, options } => reply(&berth_planner::named(&sql, tables, &options)),
-            Job::DefineDefault { column, options, is_upgraded } => {
-                reply(&berth_planner::default(&column, &options, is_upgraded))
-            }
+            Job::DefineDefault { column, options } => reply(&berth_planner::default(&column, &options)),
             Job::Reprint { key, zone, .. } => {
                 reply(&berth_planner::reprinted(&tables[&key].table, tables, zone))
             }

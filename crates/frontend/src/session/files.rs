@@ -16,8 +16,6 @@ use crate::audit;
 use crate::sql::{Query, as_shown, declared_types, has_secret};
 use crate::users::Role;
 
-/// Coordinators list each other's errors, and earlier ones know none of files.
-const SINCE_FEATURE_VERSION: u32 = 6;
 const CALLS_MAX: usize = 1000;
 
 struct Charged(Charge);
@@ -80,7 +78,6 @@ impl Session {
         call: &FileCall,
         needed: Privileges,
     ) -> Result<(Place, BTreeMap<String, String>)> {
-        self.frontend.coordinator.catalog().cached().check_feature_version(SINCE_FEATURE_VERSION)?;
         let bounds = match &self.login.principal {
             None if self.login.role == Role::Admin => Bounds::AnyPlace,
             None => Bounds::Granted(Vec::new()),

@@ -14,7 +14,7 @@ use berth_sql::values::column_for;
 use berth_types::{
     Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, TableId, Textual,
 };
-use berth_writer::{Effects, Rewrite, TableSpec};
+use berth_writer::{Effects, TableSpec};
 use tokio_util::sync::CancellationToken;
 
 use super::change::copied_deletes::Sources;
@@ -65,16 +65,9 @@ fn column_names<'a>(
     Ok(given.cloned().chain(rest.iter().map(|field| field.name().clone())).collect())
 }
 
-/// Makes a numeric keep its scale, if every build can read that. One that declares its scale must. A `bpchar` of no
-/// length is otherwise text.
-pub(super) fn keep_to_features(column: &mut Column, snapshot: &Snapshot) -> Result<()> {
-    let is_too_new = snapshot.check_feature_version(Modifier::BPCHAR_SINCE_FEATURE_VERSION).is_err();
-    column.modifier.take_if(|modifier| is_too_new && *modifier == Modifier::Bpchar);
-    match snapshot.check_feature_version(Textual::SCALES_SINCE_FEATURE_VERSION) {
-        Ok(()) => column.textual = column.textual.map(Textual::scaled),
-        Err(refusal) if matches!(column.modifier, Some(Modifier::Digits { .. })) => return Err(refusal),
-        Err(_) => {}
-    }
+/// Makes a numeric keep its scale.
+pub(super) fn keep_to_features(column: &mut Column, _: &Snapshot) -> Result<()> {
+    column.textual = column.textual.map(Textual::scaled);
     Ok(())
 }
 
@@ -339,21 +332,7 @@ impl Session {
             }
         };
         let names = column_names(&columns, spec.columns.iter().map(|column| &column.name))?;
-        let snapshot = self.frontend.coordinator.catalog().cached();
-        let keeps_places =
-            snapshot.check_feature_version(Modifier::TIME_PLACES_SINCE_FEATURE_VERSION).is_ok();
-        let like = columns.fields().iter().zip(names).map(|(output, name)| {
-            let mut column = column_like(output, &name)?;
-            // Nobody declared it, so it goes if some build could not keep to it.
-            column.modifier.take_if(|_| {
-                !keeps_places && matches!(column.textual, Some(Textual::Time | Textual::Interval))
-            });
-            Ok(column)
-        });
-        // A wrong guess must be put right afterwards.
-        let may_refit = Rewrite::is_supported(&snapshot);
-        drop(snapshot);
-        let estimated_rows = if may_refit { estimated_rows } else { 0 };
+        let like = columns.fields().iter().zip(names).map(|(output, name)| column_like(output, &name));
         let spec = TableSpec { columns: like.collect::<Result<_>>()?, estimated_rows, ..spec.clone() };
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(Some(done("CREATE TABLE AS")));
@@ -386,7 +365,7 @@ impl Session {
         let Some(written) = written else { return Ok(None) };
         let outcome = self.changed("SELECT", &table, written.count);
         // An empty one may yet give way to another transaction's of its name.
-        if may_refit && !self.writes().is_repeat() && (written.count > 0 || !if_not_exists) {
+        if !self.writes().is_repeat() && (written.count > 0 || !if_not_exists) {
             Box::pin(self.fit_layout(table, &spec, written, cancel)).await?;
         }
         Ok(Some(outcome))

@@ -54,7 +54,7 @@ impl Session {
                 let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await;
                 let defined = self.concealing(defined, Source::sql(sql), settings, None).await?;
                 self.check_sources(&defined.description.named, &snapshot)?;
-                let spec = view_spec(name, columns, &defined, &snapshot)?;
+                let spec = view_spec(name, columns, &defined)?;
                 let room = self.room_for_view(&defined.view.fact_table().name).await?;
                 if let Some(table) = self.create_table(&spec, *if_not_exists).await? {
                     self.writes().rely_on([room]);
@@ -93,7 +93,7 @@ impl Session {
         self.check_seen(&description.named)?;
         self.check(snapshot, |rights| rights.check_plain_sources(&view.sources, snapshot))?;
         names.iter().try_for_each(|name| check_new_name(name))?;
-        let columns = view_columns(&description.schema, names, RelationKind::View, snapshot)?;
+        let columns = view_columns(&description.schema, names, RelationKind::View)?;
         // As in PostgreSQL, a view of a temporary table is temporary.
         let is_temporary =
             view.sources.iter().any(|source| snapshot.tables[&source.binding.key].table.is_temporary());
@@ -148,7 +148,7 @@ impl Session {
         let snapshot = self.newest().await?;
         let tables = snapshot.tables.values().map(|state| &state.table);
         let is_due = |table: &&Arc<Table>| table.has_written_sql() && !table.is_temporary() && wanted(table);
-        for table in Vec::from_iter(tables.filter(is_due).filter(|_| snapshot.stores_resolved_sql())) {
+        for table in Vec::from_iter(tables.filter(is_due)) {
             let zone = self.settings.time_zone().clone();
             match self.frontend.coordinator.reprinted(&self.login.name, table, &snapshot.tables, zone).await?
             {
@@ -173,7 +173,7 @@ impl Session {
     }
 }
 
-fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Snapshot) -> Result<TableSpec> {
+fn view_spec(name: &Name, names: &[String], defined: &DefinedView) -> Result<TableSpec> {
     let DefinedView { view, description, .. } = defined;
     if view.sources.iter().any(|source| source.table.is_temporary()) {
         return Err(Code::Unsupported.error("materialized views must not use temporary tables or views"));
@@ -181,7 +181,7 @@ fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Sn
     Ok(TableSpec {
         name: name.table.clone(),
         schema: name.schema.clone(),
-        columns: view_columns(&description.schema, names, RelationKind::MaterializedView, snapshot)?,
+        columns: view_columns(&description.schema, names, RelationKind::MaterializedView)?,
         replicated: true,
         view: Some(view.clone()),
         ..TableSpec::default()
@@ -189,16 +189,11 @@ fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Sn
 }
 
 /// A materialized view's rows pass through its columns, so there a numeric stays the decimal that it is computed as.
-fn view_columns(
-    outputs: &Schema,
-    names: &[String],
-    kind: RelationKind,
-    snapshot: &Snapshot,
-) -> Result<Vec<Column>> {
+fn view_columns(outputs: &Schema, names: &[String], kind: RelationKind) -> Result<Vec<Column>> {
     let typed = |(column, output): (Column, &FieldRef)| {
         let stays = kind == RelationKind::MaterializedView && output.data_type().is_decimal();
         let declared = Type::of_field(output).column(&column.name);
-        declared.filter(|_| snapshot.stores_resolved_sql() && !stays).unwrap_or(column)
+        declared.filter(|_| !stays).unwrap_or(column)
     };
     Ok(named_columns(outputs, names.iter())?.into_iter().zip(outputs.fields()).map(typed).collect())
 }

@@ -16,7 +16,6 @@ mod tests;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use berth_exec::Reservation;
 use berth_types::{Error, PartialCounts, Purges, Result, SummaryStatus, TableId};
@@ -49,7 +48,6 @@ pub struct Store {
     /// What those were made of.
     tables_in_memory: Mutex<FxHashSet<Purges>>,
     unwritten: Mutex<Unwritten>,
-    may_write: AtomicBool,
     disk: Disk,
     listed: Cache<u64, Arc<Mutex<SummaryStatus>>>,
     /// Of the worker's memory for queries. It grows with the records, so a store that is not used costs none.
@@ -86,7 +84,6 @@ impl Store {
             memory: Cache::with_options(options, ByBytes, Default::default(), Default::default()),
             tables_in_memory: Mutex::default(),
             unwritten: Mutex::default(),
-            may_write: true.into(),
             disk,
             listed: Cache::new(LISTED_MAX),
             reservation: Mutex::new(reservation),
@@ -101,11 +98,6 @@ impl Store {
 
     pub fn disk_bytes(&self) -> u64 {
         self.disk.index.lock().disk_bytes()
-    }
-
-    /// While it may not, new records stay in memory.
-    pub fn allow_writing(&self, may_write: bool) {
-        self.may_write.store(may_write, Relaxed);
     }
 
     /// Blocks. Writes what is new, keeps within `disk_bytes`, and erases all that was made of a table which
@@ -218,9 +210,6 @@ impl Store {
     }
 
     fn write_behind(&self, key: Key, record: Record) {
-        if !self.may_write.load(Relaxed) {
-            return;
-        }
         let unwritten = &mut *self.unwritten.lock();
         if unwritten.bytes + weight(&record) <= self.memory_bytes_max / 4 {
             unwritten.bytes += weight(&record);

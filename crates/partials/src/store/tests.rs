@@ -126,12 +126,11 @@ async fn damage_and_restarts_lose_records_but_change_none_and_keep_none_past_a_p
 }
 
 #[tokio::test]
-async fn a_purge_empties_the_memory_too_of_records_that_may_not_be_written() {
+async fn a_purge_empties_the_memory_too_of_records_that_have_no_room_on_disk() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path(), "");
-    store.allow_writing(false);
     (0..100).for_each(|number| put(&store, number, number as u32 / 50, 10));
-    store.upkeep(ROOMY, &|purges| purges.table == TableId(0)).unwrap();
+    store.upkeep(0, &|purges| purges.table == TableId(0)).unwrap();
     assert_eq!((present(&store, 0..50).await, present(&store, 50..100).await), (0, 50));
     assert!(files(folder.path()).is_empty());
 }

@@ -105,7 +105,7 @@ fn named_after(table: &Table, number: usize) -> Table {
 
 /// The proposal, if the view can be made and some of its dashboards really use it.
 fn tried(merged: &merging::Merged, named: Table, samples: &[Sample], tables: &Tables) -> Option<Proposal> {
-    let (view, compiled) = define(&merged.query, tables, &Options::default(), true).ok()?;
+    let (view, compiled) = define(&merged.query, tables, &Options::default()).ok()?;
     let sql = format!("CREATE MATERIALIZED VIEW {} AS {}", name_sql(&named), merged.query);
     let (fact_table, outline) = (view.fact_table().name.clone(), Some(Ok(compiled.outline)));
     let view = Candidate { name: named.name, fact_table, outline };

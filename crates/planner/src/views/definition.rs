@@ -24,8 +24,8 @@ use crate::{Options, fragment, prune};
 const COMPILED_BYTES_MAX: usize = 2 << 20;
 
 /// Checks that `sql` can be a materialized view.
-pub fn define(sql: &str, tables: &Tables, options: &Options, is_upgraded: bool) -> Result<(View, Compiled)> {
-    let PlainView { sql, sources } = stored::new_view(sql, None, &options.environment(tables), is_upgraded)?;
+pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<(View, Compiled)> {
+    let PlainView { sql, sources } = stored::new_view(sql, None, &options.environment(tables))?;
     let read = BTreeMap::from_iter(
         sources.iter().map(|source| &*tables[&source.binding.key].table).map(|it| (it.id, it)),
     );

@@ -140,10 +140,10 @@ async fn deep_statements_are_planned_or_refused() {
 #[test]
 fn a_view_follows_a_column_that_an_earlier_build_retyped_under_it() {
     let (sql, mut tables) = ("SELECT sum(octet_length(region)) FROM ports", tables());
-    let (view, of_text) = views::define(sql, &tables, &Options::default(), true).unwrap();
+    let (view, of_text) = views::define(sql, &tables, &Options::default()).unwrap();
     let ports = Arc::make_mut(&mut Arc::make_mut(tables.get_mut("ports").unwrap()).table);
     ports.columns[2].modifier = Some(Modifier::Char(20));
-    let (_, of_char) = views::define(sql, &tables, &Options::default(), true).unwrap();
+    let (_, of_char) = views::define(sql, &tables, &Options::default()).unwrap();
     assert_ne!(of_text.outline.id, of_char.outline.id);
     assert_eq!(views::compile(&view, &tables).unwrap().outline.id, of_char.outline.id);
 }

@@ -22,10 +22,6 @@ pub enum Modifier {
 }
 
 impl Modifier {
-    pub const BPCHAR_SINCE_FEATURE_VERSION: u32 = 6;
-    /// Earlier builds can round a timestamp, but no time or interval.
-    pub const TIME_PLACES_SINCE_FEATURE_VERSION: u32 = 6;
-
     /// A `varchar` without a length, which unlike `text` loses its last spaces beside a `char`. No text is so long, and
     /// PostgreSQL's `typmod`, which is four more, comes to its -1 for none. So earlier builds read it rightly.
     pub const ANY_VARCHAR: Modifier = Modifier::Varchar((-5i32).cast_unsigned());

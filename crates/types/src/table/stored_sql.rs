@@ -15,9 +15,6 @@ pub enum StoredSql {
 }
 
 impl StoredSql {
-    /// Until then an earlier build may read a new definition, and knows fewer ways to write things.
-    pub const SINCE_FEATURE_VERSION: u32 = 6;
-
     /// Also gives the text without its comment.
     pub fn of(sql: &str) -> (StoredSql, &str) {
         match (sql.strip_prefix(RESOLVED), sql.strip_prefix(CONVERTED)) {

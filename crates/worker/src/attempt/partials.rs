@@ -24,7 +24,6 @@ impl Attempt {
         if self.run.caching == Caching::Off || program.decomposable.is_empty() {
             return Ok(None);
         }
-        self.worker.summaries.allow_writing(self.run.may_write_summaries);
         Teams::load(&self.worker.summaries, program).await.map(Some)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::compute::cast;
 use berth_catalog::Premise;
-use berth_types::{Error, Operation, Result, Table, Version};
+use berth_types::{Error, Result, Table, Version};
 
 use super::Transaction;
 use crate::View;
@@ -23,7 +23,6 @@ impl Transaction {
         read: &View,
         first_read: Option<Version>,
     ) -> Result<()> {
-        read.base.check_feature_version(Operation::DROP_PARTITIONS_SINCE_FEATURE_VERSION)?;
         self.prepare_for(table, Vec::new())?;
         let read = self.prepare_to_delete(table, read)?;
         let earlier = first_read.filter(|since| *since < read.version);

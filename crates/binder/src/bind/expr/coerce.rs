@@ -100,9 +100,7 @@ impl Binder<'_> {
             Bound::Typed(expr) => expr,
             Bound::Unknown(Unknown::Null) => return null(to),
             Bound::Unknown(Unknown::Quoted(text, span)) => {
-                let value = self.read(text, to.unmodified()).map_err(|error| at(error, span))?;
-                self.note_instant(&value, span);
-                value
+                self.read(text, to.unmodified()).map_err(|error| at(error, span))?
             }
             // The client sends a path as text.
             Bound::Unknown(Unknown::Parameter(number))
