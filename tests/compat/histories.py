@@ -192,9 +192,9 @@ def load(cluster, s3, table, number):
 
 def fill(cluster, db, s3):
     """Gives the tables that it has loaded."""
-    # Before feature version 7 a restore was not noted, and such rows could not be taken back.
+    # 0.2.0 noted no restore, could not take such rows back, and had no precision for a time.
     is_recent = cluster.coordinators[0].metric("berth_feature_version") >= 7
-    for statement in ROWS.split(";\n"):
+    for statement in (ROWS if is_recent else ROWS.replace("TIME(1)", "TIME")).split(";\n"):
         db.execute(statement)
     assert copy(db, "COPY fed FROM STDIN (MODE upsert)", [1, 5], [2, 5]) is None
     assert copy(db, "COPY fed FROM STDIN (MODE delete)", [2, 7], [3, 7]) is None

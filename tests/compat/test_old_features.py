@@ -33,7 +33,7 @@ def check_feed(cluster, recorded):
 
 def test_old_data_means_the_same_before_and_after_the_upgrade_is_finished(recorded, tmp_path):
     with Cluster(tmp_path, workers=3) as cluster:
-        assert cluster.coordinators[0].metric("berth_feature_version") == 5
+        assert cluster.coordinators[0].metric("berth_feature_version") == 7
         check_feed(cluster, recorded)
         assert ask(cluster.connect(), "SELECT * FROM counted") == [(1,)]
         for statement in ["FINISH UPGRADE", "VACUUM shop.sales", "VACUUM fed"]:
@@ -45,7 +45,7 @@ def test_old_data_means_the_same_before_and_after_the_upgrade_is_finished(record
     assert not cluster.panics()
 
 
-def test_rights_that_the_release_would_pass_over_wait_for_the_end_of_the_upgrade(recorded, tmp_path):
+def test_later_rights_are_given_before_the_upgrade_is_finished(recorded, tmp_path):
     later = [
         "GRANT SELECT (k) ON secured TO ann",
         "ALTER TABLE secured ENABLE ROW LEVEL SECURITY",
@@ -56,8 +56,6 @@ def test_rights_that_the_release_would_pass_over_wait_for_the_end_of_the_upgrade
     ]
     with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
         db.execute("CREATE TABLE secured (k INTEGER)")
-        assert [ask(db, sql) for sql in later] == ["0A000"] * len(later)
-        db.execute("FINISH UPGRADE")
         assert [ask(db, sql) for sql in later] == [None] * len(later)
 
 
@@ -74,7 +72,7 @@ def test_a_backup_with_old_labels_is_restored_before_the_upgrade_is_finished(rec
         db.execute(f"DROP SCHEMA {LONG} CASCADE; DROP TABLE spans CASCADE")
         db.execute(f"BACKUP TO '{tmp_path}/own'")
         db.execute(f"DROP TABLE fed; DROP SCHEMA shop CASCADE; RESTORE FROM '{tmp_path}/own'")
-        assert cluster.coordinators[0].metric("berth_feature_version") == 5
+        assert cluster.coordinators[0].metric("berth_feature_version") == 7
         assert rows_of(db, "SELECT * FROM fed") == recorded[QUERIES.index("SELECT * FROM fed")]
         with cluster.connect(user="ann", password="p") as ann:
             assert feed(ann, "MODE upsert, LABEL 'monday'", 8, 3, 4) == 0

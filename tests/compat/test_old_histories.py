@@ -76,3 +76,31 @@ def test_a_policy_that_comes_back_knows_of_a_column_that_the_release_renamed(arc
             for statement in statements:
                 cluster.sql(statement)
             assert answers(cluster)["ann: TABLE orders"] == recorded["now"]["ann: TABLE orders"]
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_parts_that_have_no_labels_do_not_pass_for_loaded_after_a_restore(tmp_path, s3, source):
+    """0.2.0 gave a part no label by which to tell whether a restore has undone it."""
+    for archive in "folders/c10d57bf-histories-embedded", "backups/c10d57bf-histories":
+        unpack(f"{archive}.tar.xz", tmp_path)
+
+    def restore(name):
+        backup = f"DROP TABLE resumed; RESTORE TABLE resumed FROM '{tmp_path}/parts/{name}'"
+        cluster.sql(backup if source == "backup" else f"RESTORE TABLE resumed FROM SNAPSHOT before_{name}")
+
+    def resumed(number):
+        return load(cluster, s3, "resumed", number), numbers(cluster, "resumed")
+
+    with Cluster(tmp_path, workers=3) as cluster:
+        for statement in "FINISH UPGRADE", "CREATE SNAPSHOT before_b", f"BACKUP TABLE resumed TO '{tmp_path}/parts/b'":
+            cluster.sql(statement)
+        restore("b")
+        assert resumed(2) == (None, [1, 2])
+        restore("resumed")
+        assert resumed(2) == ("42710", [1])
+        cluster.sql("DELETE FROM resumed_list WHERE file LIKE '%2.csv'; UPDATE resumed_list SET loaded_at = NULL")
+        assert resumed(3) == (None, [1, 2, 3])
+        tables = [name for (name,) in cluster.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")]
+        cluster.sql(f"DROP SCHEMA sales CASCADE; DROP TABLE {', '.join(tables)} CASCADE")
+        cluster.sql(f"RESTORE FROM '{tmp_path}/backup'")
+        assert resumed(3) == (None, [1, 2, 3])

@@ -1,0 +1,86 @@
+"""A cluster below feature version 7 upgrades by a stop. What cannot is refused, and loses nothing."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+
+import releases
+from archives import each_archive, unpack
+from cluster import BERTH, Cluster, wait_until
+from keepers import answer, cut_power, first_rows, start
+from kinds import answers
+
+
+@pytest.fixture
+def on_the_last_release(tmp_path):
+    """Starts an archive's cluster on 0.2.1, which leaves its feature version as it is."""
+    with contextlib.ExitStack() as stack:
+
+        def started(archive):
+            recorded = unpack(archive, tmp_path)
+            with mock.patch("cluster.BERTH", releases.LAST):
+                return stack.enter_context(Cluster(tmp_path, workers=3)), recorded
+
+        yield started
+
+
+def switch(nodes, binary):
+    for node in nodes:
+        node.stop()
+        node.argv[0] = str(binary)
+    start(nodes)
+
+
+def feature_version(cluster):
+    return cluster.coordinators[0].metric("berth_feature_version")
+
+
+@each_archive("folders/[5c]*-kinds-*")
+def test_the_earlier_release_is_shut_out_before_the_first_statement(archive, tmp_path):
+    unpack(archive, tmp_path)
+    with Cluster(tmp_path, workers=3) as cluster:
+        # 0.1.0 and 0.2.0 refuse a cluster whose version they do not know.
+        assert feature_version(cluster) == 7
+        cluster.sql("INSERT INTO ports VALUES ('ORK', 'Cork')")
+        cluster.sql("FINISH UPGRADE")
+        assert feature_version(cluster) == 8
+        cut_power(cluster.nodes)
+        start(cluster.nodes)
+        assert first_rows(cluster, "SELECT count(*) FROM ports") == [(4,)]
+
+
+@each_archive("folders/c10d57bf-kinds-*")
+def test_a_rolling_upgrade_is_refused_until_the_one_before_is_finished(archive, on_the_last_release):
+    cluster, recorded = on_the_last_release(archive)
+    assert feature_version(cluster) == 6
+    switch([cluster.workers[0], *cluster.coordinators], BERTH)
+    wait_until(lambda: "stop all coordinators and workers" in cluster.coordinators[0].log.read_text(), "the refusal")
+    assert not cluster.coordinators[0].is_healthy()
+
+    switch([cluster.workers[0], *cluster.coordinators], releases.LAST)
+    wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS later AS SELECT 1") is None, "a commit")
+    assert feature_version(cluster) == 6
+
+    switch(cluster.nodes, BERTH)
+    assert first_rows(cluster, "TABLE later") == [(1,)]
+    assert (feature_version(cluster), answers(cluster)) == (7, recorded)
+
+
+@each_archive("folders/5c98419e-halfway-*")
+def test_a_cluster_that_is_halfway_up_is_told_how_to_finish_and_loses_nothing(archive, tmp_path):
+    unpack(archive, tmp_path)
+    cluster = Cluster(tmp_path, workers=3)
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster)
+        with pytest.raises(AssertionError, match="run 0.2.1 on every node, run FINISH UPGRADE"):
+            cluster.up(*cluster.flags)
+        cluster.down()
+
+        with mock.patch("cluster.BERTH", releases.LAST):
+            cluster.up(*cluster.flags)
+        assert cluster.sql("SELECT k FROM t ORDER BY k") == [(1,), (2,)]
+        assert feature_version(cluster) == 5
+        wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
+        switch(cluster.nodes, BERTH)
+        assert first_rows(cluster, "SELECT k FROM t ORDER BY k") == [(1,), (2,)]
