@@ -26,6 +26,8 @@ use std::time::Duration;
 use berth_catalog::{Change, FEATURE_VERSION_MIN, Group, MemberState, Snapshot};
 use berth_protocol::coordinators::DescribeBuild;
 use berth_protocol::data::{Addressee, CatchUp};
+use berth_protocol::summaries::ListSummaries;
+use berth_rpc::Symptom;
 use berth_scheduler::placement::Health;
 use berth_types::{Code, Error, FEATURE_VERSION, Result, WorkerId};
 use futures::future::join_all;
@@ -74,9 +76,16 @@ impl Coordinator {
         if let Some((build, _)) = self.ask_others(&DescribeBuild).await.find(|(build, _)| build != own) {
             return Some(format!("{cluster} a coordinator of build {build}"));
         }
-        let others = snapshot.members().filter(|(_, it)| it.state != MemberState::Removed && it.build != own);
-        let running = self.answering(&snapshot, others.map(|(worker, _)| worker).collect()).await;
-        Some(format!("{cluster} worker {}", snapshot.workers[running.iter().min()?.index()].name))
+        // A worker whose coordinators are away serves nothing, but it still declines another build's call.
+        let others = snapshot.workers.iter().filter(|it| it.state != MemberState::Removed && it.build != own);
+        let probes = others.map(|worker| {
+            let reply = self.network.peer(worker.address).call(&ListSummaries, PROBE_TIMEOUT);
+            async move {
+                let reply = timeout(2 * PROBE_TIMEOUT, reply).await;
+                matches!(reply, Ok(Err(error)) if error.symptom == Symptom::Declined).then_some(&worker.name)
+            }
+        });
+        Some(format!("{cluster} worker {}", join_all(probes).await.into_iter().flatten().next()?))
     }
 
     pub(crate) async fn shut_out_old_builds(self: Arc<Self>) {
@@ -84,7 +93,13 @@ impl Coordinator {
             Ok(snapshot.admits_old_builds().then_some(Change::RaiseFeatureVersion(FEATURE_VERSION_MIN)))
         };
         while self.catalog.cached().admits_old_builds() {
-            if let Err(error) = self.catalog.change(raise).await {
+            // Its start has looked before the catalog was confirmed, when a worker's address may have been an old one.
+            let raised = async {
+                self.catalog.sync().await?;
+                self.check_no_old_build_runs().await?;
+                self.catalog.change(raise).await
+            };
+            if let Err(error) = raised.await {
                 tracing::warn!(%error, "cannot shut out the cluster's old build yet");
                 tokio::time::sleep(PROBE_TIMEOUT).await;
             }
