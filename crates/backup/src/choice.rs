@@ -12,8 +12,6 @@ use crate::format::{FORMAT_MAX, Manifest, PARTIAL, hash_of};
 use crate::repository::Repository;
 
 const REQUESTS_AT_ONCE: usize = 16;
-/// An earlier build orders backups by their versions alone.
-const GENERATIONS_SINCE_FEATURE_VERSION: u32 = 7;
 
 /// The names of all backups, oldest first.
 pub(crate) async fn by_version(repository: &Repository) -> Result<Vec<String>> {
@@ -40,11 +38,9 @@ impl Rank {
     pub async fn after(repository: &Repository, earlier: &[String], snapshot: &Snapshot) -> Result<Rank> {
         let generation = earlier.last().map_or(0, |name| Rank::of(name).generation);
         let rank = Rank { generation, version: snapshot.version.0 };
-        if snapshot.check_feature_version(GENERATIONS_SINCE_FEATURE_VERSION).is_ok() {
-            for name in earlier.iter().rev().take_while(|name| Rank::of(name) > rank) {
-                if origin(repository, name.clone()).await? == Origin::Cluster(snapshot.cluster.to_string()) {
-                    return Ok(Rank { generation: generation.saturating_add(1), ..rank });
-                }
+        for name in earlier.iter().rev().take_while(|name| Rank::of(name) > rank) {
+            if origin(repository, name.clone()).await? == Origin::Cluster(snapshot.cluster.to_string()) {
+                return Ok(Rank { generation: generation.saturating_add(1), ..rank });
             }
         }
         Ok(rank)

@@ -43,7 +43,7 @@ mod upload;
 pub use agent::Agent;
 pub use berth_protocol::backups::Location;
 pub use list::{Listed, list};
-pub use prune::{PRUNES_SINCE_FEATURE_VERSION, Pruned, Pruning, prune};
+pub use prune::{Pruned, Pruning, prune};
 pub use restore::{Selection, restore};
 pub use take::{Scope, take};
 

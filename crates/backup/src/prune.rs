@@ -22,9 +22,6 @@ use crate::repository::Repository;
 use crate::soundness::{self, FOLDERS_AT_ONCE};
 use crate::under_way;
 
-/// An earlier build's backups take no notice of a prune.
-pub const PRUNES_SINCE_FEATURE_VERSION: u32 = 6;
-
 #[derive(Debug, Clone)]
 pub enum Pruning {
     /// So many of the newest, of each cluster and each choice of tables.

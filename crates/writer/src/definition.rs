@@ -93,9 +93,7 @@ impl TableSpec {
             ..Table::default()
         };
         self.key_name.iter().try_for_each(|name| check_name_size(name))?;
-        if snapshot.check_feature_version(Table::KEY_NAMES_SINCE_FEATURE_VERSION).is_ok() {
-            table.key_name = self.key_name.clone().filter(|name| *name != table.default_key_name());
-        }
+        table.key_name = self.key_name.clone().filter(|name| *name != table.default_key_name());
         check_definition_size(&table)?;
         new_group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name_size(name))?;
         Ok(Definition { table, group: new_group, creator: self.owner.clone(), notices })
@@ -160,9 +158,7 @@ impl TableSpec {
             placed => placed?,
         };
         notices.extend(placed.notices);
-        let keeps_name = snapshot.check_feature_version(Table::KEY_NAMES_SINCE_FEATURE_VERSION).is_ok();
-        let key_name = like.key_name.clone().filter(|_| keeps_name);
-        let table = Table { id: snapshot.next_table, group: placed.group, key_name, ..like.clone() };
+        let table = Table { id: snapshot.next_table, group: placed.group, ..like.clone() };
         Ok(Definition { table, group: placed.new_group, creator: None, notices })
     }
 

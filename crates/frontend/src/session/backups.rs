@@ -28,7 +28,6 @@ impl Session {
             }
             BackupStatement::List => listed(&berth_backup::list(location).await?),
             BackupStatement::Prune(pruning) => {
-                catalog.latest().await?.check_feature_version(berth_backup::PRUNES_SINCE_FEATURE_VERSION)?;
                 let mut report = berth_backup::prune(location, pruning).await?;
                 self.notices.append(&mut report.notices);
                 pruned(&report)

@@ -146,8 +146,6 @@ impl Table {
         Name { schema: Some(self.schema_name().to_owned()), table: self.local_name().to_owned() }
     }
 
-    pub const KEY_NAMES_SINCE_FEATURE_VERSION: u32 = 7;
-
     pub fn key_name(&self) -> String {
         self.key_name.clone().unwrap_or_else(|| self.default_key_name())
     }
