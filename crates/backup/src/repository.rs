@@ -4,35 +4,33 @@ use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::sync::Arc;
-use std::time::Duration;
 
+use berth_objects::failure::without_keys;
 use berth_objects::folder::Folder;
-use berth_objects::{SILENCE_MAX, local, mounts, s3};
+use berth_objects::{Failure, SILENCE_MAX, Store, keys, local, mounts, s3, whole_reply};
 use berth_protocol::backups::Location;
-use berth_rpc::AnyError;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::format::{hash_of, hex, is_named_by};
 
-/// For one request, with its body. The largest is the download of a sealed file.
-const REQUEST_TIME_MAX: Duration = Duration::from_secs(300);
-const RETRIES_FOR: Duration = Duration::from_secs(10);
 const UPLOAD_PART_BYTES: usize = 8 << 20;
 const UPLOAD_PARTS_IN_FLIGHT: usize = 2;
 
 #[derive(Clone)]
 pub(crate) struct Repository {
-    store: Arc<dyn ObjectStore>,
+    store: Store,
     address: String,
+    options: Arc<s3::Options>,
 }
 
 /// What the store tells of a file. It changes whenever the file is written.
@@ -58,25 +56,24 @@ impl Repository {
     }
 
     pub async fn open(location: &Location) -> Result<Repository> {
-        Repository::open_apart(location, RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() })
-            .await
+        Repository::open_apart(location, true).await
     }
 
     /// After a success here, no earlier try of that request can still be on its way.
     pub async fn without_retries(location: &Location) -> Result<Repository> {
-        Repository::open_apart(location, RetryConfig { max_retries: 0, ..RetryConfig::default() }).await
+        Repository::open_apart(location, false).await
     }
 
-    async fn open_apart(location: &Location, retry: RetryConfig) -> Result<Repository> {
+    async fn open_apart(location: &Location, retries: bool) -> Result<Repository> {
         let own = location.clone();
-        unless_hung(&location.address, move || Repository::open_with(&own, retry)).await?
+        unless_hung(&location.address, move || Repository::open_with(&own, retries)).await?
     }
 
-    fn open_with(location: &Location, retry: RetryConfig) -> Result<Repository> {
+    fn open_with(location: &Location, retries: bool) -> Result<Repository> {
         let Location { address, options } = location;
-        let store: Arc<dyn ObjectStore> = if let Some(rest) = address.strip_prefix("s3://") {
-            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            let s3 = in_s3(bucket, options, retry).map_err(|error| unusable(location, error))?;
+        let store: Store = if let Some((bucket, prefix)) = s3::split(address) {
+            let client = if retries { s3::client } else { s3::client_without_retries };
+            let s3 = client(bucket, options).map_err(|error| unusable(location, error))?;
             Arc::new(PrefixStore::new(s3, prefix))
         } else if address.starts_with('/') && options.is_empty() {
             let files =
@@ -85,7 +82,11 @@ impl Repository {
         } else {
             return Err(unusable(location, "give an absolute path and no options, or s3://BUCKET/PREFIX"));
         };
-        Ok(Repository { store, address: address.trim_end_matches('/').to_owned() })
+        Ok(Repository {
+            store,
+            address: address.trim_end_matches('/').to_owned(),
+            options: Arc::new(options.clone()),
+        })
     }
 
     pub fn is_folder(&self) -> bool {
@@ -114,13 +115,15 @@ impl Repository {
             };
             return unless_hung(&self.address, list).await?;
         }
-        let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
+        let listed = self.store.list_with_delimiter(Some(&self.key(folder)?)).await;
         let listed = listed.map_err(|error| self.failure(folder, error))?;
         let files = listed.objects.into_iter().map(|file| {
             let modified_ns = file.last_modified.timestamp_nanos_opt().unwrap_or_default();
             (file.location, Some(Stat { bytes: file.size, modified_ns, tag: file.e_tag }))
         });
         let all = files.chain(listed.common_prefixes.into_iter().map(|folder| (folder, None)));
+        // No backup writes an odd key.
+        let all = all.filter(|(path, _)| !keys::is_stand_in(path));
         Ok(all.filter_map(|(path, stat)| Some((path.filename()?.to_owned(), stat))).collect())
     }
 
@@ -143,22 +146,28 @@ impl Repository {
     }
 
     pub async fn has(&self, path: &str) -> Result<bool> {
-        match self.store.head(&path.into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
+        match self.store.head(&self.key(path)?).await {
+            Err(error) if Failure::of(&error) == Failure::Absent => Ok(false),
             found => found.map(|_| true).map_err(|error| self.failure(path, error)),
         }
     }
 
-    /// Unchecked.
+    /// Unchecked, but for its length.
     pub async fn stream(&self, path: &str) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let found = self.store.get(&path.into()).await.map_err(|error| self.failure(path, error))?;
-        let (this, path) = (self.clone(), path.to_owned());
-        let pieces = stream::try_unfold((found.into_stream(), this, path), async |(mut rest, this, path)| {
-            let Ok(piece) = timeout(SILENCE_MAX, rest.try_next()).await else {
-                return Err(Code::Unavailable.error(format!("{}/{path} has stopped coming", this.address)));
-            };
-            let piece = piece.map_err(|error| this.failure(&path, error))?;
-            Ok(piece.map(|piece| (piece, (rest, this, path))))
+        let key = self.key(path)?;
+        let found = whole_reply(|| self.store.get(&key)).await.map_err(|error| self.failure(path, error))?;
+        let state = (found.meta.size, found.into_stream(), self.clone(), path.to_owned());
+        let pieces = stream::try_unfold(state, async |(left, mut rest, this, path)| {
+            match timeout(SILENCE_MAX, rest.try_next()).await {
+                Ok(Ok(Some(piece))) => {
+                    let left = left.saturating_sub(piece.len() as u64);
+                    Ok(Some((piece, (left, rest, this, path))))
+                }
+                Ok(Ok(None)) if left == 0 => Ok(None),
+                Ok(Err(error)) => Err(this.failure(&path, error)),
+                // Its reader would take the part that has come for a damaged file.
+                _ => Err(Code::Unavailable.error(format!("{}/{path} has stopped coming", this.address))),
+            }
         });
         Ok(pieces.boxed())
     }
@@ -206,56 +215,69 @@ impl Repository {
 
     /// It appears whole and durable, or not at all.
     pub async fn put(&self, path: &str, bytes: Vec<u8>) -> Result<()> {
-        self.store.put(&path.into(), bytes.into()).await.map(drop).map_err(|error| match error {
-            object_store::Error::NotFound { .. } => self.no_bucket(),
-            error => self.failure(path, error),
-        })
+        let put = self.store.put(&self.key(path)?, bytes.into()).await;
+        put.map(drop).map_err(|error| self.failure_of_write(path, error))
     }
 
     /// One that is missing is no error.
     pub async fn delete(&self, paths: impl Into<Vec<String>>) -> Result<()> {
         let paths = paths.into();
-        let mut outcomes =
-            self.store.delete_stream(futures::stream::iter(paths.clone()).map(|it| Ok(it.into())).boxed());
+        let keys = paths.iter().map(|path| self.key(path)).collect::<Result<Vec<_>>>()?;
+        let mut outcomes = self.store.delete_stream(stream::iter(keys).map(Ok).boxed());
         while let Some(outcome) = outcomes.next().await {
             match outcome {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(self.failure(&paths[0], error)),
+                Err(error) if Failure::of(&error) != Failure::Absent => {
+                    return Err(self.failure(&paths[0], error));
+                }
+                _ => {}
             }
         }
         Ok(())
     }
 
     /// The file appears when the writer is shut down.
-    pub fn writer(&self, path: &str) -> BufWriter {
-        BufWriter::with_capacity(self.store.clone(), path.into(), UPLOAD_PART_BYTES)
-            .with_max_concurrency(UPLOAD_PARTS_IN_FLIGHT)
+    pub fn writer(&self, path: &str) -> Result<BufWriter> {
+        let writer = BufWriter::with_capacity(self.store.clone(), self.key(path)?, UPLOAD_PART_BYTES);
+        Ok(writer.with_max_concurrency(UPLOAD_PARTS_IN_FLIGHT))
+    }
+
+    /// A backup has the name of its folder, which may have been renamed to anything.
+    fn key(&self, path: &str) -> Result<Key> {
+        keys::parse(path)
+            .map_err(|_| Code::UndefinedObject.error(format!("{path:?} names no file of a backup")))
     }
 
     pub fn damage(&self, path: &str, cause: impl std::fmt::Display) -> Error {
         Code::DataCorrupted.error(format!("{}/{path} is damaged: {cause}", self.address))
     }
 
-    fn no_bucket(&self) -> Error {
-        Code::InvalidSetting
-            .error(format!("cannot use {} for backups: its bucket does not exist", self.address))
+    /// Only [`Code::Unavailable`] is worth another try, and only [`Code::DataCorrupted`] tells anything of the file.
+    fn failure(&self, path: &str, error: object_store::Error) -> Error {
+        let address = &self.address;
+        let code = match Failure::of(&error) {
+            Failure::Absent => return Code::DataCorrupted.error(format!("{address}/{path} is missing")),
+            Failure::NoBucket => {
+                return Code::InvalidSetting
+                    .error(format!("cannot use {address} for backups: its bucket does not exist"));
+            }
+            Failure::Denied => Code::Forbidden,
+            Failure::Misconfigured => Code::InvalidSetting,
+            Failure::Changed | Failure::Taken | Failure::Unreachable => Code::Unavailable,
+        };
+        code.error(format!(
+            "cannot use {address}/{path}: {}",
+            without_keys(&error.to_string(), &self.options)
+        ))
     }
 
-    /// Only [`Code::Unavailable`] is worth another try.
-    pub fn failure(&self, path: &str, error: object_store::Error) -> Error {
-        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-        let text = error.to_string();
-        let code = match error {
-            _ if text.contains("<Code>NoSuchBucket</Code>") => return self.no_bucket(),
-            NotFound { .. } => {
-                return Code::DataCorrupted.error(format!("{}/{path} is missing", self.address));
+    pub fn failure_of_write(&self, path: &str, error: object_store::Error) -> Error {
+        match Failure::of(&error) {
+            // The upload is gone, and not the file.
+            Failure::Absent => {
+                Code::Unavailable.error(format!("the store has lost the upload of {}/{path}", self.address))
             }
-            PermissionDenied { .. } | Unauthenticated { .. } => Code::Forbidden,
-            _ => Code::Unavailable,
-        };
-        // After its message, S3 quotes the key and the token that it was sent, and a refusal is logged.
-        let cause = text.split_inclusive("</Message>").next().unwrap_or_default();
-        code.error(format!("cannot use {}/{path}: {cause}", self.address))
+            _ => self.failure(path, error),
+        }
     }
 }
 
@@ -274,11 +296,6 @@ fn local_entries(folder: &std::path::Path) -> std::io::Result<Vec<Entry>> {
     let is_whole =
         |entry: &std::io::Result<Entry>| !matches!(entry, Ok((name, Some(_))) if name.contains('#'));
     described.filter(is_whole).collect()
-}
-
-fn in_s3(bucket: &str, options: &s3::Options, retry: RetryConfig) -> Result<impl ObjectStore, AnyError> {
-    let builder = s3::builder(bucket, options, ClientOptions::new().with_timeout(REQUEST_TIME_MAX))?;
-    Ok(builder.with_retry(retry).build()?)
 }
 
 /// Makes a call that blocks for as long as the file system of `address` hangs.

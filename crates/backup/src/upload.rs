@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use berth_objects::failure::of_writer;
 use berth_protocol::backups::{BackedUp, Job, Progress};
 use berth_storage::segment::{self, GROUP_BYTES_MAX, arrow_bytes};
 use berth_storage::{Part, PartFile, Store};
@@ -277,7 +278,7 @@ impl Upload {
 
     /// The file appears only if its bytes have matched its name.
     async fn copy_sealed(&self, part: &Part, sealed: PartFile, path: &str) -> Result<()> {
-        let (mut writer, mut hasher) = (self.repository.writer(path), blake3::Hasher::new());
+        let (mut writer, mut hasher) = (self.repository.writer(path)?, blake3::Hasher::new());
         let copying = async {
             for start in (0..sealed.length).step_by(READ_BYTES as usize) {
                 let (store, part) = (self.store.clone(), part.clone());
@@ -285,7 +286,10 @@ impl Upload {
                 let bytes = spawn_blocking(read).await.map_err(Error::internal)??;
                 self.pace.pay_for(bytes.len()).await;
                 hasher.update(&bytes);
-                writer.put(bytes.into()).await.map_err(|error| self.repository.failure(path, error))?;
+                writer
+                    .put(bytes.into())
+                    .await
+                    .map_err(|error| self.repository.failure_of_write(path, error))?;
             }
             match hasher.finalize().as_bytes().starts_with(&sealed.hash) {
                 true => Ok(()),
@@ -296,10 +300,7 @@ impl Upload {
             _ = writer.abort().await;
             return Err(error);
         }
-        writer
-            .shutdown()
-            .await
-            .map_err(|error| Code::Unavailable.error(format!("cannot write {path}: {error}")))
+        writer.shutdown().await.map_err(|error| self.repository.failure_of_write(path, of_writer(error)))
     }
 }
 

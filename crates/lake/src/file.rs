@@ -6,7 +6,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, OnceLock};
 
-use berth_objects::place::{Place, Store, changed, unreadable, whole_reply};
+use berth_objects::place::{Place, changed, unreadable};
+use berth_objects::{Store, whole_reply};
 use berth_types::{Code, Error, Result};
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
@@ -189,10 +190,7 @@ impl Inner {
             Ok((reply.meta.clone(), reply.bytes().await?))
         });
         let (mut object, bytes) =
-            reply.await.map_err(|error| match error.to_string().contains("416 Range") {
-                true => changed(&file.address),
-                false => gone(self.reach.place.failure(&file.address, error)),
-            })?;
+            reply.await.map_err(|error| gone(self.reach.place.failure(&file.address, error)))?;
         object.e_tag = file.tag().map(|tag| object.e_tag.take().unwrap_or(tag));
         file.check_still(&File::remote(String::new(), &object))?;
         match bytes.len() as u64 == range.end - range.start {

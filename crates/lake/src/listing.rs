@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
-use berth_objects::own_files;
-use berth_objects::place::{Store, split, unreadable, whole_reply};
+use berth_objects::place::unreadable;
+use berth_objects::s3::split;
+use berth_objects::{Store, keys, own_files, whole_reply};
 use berth_types::{Code, Error, Result};
 use futures::TryStreamExt;
 use glob::Pattern;
@@ -170,12 +171,11 @@ fn in_s3(reach: &Reach, root: &str, glob: &Glob, refuses_tables: bool) -> Result
         let mut matched = glob.from(0);
         for name in object.location.parts().skip(prefix.parts().count()) {
             matched.first().map_or(Ok(()), |_| check_finished(root, name.as_ref()))?;
-            matched = glob.after(&matched, name.as_ref());
+            matched = glob.after(&matched, &keys::as_stored(name.as_ref()));
         }
-        files.extend(
-            glob.is_whole(&matched)
-                .then(|| File::remote(format!("s3://{bucket}/{}", object.location), object)),
-        );
+        // One with an odd key is refused by its name if it comes to be read.
+        let address = || format!("s3://{bucket}/{}", keys::as_stored(object.location.as_ref()));
+        files.extend(glob.is_whole(&matched).then(|| File::remote(address(), object)));
     }
     if objects.is_empty() && glob.0.is_empty() && !root.ends_with('/') && prefix.parts().next().is_some() {
         files.push(reach.file(root)?);
@@ -210,8 +210,9 @@ async fn objects(store: &Store, prefix: &Key) -> object_store::Result<Vec<Object
             next = rest.try_next().await;
         };
         // A folder's marker has lost the last slash of its key, and some stores list in no order.
-        let is_sorted = objects.iter().filter(|it| it.size > 0).map(|it| &it.location).is_sorted();
-        objects.truncate(objects.iter().rposition(|it| it.size > 0 && is_sorted).map_or(0, |last| last + 1));
+        let is_exact = |it: &ObjectMeta| it.size > 0 && !keys::is_stand_in(&it.location);
+        let is_sorted = objects.iter().filter(|it| is_exact(it)).map(|it| &it.location).is_sorted();
+        objects.truncate(objects.iter().rposition(|it| is_exact(it) && is_sorted).map_or(0, |last| last + 1));
         if kept_before.replace(objects.len()) >= Some(objects.len()) {
             return Err(error);
         }

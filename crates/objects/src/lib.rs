@@ -3,17 +3,27 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `place`, `own_files` | an address with its options, and what a statement may reach from it |
-//! | `s3`, `s3_replies` | which store an address and its options name, and which of its replies to believe |
+//! | `keys` | objects' names, which are as they were written |
+//! | `s3`, `s3_replies`, `s3_copies` | which store an address and its options name, and which of its replies to believe |
 //! | `folder`, `local`, `mounts` | a folder as a store, on a file system that may hang |
+//! | `failure`, `retry` | what a failed request means, and when it is repeated |
+//!
+//! Invariant: unreachable is not absent, and not damaged. Only a [`Failure`] says which a request has met.
 
+pub mod failure;
 pub mod folder;
+pub mod keys;
 pub mod local;
 pub mod mounts;
 pub mod own_files;
 pub mod place;
+mod retry;
 pub mod s3;
+mod s3_copies;
 mod s3_replies;
 
-pub use s3_replies::SILENCE_MAX;
+pub use failure::Failure;
+pub use retry::{SILENCE_MAX, whole_reply};
 
+pub type Store = std::sync::Arc<dyn object_store::ObjectStore>;
 type AnyError = Box<dyn std::error::Error + Send + Sync>;

@@ -3,29 +3,19 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
 
 use berth_types::{Code, Error, Result};
 use object_store::aws::AmazonS3;
 use object_store::path::Path as Key;
-use object_store::{BackoffConfig, ClientOptions, HeaderMap, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{HeaderMap, ObjectStoreExt};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use crate::failure::{Failure, without_keys};
 use crate::own_files::{is_own, real};
-use crate::{AnyError, SILENCE_MAX, s3};
+use crate::s3::split;
+use crate::{AnyError, Store, keys, s3};
 
-/// For one request. The attempt is then retried elsewhere.
-const RETRY: RetryConfig = RetryConfig {
-    backoff: BackoffConfig {
-        init_backoff: Duration::from_millis(50),
-        max_backoff: Duration::from_secs(2),
-        base: 2.0,
-    },
-    max_retries: 100,
-    retry_timeout: Duration::from_secs(20),
-};
-const TRIES: u32 = 8;
 /// After `aws_`. Of the library's others, some name a file of the node to send.
 const STORE_OPTIONS: [&str; 16] = [
     "access_key_id",
@@ -45,8 +35,6 @@ const STORE_OPTIONS: [&str; 16] = [
     "sse_kms_key_id",
     "sse_customer_key_base64",
 ];
-
-pub type Store = Arc<dyn ObjectStore>;
 
 /// Each has its connections, and the keys of the machine's role.
 static STORES: LazyLock<Cache<(String, s3::Options), Arc<AmazonS3>>> = LazyLock::new(|| Cache::new(64));
@@ -173,14 +161,13 @@ impl Place {
     /// None unless `address` is in S3.
     pub fn object(&self, address: &str) -> Result<Option<(Store, Key)>> {
         let Some((bucket, key)) = split(address) else { return Ok(None) };
-        let key = Key::parse(key).map_err(|cause| self.unusable(address, &cause))?;
+        let key = keys::parse(key).map_err(|cause| self.unusable(address, &cause))?;
         Ok(Some((self.bucket(bucket).map_err(|cause| self.unusable(address, &cause))?, key)))
     }
 
     fn bucket(&self, name: &str) -> Result<Arc<AmazonS3>, AnyError> {
         STORES.get_or_insert_with(&(name.to_owned(), self.options.clone()), || {
-            let client = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE_MAX);
-            Ok(Arc::new(s3::builder(name, &self.options, client)?.with_retry(RETRY).build()?))
+            s3::client(name, &self.options).map(Arc::new)
         })
     }
 
@@ -190,61 +177,33 @@ impl Place {
         let (bucket, _) = split(&self.address).ok_or("it is not in S3")?;
         let mut headers = HeaderMap::new();
         headers.insert("if-match", tag.parse()?);
-        let store = s3::builder(bucket, &self.options, ClientOptions::new().with_default_headers(headers))?
+        let store = s3::without_retries(bucket, &self.options, headers)?
             .with_credentials(self.bucket(bucket)?.credentials().clone())
             .with_disable_bulk_delete(true)
-            .with_retry(RetryConfig { max_retries: 0, ..RETRY })
             .build()?;
         Ok(store.delete(key).await?)
     }
 
     fn unusable(&self, address: &str, cause: &dyn std::fmt::Display) -> Error {
-        Code::InvalidSetting.error(format!("cannot use {address}: {}", self.without_keys(&cause.to_string())))
+        self.error(Code::InvalidSetting, address, cause)
     }
 
     /// Only [`Code::Unavailable`] is worth another try.
     pub fn failure(&self, address: &str, error: object_store::Error) -> Error {
-        use object_store::Error::*;
-        let code = match error {
-            NotFound { .. } => return missing(address),
-            Precondition { .. } => return changed(address),
-            PermissionDenied { .. } | Unauthenticated { .. } => Code::Forbidden,
-            // The library gives a listing's refusals no kind.
-            _ if error.to_string().contains("403 Forbidden") => Code::Forbidden,
-            _ if error.to_string().contains("404 Not Found") => Code::UndefinedFile,
-            _ => Code::Unavailable,
+        let code = match Failure::of(&error) {
+            Failure::Absent | Failure::NoBucket => return missing(address),
+            Failure::Changed => return changed(address),
+            Failure::Denied => Code::Forbidden,
+            Failure::Misconfigured => Code::InvalidSetting,
+            // S3 also says so of two writes to one key at the same time.
+            Failure::Taken | Failure::Unreachable => Code::Unavailable,
         };
-        code.error(format!("cannot use {address}: {}", self.without_keys(&error.to_string())))
+        self.error(code, address, &error)
     }
 
-    /// After its message, S3 quotes the key and the token that it was sent. Others may do so within it.
-    fn without_keys(&self, text: &str) -> String {
-        let text = text.split_inclusive("</Message>").next().unwrap_or_default().to_owned();
-        let keys = self
-            .options
-            .iter()
-            .filter(|(name, value)| (name.contains("_key") || name.contains("token")) && !value.is_empty());
-        keys.fold(text, |text, (_, key)| text.replace(key, "..."))
+    fn error(&self, code: Code, address: &str, cause: &dyn std::fmt::Display) -> Error {
+        code.error(format!("cannot use {address}: {}", without_keys(&cause.to_string(), &self.options)))
     }
-}
-
-/// Asks again if a reply breaks off. The library does so by itself for all else, and then has used up the time.
-pub async fn whole_reply<T, F: Future<Output = object_store::Result<T>>>(
-    ask: impl Fn() -> F,
-) -> object_store::Result<T> {
-    let began = Instant::now();
-    for _ in 1..TRIES {
-        match ask().await {
-            Err(object_store::Error::Generic { .. }) if began.elapsed() < RETRY.retry_timeout => {}
-            outcome => return outcome,
-        }
-    }
-    ask().await
-}
-
-/// The bucket and the key.
-pub fn split(address: &str) -> Option<(&str, &str)> {
-    address.strip_prefix("s3://").map(|rest| rest.split_once('/').unwrap_or((rest, "")))
 }
 
 fn is_endpoint(url: &str) -> bool {

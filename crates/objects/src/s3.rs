@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, S3CopyIfNotExists};
-use object_store::{Certificate, ClientConfigKey, ClientOptions};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3CopyIfNotExists};
+use object_store::{Certificate, ClientConfigKey, ClientOptions, HeaderMap, RetryConfig};
 
 use crate::AnyError;
+use crate::retry::RETRY;
+use crate::s3_copies::Signer;
 use crate::s3_replies::CheckingConnector;
 
 /// By the names of their variables, in lower case.
@@ -69,9 +71,38 @@ pub fn options_of_command() -> Result<Options, AnyError> {
     Ok(options)
 }
 
-/// This process's variables override `client`, and `options` override those. Without keys, the machine's role is used.
-pub fn builder(bucket: &str, options: &Options, client: ClientOptions) -> Result<AmazonS3Builder, AnyError> {
-    builder_among(&variables(), bucket, options, client)
+/// The bucket and the key of an address, if that is in S3.
+pub fn split(address: &str) -> Option<(&str, &str)> {
+    address.strip_prefix("s3://").map(|rest| rest.split_once('/').unwrap_or((rest, "")))
+}
+
+/// `options` override this process's variables. Without keys, the machine's role is used.
+pub fn client(bucket: &str, options: &Options) -> Result<AmazonS3, AnyError> {
+    let builder = builder_among(&variables(), bucket, options, ClientOptions::new())?.with_retry(RETRY);
+    let client = builder.clone().build()?;
+    if builder.get_config_value(&"aws_sse_customer_key_base64".parse()?).is_none() {
+        return Ok(client);
+    }
+    let region = builder.get_config_value(&Key::Region).unwrap_or_else(|| "us-east-1".into());
+    let signer = Signer { credentials: client.credentials().clone(), region };
+    let builder = builder.with_credentials(signer.credentials.clone());
+    Ok(builder.with_http_connector(CheckingConnector(Some(signer))).build()?)
+}
+
+/// A client that tries each request once. After a success, no earlier try can still be on its way.
+pub fn client_without_retries(bucket: &str, options: &Options) -> Result<AmazonS3, AnyError> {
+    Ok(without_retries(bucket, options, HeaderMap::new())?.build()?)
+}
+
+/// It sends `headers` with every request.
+pub(crate) fn without_retries(
+    bucket: &str,
+    options: &Options,
+    headers: HeaderMap,
+) -> Result<AmazonS3Builder, AnyError> {
+    let builder =
+        builder_among(&variables(), bucket, options, ClientOptions::new().with_default_headers(headers))?;
+    Ok(builder.with_retry(RetryConfig { max_retries: 0, ..RETRY }))
 }
 
 fn builder_among(
@@ -95,8 +126,8 @@ fn builder_among(
     let inherited = variables.iter().filter_map(|(name, value)| Some((name.parse().ok()?, value)));
     let settings = inherited.filter(|(key, _)| !is_replaced(*key)).chain(given.iter().copied());
     let builder = AmazonS3Builder::new()
-        .with_client_options(client.with_allow_http(true))
-        .with_http_connector(CheckingConnector)
+        .with_client_options(client.with_allow_http(true).with_timeout_disabled())
+        .with_http_connector(CheckingConnector(None))
         .with_copy_if_not_exists(S3CopyIfNotExists::Multipart);
     let builder = settings.fold(builder, |builder, (key, value)| builder.with_config(key, value));
     check_host(&builder, bucket)?;

@@ -4,24 +4,33 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::stream;
+use http_body_util::{BodyExt, StreamBody};
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
+    HttpService, ReqwestConnector,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use quick_xml::escape::{escape, unescape};
 use serde::Deserialize;
 use tokio::time::timeout;
 
-pub const SILENCE_MAX: Duration = Duration::from_secs(30);
+use crate::failure::Moved;
+use crate::keys;
+use crate::retry::SILENCE_MAX;
+use crate::s3_copies::Signer;
+
 /// No reply comes before an upload has ended, so that gets this long on top.
 const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 100_000;
 
 #[derive(Debug)]
-pub(crate) struct CheckingConnector;
+pub(crate) struct CheckingConnector(pub Option<Signer>);
 
 #[derive(Debug)]
 struct CheckingClient {
     inner: HttpClient,
+    signer: Option<Signer>,
+    /// The node's variables have set one, which replaces [`SILENCE_MAX`].
     has_read_timeout: bool,
 }
 
@@ -53,6 +62,7 @@ impl HttpConnector for CheckingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(CheckingClient {
             inner: ReqwestConnector::default().connect(options)?,
+            signer: self.0.clone(),
             has_read_timeout: options.get_config_value(&ClientConfigKey::ReadTimeout).is_some(),
         }))
     }
@@ -60,31 +70,60 @@ impl HttpConnector for CheckingConnector {
 
 #[async_trait]
 impl HttpService for CheckingClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if self.has_read_timeout {
-            return self.ask(request).await;
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(signer) = &self.signer {
+            let added = signer.add_key_of_source(&mut request).await;
+            added.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
         }
-        let sending =
-            Duration::from_secs(request.body().content_length() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
-        let answered = timeout(SILENCE_MAX + sending, self.ask(request)).await;
-        answered
-            .map_err(|_| HttpError::new_boxed(HttpErrorKind::Timeout, "the store does not answer".into()))?
-    }
-}
-
-impl CheckingClient {
-    async fn ask(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let asked = Asked::by(&request);
-        let response = self.inner.execute(request).await?;
+        let response = self.send(request).await?;
+        if matches!(response.status().as_u16(), 301 | 307) {
+            let region = response.headers().get("x-amz-bucket-region").and_then(|name| name.to_str().ok());
+            return Err(HttpError::new(HttpErrorKind::InvalidRequest, Moved(region.map(String::from))));
+        }
         let Some(asked) = asked.filter(|_| response.status().is_success()) else { return Ok(response) };
         let (head, body) = response.into_parts();
         // The library asks again after an error of this kind, and both requests may be repeated.
         let body = body.bytes().await.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
-        match asked.flaw_in(&body) {
-            Some(flaw) => Err(HttpError::new_boxed(HttpErrorKind::Request, flaw.into())),
-            None => Ok(HttpResponse::from_parts(head, body.into())),
-        }
+        let body = match (asked.flaw_in(&body), asked, str::from_utf8(&body)) {
+            (Some(flaw), ..) => return Err(HttpError::new_boxed(HttpErrorKind::Request, flaw.into())),
+            (None, Asked::Listing, Ok(page)) => {
+                with_stand_ins(&with_stand_ins(page, "<Key>"), "<Prefix>").into()
+            }
+            (None, ..) => body.into(),
+        };
+        Ok(HttpResponse::from_parts(head, body))
     }
+}
+
+impl CheckingClient {
+    /// The library's own limit on silence would also end an upload that is getting on well.
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if self.has_read_timeout {
+            return self.inner.execute(request).await;
+        }
+        let silence = || HttpError::new_boxed(HttpErrorKind::Timeout, "the store does not answer".into());
+        let sending =
+            Duration::from_secs(request.body().content_length() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
+        let response =
+            timeout(SILENCE_MAX + sending, self.inner.execute(request)).await.map_err(|_| silence())??;
+        let next = move |mut body: HttpResponseBody| async move {
+            let frame = timeout(SILENCE_MAX, body.frame()).await.map_err(|_| silence())?;
+            Ok::<_, HttpError>(frame.transpose()?.map(|frame| (frame, body)))
+        };
+        Ok(response.map(|body| HttpResponseBody::new(StreamBody::new(stream::try_unfold(body, next)))))
+    }
+}
+
+/// With a stand-in for each odd key that follows `tag`.
+fn with_stand_ins(page: &str, tag: &str) -> String {
+    let mut pieces = page.split_inclusive(tag);
+    let first = pieces.next().unwrap_or_default().to_owned();
+    pieces.fold(first, |page, piece| {
+        let (text, rest) = piece.split_at(piece.find('<').unwrap_or(0));
+        let stand_in = unescape(text).ok().and_then(|key| keys::stand_in(&key));
+        page + &stand_in.map_or(text.into(), escape) + rest
+    })
 }
 
 impl Asked {

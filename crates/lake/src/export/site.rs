@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_objects::folder::Folder;
-use berth_objects::place::{Store, unreadable, whole_reply};
-use berth_objects::{local, mounts};
+use berth_objects::place::unreadable;
+use berth_objects::{Failure, Store, failure, local, mounts, whole_reply};
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -58,7 +58,7 @@ impl Site {
 
     pub fn failure(&self, error: object_store::Error) -> Error {
         let place = &self.destination.place;
-        let is_own_fault = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source())
+        let is_own_fault = failure::causes(&error)
             .filter_map(|cause| rustix::io::Errno::from_io_error(cause.downcast_ref()?))
             .any(|errno| errno == rustix::io::Errno::IO);
         let error = place.failure(&place.address, error);
@@ -84,7 +84,7 @@ impl Site {
     /// Fails if the folder was removed since the export began.
     pub async fn check_begun(&self) -> Result<()> {
         match self.store.head(&self.staging.clone().join(BEGUN)).await {
-            Err(object_store::Error::NotFound { .. }) => Err(self.removed()),
+            Err(error) if Failure::of(&error) == Failure::Absent => Err(self.removed()),
             head => head.map(drop).map_err(|error| self.failure(error)),
         }
     }
@@ -100,7 +100,7 @@ impl Site {
     pub async fn remove_own_marker(&self) -> object_store::Result<bool> {
         let (marker, place) = (self.marker(), &self.destination.place);
         let tag = match self.store.head(&marker).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(false),
+            Err(error) if Failure::of(&error) == Failure::Absent => return Ok(false),
             head => head?.e_tag.unwrap_or_default(),
         };
         if !self.is_own(&marker).await? {
@@ -125,9 +125,9 @@ impl Site {
     /// Once all parts have their names. `_SUCCESS` is a staged file, so that it cannot land in a later export's folder.
     pub async fn declare_success(&self) -> Result<()> {
         self.delete_staged(|key| key.filename() != Some(BEGUN)).await;
-        let failure = |error| match error {
-            object_store::Error::NotFound { .. } => self.removed(),
-            error => Code::OutcomeUnknown
+        let failure = |error| match Failure::of(&error) {
+            Failure::Absent => self.removed(),
+            _ => Code::OutcomeUnknown
                 .error(format!("all rows were written, but then: {}", self.failure(error))),
         };
         if !self.remove_own_marker().await.map_err(failure)? {
@@ -148,7 +148,7 @@ impl Site {
             }
         });
         match end.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) if Failure::of(&error) == Failure::Absent => Ok(false),
             end => Ok(String::from_utf8_lossy(&end?).contains(&self.destination.staging)),
         }
     }
@@ -158,10 +158,11 @@ impl Site {
         let Err(error) = outcome else { return Ok(()) };
         // In a file system no reply is lost, and a file may be there though its sync has failed.
         let is_own = if self.destination.place.is_remote() { self.is_own(key).await } else { Ok(false) };
-        match (is_own, error) {
+        match (is_own, Failure::of(&error)) {
             (Ok(true), _) => Ok(()),
-            (Ok(false), object_store::Error::AlreadyExists { .. }) => Err(self.taken()),
-            (Err(error), object_store::Error::AlreadyExists { .. }) | (_, error) => Err(self.failure(error)),
+            (Ok(false), Failure::Taken) => Err(self.taken()),
+            (Err(unknown), Failure::Taken) => Err(self.failure(unknown)),
+            _ => Err(self.failure(error)),
         }
     }
 
@@ -204,7 +205,7 @@ impl Site {
         if self.is_one_file() || !self.destination.place.is_remote() {
             match self.store.head(&self.target).await {
                 Ok(_) => return Err(self.taken()),
-                Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) if Failure::of(&error) == Failure::Absent => {}
                 // The library takes no file by a name such as `run#1`, which a folder may have.
                 Err(_)
                     if !self.is_one_file() && self.target.filename().is_some_and(|it| it.contains('#')) => {}

@@ -138,11 +138,7 @@ impl Writer {
         file.encoder.finish().map_err(Error::internal)?;
         self.send(&mut file).await?;
         let completed = file.upload.take().expect("it is completed once").shutdown().await;
-        let completed = completed.map_err(|cause| {
-            cause
-                .downcast()
-                .unwrap_or_else(|cause| object_store::Error::Generic { store: "file", source: cause.into() })
-        });
+        let completed = completed.map_err(berth_objects::failure::of_writer);
         self.site.check_created(&self.site.staging.clone().join(&*file.name), completed).await?;
         let order = (self.order, self.receipts.len() as u32);
         self.receipts.push(Receipt { order, name: file.name.clone(), rows: file.rows });
