@@ -130,6 +130,7 @@ class Node:
     reader_url: str | None = None
     # That number may be another process's by now.
     ended_pid: int | None = None
+    environment: dict | None = None
 
     def is_running(self):
         return self.pid != self.ended_pid and is_running(self.pid)
@@ -173,10 +174,16 @@ class Node:
             subprocess.run(["nft", f"delete table ip {table}"], check=True)
 
     def start(self, wait=True):
-        """Runs `argv` with no environment and in another folder, which must be enough."""
+        """Runs `argv` with no environment but its own, and in another folder, which must be enough."""
         with self.log.open("ab") as log:
             process = subprocess.Popen(
-                self.argv, env={}, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                self.argv,
+                env=self.environment or {},
+                cwd="/",
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
         self.pid, self.ended_pid = process.pid, None
         if wait:

@@ -16,7 +16,15 @@ from pyiceberg.catalog.sql import SqlCatalog
 from cluster import Cluster
 from s3 import S3
 
-REFUSALS = {"throttle": (503, "SlowDown"), "no bucket": (404, "NoSuchBucket"), "late": (504, "GatewayTimeout")}
+REFUSALS = {
+    "throttle": (503, "SlowDown"),
+    "no bucket": (404, "NoSuchBucket"),
+    "late": (504, "GatewayTimeout"),
+    "moved": (301, "PermanentRedirect"),
+    "expired": (400, "ExpiredToken"),
+    "wrong region": (400, "AuthorizationHeaderMalformed"),
+    "slow upload": (400, "RequestTimeout"),
+}
 
 
 class Proxy(http.server.ThreadingHTTPServer):
@@ -56,11 +64,14 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
         if fault in REFUSALS:
             status, code = REFUSALS[fault]
             self.server.refused.append(ask_store)
-            headers, body = {}, f"<Error><Code>{code}</Code><Message>Refused</Message></Error>".encode()
+            headers = {"x-amz-bucket-region": "eu-north-1"}
+            body = f"<Error><Code>{code}</Code><Message>Refused</Message></Error>".encode()
         elif isinstance(fault, bytes):
             status, headers, body = 200, {}, fault
         elif self.command == "DELETE" and not self.has_tag(self.headers.get("If-Match")):
             status, headers, body = 412, {}, b"<Error><Code>PreconditionFailed</Code></Error>"
+        elif self.lacks_key_of_source():
+            status, headers, body = 400, {}, b"<Error><Code>InvalidRequest</Code></Error>"
         else:
             status, headers, body = ask_store()
             if self.command in ("HEAD", "PUT") and status == 200:
@@ -76,6 +87,12 @@ class _Forwarder(http.server.BaseHTTPRequestHandler):
         self.wfile.write(b"" if self.command == "HEAD" else body[: len(body) // 2] if fault == "cut" else body)
         if fault == "cut":
             self.connection.shutdown(socket.SHUT_RDWR)
+
+    def lacks_key_of_source(self):
+        """S3 copies what a customer's key has encrypted only if that key is given for the source too, and signed."""
+        signed = self.headers.get("Authorization", "")
+        is_copy = "x-amz-copy-source" in signed and "x-amz-server-side-encryption-customer-key" in signed
+        return is_copy and "x-amz-copy-source-server-side-encryption-customer-key" not in signed
 
     def has_tag(self, tag):
         """S3 checks the condition of a delete, and this store does not."""
@@ -97,6 +114,9 @@ def cluster_with_s3(folder, **options):
         try:
             with Cluster(folder / "cluster", **options) as cluster:
                 cluster.store, cluster.proxy = store, proxy
+                # Without keys, one that is restarted would ask the machine's metadata service for some.
+                for node in cluster.nodes:
+                    node.environment = proxy.environment
                 yield cluster
         finally:
             proxy.shutdown()

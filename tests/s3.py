@@ -1,13 +1,17 @@
-"""A real S3 server for tests: s3s-fs, which checks signatures and keeps each object as a file."""
+"""Real S3 servers for tests, which check signatures. `S3` is s3s-fs, which keeps each object as a file that a test can
+make or spoil. `Minio` also keeps S3's conditional writes and encryption."""
 
 import contextlib
 import socket
+import ssl
 import subprocess
+import urllib.request
 from pathlib import Path
 
 from cluster import free_port, wait_until
 
 BUCKET = "berth"
+SERVER = Path(__file__).resolve().parent.parent / "scripts/s3-server"
 
 
 class S3:
@@ -49,4 +53,32 @@ class S3:
 
     def _listens(self):
         with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.port), timeout=1):
+            return True
+
+
+class Minio(S3):
+    """With TLS, without which it takes no customer's key. Its objects are no files, so `path` is of no use."""
+
+    def start(self):
+        certificates = self.root / "certs"
+        certificates.mkdir(exist_ok=True)
+        self.certificate = certificates / "public.crt"
+        extensions = ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+        request = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj", "/CN=tests", *extensions]
+        files = ["-out", self.certificate, "-keyout", certificates / "private.key"]
+        subprocess.run([*request, *files], check=True, capture_output=True)
+        self.environment |= {
+            "AWS_ENDPOINT_URL": f"https://127.0.0.1:{self.port}",
+            "AWS_CA_BUNDLE": str(self.certificate),
+        }
+        self.process = subprocess.Popen([SERVER, self.root, str(self.port)], stdout=subprocess.DEVNULL)
+        wait_until(self._serves, "MinIO to serve")
+
+    def _serves(self):
+        assert self.process.poll() is None, "MinIO has ended"
+        health, trust = (
+            f"https://127.0.0.1:{self.port}/minio/health/cluster",
+            ssl.create_default_context(cafile=self.certificate),
+        )
+        with contextlib.suppress(OSError), urllib.request.urlopen(health, timeout=5, context=trust):
             return True

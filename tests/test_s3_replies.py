@@ -1,11 +1,13 @@
 """A reply of S3 that is lost, cut or not what was asked for is never taken for a success, or for an empty folder."""
 
+import html
 import threading
+from datetime import UTC, datetime
 
 import pytest
 
 from cluster import ask
-from lakes import cluster_with_s3, parquet, text
+from lakes import cluster_with_s3, failure, parquet, text
 
 ERROR = b"<Error><Code>InternalError</Code><Message>Try again</Message></Error>"
 PROLOGUE = b'<?xml version="1.0" encoding="UTF-8"?>\n  '
@@ -66,6 +68,17 @@ def test_an_export_is_whole_though_one_reply_is_not(cluster, db, place, name, me
     assert ask(db, f"SELECT n FROM read_parquet('{address}')") == [(7,)]
 
 
+@pytest.mark.parametrize("name", ["out", "one.parquet"])
+def test_an_export_names_its_files_under_a_customers_key(cluster, db, place, name):
+    given = cluster.proxy.environment | {
+        "aws_server_side_encryption": "sse-c",
+        "aws_sse_customer_key_base64": "A" * 43 + "=",
+    }
+    options, address = ", ".join(f"{option} '{value}'" for option, value in given.items()), f"{place[1]}/{name}"
+    db.execute(f"COPY (SELECT 7 AS n) TO '{address}' (FORMAT parquet, {options})")
+    assert ask(db, f"SELECT n FROM read_parquet('{address}')") == [(7,)]
+
+
 def test_an_export_is_whole_though_the_end_of_a_large_upload_gets_no_reply(cluster, db, place):
     left = spoil_once(cluster, "POST", "?uploadId", "lost")
     rows = "SELECT md5(n::text) AS word FROM generate_series(1, 300000) n"
@@ -80,6 +93,65 @@ def test_a_part_of_a_delta_table_is_refused_though_the_listing_of_its_log_fails_
     text(folder / "_delta_log/1.json", "{}"), parquet(folder / "day=1/a.parquet", {"n": [1]})
     left = spoil_once(cluster, "GET", f"{folder.name}%2F_delta_log", fault)
     assert (ask(db, f"SELECT n FROM read_parquet('{address}/day=1')"), left) == ("0A000", [])
+
+
+def page(sizes, folders=()):
+    """A listing of keys that this store cannot keep."""
+    time = "<LastModified>2026-01-01T00:00:00.000Z</LastModified>"
+    entries = [f"<Contents><Key>{key}</Key>{time}<Size>{size}</Size></Contents>" for key, size in sizes.items()]
+    entries += [f"<CommonPrefixes><Prefix>{folder}</Prefix></CommonPrefixes>" for folder in folders]
+    return f"<ListBucketResult>{''.join(entries)}</ListBucketResult>".encode()
+
+
+@pytest.mark.parametrize("odd", ["_logs//run.txt", "_logs/../run.txt", "/run.txt", "run&#10;.txt", "a/./b.csv"])
+def test_an_odd_key_fails_only_a_place_that_would_read_it(cluster, db, place, odd):
+    folder, address = place
+    text(folder / "a.csv", "n\n1\n")
+    time = datetime.fromtimestamp((folder / "a.csv").stat().st_mtime, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+    listing = page({f"{folder.name}/{odd}": 4, f"{folder.name}/a.csv": 4}).replace(
+        b"2026-01-01T00:00:00.000Z", time.encode()
+    )
+    cluster.proxy.fault = lambda _, path: listing if path.endswith(f"prefix={folder.name}%2F") else None
+    assert ask(db, f"SELECT n FROM read_csv('{address}/*.csv')") == [(1,)]
+    if odd.startswith(("_", "a/.")):
+        assert ask(db, f"SELECT n FROM read_csv('{address}')") == [(1,)]
+    else:
+        refusal = failure(db, f"SELECT n FROM read_csv('{address}')")
+        assert refusal.startswith(f"22023 cannot use {address}/{html.unescape(odd)}: a key in S3 must have no //")
+    listing = page({f"{folder.name}/{odd}": 4})
+    assert ask(db, f"COPY (SELECT 1 AS n) TO '{address}' (FORMAT parquet)") == "58P02"
+
+
+def test_an_odd_key_is_no_backup(cluster, db, place):
+    folders = [f"{place[0].name}/backups//", f"{place[0].name}/backups/../"]
+    cluster.proxy.fault = lambda _, path: page({}, folders) if "list-type" in path else None
+    assert ask(db, f"SHOW BACKUPS FROM '{place[1]}'") == []
+
+
+STATEMENTS = [
+    "SELECT * FROM read_csv('{}')",
+    "COPY (SELECT 1 AS n) TO '{}' (FORMAT parquet)",
+    "BACKUP TO '{}'",
+    "SHOW BACKUPS FROM '{}'",
+    "RESTORE FROM '{}'",
+]
+
+
+@pytest.mark.parametrize("statement", STATEMENTS)
+@pytest.mark.parametrize(
+    ("fault", "code", "words"),
+    [
+        ("moved", "22023", "the bucket is in eu-north-1: set AWS_REGION"),
+        ("wrong region", "22023", "AuthorizationHeaderMalformed"),
+        ("expired", "42501", "ExpiredToken"),
+        ("slow upload", "58000", "RequestTimeout"),
+    ],
+)
+def test_only_a_refusal_that_may_pass_asks_for_another_try(cluster, db, place, statement, fault, code, words):
+    cluster.proxy.fault = lambda *_: fault
+    refusal = failure(db, statement.format(place[1]))
+    assert refusal.startswith(code) and words in refusal, refusal
+    assert code == "58000" or len(cluster.proxy.refused) == 1
 
 
 def test_a_log_that_cannot_be_listed_is_not_taken_for_absent(db, tmp_path):

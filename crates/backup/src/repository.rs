@@ -310,3 +310,39 @@ async fn unless_hung<T: Send + 'static>(
 fn unusable(location: &Location, cause: impl std::fmt::Display) -> Error {
     Code::InvalidSetting.error(format!("cannot use {} for backups: {cause}", location.address))
 }
+
+#[cfg(test)]
+mod tests {
+    use berth_objects::faults::{Fault, Faulty};
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_outage_makes_no_file_damaged_or_absent_and_hides_none_that_is() {
+        let (faulty, faults) =
+            (Faulty::new(Arc::new(InMemory::new()), 1), [Fault::Error, Fault::LostReply, Fault::ShortRead]);
+        let repository =
+            Repository { store: Arc::new(faulty.clone()), address: "s3://b".into(), options: Arc::default() };
+        let [sound, rotten, absent] =
+            ["sound", "rotten", "absent"].map(|text| format!("{}.json", hash_of(text.as_bytes())));
+        repository.put(&sound, b"sound".into()).await.unwrap();
+        repository.put(&rotten, b"rottem".into()).await.unwrap();
+        faulty.inject(&faults, 1);
+        for (path, expected) in [(&sound, [true, true]), (&rotten, [true, false]), (&absent, [false, false])]
+        {
+            let mut answers = [0, 0];
+            for _ in 0..200 {
+                for (at, found) in
+                    [repository.has(path).await, repository.is_sound(path).await].into_iter().enumerate()
+                {
+                    answers[at] += u32::from(found.is_ok());
+                    let found = found.map_err(|error| error.code);
+                    assert!([Ok(expected[at]), Err(Code::Unavailable)].contains(&found), "{path}: {found:?}");
+                }
+            }
+            assert!(answers.iter().all(|count| (1..200).contains(count)), "{answers:?}");
+        }
+        assert_eq!(faulty.injected(), faults.into());
+    }
+}

@@ -338,3 +338,34 @@ impl Read for Stream {
         self.fill_buf()?.read(into).inspect(|bytes| self.consume(*bytes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use berth_objects::faults::{Fault::*, Faulty};
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_faulty_store_gives_the_bytes_of_the_listed_version_or_an_error() {
+        let (faulty, key) = (Faulty::new(Arc::new(InMemory::new()), 1), Key::from("a"));
+        let store: Store = Arc::new(faulty.clone());
+        for text in ["earlier", "present"] {
+            store.put(&key, text.into()).await.unwrap();
+        }
+        let file = File::remote("s3://lake/a".into(), &store.head(&key).await.unwrap());
+        let reach = crate::apart(|io| Ok(io.reach(&Place::of_client("/")?))).await.unwrap();
+        let (handle, (first, failure)) = (Handle::Remote(store.clone(), key.clone()), Default::default());
+        let (opened, faults) =
+            (Inner { file, reach, handle, first, failure }, [Error, LostReply, ShortRead, StaleRead]);
+        faulty.inject(&faults, 1);
+        let mut outcomes = BTreeSet::new();
+        for _ in 0..300 {
+            outcomes.insert(opened.fetch(&store, &key, 1..5).await.map_err(|error| error.code.sqlstate()));
+        }
+        assert_eq!(outcomes, [Ok("rese".into()), Err("58000"), Err("58030")].into());
+        assert_eq!(faulty.injected(), faults.into());
+    }
+}

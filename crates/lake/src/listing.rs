@@ -238,7 +238,31 @@ pub fn check_count(root: &str, files: usize) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use berth_objects::faults::{Fault, Faulty};
+    use object_store::ObjectStoreExt;
+    use object_store::memory::InMemory;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_listing_that_breaks_off_has_each_object_once_or_fails() {
+        let (sound, prefix): (Store, _) = (Arc::new(InMemory::new()), Key::from("in"));
+        for number in 0..60 {
+            sound.put(&format!("in/{number}").into(), vec![0; number % 3].into()).await.unwrap();
+        }
+        let (expected, mut outlasted) = (objects(&sound, &prefix).await.unwrap(), 0);
+        for seed in 0..50 {
+            let faulty = Faulty::new(sound.clone(), seed);
+            faulty.inject(&[Fault::Error, Fault::LostReply], 20);
+            if let Ok(listed) = objects(&(Arc::new(faulty.clone()) as Store), &prefix).await {
+                assert_eq!(listed, expected, "seed {seed}");
+                outlasted += usize::from(!faulty.injected().is_empty());
+            }
+        }
+        assert!(outlasted > 25, "{outlasted}");
+    }
 
     #[test]
     fn a_glob_takes_what_it_matches_and_all_below_that_but_nothing_hidden() {

@@ -50,7 +50,9 @@ impl Failure {
             (NotFound { .. }, _) => Failure::Absent,
             (AlreadyExists { .. }, _) => Failure::Taken,
             (Precondition { .. }, _) | (_, Some(416)) => Failure::Changed,
-            (PermissionDenied { .. } | Unauthenticated { .. }, _) | (_, Some(401 | 403)) => Failure::Denied,
+            (PermissionDenied { .. } | Unauthenticated { .. }, _) => Failure::Denied,
+            // The store's own refusals have their kinds. These are of the service that gives this machine its keys.
+            (_, Some(401 | 403 | 404)) => Failure::Unreachable,
             (_, Some(408 | 409 | 429)) => Failure::Unreachable,
             (_, Some(400..=499 | 501)) => Failure::Misconfigured,
             _ => Failure::Unreachable,

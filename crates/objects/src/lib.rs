@@ -7,10 +7,12 @@
 //! | `s3`, `s3_replies`, `s3_copies` | which store an address and its options name, and which of its replies to believe |
 //! | `folder`, `local`, `mounts` | a folder as a store, on a file system that may hang |
 //! | `failure`, `retry` | what a failed request means, and when it is repeated |
+//! | `faults` | a store that fails by a seed, for tests |
 //!
 //! Invariant: unreachable is not absent, and not damaged. Only a [`Failure`] says which a request has met.
 
 pub mod failure;
+pub mod faults;
 pub mod folder;
 pub mod keys;
 pub mod local;

@@ -1,0 +1,60 @@
+"""Exports, loads and backups on a server that keeps S3's conditional writes and encryption."""
+
+import base64
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import Cluster, ask
+from s3 import Minio
+
+ROWS = "SELECT count(*), sum(n) FROM"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("minio")
+    with Minio(folder / "s3") as store, pytest.MonkeyPatch.context() as patch:
+        for name, value in store.environment.items():
+            patch.setenv(name, value)
+        with Cluster(folder / "cluster", workers=2) as cluster:
+            cluster.store = store
+            cluster.sql("CREATE TABLE calls AS SELECT n FROM generate_series(1, 1000) AS numbers(n)")
+            yield cluster
+    assert not cluster.panics()
+
+
+def with_key(cluster, key):
+    given = {name.lower(): value for name, value in cluster.store.environment.items() if name != "AWS_CA_BUNDLE"}
+    given |= {"aws_server_side_encryption": "sse-c", "aws_sse_customer_key_base64": base64.b64encode(key).decode()}
+    return lambda sign: ", ".join(f"{name} {sign} '{value}'" for name, value in given.items())
+
+
+@pytest.mark.parametrize("name", ["secret", "secret.parquet"])
+def test_an_export_is_written_under_a_customers_key(cluster, db, name):
+    address, options = cluster.store.url(name), with_key(cluster, bytes(32))
+    db.execute(f"COPY calls TO '{address}' (FORMAT parquet, {options('')})")
+    assert ask(db, f"{ROWS} read_parquet('{address}', {options('=>')})") == [(1000, 500500)]
+    assert ask(db, f"{ROWS} read_parquet('{address}')") == "22023"
+
+
+def test_a_backup_is_written_under_a_customers_key(cluster, db):
+    address, options = cluster.store.url("secret-backups"), with_key(cluster, bytes(32))("=")
+    db.execute(f"BACKUP TO '{address}' WITH ({options})")
+    assert ask(db, f"RESTORE TABLE calls AS restored FROM '{address}'") == "22023"
+    db.execute(f"RESTORE TABLE calls AS restored FROM '{address}' WITH ({options})")
+    assert ask(db, f"{ROWS} restored") == [(1000, 500500)]
+
+
+@pytest.mark.parametrize("ending", ["", ".parquet"])
+def test_one_of_the_exports_that_race_for_a_place_wins(cluster, db, ending):
+    def export(address, number):
+        with cluster.connect() as own:
+            return ask(own, f"COPY (SELECT {number} AS n) TO '{address}' (FORMAT parquet)")
+
+    with ThreadPoolExecutor(3) as pool:
+        for race in range(5):
+            address = cluster.store.url(f"race{race}{ending}")
+            outcomes = list(pool.map(export, [address] * 3, range(3)))
+            [(winner,)] = ask(db, f"SELECT n FROM read_parquet('{address}')")
+            assert outcomes == [None if number == winner else "58P02" for number in range(3)]
