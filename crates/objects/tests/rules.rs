@@ -131,7 +131,8 @@ async fn a_machine_that_gets_no_keys_for_its_role_learns_nothing_of_the_store() 
             BufReader::new(&client).lines().find(|line| line.as_ref().unwrap().is_empty());
             write!(client, "HTTP/1.1 {status} Refused\r\nContent-Length: 0\r\n\r\n").unwrap();
         });
-        let options = ["aws_endpoint_url", "aws_metadata_endpoint"].map(|name| (name.into(), address.clone()));
+        let options =
+            ["aws_endpoint_url", "aws_metadata_endpoint"].map(|name| (name.into(), address.clone()));
         let store = s3::client_without_retries("berth", &options.into()).unwrap();
         assert_eq!(failure(store.head(&key("one")).await), Some(Failure::Unreachable));
         refusing.join().unwrap();

@@ -66,7 +66,8 @@ impl Store {
 
     fn hold_stored(&self, files: &[Arc<Segment>], rows: &Range<u32>, bitmaps: &mut Bitmaps) -> Result<()> {
         for file in files {
-            let held = self.bitmap_cache.hold(file, rows, bitmaps, |range| file.read_at_once(range).ok());
+            let held =
+                file.parse(Segment::read_at_once, |read| self.bitmap_cache.hold(file, rows, bitmaps, read));
             held.inspect_err(|error| self.quarantine(file, error))?;
         }
         Ok(())

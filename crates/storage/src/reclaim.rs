@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use berth_types::{Code, Result};
+use berth_types::Result;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
@@ -218,9 +218,12 @@ impl Store {
 
     /// A damaged segment stays where it is: the damage may be undone there, or lie only in this reading.
     fn move_segments(&self, segments: &[Arc<Segment>]) -> Result<()> {
-        let sound = segments.iter().filter(|segment| segment.is_sound());
-        let (segments, payload): (Vec<_>, Vec<_>) =
-            sound.filter_map(|segment| Some((segment, self.sound_bytes(segment)?))).unzip();
+        let read = |segment| match self.checked(segment, Segment::checked_bytes(segment)) {
+            Err(_) if !segment.is_sound() => None,
+            read => Some(read.map(|bytes| (segment, bytes))),
+        };
+        let sound = segments.iter().map(Arc::as_ref).filter(|segment| segment.is_sound());
+        let (segments, payload): (Vec<_>, Vec<_>) = sound.filter_map(read).collect::<Result<_>>()?;
         if segments.is_empty() {
             return Ok(());
         }
@@ -323,14 +326,13 @@ impl Store {
 
     fn check(&self, segment: &Segment) {
         let place = segment.place.lock().clone();
-        let read = |range| segment.read(range).ok();
-        match place {
-            Place::Pack { .. } | Place::Memory(_) => drop(self.sound_bytes(segment)),
-            Place::File(_) if pieces_hash_to(segment.length(), read, segment.label.id) => {}
-            Place::File(_) => {
-                let cause = format!("a file of {} does not match its name", segment.label.key);
-                self.quarantine(segment, &Code::Unavailable.error(cause))
-            }
-        }
+        let checked = match place {
+            Place::Pack { .. } | Place::Memory(_) => segment.checked_bytes().map(drop),
+            Place::File(_) => segment.parse(Segment::read, |read| {
+                let mismatch = || segment.damage(0..segment.length(), "its file does not match its name");
+                pieces_hash_to(segment.length(), read, segment.label.id).then_some(()).ok_or_else(mismatch)
+            }),
+        };
+        _ = self.checked(segment, checked);
     }
 }

@@ -13,7 +13,7 @@ use crate::log::frame::{self, FORMAT_VERSION, Foreign, Frame, Label};
 use crate::log::{Log, Pack, Place, disk_error};
 use crate::replica::Replica;
 use crate::segment::Summary;
-use crate::stored::Segment;
+use crate::stored::{Segment, calls_for_repair};
 
 /// They wait for the disk, which is fastest with many reads at once.
 const READERS: usize = 16;
@@ -124,7 +124,11 @@ impl Store {
         let in_packs = own
             .filter_map(|id| replica.segment(*id))
             .filter(|it| matches!(*it.place.lock(), Place::Pack { .. }));
-        let damaged = Vec::from_iter(in_packs.filter(|segment| segment.checked_bytes().is_err()).cloned());
+        let damaged = Vec::from_iter(
+            in_packs
+                .filter(|segment| segment.checked_bytes().is_err_and(|error| calls_for_repair(&error)))
+                .cloned(),
+        );
         if !damaged.is_empty() {
             damaged.iter().for_each(|segment| segment.damaged.store(true, SeqCst));
             self.damaged_segments.fetch_add(damaged.len() as u64, SeqCst);

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::Place;
+use crate::stored::Segment;
 
 impl Store {
     /// Whether a segment is here and sound. Only the first call for each copy reads it, so that a commit which has to
@@ -15,8 +16,9 @@ impl Store {
         let segment = self.replicas.read().get(&key).and_then(|replica| replica.segment(id).cloned());
         let Some(segment) = segment else { return false };
         if !segment.verified.load(SeqCst) {
-            if let Err(error) = segment.check_with(|range| segment.read(range).ok()) {
+            if let Err(error) = segment.parse(Segment::read, |read| segment.check_with(read)) {
                 self.quarantine(&segment, &error);
+                return false;
             }
             segment.verified.store(true, SeqCst);
         }

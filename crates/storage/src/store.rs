@@ -28,8 +28,8 @@ use crate::proof::Entry;
 use crate::replica::Replica;
 use crate::reserve::{Purpose, SealRoom};
 use crate::segment::{Outline, Shape, Summary};
-use crate::stored::Segment;
 use crate::stored::cache::Cache;
+use crate::stored::{Segment, calls_for_repair};
 use crate::written::{RECORD, is_record};
 use crate::{Contents, DiskLoad, Owner};
 
@@ -515,9 +515,9 @@ impl Store {
         segment.checked_bytes().inspect_err(|error| self.quarantine(segment, error)).ok()
     }
 
-    /// Makes every head that needs `segment` unreadable, until a good copy arrives.
+    /// Makes every head that needs `segment` unreadable until a good copy arrives, if `cause` tells against it.
     pub(crate) fn quarantine(&self, segment: &Segment, cause: &Error) {
-        if cause.code == Code::OutOfMemory {
+        if !calls_for_repair(cause) {
             return;
         }
         let mut replicas = self.replicas.write();

@@ -13,6 +13,18 @@ pub struct Error {
     /// Where in its statement the mistake is. It does not pass between nodes, whose builds may differ.
     #[serde(skip)]
     pub position: Option<Position>,
+    /// If it is of a read of stored bytes. It does not pass between nodes: each judges only its own.
+    #[serde(skip)]
+    pub read_failure: Option<ReadFailure>,
+}
+
+/// What a read that has failed tells of the bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReadFailure {
+    /// Nothing. They may be sound, so this starts no repair.
+    Unreachable,
+    Absent,
+    Damaged,
 }
 
 /// In characters, from 1.
@@ -229,7 +241,7 @@ impl Code {
             message =
                 [start, " ... ", &message[message.ceil_char_boundary(message.len() - END_BYTES)..]].concat();
         }
-        Error { code: self, message, position: None }
+        Error { code: self, message, position: None, read_failure: None }
     }
 }
 
@@ -248,7 +260,11 @@ impl Error {
 
     /// The same error, after the place where it arose.
     pub fn at(self, place: impl std::fmt::Display) -> Error {
-        self.code.error(format!("{place}: {self}"))
+        Error { read_failure: self.read_failure, ..self.code.error(format!("{place}: {self}")) }
+    }
+
+    pub fn of_read(self, failure: ReadFailure) -> Error {
+        Error { read_failure: Some(failure), ..self }
     }
 
     /// With its position in a request, in which `query` has `before` characters before it.

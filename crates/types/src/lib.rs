@@ -40,7 +40,7 @@ pub use column::modifier::Modifier;
 pub use column::textual::{JSON, JSONB, NUMERIC, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
-pub use error::{Code, Error, Position, Result};
+pub use error::{Code, Error, Position, ReadFailure, Result};
 pub use fair_queue::{FairQueue, Fairness};
 pub use files::{DealtFiles, FileCall, FileFormat, FileShare, FileTable};
 pub use graph::{

@@ -19,11 +19,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::StringViewArray;
 use berth_types::hash::mix;
-use berth_types::{Bucket, SegmentId, TableId, fingerprint, text_hashes};
+use berth_types::{Bucket, ReadFailure, SegmentId, TableId, fingerprint, text_hashes};
 use serde::{Deserialize, Serialize};
 
 use super::page::{LOW_BITS, PAGE_BYTES, Page, PageWriter};
-use crate::disk::Disk;
+use crate::disk::{Disk, failure_of};
 use crate::log::Place;
 use crate::log::files::OwnFile;
 use crate::segment::Extent;
@@ -230,7 +230,7 @@ impl Run {
         })
     }
 
-    /// Gives each hash of these pages with its ordinal. It blocks, and gives way to queries. None if they are damaged.
+    /// Gives each hash of these pages with its ordinal. It blocks, and gives way to queries. None if they cannot be read.
     pub(super) fn read_entries(&self, pages: Range<usize>, mut give: impl FnMut(u64, u32)) -> Option<()> {
         let read = self.disk.read_in_background(&self.place, bytes_of(&pages));
         self.each_page(pages, read, |_, page| {
@@ -244,6 +244,9 @@ impl Run {
         read: io::Result<Vec<u8>>,
         mut visit: impl FnMut(usize, Page),
     ) -> Option<()> {
+        if read.as_ref().is_err_and(|error| failure_of(error) == ReadFailure::Unreachable) {
+            return None;
+        }
         let whole = read.ok().filter(|bytes| bytes.len() == pages.len() * PAGE_BYTES);
         let visited = whole.and_then(|bytes| {
             pages.zip(bytes.chunks(PAGE_BYTES)).try_for_each(|(number, bytes)| {

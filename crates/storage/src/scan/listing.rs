@@ -42,7 +42,7 @@ impl Listing {
         loop {
             if let Some((range, reply)) = &mut self.reply {
                 let bytes = ready!(reply.poll_unpin(context)).map_err(io::Error::other).flatten();
-                let bytes = bytes.map_err(|error| self.segment.damage(range.clone(), error))?;
+                let bytes = bytes.map_err(|error| self.segment.unread(range.clone(), error))?;
                 self.fetched.push((range.clone(), bytes.into()));
                 self.reply = None;
             }

@@ -150,7 +150,7 @@ impl Miss {
             let (run, _) = self.replies.pop().expect("it was just polled");
             match (run, &segment.group(self.group).directory) {
                 (None, Located::At(extent)) => {
-                    let bytes = bytes.map_err(|error| segment.damage(extent.range(), error))?;
+                    let bytes = bytes.map_err(|error| segment.unread(extent.range(), error))?;
                     self.directory = Some(segment.add_directory(self.group, extent, &bytes)?);
                 }
                 (run, _) => {
@@ -158,7 +158,7 @@ impl Miss {
                     let (directory, run) =
                         resident.or(self.directory.as_deref()).zip(run).expect("it names pages");
                     let bytes =
-                        bytes.map_err(|error| segment.damage(directory.bytes_of(run.clone()), error))?;
+                        bytes.map_err(|error| segment.unread(directory.bytes_of(run.clone()), error))?;
                     self.pages.add(segment, directory, run, bytes)?;
                 }
             }

@@ -1,10 +1,9 @@
 //! A sealed file on its way from one replica to another, by byte range.
 
-use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use berth_types::{Code, CommitId, ReplicaKey, Result, SealedFile, SegmentId};
+use berth_types::{CommitId, ReplicaKey, Result, SealedFile, SegmentId};
 use bytes::Bytes;
 
 use crate::log::disk_error;
@@ -61,13 +60,7 @@ impl Store {
     pub fn export_range(&self, key: ReplicaKey, id: SegmentId, offset: u32, length: u32) -> Option<Bytes> {
         let segment = self.replicas.read().get(&key)?.segments.get(&id)?.clone();
         let end = offset.checked_add(length).filter(|end| *end <= segment.label.length)?;
-        let place = segment.place.lock().clone();
-        let damaged = |error: &io::Error| {
-            let cause = format!("bytes {offset} to {end} of a file of {key} cannot be read: {error}");
-            self.quarantine(&segment, &Code::Unavailable.error(cause))
-        };
-        let read = self.cache.disk.read_in_background(&place, offset.into()..end.into());
-        read.inspect_err(damaged).ok().map(Bytes::from)
+        self.checked(&segment, segment.read(offset.into()..end.into())).ok().map(Bytes::from)
     }
 
     /// Takes the file from this disk, if it is there and sound after all. Otherwise says which ranges to fetch.

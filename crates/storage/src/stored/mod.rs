@@ -11,12 +11,14 @@ pub(crate) mod pages;
 pub(crate) mod picking;
 pub(crate) mod slots;
 
+use std::cell::OnceCell;
+use std::io;
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
-use berth_types::{Code, Effect, Error, Operation, Result};
+use berth_types::{Code, Effect, Error, Operation, ReadFailure, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -25,6 +27,7 @@ use self::cache::Cache;
 use self::pages::Pages;
 use self::slots::Slots;
 use crate::decoded::Decoded;
+use crate::disk::failure_of;
 use crate::log::Place;
 use crate::log::frame::Label;
 use crate::prefetch::prefetch;
@@ -229,7 +232,8 @@ impl Segment {
 
     /// The first call for an outlined segment waits for the disk.
     pub fn groups(&self) -> Result<&[Group]> {
-        self.groups.get().map_or_else(|| self.list_with(|range| self.read(range).ok()), |groups| Ok(groups))
+        let list = || self.parse(Segment::read, |read| self.list_with(read));
+        self.groups.get().map_or_else(list, |groups| Ok(groups))
     }
 
     /// For those who have had the index from [`Segment::groups`].
@@ -321,7 +325,9 @@ impl Segment {
         if !self.groups()?.iter().any(|group| self.may_be_overlong(group)) {
             return Ok(Vec::new());
         }
-        let Some(extent) = self.summary(|range| self.read(range).ok())?.footer else { return Ok(Vec::new()) };
+        let Some(extent) = self.parse(Segment::read, |read| self.summary(read))?.footer else {
+            return Ok(Vec::new());
+        };
         match self.read(extent.range())? {
             footer if extent.matches(&footer) => OverlongRow::all(&footer),
             _ => Err(self.damage(extent.range(), "a checksum does not match")),
@@ -375,19 +381,56 @@ impl Segment {
     /// Unchecked.
     pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let place = self.place.lock().clone();
-        self.cache.disk.read_in_background(&place, range.clone()).map_err(|error| self.damage(range, error))
+        self.cache.disk.read_in_background(&place, range.clone()).map_err(|error| self.unread(range, error))
     }
 
     pub fn read_at_once(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let (place, length) = (self.place.lock().clone(), range.end - range.start);
         self.cache.disk.read_bytes.fetch_add(length, Relaxed);
-        place.read(range.start, length as usize).map_err(|error| self.damage(range, error))
+        place.read(range.start, length as usize).map_err(|error| self.unread(range, error))
+    }
+
+    /// Runs a parser that takes bytes which it does not get for damage. If a read has failed, that is the error.
+    pub fn parse<T>(
+        &self,
+        read: fn(&Segment, Range<u64>) -> Result<Vec<u8>>,
+        parse: impl FnOnce(&dyn Fn(Range<u64>) -> Option<Vec<u8>>) -> Result<T>,
+    ) -> Result<T> {
+        let failed = OnceCell::new();
+        let parsed = parse(&|range| read(self, range).map_err(|error| failed.set(error)).ok());
+        parsed.map_err(|error| failed.into_inner().unwrap_or(error))
+    }
+
+    /// For a read of `range` that has failed.
+    pub fn unread(&self, range: Range<u64>, error: io::Error) -> Error {
+        match failure_of(&error) {
+            failure @ ReadFailure::Unreachable => {
+                let key = self.label.key;
+                Code::Unavailable
+                    .error(format!("a replica of {key} cannot be read now: {error}"))
+                    .of_read(failure)
+            }
+            failure @ (ReadFailure::Absent | ReadFailure::Damaged) => {
+                self.damage(range, error).of_read(failure)
+            }
+        }
     }
 
     pub fn damage(&self, range: Range<u64>, cause: impl std::fmt::Display) -> Error {
         let (key, Range { start, end }) = (self.label.key, range);
         Code::Unavailable
             .error(format!("a replica of {key} is damaged, in bytes {start} to {end} of a segment: {cause}"))
+            .of_read(ReadFailure::Damaged)
+    }
+}
+
+/// Whether an error in reading a segment shows that it needs a good copy.
+pub(crate) fn calls_for_repair(error: &Error) -> bool {
+    match error.read_failure {
+        Some(ReadFailure::Absent | ReadFailure::Damaged) => true,
+        Some(ReadFailure::Unreachable) => false,
+        // It was read, and then not decoded.
+        None => error.code != Code::OutOfMemory,
     }
 }
 

@@ -4,6 +4,7 @@ mod bitmaps;
 #[path = "../support/decided.rs"]
 mod decided;
 mod memory;
+mod outages;
 
 use std::collections::BTreeSet;
 use std::fs;
