@@ -3,6 +3,7 @@
 //! Invariant: only the store's own word makes an object absent. Whatever is not understood is an outage, which tells
 //! nothing of the object.
 
+use std::collections::BTreeMap;
 use std::error::Error as StdError;
 use std::io;
 
@@ -74,7 +75,7 @@ pub fn of_writer(error: io::Error) -> object_store::Error {
 
 /// Without the keys among `options`. After its message, S3 quotes the key and the token that it was sent. Others may do
 /// so within it.
-pub fn without_keys(text: &str, options: &crate::s3::Options) -> String {
+pub fn without_keys(text: &str, options: &BTreeMap<String, String>) -> String {
     let text = text.split_inclusive("</Message>").next().unwrap_or_default().to_owned();
     let keys = options
         .iter()
