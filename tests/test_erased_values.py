@@ -1,6 +1,7 @@
 """A purge also takes a row's values out of the catalog's statistics, and so out of later backups."""
 
 import json
+import re
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from cluster import ask, wait_until
+from keepers import cut_power, first_rows, start
 from test_keys import SECRET, copy, files_with, keep_secret
 from test_named_snapshots import notices_of
 from test_snapshots import as_of, take_automatic
@@ -107,6 +109,27 @@ def test_the_catalogs_file_loses_the_values_of_a_purged_row(start_cluster):
     coordinator.kill()
     coordinator.start()
     assert cluster.sql("TABLE t ORDER BY 1") == [(0,), (1,), (1e9,)]
+
+
+def kept_by(worker):
+    """The first bytes of each encrypted entry and checkpoint in its files."""
+    files = [file.read_bytes() for file in worker.data_dir.glob("kept-log-*")]
+    return {start for file in files for start in re.findall(rb"(?s)\xa6sealed[\xc4-\xc6].{32}", file)}
+
+
+def test_the_keepers_files_lose_the_log_from_before_a_purge(start_cluster):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE t AS SELECT 98765.4321::float8 AS salary")
+    cluster.sql("DELETE FROM t")
+    before = [(worker, kept_by(worker)) for worker in cluster.workers]
+    assert all(kept for _, kept in before)
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not any(kept & kept_by(worker) for worker, kept in before), "the log to be gone", 120)
+    cluster.sql("INSERT INTO t VALUES (1)")
+    cut_power(cluster.nodes)
+    cluster.coordinators[0].wipe()
+    start(cluster.nodes)
+    assert first_rows(cluster, "TABLE t") == [(1,)]
 
 
 def test_a_backup_right_after_a_vacuum_takes_no_purged_row_from_the_one_before(cluster, db, tmp_path):

@@ -10,8 +10,10 @@ import time
 import pytest
 
 from cluster import comes_true, wait_until
+from keepers import keepers_of, paused
 from known_bugs import expect, known_bug
 from test_certificates import settings
+from test_erased_values import kept_by
 
 
 @known_bug("all workers share one key")
@@ -71,3 +73,20 @@ def test_etcds_files_lose_the_values_of_a_purged_row(start_cluster):
     cluster.sql("VACUUM t")
     wait_until(lambda: is_trimmed() or time.sleep(1), "the log to be trimmed", 180)
     expect(comes_true(lambda: not files_with_it(), 2), files_with_it())
+
+
+@known_bug("a worker that is no longer a keeper keeps the log as it last had it")
+def test_a_former_keeper_loses_the_log_from_before_a_purge(start_cluster):
+    cluster = start_cluster(workers=6)
+    wait_until(lambda: len(keepers_of(cluster)) == 5, "five keepers")
+    cluster.sql("CREATE TABLE t AS SELECT 98765.4321::float8 AS salary")
+    former = keepers_of(cluster)[0]
+    with paused([former]):
+        wait_until(lambda: former not in (now := keepers_of(cluster)) and len(now) == 5, "another keeper")
+    present = keepers_of(cluster)[0]
+    formers, presents = kept_by(former), kept_by(present)
+    assert formers and presents
+    cluster.sql("DELETE FROM t")
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not presents & kept_by(present), "a keeper's log to be gone", 120)
+    expect(comes_true(lambda: not formers & kept_by(former), 2))

@@ -134,7 +134,11 @@ impl Replicas {
             self.keeping.waiting.try_acquire().map_err(|_| Code::Busy.error("its disk is far behind"))?;
         let (this, mut log) = (self.clone(), self.keeping.log.clone().lock_owned().await);
         let answer = move || {
-            work(&this.keeping, &mut log).map_err(|error| {
+            let outcome = work(&this.keeping, &mut log);
+            if let Some(scrub) = log.take_scrub() {
+                this.runtime.spawn(scrub.pursue(this.keeping.log.clone()));
+            }
+            outcome.map_err(|error| {
                 if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) {
                     tracing::warn!(%error, "this worker's copy of the catalog's log is damaged, and will be replaced");
                     this.keeping.start_empty(&mut log);

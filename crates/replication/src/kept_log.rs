@@ -9,6 +9,8 @@
 //!
 //! The file with the higher generation counts, up to its first frame that is damaged or has another salt.
 
+mod scrub;
+
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -18,6 +20,7 @@ use std::time::Duration;
 use berth_keepers::Record;
 use berth_types::ClusterId;
 
+use self::scrub::Scrub;
 use crate::folder::KEPT_LOGS;
 
 const HEADER_BYTES: usize = 24;
@@ -35,6 +38,7 @@ pub(crate) struct KeptLog {
     end: u64,
     /// None until it has been written whole. After a start or a failure, the kernel may show pages that the disk lacks.
     file: Option<File>,
+    scrub: Option<Scrub>,
 }
 
 /// What one file holds.
@@ -52,7 +56,7 @@ impl KeptLog {
         let found = KEPT_LOGS.iter().filter_map(|name| parse(&read_patiently(&folder.join(name))?));
         let found = found.max_by_key(|contents| contents.generation);
         let (generation, salt, end) = found.as_ref().map_or((0, 0, 0), |it| (it.generation, it.salt, it.end));
-        let log = KeptLog { folder: folder.into(), generation, salt, end, file: None };
+        let log = KeptLog { folder: folder.into(), generation, salt, end, file: None, scrub: None };
         (log, found.map(|contents| (contents.cluster, contents.whole)))
     }
 
@@ -98,7 +102,13 @@ impl KeptLog {
         File::open(&self.folder)?.sync_all()?;
         (self.generation, self.salt, self.end, self.file) =
             (generation, salt, frame.len() as u64, Some(file));
+        self.scrub = Some(Scrub { generation, frame });
         Ok(())
+    }
+
+    /// One is due after each whole record.
+    pub fn take_scrub(&mut self) -> Option<Scrub> {
+        self.scrub.take()
     }
 
     fn write_at(&self, file: &File, frame: &[u8], offset: u64) -> io::Result<()> {
@@ -150,10 +160,17 @@ fn lengthen(file: &File, length: u64) -> io::Result<()> {
 
 fn frame(generation: u64, salt: u64, cluster: ClusterId, record: &Record) -> io::Result<Vec<u8>> {
     let body = rmp_serde::to_vec_named(&(cluster, record)).map_err(io::Error::other)?;
-    let mut frame =
-        [[body.len() as u64, generation, salt].map(u64::to_le_bytes).as_flattened(), &body].concat();
-    frame.extend(crc32fast::hash(&frame).to_le_bytes());
+    let header = [body.len() as u64, 0, salt].map(u64::to_le_bytes);
+    let mut frame = [header.as_flattened(), &body, &[0; CHECKSUM_BYTES]].concat();
+    stamp(&mut frame, generation);
     Ok(frame)
+}
+
+/// Sets its generation, and its checksum.
+fn stamp(frame: &mut [u8], generation: u64) {
+    let (checked, checksum) = frame.split_at_mut(frame.len() - CHECKSUM_BYTES);
+    checked[8..16].copy_from_slice(&generation.to_le_bytes());
+    checksum.copy_from_slice(&crc32fast::hash(checked).to_le_bytes());
 }
 
 fn parse(bytes: &[u8]) -> Option<Contents> {
@@ -182,9 +199,9 @@ mod tests {
 
     use super::*;
 
-    const CLUSTER: ClusterId = ClusterId(7);
+    pub const CLUSTER: ClusterId = ClusterId(7);
 
-    fn record(version: u64, is_checkpoint: bool) -> Record {
+    pub fn record(version: u64, is_checkpoint: bool) -> Record {
         let at = |version| Position { version: Version(version), nonce: version };
         let (position, sealed, mut record) = (at(version), vec![1; 100].into(), Record::default());
         match is_checkpoint {
