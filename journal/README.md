@@ -137,6 +137,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Single sign-on](single-sign-on.md): a provider's user is a role that the first login makes.
 - [The history of queries](query-history.md): an ordinary table that no statement waits for.
 - [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
+- [Erasing the catalog](erasing-the-catalog.md): a purged value in keepers' files, in samples and in etcd.
 - [Leaks that stay](leaks-that-stay.md): timing, the workers' key, and what a purge leaves of the catalog.
 - [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.
 

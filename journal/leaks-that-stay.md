@@ -1,6 +1,6 @@
 # Leaks that stay
 
-Four known issues tell a little of hidden or erased values. None of the ways below was built or measured.
+Some known issues tell a little of hidden or erased values. None of the ways below was built or measured.
 
 ## A query's time
 
@@ -18,17 +18,9 @@ No fix closes it while hidden and visible rows share files, caches and cores.
 Any worker may be given any bucket, and any shuffle's rows. So a worker that is taken over comes to see any row, whatever key it has.
 A key for each worker, with a coordinator's signed permit for each fetch, would limit a key that leaks *without* its machine. That can be built. [Revoking](bugs/k18_workers_key_cannot_be_revoked.md) is what there is.
 
-## The trimmed log, in etcd's and the keepers' files
+## The trimmed log, in etcd's and former keepers' files
 
-A commit's entry has the least and greatest value of each column of numbers or times, which for one row are its values.
-
-| Way | What it takes |
-|---|---|
-| Round the ends | [Tried](bugs/g9_backup_has_an_erased_value.md): dates and small numbers stay as they are |
-| Encrypt entries, and destroy the key at a purge | The key cannot pass through etcd, whose write-ahead log would keep it. With it only on the keepers, etcd alone no longer opens |
-| Make etcd turn its files over | 64 MB of filler, a snapshot and a defragmentation on each member for each purge, which stalls that member |
-| Keep ranges on the workers, and out of the log | The likeliest fix. The planner and expiry would have to ask the workers |
-| For a keeper, write each checkpoint to both files, and zero what follows it | Twice the bytes while commits wait. Zeroing the spare alone would turn rot in the other file from an old disk into an empty one |
+See [Erasing the catalog](erasing-the-catalog.md).
 
 ## A sample's 16 bits
 

@@ -1,0 +1,61 @@
+# Erasing the catalog
+
+A commit's entry has the least and greatest value of each column of numbers or times, which for one row are its values.
+A purge [narrows the ranges and trims the log](bugs/g9_backup_has_an_erased_value.md). This entry is about what outlasted that.
+No fix could cost durability, time in a commit, a stall, or the planner's estimates.
+
+## A keeper's files: fixed
+
+A keeper writes each checkpoint to the other of two files, in place. So the spare had the whole log from before, and the current file had an older one after its end.
+
+| Way | Verdict |
+|---|---|
+| Zero the spare | Rot in the other's first frame would leave an empty disk, where it left an old one |
+| Write both files before the reply | Twice the bytes, and up to a whole log of zeros, while commits wait |
+| Write a third file, and rename it over the spare | The spare is never torn. But it needs room on a full disk, and takes the last of it from deletes |
+| Truncate | It gives up the room that a full disk needs for the commit that frees it |
+| **Afterwards, copy the record over the spare, one generation lower, and zero what follows in both** | Chosen |
+
+It follows every checkpoint, so a keeper need not know of purges, and neither the messages nor the format changed. Each step holds the log's lock for a copy of 256 KiB into the page cache, and syncs outside it.
+A commit's own sync may carry one step's zeros. That was not timed.
+
+The spare is torn until the copy is synced, as a file has always been while a checkpoint is written to it. The other file is whole then.
+After the copy, rot leaves a later state than it did before. If the spare is too short and the disk is full, it stays as it is, and the scrub tries again every 10 s.
+
+## A former keeper: open
+
+I had missed this one. A worker that loses its seat gets no more requests, so it keeps its log for good, encrypted. `test_a_former_keeper_loses_the_log_from_before_a_purge` shows it.
+
+It cannot just delete the files. Its last term is what leads a restored etcd to the present keepers, and its chain is what `--accept-loss-after` goes on from if they are all lost.
+Nor can it take a later checkpoint under its old ballot, whose seal covers the ballot, or claim the present ballot without a seat, since repairs weigh such claims.
+
+The best design that I found, not built: the leader sends an unseated worker the present term and a chosen checkpoint, which it stores as a learner that no quorum counts.
+That keeps both uses, with newer contents. `verdict.rs` must then tell a learner from a keeper, so it needs the keepers' simulation, and a feature version.
+
+## etcd's files: open
+
+Measured on 0.2.1 with etcd 3.4.23 and three members: 200 commits of one float each, a `DELETE` and a `VACUUM`. Each member's files were searched for the values.
+
+| Values found in | Before | 80 s after the `VACUUM` | After `etcdctl defrag` |
+|---|---|---|---|
+| The database | 198 | 159 to 171 | 0 |
+| The write-ahead log | 198 | 198 | 198 |
+
+The defragmentation stopped each member for up to 0.1 to 0.2 s, the client's start included, with a nearly empty catalog on a busy machine.
+A commit added about 960 bytes to the write-ahead log, and the idle cluster 1.8 kB a second. etcd keeps five files of 64 MB, so by that rate an entry leaves after about two days. That was not waited for.
+
+| Way | Why not |
+|---|---|
+| Round the ends | [Tried](bugs/g9_backup_has_an_erased_value.md): dates and small numbers stay as they are |
+| Make etcd turn its files over | At least 64 MB of filler through the log that commits share, and a defragmentation, for each purge. Both stall. It does nothing for an etcd that Berth does not run |
+| Overwrite old entries in place, with bytes of the same CRC | A torn write breaks the chain of checksums, and a lagging member would be sent the overwritten entries. The free pages belong to the running etcd |
+| Encrypt whole entries, and destroy the key at a purge | The key cannot pass through etcd. With it only on the keepers, etcd alone no longer opens |
+| Keep ranges on the workers | The planner and expiry would have to ask the workers |
+| **Encrypt only the columns' summaries, under a key that only the keepers hold** | The best that I found. Not built |
+
+In that design entries and checkpoints carry the summaries in a box. The checkpoint after a purge begins a new key, and the scrub above destroys the old one. Without the key, etcd alone still gives every table and row, with summaries that are *unknown* until a purge measures them again.
+
+I traced who goes by a summary. Estimates and the console can do without. Three others need an *unknown* that differs from *no values*, which is what a missing range means today:
+expiry (`writer/src/expiry.rs`), the test that a sum of floats cannot overflow (`coordinator/src/plans.rs`), and the test that a dropped column had values (`catalog/src/purges.rs`).
+Coordinators would need the key from a keeper before they replay, former keepers would have to lose it too, and the registers would need a way to be measured again.
+Constants in definitions, such as a dropped column's default, would stay in etcd's files all the same.
