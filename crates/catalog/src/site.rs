@@ -1,6 +1,6 @@
 //! This coordinator's store, network and cipher, as the [keepers' protocol](berth_keepers) uses them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,7 +11,7 @@ use berth_keepers::{
     Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Step, Term, choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
-use berth_rpc::Network;
+use berth_rpc::{Network, Symptom};
 use berth_types::{ClusterId, Code, Error, Result, Version};
 use futures::FutureExt;
 use futures::future::Either;
@@ -60,6 +60,8 @@ pub(crate) struct Site {
     pub failures: Arc<Mutex<BTreeMap<String, String>>>,
     /// By name, what each keeper has last said of its [room](Status::room_bytes).
     pub rooms: Arc<Mutex<BTreeMap<String, Option<u64>>>>,
+    /// Names and addresses at which a call has been turned away. Unlike silence, that shows that no such keeper ran there.
+    vacated: Arc<Mutex<BTreeSet<(String, SocketAddr)>>>,
     pub progress: Progress,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
@@ -84,6 +86,7 @@ impl Site {
             sought: Mutex::default(),
             failures: Arc::default(),
             rooms: Arc::default(),
+            vacated: Arc::default(),
             progress: Progress::default(),
             borne_out: Mutex::default(),
             may_outbid: false.into(),
@@ -207,10 +210,18 @@ impl berth_keepers::Site for Site {
             let reply = timeout(BULK_CALL_TIME_MAX, peer.call(&AskKeeperInBulk(call), silence_max));
             Either::Left(tokio::spawn(reply.inspect(|_| drop(copying))).map(|ended| ended.ok()?.ok()))
         });
-        let rooms = self.rooms.clone();
+        let (rooms, vacated) = (self.rooms.clone(), self.vacated.clone());
         let (cached, failures, name) = (self.log.cached(), self.failures.clone(), name.to_owned());
         async move {
-            let reply = match sent?.await {
+            let reply = sent?.await;
+            let is_turned_away = match &reply {
+                Some(Err(error)) => error.symptom != Symptom::Other,
+                reply => matches!(reply, Some(Ok(Err(_)))),
+            };
+            if is_turned_away {
+                vacated.lock().insert((name.clone(), address));
+            }
+            let reply = match reply {
                 Some(Err(error)) => Err(error.to_string()),
                 Some(Ok(reply)) => reply.map_err(|error| error.message),
                 None => Err("no answer in time".into()),
@@ -289,8 +300,9 @@ impl berth_keepers::Site for Site {
         self.runs.get().is_some_and(|runs| runs.has_ended(ballot.owner))
     }
 
-    fn could_prove_its_end(&self, ballot: Ballot) -> bool {
-        !self.runs.get().is_some_and(|runs| runs.is_of_earlier_build(ballot.owner))
+    fn has_lost_keeper(&self, ballot: Ballot, seat: &Seat) -> bool {
+        self.runs.get().is_some_and(|runs| runs.is_of_earlier_build(ballot.owner))
+            && self.vacated.lock().contains(&(seat.name.clone(), seat.address))
     }
 
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {

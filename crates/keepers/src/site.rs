@@ -111,9 +111,9 @@ pub trait Site {
     /// Whether its sole writer is proved to answer nothing more.
     fn has_ended(&self, ballot: Ballot) -> bool;
 
-    /// An earlier release's could not. Its keepers are taken to have moved with their disks, or its folders would not open elsewhere.
-    fn could_prove_its_end(&self, _ballot: Ballot) -> bool {
-        true
+    /// A sole writer of 0.2.0 left no such proof. Then it must do that this keeper of its is known to have ended.
+    fn has_lost_keeper(&self, _ballot: Ballot, _seat: &Seat) -> bool {
+        false
     }
 
     /// Records in the store a ballot that is at least this one, and later than any recorded there.

@@ -144,10 +144,11 @@ impl Evidence<'_> {
         } else {
             return None;
         };
-        let distrusts_disks = site.follows(Rule::TakeOverFromNoCopy) && site.could_prove_its_end(term.ballot);
         let is_replaced = |seat: &&Seat| {
             let has_disk = self.status(seat).is_some_and(|it| it.has_disk_of(seat));
-            has_moved(site, self.answers, seat) && (!has_disk || distrusts_disks)
+            let may_be_copy =
+                site.follows(Rule::TakeOverFromNoCopy) && !site.has_lost_keeper(term.ballot, seat);
+            has_moved(site, self.answers, seat) && (!has_disk || may_be_copy)
         };
         let replaced = Vec::from_iter(seats.into_iter().filter(is_replaced).cloned());
         (!replaced.is_empty() && self.accepted != Some(claim.tip.version))
