@@ -72,12 +72,11 @@ impl Snapshot {
         Label::new(Some("\0vacuum"), &format!("{} {} {number}", self.cluster, table.0))
     }
 
-    /// Of the snapshots that keep rows which a VACUUM was to erase. An automatic one that shares them with a named one
-    /// counts only if it might outlast that.
+    /// Of the named snapshots that keep rows which a VACUUM was to erase.
     pub fn names_with_lost_rows(&self, table: TableId) -> impl Iterator<Item = &str> {
         let spared = self.images_with_lost_rows(table).filter(|image| self.is_named(image));
         let saved = spared.flat_map(|image| self.saved_with(image));
-        saved.filter(|it| it.cause == Cause::Named || !self.spares_images()).map(|it| it.name.as_str())
+        saved.filter(|it| it.cause == Cause::Named).map(|it| it.name.as_str())
     }
 
     /// Of the named snapshots that have the table, as it is or as it was.
@@ -87,16 +86,7 @@ impl Snapshot {
         as_it_is.map(|it| it.name.as_str()).chain(self.names_with(self.all_images_of(table))).collect()
     }
 
-    /// The change that VACUUM makes. A plain purge leaves [`Snapshot::erasure_by_vacuum`] to its caller.
-    pub fn vacuum(&self, table: TableId) -> Change {
-        let has_snapshots = self.feature_version >= crate::SNAPSHOTS_SINCE_FEATURE_VERSION;
-        match self.spares_images() || has_snapshots && self.names_with_table(table).is_empty() {
-            true => Change::Saved(SavedChange::Vacuum(table)),
-            false => Change::BeginPurge(table),
-        }
-    }
-
-    pub fn erasure_by_vacuum(&self, table: TableId) -> Vec<(TableId, u64)> {
+    fn erasure_by_vacuum(&self, table: TableId) -> Vec<(TableId, u64)> {
         let automatic = self.images_with_lost_rows(table).filter(|image| !self.is_named(image));
         automatic.map(Image::name).collect()
     }

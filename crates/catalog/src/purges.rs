@@ -53,17 +53,9 @@ impl Snapshot {
                 || table.columns.iter().any(|column| column.is_dropped)
                     && views().any(|view| view.without_dropped_defaults_of(table).is_some())
         };
-        // Before that, the copy would take the table from its snapshots.
-        self.spares_images()
-            && table.kind() == RelationKind::Table
+        table.kind() == RelationKind::Table
             && !(table.is_temporary() || table.is_system() || self.was_found(table.id))
             && (self.has_dropped_values(table.id, table) || has_defaults())
-    }
-
-    /// The definition that a change of layout begins with.
-    pub fn to_copy(&self, table: &Table) -> Table {
-        // Earlier builds would not take another for a copy, and so fail the feeds that its switch overtakes.
-        if self.spares_images() { table.without_dropped_defaults(table) } else { table.clone() }
     }
 
     /// Of the snapshots whose files may have such values.

@@ -82,14 +82,8 @@ impl Controller {
             snapshot.visible_table(id).map(|_| id).or_else(|| Some(snapshot.successor_of(id)?.id))
         };
         for &table in tables {
-            let beginning =
-                |snapshot: &Snapshot| Ok(present(snapshot, table).map(|table| snapshot.vacuum(table)));
-            self.catalog.change(beginning).await?;
-            self.change_if_due(|snapshot| {
-                let images = snapshot.erasure_by_vacuum(present(snapshot, table)?);
-                (!images.is_empty()).then_some(Change::Saved(SavedChange::Erase(images)))
-            })
-            .await?;
+            let vacuum = |table| Change::Saved(SavedChange::Vacuum(table));
+            self.catalog.change(|snapshot| Ok(present(snapshot, table).map(vacuum))).await?;
         }
         let (mut least, mut progressed_at) = (usize::MAX, Instant::now());
         loop {

@@ -76,7 +76,8 @@ impl LayoutChange {
             };
         new_group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name_size(name))?;
         let layout = if spec.replicated { Layout::Replicated } else { Layout::Bucketed { key, buckets } };
-        let table = Table { id: snapshot.next_table, group, layout, sort_by, ..snapshot.to_copy(old) };
+        let table =
+            Table { id: snapshot.next_table, group, layout, sort_by, ..old.without_dropped_defaults(old) };
         Ok(Definition {
             table,
             group: new_group,
@@ -135,7 +136,8 @@ impl LayoutChange {
 /// What takes the place of `old`, whose group follows the draft `first`.
 pub(crate) fn define_beside(first: &Table, old: &Table, snapshot: &Snapshot) -> Result<Definition> {
     snapshot.check_definition(old)?;
-    let mut table = Table { id: snapshot.next_table, group: first.group, ..snapshot.to_copy(old) };
+    let mut table =
+        Table { id: snapshot.next_table, group: first.group, ..old.without_dropped_defaults(old) };
     if let Layout::Bucketed { buckets, .. } = &mut table.layout {
         *buckets = first.buckets();
     }
