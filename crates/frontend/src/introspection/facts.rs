@@ -267,6 +267,19 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
     options.iter().map(|option| shown(option)).collect()
 }
 
+/// Earlier builds let an index have the name of a table or of another index, by which no restore could make it.
+fn restored_name(relations: &[Relation], table: &Relation, index: &Index) -> String {
+    let is_taken = |name: &str| {
+        let is_rival = |other: &Index| other.name == name && !other.is_primary && other.oid != index.oid;
+        let has_it = |other: &Relation| other.name == name || other.indexes.iter().any(is_rival);
+        relations.iter().any(|other| other.schema == table.schema && has_it(other))
+    };
+    match is_taken(&index.name) {
+        true => free_name(&format!("{}_{}", index.name, index.oid), is_taken),
+        false => index.name.clone(),
+    }
+}
+
 impl Facts {
     pub fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
         self.relations.iter().flat_map(|relation| relation.indexes.iter().map(move |index| (relation, index)))
@@ -278,21 +291,8 @@ impl Facts {
 
     pub fn definition_of(&self, table: &Relation, index: &Index) -> String {
         let is_restored = self.settings.is_dumping() && !index.is_primary;
-        let name = if is_restored { &self.restored_name(table, index) } else { &index.name };
+        let name = if is_restored { &restored_name(&self.relations, table, index) } else { &index.name };
         index.definition(name, &table.schema, &table.name, self.quote())
-    }
-
-    /// Earlier builds let an index have the name of a table or of another index, by which no restore could make it.
-    fn restored_name(&self, table: &Relation, index: &Index) -> String {
-        let is_taken = |name: &str| {
-            let is_rival = |other: &Index| other.name == name && !other.is_primary && other.oid != index.oid;
-            let has_it = |other: &Relation| other.name == name || other.indexes.iter().any(is_rival);
-            self.relations.iter().any(|other| other.schema == table.schema && has_it(other))
-        };
-        match is_taken(&index.name) {
-            true => free_name(&format!("{}_{}", index.name, index.oid), is_taken),
-            false => index.name.clone(),
-        }
     }
 
     /// The tables of the schema `facts`, which `catalog.sql` reads.
@@ -541,4 +541,22 @@ fn booleans<R>(rows: &[R], value: impl Fn(&R) -> bool) -> ArrayRef {
 
 fn texts<R, T: AsRef<str>>(rows: &[R], value: impl Fn(&R) -> T) -> ArrayRef {
     Arc::new(StringArray::from_iter_values(rows.iter().map(value)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dump_renames_an_index_that_has_the_name_of_a_table_or_of_another_index() {
+        let mut all = relations(&Snapshot::default(), None);
+        let index =
+            |oid, name: &str| Index { oid, name: name.into(), is_primary: false, columns: Vec::new() };
+        all[1].name = "twin".into();
+        all[0].indexes = vec![index(1, "twin"), index(2, "shared"), index(3, "own")];
+        all[1].indexes = vec![index(4, "shared"), index(5, "twin_1")];
+        let names =
+            all.iter().flat_map(|table| table.indexes.iter().map(|it| restored_name(&all, table, it)));
+        assert_eq!(Vec::from_iter(names), ["twin_11", "shared_2", "own", "shared_4", "twin_1"]);
+    }
 }
