@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, settings, wait_until
 
 HERE = Path(__file__).parent
 #: More than lie between two checkpoints of the catalog.
@@ -132,7 +132,9 @@ def make(archive, catalog):
     with tempfile.TemporaryDirectory() as folder:
         if catalog == "etcd":
             etcd_layout(folder, first_port=9930)
-        with Cluster(folder, workers=3) as cluster, cluster.connect() as db:
+        # On a slow machine the commits would pass for a steady feed, and be sealed. They are to stay a tail.
+        flags = settings(coordinator="seal-after=100h")
+        with Cluster(folder, workers=3, flags=flags) as cluster, cluster.connect() as db:
             rows = fill(cluster, db)
             assert all(worker.metric("berth_links") > worker.metric("berth_replicas") for worker in cluster.workers)
             end(cluster)
