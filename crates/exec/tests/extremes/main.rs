@@ -139,6 +139,7 @@ fn every_scalar_function_keeps_to_its_bound() {
         ("numeric_round", "round(repeat('9', 999)::numeric, 2147483647)"),
         ("numeric_trunc", "trunc(repeat('9', 999)::numeric, -2147483647)"),
         ("round_timestamps", "ARRAY[TIMESTAMP '200000-12-31 23:59:59.9', NULL]::timestamp(0)[]"),
+        ("array_sorted_set_by_key", "json_object_agg(DISTINCT id % 7, id::float8)"),
         ("row_is_null", "row_is_null(ROW(c0_5, c4_1))"),
         ("row_is_not_null", "row_is_not_null(ROW(c0_5, c4_1))"),
         ("row_with_chars", "ROW(c0_5::bpchar, c4_1)"),
