@@ -117,7 +117,12 @@ fn lowered(
     let Lowering::Set(_) = line.lowering else {
         return Ok((schema, vec![(lower_call(line, arguments, result, None, &zone)?, result)]));
     };
-    let columns = line.columns.iter().map(|(_, of)| *of).chain([result]).map(Type::array);
+    let columns = line
+        .columns_for(types.first().copied())
+        .into_iter()
+        .map(|(_, of)| of)
+        .chain([result])
+        .map(Type::array);
     Ok((schema, lower_set(line, arguments, result, &zone)?.into_iter().zip(columns).collect()))
 }
 

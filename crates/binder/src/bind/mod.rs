@@ -20,7 +20,7 @@ mod sets;
 mod windows;
 mod with;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::SessionValues;
@@ -171,6 +171,8 @@ struct Binder<'a> {
     /// `None` in a statement's own text, unless that is to be stored.
     stored: Option<StoredSql>,
     earlier: expr::Earlier,
+    /// The fields of each column that holds a function's row, since a record's type does not tell them.
+    rows_of_calls: BTreeMap<ColumnId, Vec<(&'static str, Type)>>,
     columns_made: u32,
     with_queries_made: u32,
     views_opened: usize,
@@ -320,6 +322,7 @@ impl<'a> Binder<'a> {
             rights: Rights::default(),
             stored: environment.has_stored_text.then_some(StoredSql::Written),
             earlier: expr::Earlier::default(),
+            rows_of_calls: BTreeMap::new(),
             columns_made: 0,
             with_queries_made: 0,
             views_opened: 0,
@@ -371,6 +374,7 @@ impl<'a> Binder<'a> {
     fn column_for(&mut self, name: &str, value: &Expr) -> Column {
         let column = self.new_column(name, value.of);
         self.note_column(&column, Some(value));
+        self.rows_of_calls.extend(self.columns_of_call(value).map(|fields| (column.id, fields)));
         column
     }
 

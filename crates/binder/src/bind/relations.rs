@@ -245,8 +245,9 @@ impl Binder<'_> {
                 );
             }
             match &call.kind {
-                Kind::Call(function, _) if !function.columns.is_empty() => {
-                    columns.extend(function.columns.iter().map(|(name, of)| self.new_column(*name, *of)));
+                Kind::Call(function, arguments) if !function.columns.is_empty() => {
+                    let own = function.columns_for(arguments.first().map(|first| first.of));
+                    columns.extend(own.into_iter().map(|(name, of)| self.new_column(name, of)));
                 }
                 _ => columns.push(self.new_column(&only_name, call.of)),
             }

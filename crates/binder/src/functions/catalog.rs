@@ -110,8 +110,12 @@ pub const LINES: &[&[Function]] = &[
     ],
     &of_vector(&[INT2_VECTOR, INT4]),
     &of_vector(&[OID_VECTOR, INT4]),
-    // It gives each item `x` with its number `n`. Here it gives the item alone, and `bind` knows both fields.
-    &[set(EXPAND_ARRAY, &[ARRAY], ELEMENT, |call| Ok(call.arguments))],
+    &[set(EXPAND_ARRAY, &[ARRAY], RECORD, |mut call| {
+        let [items] = call.take()?;
+        let count = Value::kernel("array_length", vec![items.clone()], Type::INT4)?;
+        Ok(vec![items, Value::kernel("generate_series", vec![Value::integer(1), count], Type::INT4.array())?])
+    })
+    .with_columns(&[("x", Type::RECORD), ("n", Type::INT4)])],
 ];
 
 pub const EXPAND_ARRAY: &str = "_pg_expandarray";

@@ -22,6 +22,9 @@ pub static NTH: Function = aggregate("nth_value", &[ELEMENT, INT4], ELEMENT, |ca
 })
 .extension();
 
+/// `(row).name`, of a function's row.
+pub static FIELD: Function = same("get_field", &[RECORD, TEXT], ELEMENT);
+
 /// Takes a subquery's number of rows, and its value. It fails if there are several.
 pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);
 

@@ -136,6 +136,17 @@ impl PartialEq for Function {
     }
 }
 
+impl Function {
+    /// Its `columns`, for a first argument of this type. Only the item of `_pg_expandarray` depends on that.
+    pub fn columns_for(&self, first: Option<Type>) -> Vec<(&'static str, Type)> {
+        let mut columns = self.columns.to_vec();
+        if let (catalog::EXPAND_ARRAY, Some(array)) = (self.name, first) {
+            columns[0].1 = array.item();
+        }
+        columns
+    }
+}
+
 /// Every line of the table.
 pub fn all() -> impl Iterator<Item = &'static Function> {
     FAMILIES.iter().flat_map(|(_, lines)| lines.iter().copied().flatten())

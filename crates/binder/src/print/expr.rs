@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use super::constants::constant;
 use super::{Printer, leading, whole_row};
 use crate::functions::Lowering;
-use crate::functions::internal::{CURRENT_USER, DESPITE, DRAWN_ONCE, SESSION_USER, STATEMENT_DELAY};
+use crate::functions::internal::{CURRENT_USER, DESPITE, DRAWN_ONCE, FIELD, SESSION_USER, STATEMENT_DELAY};
 use crate::tree::{
     Aggregate, CastKind, Expr, Frame, FrameBound, Kind, Quantifier, Query, SortKey, SubqueryKind, Subscript,
     Test, Window,
@@ -80,6 +80,12 @@ impl Printer {
             }
             Kind::Call(function, arguments) if **function == DRAWN_ONCE => return self.form(&arguments[0]),
             Kind::Call(function, arguments) if **function == DESPITE => atom(self.despite(arguments)?),
+            Kind::Call(function, arguments)
+                if **function == FIELD
+                    && let Kind::Constant(name) = &arguments[1].kind =>
+            {
+                atom(format!("(({}).{})", self.expr(&arguments[0])?, identifier(&name.to_string())))
+            }
             Kind::Call(function, arguments) if is_operator(function.name) => {
                 self.operator(function.name, arguments)?
             }

@@ -2,10 +2,9 @@
 
 use berth_types::Result;
 
-use super::{Bound, constant, text};
+use super::text;
 use crate::bind::{Binder, unsupported};
-use crate::functions::catalog::EXPAND_ARRAY;
-use crate::tree::{Expr, Kind};
+use crate::tree::Expr;
 use crate::types::{Base, Context, Type};
 
 impl Binder<'_> {
@@ -29,18 +28,6 @@ impl Binder<'_> {
                 self.coerce(items.into(), array, Context::Explicit)
             }
             _ => Ok(value),
-        }
-    }
-
-    /// JDBC finds a key's columns by `(_pg_expandarray(indkey)).n`, and by the `x` of such a row in a subquery.
-    pub(super) fn field_of_expansion(&mut self, row: &Expr, name: &str) -> Option<Result<Expr>> {
-        match (&row.kind, name) {
-            (Kind::Call(function, array), "n") if function.name == EXPAND_ARRAY => {
-                let arguments = [array[0].clone(), constant(1, Type::INT4)].map(Bound::Typed);
-                Some(self.call("generate_subscripts", arguments.into()))
-            }
-            (_, "x") if row.of != Type::RECORD && self.environment.given.is_some() => Some(Ok(row.clone())),
-            _ => None,
         }
     }
 }

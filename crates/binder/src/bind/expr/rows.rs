@@ -8,7 +8,7 @@ use super::dropped::despite_fields;
 use super::{Bound, Measured, all, any, bare, boolean};
 use crate::bind::{Binder, unsupported, words};
 use crate::functions::Lowering;
-use crate::functions::internal::DRAWN_ONCE;
+use crate::functions::internal::{DRAWN_ONCE, FIELD};
 use crate::tree::{Body, Expr, Kind, SubqueryKind, field_name};
 use crate::types::Type;
 
@@ -84,20 +84,32 @@ impl Binder<'_> {
         Ok(Expr { kind: Kind::Row(named.collect::<Result<_>>()?), of: Type::RECORD })
     }
 
+    /// Those of a function that gives several, if `row` is its call or comes from one through subqueries.
+    pub(in crate::bind) fn columns_of_call(&self, row: &Expr) -> Option<Vec<(&'static str, Type)>> {
+        match &row.kind {
+            Kind::Call(function, arguments) if function.columns.len() > 1 => {
+                Some(function.columns_for(arguments.first().map(|first| first.of)))
+            }
+            Kind::Column(id) => self.rows_of_calls.get(id).cloned(),
+            _ => None,
+        }
+    }
+
     /// `(row).name`.
     pub(super) fn field_of(&mut self, row: Expr, name: &str) -> Result<Expr> {
-        if let Some(field) = self.field_of_expansion(&row, name) {
-            return field;
+        let missing = || {
+            Code::UndefinedColumn.error(format!("could not identify column \"{name}\" in record data type"))
+        };
+        if let Some(columns) = self.columns_of_call(&row) {
+            let (_, of) = columns.into_iter().find(|(own, _)| *own == name).ok_or_else(missing)?;
+            return Ok(Expr { kind: Kind::Call(&FIELD, vec![row, super::text(name)]), of });
         }
         match row.kind {
             Kind::Row(fields) => {
                 let mut fields = self.as_a_view_saw(fields);
-                let at = (0..fields.len()).find(|at| field_name(&fields[*at].0, *at) == name).ok_or_else(
-                    || {
-                        Code::UndefinedColumn
-                            .error(format!("could not identify column \"{name}\" in record data type"))
-                    },
-                )?;
+                let at = (0..fields.len())
+                    .find(|at| field_name(&fields[*at].0, *at) == name)
+                    .ok_or_else(missing)?;
                 Ok(despite_fields(fields.remove(at).1, fields.iter().map(|(_, other)| other)))
             }
             _ if row.of == Type::RECORD => Err(unsupported("a field of a row that is not written out")),
