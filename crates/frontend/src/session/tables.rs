@@ -18,7 +18,7 @@ use berth_writer::{Effects, TableSpec};
 use tokio_util::sync::CancellationToken;
 
 use super::change::copied_deletes::Sources;
-use super::{Block, Outcome, Parameters, Session, check_new_name, done};
+use super::{Outcome, Parameters, Session, check_new_name, done};
 use crate::rows::Rows;
 use crate::sql::{Query, Reads};
 
@@ -137,9 +137,6 @@ impl Session {
     }
 
     pub(super) async fn vacuum(&mut self, names: &[Name]) -> Result<Outcome> {
-        if self.block() != Block::Implicit || self.holds_resources() {
-            return Err(Code::ActiveTransaction.error("VACUUM cannot run inside a transaction block"));
-        }
         let snapshot = self.newest().await?;
         let mut tables =
             names.iter().map(|name| Ok(self.table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
