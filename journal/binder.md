@@ -78,6 +78,6 @@ What failed:
   a parameter of text.
 - We expected that no rewrite would be left. But asyncpg has a correlated recursive query in an arm of a CASE, and the planner has no join
   for that. The old pipeline knew that `typtype` is never `'d'`. Now the rows are looked at (`introspection/arms.rs`), so it is right for any kind.
-- JDBC passes the row of `_pg_expandarray` through a subquery, and a record's type does not say what its fields are. The function
-  gives the item alone, and the binder knows its two fields (`bind/expr/catalog.rs`).
+- JDBC passes the row of `_pg_expandarray` through a subquery, and a record's type does not say what its fields are. The binder
+  notes which columns hold a function's row (`bind/expr/rows.rs`). At first the function gave the item alone, which failed older drivers: they take `n` from the subquery too.
 - The stand-in for a default that cannot be dumped was a CASE of NULLs. That is text now, and no longer fits every column.

@@ -755,3 +755,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - z20: [Parquet's `VARIANT` was stored as its encoding](z20_parquet_variant.md)
 - z24: [Durations in files were read as other durations](z24_durations_in_files.md)
 - [Four cases that the last fixes of repeats, rights and sets miss or cause: open](rests_of_the_last_fixes.md)
+- q4: [`RESTORE TABLE t` took `t` for `public.t`](q4_restore_ignores_the_search_path.md)
+- z1: [Any database's name led to the real tables](z1_another_databases_name.md)
+- z22, z23, z28: [Aggregates passed over `DISTINCT`, and approximate ones failed on infinities](z22_distinct_and_approximate_aggregates.md)
+- [`VACUUM` and `DISCARD ALL` ran inside a pipeline's transaction](vacuum_runs_in_a_pipeline.md)
