@@ -20,7 +20,7 @@ pub use casts::{uncast, unwidened};
 /// These fail for no value. None makes a longer one, which a limit on memory could refuse.
 pub const NEVER: &str =
     "labelled coalesce nullif nullif_by_key greatest least greatest_by_key least_by_key canonical to_numeric
-    float_bits isnan character_length octet_length starts_with ends_with";
+    isnan character_length octet_length starts_with ends_with";
 /// Begins the name of a call that stands for a comparison with constants, in a [shape](crate::shapes).
 pub(crate) const SLOT: &str = "slot_";
 /// They fail only by an overflow, and give equal results for 0 and -0.
@@ -31,7 +31,7 @@ pub const ARITHMETIC: &str =
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap left right reverse btrim ltrim
     rtrim replace strpos md5 age date_pli duration_in_days order_key interval_span interval_mul round_timestamp
-    time_mi_time stored_as cut_varchar cut_char";
+    float_bits time_mi_time stored_as cut_varchar cut_char";
 /// Whether these fail depends on their other arguments than the one at this position.
 const WITH_CONSTANTS: [(&str, usize); 11] = [
     ("date_trunc", 1),
