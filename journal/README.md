@@ -131,6 +131,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The oldest build](oldest-build.md): how builds before the last release are kept out of a cluster.
 - [True outcomes](true-outcomes.md): three reports of success that were false.
 - [Backups](backups.md): files named by their bytes, written by the workers, and restored as a load; and the recycle bin.
+- [Object stores](object-stores.md): one reading of failures, unreachable apart from damaged, and the names of objects.
 - [Pruning backups](pruning-backups.md): without a lock; and what a backup need not read again.
 - [Snapshots](snapshots.md): why a snapshot is held heads and no pin, and how it meets purges.
 - [Policies](policies.md): a policy is an ordinary filter that its scan remembers.
