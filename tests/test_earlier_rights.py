@@ -122,6 +122,26 @@ def test_a_later_right_opens_no_deleted_row(cluster, go_back, widening):
         assert ask(ann, "SELECT relname FROM pg_class WHERE relname = 'u'") == []
 
 
+@pytest.mark.parametrize("giving", ["ALTER TABLE t OWNER TO ann", "GRANT bob TO ann"])
+def test_a_later_owner_cannot_change_the_rights_of_then(cluster, giving):
+    cluster.sql("ALTER TABLE t OWNER TO bob")
+    with log_in(cluster, "ann") as ann:
+        ann.execute(f"{OLD}; TABLE t; SAVEPOINT s")
+        cluster.sql(f"DELETE FROM t WHERE n = 2; {giving}")
+        for own in "ALTER TABLE t DISABLE ROW LEVEL SECURITY", WIDEN, "ALTER TABLE t OWNER TO ann":
+            ann.execute(own)
+            assert attempt(ann, "TABLE t") == OPEN, own
+
+
+def test_an_owner_of_both_times_lifts_its_own_policy(cluster):
+    cluster.sql("ALTER TABLE t OWNER TO ann; ALTER TABLE t FORCE ROW LEVEL SECURITY")
+    with log_in(cluster, "ann") as ann:
+        ann.execute(f"{OLD}; TABLE t")
+        cluster.sql("DELETE FROM t WHERE n = 2")
+        ann.execute("ALTER TABLE t NO FORCE ROW LEVEL SECURITY")
+        assert ask(ann, "TABLE t ORDER BY n") == [(1,), (2,)]
+
+
 def test_a_later_membership_opens_no_earlier_form(cluster, go_back):
     cluster.sql("CREATE VIEW v AS TABLE t; GRANT SELECT ON v TO bob; GRANT bob TO auditor")
     with log_in(cluster, "ann") as ann:

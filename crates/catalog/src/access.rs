@@ -44,6 +44,9 @@ pub struct Access {
     /// Only [while an older version is read](crate::Snapshot::with_grants_for).
     #[serde(skip)]
     pub(crate) earlier: Option<Arc<Earlier>>,
+    /// Only in a transaction's [own view](crate::Snapshot::as_edited), if it has changed rights: those before that.
+    #[serde(skip)]
+    pub(crate) committed: Option<Arc<Access>>,
 }
 
 /// What a version that [checks queries of an older one](crate::Snapshot::with_grants_for) knows of that.

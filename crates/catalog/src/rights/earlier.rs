@@ -49,7 +49,27 @@ impl Snapshot {
                 granting.set_acl(table.id, acl.cloned().unwrap_or_default());
             }
         }
-        granting.beside(older.clone(), forms, untraced)
+        granting.beside(self.without_later_owners_edits(older), forms, untraced)
+    }
+
+    /// A transaction's grants and policies are laid over its old version too. They count there only if it could have made
+    /// them then.
+    fn without_later_owners_edits(&self, older: &Snapshot) -> Snapshot {
+        let mut kept = older.clone();
+        let (Some(then), Some(now)) = (&older.access.committed, &self.access.committed) else { return kept };
+        let has_same_members = then.roles == now.roles;
+        let access = Arc::make_mut(&mut kept.access);
+        for table in older.tables.values().map(|it| &it.table).filter(|it| !older.drafts.contains_key(&it.id))
+        {
+            let (id, schema) = (table.id, table.schema_name());
+            if !has_same_members || then.table(id).owner != now.table(id).owner {
+                access.tables.insert(id, then.table(id).clone());
+            }
+            if !has_same_members || then.schema(schema).owner != now.schema(schema).owner {
+                access.schemas.insert(schema.to_owned(), then.schema(schema).clone());
+            }
+        }
+        kept
     }
 
     /// Today's rights on a table of an older version. GRANT and REVOKE reach one that has been truncated since only

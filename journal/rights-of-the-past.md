@@ -1,0 +1,53 @@
+# The rights of the past
+
+## The problem
+
+Four leaks stayed open in 0.2.1, after about ten fixes that each closed one path. An outside test of rights found them, and each had a test that was expected to fail.
+
+| What a plain role did | Why it worked |
+|---|---|
+| Read truncated rows, in an old transaction or by `SET berth.as_of`, once a policy was wider or she had a new grant or group | Old rows were read under today's rights alone. Automatic snapshots are on by default, so any `DELETE` before a `GRANT` leaked for a day |
+| Read, in a snapshot, a table that `REASSIGN OWNED` had taken from her | No statement reaches a table that only a snapshot has |
+| Read all rows through a view that was restored without its owner | No owner means the admins |
+| Made a table with the name that a restored policy waited for | Policies find their tables by name |
+
+One rule ends the first, and the second follows below. The last two are still open.
+
+## An earlier form is read under the rights of then and of today
+
+| Option | Why not |
+|---|---|
+| Today's alone | The leak |
+| Those of then alone | A `REVOKE` would bind no snapshot |
+| `40001` if the policies differ, as in 0.2.1 | It compared policies' names, so one that was altered passed. It failed readers whom the change did not concern, and a snapshot cannot be tried again |
+| Both, for every table | A new grant would open nothing in an open transaction, unlike in PostgreSQL. And snapshots of 0.2.1 would be closed whole |
+| **Both, for what has changed since** | Chosen. An unchanged table shows what a new query would |
+
+We had thought that a test forbade this, since it wants a policy that is altered to bind an old transaction. Its row passes both policies.
+
+A change of rows counts, and not only one of the definition. PostgreSQL 15 shows deleted rows to an old transaction under a wider policy, so here Berth is stricter.
+An insert counts too, since the catalog does not know whether a commit deleted anything once that is purged.
+
+The two sets of policies cannot be merged into one: each is an `OR` of its permissive policies. So a plan gets both, and the binder joins them with `AND`.
+Which tables get the earlier set must not depend on the statement. A plan is made with the rules of all tables that its text may name, and is cached under those of the tables that it reads.
+If those could differ, a reader of today could be served a plan with too few rows. So the set is worked out from the version: the changed tables, the views over them, and all that those read.
+
+Our first version leaked: a transaction's own edits are laid over its old version, so a new owner could lift the policies of then. They now count only if the owner and the roles are as they were.
+
+**Where a snapshot keeps its rights.**
+
+| Option | Why not |
+|---|---|
+| A copy of all rights in each | Up to 800 copies in every checkpoint |
+| In each image | An image is made when rows change, and the policy may have been widened before that. Memberships belong to no table |
+| **What differs from the next snapshot** | Chosen. It costs nothing while no right changes. Dropping a snapshot is the same step as changing a right, for the one before it |
+
+It needs feature version 8. For an earlier snapshot the rights of then are taken to be none, so only admins read what has changed. To trust today's owner was the leak of the second row.
+
+**A restore in place** is an admin's decision to make old rows today's, and keeps today's rights.
+
+**A table that only a snapshot has** belongs to the admins, since no statement can change its owner.
+
+**What stays.** A column that has been dropped, or a view that has been replaced, is still for its owner alone in a snapshot. The first rule does not cover it: the reader has her grant at both times, and the column was dropped to hide it.
+
+The tests are `test_earlier_rights.py` and `test_recipes.py`.
