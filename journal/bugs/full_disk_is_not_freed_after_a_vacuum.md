@@ -19,6 +19,11 @@ No version before the watermark is read, and the seal has all of those commits' 
 | Keep a reserve for two seals | It takes a third of the room for rows, and a third seal brings the same state back |
 | Let `VACUUM` wait for every replica | It would wait for ever, and free nothing |
 
+**A second way, found by reading.** Installation passes over a replica that lacks the seal's base, and tried again only if repair had called something lagging by then. The two look at the disk side by side.
+If installation ended first, the base then came without the seal, and the catalog changed no more, the old rows stayed. Installation now looks for itself.
+`peers/late_seals.rs` has those steps. Without the fix it passed in 12 clusters of 12, and failed once repair was held back by 30 ms. With the fix it passed even at 200 ms.
+
 **Wrong guesses.** An automatic snapshot: the first is taken after an hour. A pack that waits for a query: there was none.
 
 **Test.** `test_a_full_worker_that_falls_behind_frees_the_tail_under_its_seal` holds the watermark with a reader, and so reaches that state every time. `crates/storage/tests/unreadable.rs` has what must stay.
+With the first fix, about 100 runs of the original steps held while one worker was paused at random. So did about 40 at 069de347, so those show little.

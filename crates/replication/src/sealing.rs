@@ -221,8 +221,11 @@ impl Replicas {
                 .jobs
                 .lock()
                 .retain(|key, job| *job == SealProgress::Working || current.is_sealing(*key));
+            // Before it installs, which passes over a replica that lacks its base. That may arrive at any moment.
+            let heads = Vec::from_iter(votes.iter().map(|(key, vote)| (*key, vote.head)));
+            let has_bases = self.on_disk(move |store| store.lacking(heads).is_empty()).await == Ok(true);
             match self.install_seals(votes).await {
-                Ok(true) if self.lagging.lock().is_empty() => {
+                Ok(true) if has_bases => {
                     done_stamp = state;
                     rounds.finish(round);
                 }

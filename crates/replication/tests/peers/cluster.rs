@@ -28,6 +28,7 @@ pub struct Catalog {
     pub version: u64,
     pub head: Head,
     pub watermark: Head,
+    pub seals: Seals,
     pub next_sequence: u64,
     pub dropped: bool,
     /// The last from each worker, and how many it has sent.
@@ -94,7 +95,7 @@ impl Catalog {
             bucket: key.bucket,
             head: self.head,
             watermark: self.watermark,
-            seals: Default::default(),
+            seals: self.seals,
         };
         let replicas = keys().filter(|_| worker != READ_REPLICA).map(replica).collect();
         let desired_state = DesiredState {
@@ -151,6 +152,7 @@ impl Cluster {
             version: 1,
             head,
             watermark: head,
+            seals: Seals::default(),
             next_sequence: 0,
             dropped: false,
             heartbeats,

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod hung;
+mod late_seals;
 mod manifests;
 
 use std::fs;
