@@ -4,9 +4,11 @@ import datetime
 import decimal
 import gzip
 import os
+import struct
 
 import pyarrow
 import pyarrow.parquet
+import pytest
 
 from cluster import berth
 from lakes import parquet
@@ -27,6 +29,29 @@ def test_a_folder_of_compressed_files_makes_its_table(cluster, tmp_path):
     load(cluster, "zips", "--create=buckets = 4", tmp_path)
     assert cluster.sql(TYPES, ["zips"]) == [("id", "int8"), ("zip", "text"), ("day", "date"), ("part", "float8")]
     assert cluster.sql("SELECT count(*), min(zip), sum(part) FROM zips") == [(4, "0150", 3)]
+
+
+@pytest.mark.parametrize("magic", [0x184D2A50, 0x184D2A5F])
+def test_zstd_may_begin_with_a_skippable_frame(cluster, tmp_path, magic):
+    """pzstd writes the length of each frame in one."""
+    frames = [pyarrow.compress(part, "zstd", asbytes=True) for part in (b"n\n1\n", b"2\n")]
+    packed = b"".join(struct.pack("<III", magic, 4, len(frame)) + frame for frame in frames)
+    (path := tmp_path / "a.csv.zst").write_bytes(packed)
+    load(cluster, f"skips{magic}", "--create", path)
+    assert cluster.sql(f"TABLE skips{magic} UNION ALL SELECT * FROM read_csv('{path}') ORDER BY 1") == [
+        (1,),
+        (1,),
+        (2,),
+        (2,),
+    ]
+    for length in 3, 10, len(packed) - 1:
+        path.write_bytes(packed[:length])
+        assert "a.csv.zst" in load(cluster, f"skips{magic}", path, check=False).stderr
+
+
+def test_lz4_is_refused_by_name(cluster, tmp_path):
+    (tmp_path / "a.csv.lz4").write_bytes(pyarrow.compress(CSV, "lz4", asbytes=True))
+    assert "it is in lz4" in load(cluster, "never", "--create", tmp_path, check=False).stderr
 
 
 def test_a_file_that_is_cut_short_loads_nothing_and_makes_no_table(cluster, tmp_path):

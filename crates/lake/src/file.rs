@@ -291,10 +291,9 @@ impl Opened {
         let File { address, bytes, .. } = self.file();
         Ok(match self.range(0..4.min(*bytes))?[..] {
             [0x1f, 0x8b, ..] => Some(Packing::Gzip),
-            [0x28, 0xb5, 0x2f, 0xfd] => Some(Packing::Zstd),
-            [] | [0x1f] | [0x28] | [0x28, 0xb5] | [0x28, 0xb5, 0x2f]
-                if address.ends_with(".gz") || address.ends_with(".zst") =>
-            {
+            // A frame, or a skippable one, as pzstd begins with.
+            [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => Some(Packing::Zstd),
+            [] | [_] | [_, _] | [_, _, _] if address.ends_with(".gz") || address.ends_with(".zst") => {
                 anyhow::bail!("it was cut short")
             }
             _ => None,
