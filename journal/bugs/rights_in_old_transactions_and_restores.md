@@ -1,6 +1,6 @@
 # Four ways to rows that should be hidden: two are open, and part of a third
 
-An outside test of rights found them. 0.2.0 has them too. `tests/test_open_leaks.py` shows each, what is open as known bugs.
+An outside test of rights found them. 0.2.0 has them too. [One rule](../rights-of-the-past.md) has since ended the third and the fourth, and replaced the fixes of 0.2.1 below. `tests/test_earlier_rights.py` shows those, and `tests/test_open_leaks.py` the second.
 
 | How it shows | Cause |
 |---|---|
