@@ -1,24 +1,49 @@
-"""What labels do not remember."""
+"""Labels of other roles, and of long ago."""
+
+import psycopg
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 
 # ruff: noqa: F811
 
 
-@known_bug("a label belongs to the role that sent it")
-def test_another_role_repeats_a_label(db, connect):
-    db.execute("CREATE TABLE t (k INT); CREATE USER relief PASSWORD 'p'; GRANT INSERT ON t TO relief")
-    for loader in db, connect(user="relief", password="p"):
-        copy(loader, "t", "LABEL 'monday'", [(1,)])
-    expect(ask(db, "TABLE t") == [(1,)])
+def load(db, label, rows, table="t"):
+    try:
+        with db.cursor().copy(f"COPY {table} (k) FROM STDIN (LABEL '{label}')") as stream:
+            [stream.write_row([row]) for row in rows]
+    except psycopg.Error as error:
+        return error.sqlstate
 
 
-@known_bug("a role's label is forgotten after 10,000 more")
+def test_another_role_repeats_a_label(db, connect, tmp_path):
+    db.execute("CREATE TABLE t (k INT, at TIMESTAMPTZ DEFAULT now()); CREATE USER relief PASSWORD 'p'")
+    db.execute(f"GRANT INSERT ON t TO relief; GRANT SELECT ON PLACE '{tmp_path}' TO relief")
+    relief = connect(user="relief", password="p")
+    assert [load(db, "monday", [1, 2]), load(relief, "monday", [2, 1]), load(db, "monday", [1, 2])] == [
+        None,
+        "42710",
+        None,
+    ]
+    (tmp_path / "rows.csv").write_text("k\n3\n")
+    from_file = f"COPY t (k) FROM '{tmp_path}/rows.csv' (FORMAT csv, HEADER, LABEL 'tuesday')"
+    assert [ask(loader, from_file) for loader in (relief, db)] == [None, "42710"]
+    assert ask(db, "SELECT k FROM t ORDER BY k") == [(1,), (2,), (3,)]
+
+
+def test_a_role_blocks_no_load_by_guessing_its_label(db, connect):
+    db.execute("CREATE TABLE t (k INT); CREATE USER guesser PASSWORD 'p'; GRANT INSERT ON t TO guesser")
+    guesser = connect(user="guesser", password="p")
+    assert [load(guesser, "other rows", [0]), load(guesser, "no rows", [])] == [None] * 2
+    guesser.execute("CREATE TEMP TABLE t (k INT)")
+    assert load(guesser, "other table", [3]) is None
+    assert [load(db, label, [k]) for k, label in enumerate(["other rows", "no rows", "other table"], 1)] == [None] * 3
+    assert ask(db, "SELECT k FROM t ORDER BY k") == [(0,), (1,), (2,), (3,)]
+
+
 def test_a_very_old_label_is_repeated(db):
     db.execute("CREATE TABLE t (k INT)")
     for number in [*range(10_001), 0]:
         copy(db, "t", f"LABEL 'load {number}'", [] if number else [(1,)])
-    expect(ask(db, "TABLE t") == [(1,)])
+    assert ask(db, "TABLE t") == [(1,)]

@@ -5,7 +5,6 @@ import random
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
@@ -72,17 +71,18 @@ def test_so_does_the_copy_of_one_that_was_restored_aside(db, tmp_path, how, way)
 
 @pytest.mark.parametrize("how", ["label", "resume"])
 @pytest.mark.parametrize("way", WAYS)
-def test_a_table_that_was_only_mended_from_a_restored_one_is_in_no_doubt(db, tmp_path, how, way):
+def test_a_table_that_was_mended_from_a_restored_one_refuses_its_later_load(db, tmp_path, how, way):
     t = with_two_loads(db, tmp_path, how)
     t.save("snapshot", "b"), t.load(3), db.execute(aside(t, "snapshot", "b", "fresh"))
     db.execute("DELETE FROM t WHERE n = 1; INSERT INTO t SELECT * FROM fresh WHERE n = 1")
     db.execute("UPDATE t SET n = fresh.n FROM fresh WHERE t.n = fresh.n; ALTER TABLE fresh RENAME TO restored")
     replace(db, way)
-    check_repeats(t, 4)
+    assert (t.load(3), t.rows()) == ("42710", [1, 2, 3])
+    assert how == "resume" or (t.load(2), t.load(4), t.rows()) == (None, None, [1, 2, 3, 4])
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
-def test_but_one_that_takes_all_of_its_rows_is(db, tmp_path, how):
+def test_so_does_one_that_takes_all_of_its_rows(db, tmp_path, how):
     t = with_two_loads(db, tmp_path, how)
     db.execute(aside(t, "snapshot", "a", "restored"))
     db.execute("DELETE FROM t"), db.execute("INSERT INTO t TABLE restored")
@@ -121,13 +121,13 @@ def test_nor_does_one_that_gets_some_back(db, tmp_path, how, before, after):
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
-def test_rows_that_cannot_be_an_undone_loads_leave_no_doubt(db, tmp_path, how):
+def test_any_rows_from_sql_may_be_an_undone_loads(db, tmp_path, how):
     t = Loads(db, tmp_path, how)
     db.execute("CREATE TABLE still AS SELECT 3 AS n")
     t.load(1), t.save("snapshot", "a"), t.load(2), db.execute(KEEP), t.restore("snapshot", "a")
     db.execute("CREATE TABLE stage AS SELECT 4 AS n"), db.execute("INSERT INTO t TABLE stage UNION TABLE still")
     db.execute("UPDATE t SET n = kept.n FROM kept WHERE t.n = kept.n")
-    assert (t.load(2), t.rows()) == (None, [1, 2, 3, 4])
+    assert (t.load(2), t.rows()) == ("42710", [1, 3, 4])
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
@@ -145,46 +145,39 @@ def test_an_older_tables_rows_do_not_vouch_for_those_that_follow(db, tmp_path, h
     assert (t.load(2), t.rows()) == ("42710", [-1, 1])
 
 
-@known_bug("rows that a client takes from a table that was restored aside look like any new rows")
 def test_a_dump_of_a_table_that_was_restored_aside_takes_its_sources_place(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     db.execute(aside(t, "snapshot", "a", "restored"))
     replace(db, "dump", "restored")
-    expect(t.load(2) == "42710" or t.rows() == [1, 2])
+    assert (t.load(2), t.rows()) == ("42710", [1])
 
 
 def test_a_reload_is_refused_in_the_transaction_that_brings_a_safety_copy_back(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     db.execute(KEEP), t.restore("snapshot", "a"), db.execute("DROP TABLE t")
-    db.execute("BEGIN; CREATE TABLE t AS TABLE kept")
-    assert (t.load(2), ask(db, "COMMIT")) == (None, "42710")
+    assert t.job("CREATE TABLE t AS TABLE kept", 2) == "42710"
     db.execute("CREATE TABLE t AS TABLE kept")
     assert (t.load(2), t.rows()) == ("42710", [1, 2])
 
 
-def test_but_not_in_a_job_that_adds_rows_from_before_its_load(db, tmp_path):
+def test_so_is_one_in_a_job_that_adds_other_rows(db, tmp_path):
     t = Loads(db, tmp_path, "label")
     db.execute("CREATE TABLE fixed AS SELECT 100 AS n"), t.save("snapshot", "a")
-    for _ in range(2):
-        db.execute("BEGIN; TRUNCATE t")
-        assert (t.load(1), ask(db, "INSERT INTO t TABLE fixed; COMMIT"), t.rows()) == (None, None, [1, 100])
+    for outcome in (None, [1, 100]), ("42710", []):
+        assert (t.job("TRUNCATE t", 1, "INSERT INTO t TABLE fixed"), t.rows()) == outcome
         t.restore("snapshot", "a")
 
 
-@known_bug("a reload does not see a safety copy whose rows pass through a table of its own transaction")
 def test_a_reload_after_a_safety_copy_has_come_back_through_a_temporary_table(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     db.execute(KEEP), t.restore("snapshot", "a"), db.execute("DROP TABLE t")
-    db.execute("BEGIN; CREATE TEMP TABLE way AS TABLE kept; CREATE TABLE t AS TABLE way")
-    t.load(2)
-    expect(ask(db, "COMMIT") == "42710" or t.rows() == [1, 2])
+    assert t.job("CREATE TEMP TABLE way AS TABLE kept; CREATE TABLE t AS TABLE way", 2) == "42710"
 
 
-@known_bug("a table that is made anew from a safety copy is not known to have its loads")
-def test_a_table_that_is_made_anew_from_a_safety_copy_takes_a_repeat(db, tmp_path):
+def test_a_table_that_is_made_anew_from_a_safety_copy_refuses_a_repeat(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     db.execute(KEEP), t.restore("snapshot", "a"), db.execute("DROP TABLE t; CREATE TABLE t AS TABLE kept")
-    expect((t.load(2), t.rows()) == (None, [1, 2]))
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
 
 
 def test_a_safety_copy_that_its_transaction_trims_does_not_pass_for_whole(db, tmp_path):
@@ -194,12 +187,17 @@ def test_a_safety_copy_that_its_transaction_trims_does_not_pass_for_whole(db, tm
     assert (t.load(2), t.rows()) == ("42710", [1])
 
 
-@known_bug("rows that a labelled transaction takes from other tables count as its load's, and not as put back")
 def test_a_reload_in_the_transaction_that_mends_a_restored_table(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
-    db.execute(KEEP), t.restore("snapshot", "a"), db.execute(f"BEGIN; {BACK}")
-    t.load(2), ask(db, "COMMIT")
-    expect(t.rows() != [1, 2, 2])
+    db.execute(KEEP), t.restore("snapshot", "a")
+    assert (t.job(BACK, 2), t.job("", 2, BACK), t.rows()) == ("42710", "42710", [1])
+    assert (t.job(f"SAVEPOINT s; {BACK}; ROLLBACK TO s", 2), t.rows()) == (None, [1, 2])
+
+
+def test_a_reload_after_a_transaction_that_restores_a_table_and_mends_it(db, tmp_path):
+    t = with_two_loads(db, tmp_path, "label")
+    db.execute(KEEP), db.execute("BEGIN"), t.restore("snapshot", "a"), db.execute(f"{BACK}; COMMIT")
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
@@ -212,12 +210,11 @@ def test_a_safety_copy_lacks_a_load_from_between_its_read_and_its_commit(db, con
     assert (t.load(2), t.rows()) == ("42710", [1])
 
 
-@known_bug("a table that DELETE has emptied passes for being mended, unless it takes all rows of its restored twin")
 def test_a_table_is_emptied_by_delete_and_takes_some_restored_rows(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     t.save("snapshot", "b"), t.load(3), db.execute(aside(t, "snapshot", "b", "restored"))
     db.execute("DELETE FROM t; INSERT INTO t SELECT * FROM restored WHERE n = 1")
-    expect(t.load(3) == "42710" or t.rows() == [1, 3])
+    assert (t.load(3), t.rows()) == ("42710", [1])
 
 
 @pytest.mark.parametrize(
@@ -230,20 +227,18 @@ def test_a_table_that_is_replaced_in_its_first_commit_gets_the_doubts_of_its_nam
     assert t.load(2) == "42710"
 
 
-@known_bug("a table that takes every row of its restored twin passes for having been emptied")
-def test_a_mend_that_takes_every_restored_row_leaves_no_doubt(db, tmp_path):
+def test_a_mend_takes_every_restored_row(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     db.execute(aside(t, "snapshot", "a", "restored"))
     db.execute("DELETE FROM t WHERE n = 1; INSERT INTO t TABLE restored")
-    expect((t.load(2), t.rows()) == (None, [1, 2]))
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
 
 
-@known_bug("a table whose layout was changed passes for older than any restore")
 def test_a_restored_table_is_refilled_from_its_own_copy_in_another_layout(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
     t.restore("snapshot", "a"), db.execute(KEEP), db.execute("ALTER TABLE kept SET (buckets = 5)")
     db.execute("TRUNCATE t; INSERT INTO t TABLE kept")
-    expect((t.load(2), t.rows()) == (None, [1, 2]))
+    assert (t.load(2), t.rows()) == ("42710", [1])
 
 
 def test_a_repeat_hears_of_a_restore_on_another_coordinator(start_cluster, tmp_path):
@@ -262,8 +257,8 @@ def test_a_repeat_hears_of_a_restore_on_another_coordinator(start_cluster, tmp_p
 
 def test_a_job_makes_a_table_anew_that_was_restored_and_dropped(db, tmp_path):
     t = with_two_loads(db, tmp_path, "label")
-    t.restore("snapshot", "a"), db.execute("DROP TABLE t"), db.execute(f"BEGIN; {NEW}")
-    assert (t.load(2), ask(db, "COMMIT"), t.load(2), t.rows()) == (None, None, None, [2])
+    t.restore("snapshot", "a"), db.execute("DROP TABLE t")
+    assert (t.job(NEW, 2), t.job(NEW, 3), t.rows()) == ("42710", None, [3])
 
 
 @pytest.mark.parametrize("is_rival_first", [False, True])

@@ -100,8 +100,7 @@ def test_a_reload_takes_no_rows_from_a_table_that_was_not_restored(db, tmp_path,
     db.execute("CREATE TABLE u (id INT, n INT) WITH (bucket_by = 'id')")
     t.save("snapshot", "a")
     for outcome in None, "42710":
-        db.execute("BEGIN")
-        assert (t.load(1), ask(db, f"{edit}; COMMIT")) == (None, outcome)
+        assert t.job("", 1, edit) == outcome
         db.execute("INSERT INTO u (n) VALUES (7)")
         t.restore("snapshot", "a")
     assert ask(db, "SELECT n FROM u") == [(7,), (7,)]
@@ -119,13 +118,14 @@ def test_a_snapshot_lacks_the_load_of_the_commit_that_saves_it(db, tmp_path):
     check_repeats(t, 1)
 
 
-def test_every_job_that_made_its_table_anew_is_repeated(db, tmp_path):
+@pytest.mark.parametrize("first", ["TRUNCATE t", "DELETE FROM t"])
+def test_every_job_that_emptied_its_table_is_repeated(db, tmp_path, first):
     t = Loads(db, tmp_path, "label")
     t.save("backup", "a")
-    for _ in range(2):
+    for late_retry in None, "42710":
         for day in 1, 2:
-            db.execute("BEGIN; DROP TABLE t; CREATE TABLE t (n INT)")
-            assert (t.load(day), ask(db, "COMMIT"), t.rows()) == (None, None, [day])
+            assert (t.job(first, day), t.job(first, day), t.rows()) == (None, None, [day])
+        assert (t.job(first, 1), t.rows()) == (late_retry, [2])
         t.restore("backup", "a")
 
 
@@ -157,16 +157,17 @@ def test_a_backup_from_before_a_cluster_was_put_back_is_not_taken_for_its_past(s
 
 @pytest.mark.parametrize("kind", ["TABLE", "TEMP TABLE"])
 @pytest.mark.parametrize("first", ["RESET statement_timeout", "TRUNCATE t"])
-def test_a_staged_load_is_stored_again(db, tmp_path, kind, first):
+def test_a_staged_load_that_is_undone_is_refused(db, tmp_path, kind, first):
     def job():
-        db.execute(f"BEGIN; CREATE {kind} stage (n INT)")
-        return t.load(1, "stage") or ask(db, f"{first}; INSERT INTO t TABLE stage; DROP TABLE stage; COMMIT")
+        return t.job(
+            f"CREATE {kind} stage (n INT)", 1, f"{first}; INSERT INTO t TABLE stage; DROP TABLE stage", "stage"
+        )
 
     t = Loads(db, tmp_path, "label")
     t.save("snapshot", "a")
-    for _ in range(2):
-        assert (job(), job(), t.rows()) == (None, None, [1])
-        t.restore("snapshot", "a")
+    assert (job(), job(), t.rows()) == (None, None, [1])
+    t.restore("snapshot", "a")
+    assert (job(), job(), t.rows()) == ("42710", "42710", [])
 
 
 SWAP = "ALTER TABLE t RENAME TO z; ALTER TABLE u RENAME TO t; ALTER TABLE z RENAME TO u"
@@ -187,7 +188,7 @@ def test_tables_that_were_once_restored_may_exchange_their_names(db, tmp_path):
     db.execute(f"RESTORE TABLE u FROM SNAPSHOT {t.schema}_a")
     t.load(1)
     db.execute(SWAP)
-    assert (t.load(1), t.rows(), ask(db, "TABLE u")) == (None, [], [(1,)])
+    assert (t.load(1), t.load(1), t.rows(), ask(db, "TABLE u")) == (None, None, [1], [(1,)])
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
@@ -208,8 +209,7 @@ def test_a_job_that_swaps_by_renames_does_not_pass_for_done(db, tmp_path):
     t = Loads(db, tmp_path, "label")
     t.save("backup", "a")
     for outcome in None, "42710":
-        db.execute("BEGIN; CREATE TABLE u (n INT)")
-        assert (t.load(1, "u"), ask(db, f"{SWAP}; COMMIT")) == (None, outcome)
+        assert t.job("CREATE TABLE u (n INT)", 1, SWAP, "u") == outcome
         db.execute("DROP TABLE IF EXISTS u")
         t.restore("backup", "a")
 
@@ -257,13 +257,8 @@ def test_another_cluster_does_not_believe_a_list_that_is_newer_than_its_table(st
         old.execute(f"BACKUP TABLE done TO '{tmp_path}/b'")
         new.execute(f"RESTORE FROM '{tmp_path}/a'; RESTORE FROM '{tmp_path}/b'")
         t.db = new
-        check_refusal_and_mend(t)
-
-
-def check_refusal_and_mend(t):
-    assert (t.load(2), t.rows()) == ("42710", [1])
-    t.db.execute("DELETE FROM done WHERE file LIKE '%2.csv'; UPDATE done SET loaded_at = NULL")
-    check_repeats(t, 3)
+        assert (t.load(2), t.rows()) == (None, [1, 2])
+        check_repeats(t, 3)
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
@@ -276,7 +271,7 @@ def check_refusal_and_mend(t):
         ("DROP TABLE t; {as_t}", "UNDROP TABLE t"),
     ],
 )
-def test_loads_are_stored_again_once_the_original_table_is_back(db, tmp_path, how, source, restore, back):
+def test_loads_that_it_lacks_are_refused_once_the_original_table_is_back(db, tmp_path, how, source, restore, back):
     t = Loads(db, tmp_path, how)
     t.load(1), t.save(source, "a"), t.load(2)
     for statement in restore.split("; "):
@@ -284,7 +279,7 @@ def test_loads_are_stored_again_once_the_original_table_is_back(db, tmp_path, ho
     check_repeats(t, 3)
     db.execute(f"ALTER TABLE t RENAME TO restored; {back}")
     assert t.rows() == [1, 2]
-    check_repeats(t, 4)
+    assert (t.load(3), t.rows()) == ("42710", [1, 2])
     db.execute("DROP TABLE t; ALTER TABLE restored RENAME TO t")
     check_repeats(t, 5)
 
@@ -292,11 +287,21 @@ def test_loads_are_stored_again_once_the_original_table_is_back(db, tmp_path, ho
 @pytest.mark.parametrize("how", ["label", "resume"])
 @pytest.mark.parametrize("seed", range(4))
 def test_after_random_swaps_among_restored_tables(db, tmp_path, how, seed):
+    """Only the original table, which no restore has made, may refuse a load, and only if it lacks one."""
+
+    def load(number):
+        before, error = t.rows(), t.load(number)
+        due = {number} if how == "label" else set(range(1, loads + 1))
+        assert len(set(t.rows())) == len(t.rows())
+        assert (error, original, t.rows()) == ("42710", "t", before) if error else due <= set(t.rows())
+        assert not (error and due <= set(before))
+
+    original = "t"
     t, rng, loads, saved, others = Loads(db, tmp_path, how), random.Random(seed), 0, [], []
     for at, step in enumerate(["save", *rng.choices(["load", "repeat", "save", "restore", "swap", "swap"], k=30)]):
         if step == "load" or (step == "repeat" and loads):
             loads += step == "load"
-            assert t.load(loads if step == "load" else rng.randint(1, loads)) is None
+            load(loads if step == "load" else rng.randint(1, loads))
         elif step == "save":
             saved.append((rng.choice(["snapshot", "backup"]), f"s{at}"))
             t.save(*saved[-1])
@@ -304,35 +309,37 @@ def test_after_random_swaps_among_restored_tables(db, tmp_path, how, seed):
             others.append(f"u{at}")
             db.execute(aside(t, *rng.choice(saved), others[-1]))
         elif step == "swap" and others:
-            db.execute(SWAP.replace(" u", f" {rng.choice(others)}"))
-    check_repeats(t, loads)
+            db.execute(SWAP.replace(" u", f" {(other := rng.choice(others))}"))
+            original = {"t": other, other: "t"}.get(original, original)
+    [load(number) for number in range(1, loads + 1)]
 
 
-def test_loads_are_stored_again_once_the_original_table_is_swapped_back(db, tmp_path):
+def test_and_once_the_original_table_is_swapped_back(db, tmp_path):
     t = Loads(db, tmp_path, "label")
     t.save("snapshot", "a")
     db.execute(f"{aside(t, 'snapshot', 'a', 'u')}; {SWAP}")
     t.load(1)
     db.execute("DROP TABLE t; ALTER TABLE u RENAME TO t")
-    assert (t.load(1), t.rows()) == (None, [1])
+    assert (t.load(1), t.rows()) == ("42710", [])
 
 
 def test_a_job_that_fills_two_tables_in_turn_is_repeated_though_one_was_restored(db, tmp_path):
     def job(day):
-        db.execute("BEGIN; TRUNCATE u")
-        return t.load(day, "u") or ask(db, f"{SWAP}; COMMIT")
+        return t.job("TRUNCATE u", day, SWAP, "u")
 
     t = Loads(db, tmp_path, "label")
     db.execute("CREATE TABLE u (n INT)")
     job(1), t.save("snapshot", "a"), t.restore("snapshot", "a")
     for day in 2, 3, 4:
-        assert (job(day), job(day), job(day - 1), t.rows()) == (None, None, None, [day])
+        assert (job(day), job(day), job(day - 1), t.rows()) == (None, None, "42710" if day > 2 else None, [day])
 
 
-def test_resume_goes_on_in_a_copy_of_a_restored_table(db, tmp_path):
+def test_resume_goes_on_in_a_copy_of_a_restored_table_once_its_list_is_mended(db, tmp_path):
     t = Loads(db, tmp_path, "resume")
     t.save("snapshot", "a"), t.load(1), t.restore("snapshot", "a"), t.load(1)
     db.execute(f"CREATE TABLE u AS TABLE t; {SWAP}")
+    assert (t.load(2), t.rows()) == ("42710", [1])
+    db.execute("DELETE FROM done WHERE file LIKE '%undone%'; UPDATE done SET loaded_at = NULL")
     check_repeats(t, 2)
 
 
@@ -388,13 +395,16 @@ def test_a_copy_of_a_restored_table_does_not_pass_for_having_its_undone_loads(db
         ["CREATE TABLE u AS TABLE t", "RESTORE TABLE t {}", f"BEGIN; LOCK t; DROP TABLE t; {RENAME_BACK}; COMMIT"],
     ],
 )
-def test_a_table_that_has_every_load_takes_no_gap_from_another(db, tmp_path, how, steps):
+def test_a_copy_refuses_a_repeat_only_if_its_own_name_was_restored(db, tmp_path, how, steps):
     t = Loads(db, tmp_path, how)
     db.execute("ALTER TABLE t RENAME TO other; CREATE TABLE t (n INT)")
     t.load(1), t.save("snapshot", "a"), t.load(2)
     for step in steps:
         db.execute(step.format(f"FROM SNAPSHOT {t.schema}_a"))
-    check_repeats(t, 3)
+    if any(step.startswith("RESTORE TABLE t") for step in steps):
+        assert (t.load(2), t.rows()) == ("42710", [1, 2])
+    else:
+        check_repeats(t, 3)
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
@@ -423,3 +433,27 @@ def test_a_restored_table_that_is_made_anew_from_an_earlier_copy_doubles_no_load
     t.load(1), t.save("snapshot", "a"), t.load(2), db.execute("CREATE TABLE u AS TABLE t"), t.restore("snapshot", "a")
     db.execute("DROP TABLE t; CREATE TABLE t (n INT)"), db.execute("INSERT INTO t TABLE u")
     assert (t.load(2), t.rows()) == ("42710", [1, 2])
+
+
+def test_a_mended_list_does_not_vouch_for_a_later_restore(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.save("snapshot", "a"), t.load(1), db.execute("UPDATE done SET loaded_at = NULL"), t.load(2)
+    t.restore("snapshot", "a")
+    assert (t.load(2), t.rows()) == ("42710", [])
+
+
+def test_resume_goes_on_after_a_delete_in_a_table_that_was_once_restored(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.save("snapshot", "a"), t.load(1), t.restore("snapshot", "a"), t.load(2), db.execute("DELETE FROM t WHERE n = 1")
+    assert (t.load(3), t.rows()) == (None, [2, 3])
+
+
+def test_a_single_table_brings_its_labels_to_another_cluster(start_cluster, tmp_path):
+    with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
+        t = Loads(old, tmp_path, "label")
+        t.load(1), t.save("backup", "a")
+        t.db = new
+        new.execute(f"CREATE TABLE t (n INT); {aside(t, 'backup', 'a', 'u')}")
+        assert (t.load(1), t.rows()) == ("42710", [])
+        new.execute(SWAP)
+        check_repeats(t, 2)

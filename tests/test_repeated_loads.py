@@ -31,8 +31,15 @@ class Loads:
         except psycopg.Error as error:
             return error.sqlstate
 
+    def job(self, before, number, after="", table="t"):
+        """A labelled load between other statements, in one transaction. Gives the first error."""
+        self.db.execute(f"BEGIN; {before}")
+        error = self.load(number, table) or ask(self.db, f"{after}; COMMIT")
+        self.db.execute("ROLLBACK" if error else "")
+        return error
+
     def resume(self, place):
-        return ask(self.db, f"COPY t FROM '{self.folder}/{place}' (FORMAT csv, HEADER, RESUME done)")
+        return ask(self.db, f"COPY t (n) FROM '{self.folder}/{place}' (FORMAT csv, HEADER, RESUME done)")
 
     def save(self, source, name):
         backup, snapshot = f"BACKUP TABLE t TO '{self.folder / name}'", f"CREATE SNAPSHOT {self.schema}_{name}"
@@ -78,8 +85,7 @@ def test_a_load_that_is_undone_in_only_one_of_its_tables_is_refused(db, tmp_path
     db.execute("CREATE TABLE u (n INT)")
     t.save("snapshot", "a")
     for outcome in None, "42710":
-        db.execute("BEGIN")
-        assert (t.load(1, labelled), ask(db, f"INSERT INTO {other} VALUES (1); COMMIT")) == (None, outcome)
+        assert t.job("", 1, f"INSERT INTO {other} VALUES (1)", labelled) == outcome
         t.restore("snapshot", "a")
     assert ask(db, "TABLE u") == [(1,)]
 
@@ -161,20 +167,20 @@ def test_another_cluster_learns_only_of_the_loads_that_its_backup_has(start_clus
 
 
 @pytest.mark.parametrize(
-    ("job", "outcome", "rows"),
+    "job",
     [
-        ("DROP TABLE t; CREATE TABLE t (n INT); COPY t {}", None, [2]),
-        ("CREATE TABLE new (n INT); COPY new {}; DROP TABLE t; ALTER TABLE new RENAME TO t", "42710", []),
+        "DROP TABLE t; CREATE TABLE t (n INT); COPY t {}",
+        "CREATE TABLE new (n INT); COPY new {}; DROP TABLE t; ALTER TABLE new RENAME TO t",
     ],
 )
-def test_an_undone_job_that_makes_its_table_anew_does_not_pass_for_done(db, tmp_path, job, outcome, rows):
+def test_an_undone_job_that_makes_its_table_anew_does_not_pass_for_done(db, tmp_path, job):
     t = Loads(db, tmp_path, "label")
     (tmp_path / "f.csv").write_text("n\n2\n")
     job = job.format(f"FROM '{tmp_path}/f.csv' (FORMAT csv, HEADER, LABEL '{t.schema}')")
     t.save("backup", "a")
     db.execute(job)
     t.restore("backup", "a")
-    assert (ask(db, job), ask(db, job), t.rows()) == (outcome, outcome, rows)
+    assert (ask(db, job), ask(db, job), t.rows()) == ("42710", "42710", [])
 
 
 @pytest.mark.parametrize(

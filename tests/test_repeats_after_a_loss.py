@@ -9,16 +9,23 @@ from lakes import failure
 from test_merged_losses import lose_merged
 
 
-@known_bug("a lost commit's label is forgotten, though workers have merged its rows with the earlier ones")
 def test_a_repeated_load_is_stored_once(start_cluster, tmp_path):
     cluster = start_cluster(workers=3, coordinators=2)
     (tmp_path / "rows.csv").write_text("id\n2\n")
     load = f"COPY t FROM '{tmp_path}/rows.csv' (FORMAT csv, HEADER, LABEL 'monday')"
     lose_merged(cluster, ["CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS id"], [load], links=1)
     first_rows(cluster, "TABLE t")
-    cluster.sql(load)
-    rows = cluster.sql("SELECT id FROM t ORDER BY id")
-    expect(rows == [(1,), (2,)], rows)
+    with cluster.connect() as db:
+        staged = f"CREATE TEMP TABLE s (id INT); {load.replace('COPY t', 'COPY s')}; INSERT INTO t TABLE s"
+        assert [ask(db, load), ask(db, staged), ask(db, "SELECT id FROM t ORDER BY id")] == ["42710"] * 2 + [
+            [(1,), (2,)]
+        ]
+        db.execute("ALTER TABLE t SET (buckets = 2)"), db.execute("ALTER TABLE t RENAME TO u")
+        (tmp_path / "rows.csv").write_text("id\n3\n")
+        load = load.replace("COPY t", "COPY u").replace("monday", "tuesday")
+        assert ask(db, load) == "42710"
+        db.execute("ALTER TABLE u ALLOW LABELS"), db.execute(load), db.execute(load)
+        assert ask(db, "SELECT id FROM u ORDER BY id") == [(1,), (2,), (3,)]
 
 
 @known_bug("a bucket goes back if one replica can, and otherwise keeps the lost commits")

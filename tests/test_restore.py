@@ -65,16 +65,16 @@ def test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle(start_
     # So that etl has another id there.
     target.sql("CREATE ROLE earlier")
 
-    def load(cluster, *labels):
+    def load(cluster, *labels, row="1"):
         with cluster.connect() as admin, cluster.connect(user="etl", password="p") as etl:
-            return [copy(db, "t", f"LABEL '{label}'", "1") for db, label in zip((admin, etl), labels, strict=True)]
+            return [copy(db, "t", f"LABEL '{label}'", row) for db, label in zip((admin, etl), labels, strict=True)]
 
     assert load(source, "monday", "tuesday") == [1, 1]
     source.sql(f"BACKUP TO '{tmp_path}/b'")
     target.sql(f"RESTORE FROM '{tmp_path}/b'")
     target.coordinators[0].restart()
     assert load(target, "monday", "tuesday") == [0, 0]
-    assert load(target, "tuesday", "monday") == [1, 1]
+    assert load(target, "tuesday", "monday", row="2") == [1, 1]
     target.sql("CREATE OR REPLACE VIEW a AS SELECT 5 AS x")
     assert target.sql("SELECT * FROM b") == [(5,)]
 

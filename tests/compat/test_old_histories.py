@@ -13,13 +13,15 @@ def numbers(cluster, table):
 
 
 def check_repeats(cluster, s3, loaded):
-    """Each load is then in its table once. Only after a rename, a copy or a mend may it be refused instead."""
+    """Each load is then in its table once. It may be refused instead after a rename, a copy or a mend, or if a restore
+    has undone it: those releases did not record what was written since."""
     for table in loaded:
         # RESUME takes all files at once.
         for number in [2] if table.startswith("resumed") else [1, 2]:
             before = numbers(cluster, table)
             outcome = load(cluster, s3, table, number), numbers(cluster, table)
-            may_be = [(None, sorted({*before, number}))] + [("42710", before)] * (table not in KEPT | RESTORED)
+            is_known = table in KEPT or (table in RESTORED and number == 1)
+            may_be = [(None, sorted({*before, number}))] + [("42710", before)] * (not is_known)
             assert outcome in may_be, (table, number)
 
 

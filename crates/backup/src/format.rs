@@ -12,7 +12,9 @@ pub(crate) const TIME_IN_NAMES: &str = "%Y%m%dT%H%M%S%.3fZ";
 pub(crate) const FORMAT: u32 = 2;
 /// For a manifest that an earlier build must refuse: it would restore the grants without what limits them, or take
 /// some tables for all.
-pub(crate) const FORMAT_MAX: u32 = 3;
+pub(crate) const FORMAT_WITH_LIMITS: u32 = 3;
+/// For one with `loads`. An earlier build would restore their rows without them, and a repeat would double those.
+pub(crate) const FORMAT_MAX: u32 = 4;
 /// In the name of a backup that is limited to some tables.
 pub(crate) const PARTIAL: &str = "-part";
 /// Of a BLAKE3 hash, in a name.
@@ -44,9 +46,12 @@ pub(crate) struct Manifest {
     pub database_acl: Acl,
     #[serde(default)]
     pub places: BTreeMap<String, berth_catalog::Grants>,
-    /// Oldest first. If it is partial, only those of the parts that RESUME has loaded into its tables.
+    /// From before feature version 8, oldest first. If it is partial, only those of the parts that RESUME has loaded into its tables.
     #[serde(default)]
     pub labels: Vec<Label>,
+    /// The later ones. If it is partial, only those that wrote its tables.
+    #[serde(default, skip_serializing_if = "berth_catalog::Loads::is_empty")]
+    pub loads: berth_catalog::Loads,
     #[serde(default)]
     pub label_mark: Option<berth_catalog::LabelMark>,
 }
@@ -69,7 +74,10 @@ pub(crate) struct SavedTable {
     /// What its columns were once called, each with its position.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_names: Vec<(usize, String)>,
-    /// The manifest's labels whose loads it may lack, since it had been restored.
+    /// Which of the manifest's `loads` it has.
+    #[serde(default, skip_serializing_if = "berth_catalog::Holdings::is_empty")]
+    pub holdings: berth_catalog::Holdings,
+    /// The manifest's `labels` whose loads it may lack, since it had been restored.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<berth_catalog::Gap>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{
-    Access, AccessEdit, Acl, BucketDelta, Catalog, EVERYONE, Edit, Label, Object, Origin, RestoreTimes,
-    SchemaEdit, Snapshot,
+    Access, AccessEdit, Acl, BackupLabels, BucketDelta, Catalog, EVERYONE, Edit, Object, Origin,
+    RestoreTimes, SchemaEdit, Snapshot, TableLabels,
 };
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
@@ -63,22 +63,20 @@ pub async fn restore(
                 .into_iter()
                 .for_each(|edit| transaction.edit(edit));
         }
-        let labels = std::mem::take(&mut manifest.labels);
+        let cluster = u64::from_str_radix(&manifest.cluster, 16).map_err(berth_types::Error::internal)?;
+        let labels = BackupLabels {
+            cluster: berth_types::ClusterId(cluster),
+            version: manifest.version,
+            mark: manifest.label_mark,
+            earlier: std::mem::take(&mut manifest.labels),
+            loads: std::mem::take(&mut manifest.loads),
+        };
         let mut then = Access::default();
         then.roles = std::mem::take(&mut manifest.roles);
-        let is_own = manifest.cluster == present.cluster.to_string();
-        let own_labels = present.labels_at_backup(manifest.version, manifest.label_mark).filter(|_| is_own);
         // Before any gets its new name.
         let sources =
             BTreeMap::from_iter(manifest.tables.iter().map(|it| (it.definition.id, it.definition.clone())));
         let mut tables = selected(manifest, only, &present)?;
-        let is_part = Label::is_part_of(tables.iter().map(|saved| &sources[&saved.definition.id]));
-        let knows_parts = present.check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok();
-        let labels =
-            present.beside_labels(&labels, |it| selection.table.is_none() || knows_parts && is_part(it));
-        if !labels.new.is_empty() {
-            transaction.edit(Edit::Labels(labels.new.clone()));
-        }
         let taken = chrono::NaiveDateTime::parse_and_remainder(&backup, TIME_IN_NAMES);
         let times = RestoreTimes {
             taken_us: taken.map_or(0, |(time, _)| time.and_utc().timestamp_micros()),
@@ -87,16 +85,14 @@ pub async fn restore(
         let now = catalog.latest().await?.as_edited(transaction.edits())?;
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
-        let origin = |saved: &SavedTable| {
-            present.origin_in(
-                &labels,
-                own_labels,
-                &sources[&saved.definition.id],
-                (&saved.gaps, &saved.cuts),
-                times,
-            )
-        };
-        let origins = tables.iter().map(origin).collect();
+        let of_tables =
+            Vec::from_iter(tables.iter().map(|SavedTable { definition, holdings, gaps, cuts, .. }| {
+                TableLabels { table: &sources[&definition.id], holdings, gaps, cuts }
+            }));
+        let (labels, origins) = present.origins_in(labels, (&of_tables, selection.table.is_none()), times)?;
+        if !labels.is_empty() {
+            transaction.edit(Edit::Labels(labels));
+        }
         restoration.restore(transaction, tables, origins, &mut report).await
     };
     restored.await.map_err(|error| failed(error, &backup))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{Catalog, ColumnSummary, Label, Object, Snapshot};
+use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
 use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
 use berth_types::{Bucket, Code, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
@@ -11,7 +11,8 @@ use berth_types::{Bucket, Code, Head, Name, PUBLIC, RelationKind, Result, Search
 use crate::choice::{Rank, by_version};
 use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{
-    FORMAT, FORMAT_MAX, Manifest, PARTIAL, SavedSchema, SavedTable, TIME_IN_NAMES, hash_of, json,
+    FORMAT, FORMAT_MAX, FORMAT_WITH_LIMITS, Manifest, PARTIAL, SavedSchema, SavedTable, TIME_IN_NAMES,
+    hash_of, json,
 };
 use crate::repository::Repository;
 use crate::{Report, soundness, under_way};
@@ -131,12 +132,20 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>, is_whole: bool) ->
     };
     let has_limits = tables.iter().any(|saved| saved.acl.row_security.is_some())
         || snapshot.access.roles.values().any(|role| role.has_later_options());
-    let is_part = Label::is_part_of(tables.iter().map(|saved| &saved.definition));
-    let has = |label| is_whole || is_part(label);
-    let gaps_of = snapshot.gaps_for_backup(&has);
-    tables.iter_mut().for_each(|saved| saved.gaps = gaps_of(saved.definition.id));
+    let mut labels = snapshot.labels_for_backup();
+    if !is_whole {
+        labels.keep_those_of(tables.iter().map(|saved| &saved.definition));
+    }
+    for saved in &mut tables {
+        (saved.holdings, saved.gaps, saved.cuts) =
+            snapshot.table_labels_for_backup(&saved.definition, labels.earlier.len());
+    }
     Manifest {
-        format: if has_limits { FORMAT_MAX } else { FORMAT },
+        format: match (labels.loads.is_empty(), has_limits || !is_whole) {
+            (false, _) => FORMAT_MAX,
+            (true, true) => FORMAT_WITH_LIMITS,
+            (true, false) => FORMAT,
+        },
         places: snapshot.access.places.clone(),
         cluster: snapshot.cluster.to_string(),
         version: snapshot.version,
@@ -148,14 +157,15 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>, is_whole: bool) ->
         resource_groups: snapshot.access.resource_groups.clone(),
         role_settings: snapshot.access.settings.clone(),
         database_acl: snapshot.access.acl(&Object::Database).clone(),
-        labels: snapshot.labels().into_iter().filter(|label| has(*label)).collect(),
-        label_mark: Some(snapshot.label_mark()),
+        labels: labels.earlier,
+        loads: labels.loads,
+        label_mark: labels.mark,
     }
 }
 
 /// An earlier build must refuse it, or that would take it for a backup of everything.
 fn partial(
-    Manifest { cluster, version, tables, mut schemas, labels, .. }: Manifest,
+    Manifest { format, cluster, version, tables, mut schemas, labels, loads, label_mark, .. }: Manifest,
     snapshot: &Snapshot,
 ) -> Manifest {
     let of_policies = tables.iter().flat_map(|saved| &saved.acl.row_security).flat_map(|it| it.sources());
@@ -166,10 +176,11 @@ fn partial(
         keys.into_iter().filter_map(|key| Some((*snapshot.tables.get(key)?.table).clone())).collect();
     schemas.retain(|schema| tables.iter().any(|table| table.definition.schema_name() == schema.name));
     Manifest {
-        format: FORMAT_MAX,
+        format,
         is_partial: true,
         labels,
-        label_mark: Some(snapshot.label_mark()),
+        loads,
+        label_mark,
         sources,
         cluster,
         version,
@@ -194,7 +205,8 @@ fn described(snapshot: &Snapshot, state: &TableState) -> SavedTable {
         acl: snapshot.access.table(table.id).clone(),
         former_names: snapshot.former_names(table.id).to_vec(),
         gaps: Vec::new(),
-        cuts: snapshot.cuts(table.id).to_vec(),
+        cuts: Vec::new(),
+        holdings: Default::default(),
         folder: format!("tables/{}-{}", snapshot.cluster, table.id.0),
         listings: Vec::new(),
         rows: 0,

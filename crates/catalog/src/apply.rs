@@ -118,16 +118,14 @@ impl Snapshot {
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
         self.check_unchanged(&commit.edits)?;
         commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
-        let destination = self.destination_of(commit);
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         if !commit.edits.is_empty() {
             self.note_copies(&commit.edits);
             self.check_schemas()?;
             self.settle_views()?;
-            self.follow_names(commit);
         }
-        if let Some(label) = commit.label.filter(|_| is_label_last) {
-            self.add_label_with(label, destination);
+        if is_label_last {
+            self.note_for_labels(commit);
         }
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
         writer.lowest_open = writer.lowest_open.max(commit.lowest_open);

@@ -1,24 +1,26 @@
-//! What labels mean for tables that have been restored, and how that goes into a backup and comes out of one.
+//! What a restore tells the catalog of its tables' [labels](crate::labels), and what a backup keeps for that.
 
-mod succession;
-
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use berth_types::{Code, Result, Table, TableId, Version};
+use berth_types::hash::mix;
+use berth_types::{ClusterId, RelationKind, Result, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::labels::lineage::{GapKind, Past, digest_of};
-use crate::{Commit, Cut, Gap, Label, Origin, Snapshot};
+use crate::labels::digest_of;
+use crate::labels::holdings::{Restored, Restores};
+use crate::labels::lineage::Past;
+use crate::labels::loads::{Moment, Name};
+use crate::{Cut, Gap, Holdings, Label, Loads, Origin, Snapshot};
 
-/// How far a cluster's labels had come.
+/// How far a cluster's labels had come. It shows whether a backup is of the history that the cluster has now.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LabelMark {
+    /// Of the earlier labels, with the fingerprint of the last.
     count: usize,
     last: Option<u64>,
-    /// Every later part of a RESUME has a label.
-    #[serde(default)]
-    labels_parts: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_load: Option<(Version, Name)>,
 }
 
 /// When a snapshot or a backup was taken, and when it is restored, in microseconds since 1970.
@@ -28,250 +30,203 @@ pub struct RestoreTimes {
     pub restored_us: i64,
 }
 
-impl RestoreTimes {
-    fn cut(self, position: Option<usize>) -> Cut {
-        Cut { taken_us: self.taken_us, restored_us: self.restored_us, position, in_force_at: Version(0) }
-    }
+/// What a backup has of its cluster's labels.
+pub struct BackupLabels {
+    pub cluster: ClusterId,
+    pub version: Version,
+    pub mark: Option<LabelMark>,
+    pub earlier: Vec<Label>,
+    pub loads: Loads,
 }
 
-/// The labels of another cluster's backup, beside this cluster's.
-pub struct BackupLabels {
-    /// Those that this cluster lacks, oldest first.
-    pub new: Vec<Label>,
-    /// Where the backup has each of those.
-    places_of_new: Vec<usize>,
-    /// The position of each of this cluster's labels, with the places where the backup has it.
-    /// It lacks those that the backup's cluster had forgotten.
-    places_of_known: Vec<(usize, Vec<usize>)>,
-    known: usize,
+/// What a backup has of one table's labels.
+pub struct TableLabels<'a> {
+    pub table: &'a Table,
+    pub holdings: &'a Holdings,
+    pub gaps: &'a [Gap],
+    pub cuts: &'a [Cut],
+}
+
+impl BackupLabels {
+    /// Leaves only those of the loads into these tables. Gives the places that the remaining earlier ones had.
+    pub fn keep_those_of<'a>(&mut self, tables: impl IntoIterator<Item = &'a Table>) -> Vec<usize> {
+        let names = HashSet::<u64>::from_iter(tables.into_iter().map(|table| digest_of(&table.name)));
+        self.loads = self.loads.only(|it| it.kind().written.iter().any(|(name, _)| names.contains(name)));
+        // Only a part's is known to have loaded no other table.
+        self.keep_earlier(|label| label.is_of_a_part() && label.3.is_some_and(|name| names.contains(&name)))
+    }
+
+    fn keep_earlier(&mut self, is_kept: impl Fn(&Label) -> bool) -> Vec<usize> {
+        let places;
+        (places, self.earlier) = self.earlier.iter().copied().enumerate().filter(|it| is_kept(&it.1)).unzip();
+        places
+    }
 }
 
 impl Snapshot {
-    /// The label of a load into `table`, as a [reload](Label::is_reload) if restores have undone all its commits there.
-    pub fn label_after_restores(&self, mut label: Label, table: TableId) -> Result<Label> {
-        label.4 = None;
-        if !self.labels.lineages.has(table) {
-            return Ok(label);
-        }
-        let commits = Vec::from_iter(self.labels.commits_in(table, label));
-        if commits.iter().any(|(_, is_held)| *is_held == Some(true)) {
-            return Ok(label);
-        }
-        if commits.iter().any(|(_, is_held)| is_held.is_none()) {
-            return Err(Code::DuplicateObject.error(
-                "this load was committed before its table was restored, and the restored rows may or may not include \
-                 it: if they do not, load under a new label or RESUME table",
-            ));
-        }
-        label.4 = commits.last().map(|(version, _)| *version);
-        Ok(label)
+    pub fn labels_for_backup(&self) -> BackupLabels {
+        let (count, loads) = (self.labels.ever, self.labels.loads.clone());
+        let last = count.checked_sub(1).and_then(|last| self.labels.fingerprint(last));
+        let mark = Some(LabelMark { count, last, last_load: loads.last });
+        BackupLabels { cluster: self.cluster, version: self.version, mark, earlier: self.labels(), loads }
     }
 
-    /// Whether the table has been written since the first commit that had this label, and so may have a copy of its rows.
-    pub fn is_written_since_label(&self, table: TableId, label: Label) -> bool {
-        let first = self.labels.commits_in(table, label).next().map(|(version, _)| version);
-        self.retained.get(&table).is_none_or(|it| Some(it.written_at) >= first)
+    /// Its holdings, its gaps among so many earlier labels, and its cuts.
+    pub fn table_labels_for_backup(&self, table: &Table, earlier: usize) -> (Holdings, Vec<Gap>, Vec<Cut>) {
+        let holdings = self.holdings_at(table, self.version);
+        let gaps = holdings.restores.as_ref().and_then(|_| Gap::over(0..earlier)).into_iter().collect();
+        let cuts = holdings.restores.iter().map(|it| cut(it.oldest_taken_us, it.restored_us)).collect();
+        (if self.records_loads() { holdings } else { Holdings::default() }, gaps, cuts)
     }
 
-    pub fn is_restore(&self, commit: Version) -> bool {
-        self.labels.lineages.is_restore(commit)
+    fn holdings_at(&self, table: &Table, version: Version) -> Holdings {
+        let mut holdings =
+            self.labels.holdings_of(table.id).as_of(table.id, Moment { cluster: self.cluster, version });
+        holdings.restores = self.restores_of(table);
+        holdings
     }
 
+    /// That of a table which goes back to a snapshot of this `version`.
     pub fn origin_at(&self, table: &Table, version: Version, times: RestoreTimes) -> Origin {
-        let labels = self.labels.count_at(version);
-        let earlier = self.cuts(table.id).iter().filter(|cut| cut.in_force_at <= version).copied();
-        let own = times.cut((Some(version) >= self.labels.parts_labelled_since).then_some(labels));
-        let (past, cuts) = (Past::Own { table: table.id, labels }, earlier.chain([own]).collect());
-        Origin { name: table.name.clone(), past, brought_gaps: Vec::new(), brought: 0, cuts }
+        let holdings = self.holdings_at(table, version);
+        let saved = TableLabels { table, holdings: &holdings, gaps: &[], cuts: &[] };
+        self.origin(&saved, (Moment { cluster: self.cluster, version }, version), &[], times)
     }
 
-    /// That of a table which a backup has with these gaps and cuts. One of this cluster was taken at the mark `own`.
-    pub fn origin_in(
+    /// The earlier labels that a restore must add, and the origin of each of its `tables`.
+    pub fn origins_in(
         &self,
-        backup: &BackupLabels,
-        own: Option<LabelMark>,
-        table: &Table,
-        (gaps, cuts): (&[Gap], &[Cut]),
+        mut backup: BackupLabels,
+        (tables, is_whole): (&[TableLabels], bool),
+        times: RestoreTimes,
+    ) -> Result<(Vec<Label>, Vec<Origin>)> {
+        let known = HashSet::<Label>::from_iter(self.labels());
+        let own = self.own_version_of(&backup);
+        let selected = (!is_whole).then(|| backup.keep_those_of(tables.iter().map(|it| it.table)));
+        let places = backup.keep_earlier(|label| !known.contains(label)).into_iter();
+        let places = Vec::from_iter(places.map(|at| selected.as_ref().map_or(at, |all| all[at])));
+        // A history that this cluster has left counts as another cluster's.
+        let is_left = backup.cluster == self.cluster && own.is_none();
+        let cluster =
+            if is_left { ClusterId(mix(self.cluster.0 ^ mix(backup.version.0))) } else { backup.cluster };
+        let rename = |it: &mut ClusterId| *it = if *it == backup.cluster { cluster } else { *it };
+        backup.loads.change_cluster(rename);
+        let source = Moment { cluster, version: own.unwrap_or(backup.version) };
+        let origin = |saved: &TableLabels| {
+            let mut holdings = saved.holdings.clone();
+            holdings.change_cluster(rename);
+            self.origin(
+                &TableLabels { holdings: &holdings, ..*saved },
+                (source, backup.version),
+                &places,
+                times,
+            )
+        };
+        let mut origins = Vec::from_iter(tables.iter().map(origin));
+        let brought = backup.loads.without(&self.labels.loads);
+        if !brought.is_empty() {
+            self.check_feature_version(Label::LOADS_SINCE_FEATURE_VERSION)?;
+        }
+        let first = tables.iter().position(|it| it.table.kind() == RelationKind::Table);
+        if let Some(first) = first.and_then(|at| origins[at].restored.as_mut()) {
+            first.brought = brought;
+        }
+        Ok((backup.earlier, origins))
+    }
+
+    /// A version of this cluster that has just the labelled commits of the backup. None if the backup is another cluster's,
+    /// or this one has been put back since, so that its labels are others.
+    fn own_version_of(&self, backup: &BackupLabels) -> Option<Version> {
+        let (labels, version) = (&self.labels, backup.version);
+        let is_lost = self.losses.iter().any(|loss| loss.kept < version && version <= loss.seen);
+        let (version, is_own) = match backup.mark {
+            Some(LabelMark { last_load: Some((version, name)), .. }) => {
+                let is_known = labels.loads.named(name).any(|it| it.moment().version == version);
+                (version, is_known || version <= labels.loads.forgotten_until && !is_lost)
+            }
+            Some(LabelMark { count, last, .. }) => {
+                let own = count.checked_sub(1).and_then(|last| labels.fingerprint(last));
+                (labels.version_before(count), count <= labels.ever && (own.is_none() || own == last))
+            }
+            None => (version, version <= self.version && !is_lost),
+        };
+        (is_own && backup.cluster == self.cluster).then_some(version)
+    }
+
+    /// The table goes back to `taken_at`, which has the same labels as `source`.
+    /// Its restore brings the earlier labels that its backup has at these `places`.
+    fn origin(
+        &self,
+        saved: &TableLabels,
+        (source, taken_at): (Moment, Version),
+        places: &[usize],
         times: RestoreTimes,
     ) -> Origin {
-        let past =
-            match own.filter(|_| gaps.is_empty() && cuts.is_empty() || self.labels.lineages.has(table.id)) {
-                Some(mark) => Past::Own { table: table.id, labels: mark.count },
-                None => Past::Foreign { gaps: backup.among_known(gaps), known: backup.known },
-            };
-        let among_new = |place| backup.places_of_new.partition_point(|other| *other < place);
-        let brought_gaps = gaps.iter().filter_map(|gap| gap.moved(among_new)).collect();
-        let here = |cut: &Cut| own.map_or(Cut { position: None, in_force_at: Version(0), ..*cut }, |_| *cut);
-        let last = times.cut(own.filter(|mark| mark.labels_parts).map(|mark| mark.count));
-        let cuts = cuts.iter().map(here).chain([last]).collect();
-        Origin { name: table.name.clone(), past, brought_gaps, brought: backup.new.len(), cuts }
-    }
+        let RestoreTimes { taken_us, restored_us } = times;
+        let (mut holdings, is_own) = (saved.holdings.clone(), source.cluster == self.cluster);
+        holdings.go_back_to(source);
+        let earlier = holdings.restores.take();
+        // Those that went before this one went further back, in whatever cluster's history.
+        let oldest_source = earlier.as_ref().map_or(Some(source), |earlier| {
+            let oldest = earlier.oldest_source?;
+            Some(if oldest.cluster == source.cluster && source.version < oldest.version {
+                source
+            } else {
+                oldest
+            })
+        });
+        let labels_later_parts = is_own
+            && self.labels.parts_labelled_since.is_some_and(|since| since <= taken_at)
+            && earlier.as_ref().map_or(saved.cuts.is_empty(), |it| it.labels_later_parts);
+        let taken = saved.cuts.iter().map(|cut| cut.taken_us).chain(earlier.map(|it| it.oldest_taken_us));
+        let oldest_taken_us = taken.fold(taken_us, i64::min);
+        let (at, tables) = Default::default();
+        holdings.restores = Some(Restores {
+            oldest_source,
+            oldest_taken_us,
+            labels_later_parts,
+            at,
+            taken_us,
+            restored_us,
+            tables,
+        });
 
-    /// Whether a rename may show that it lacks the load of `commit`: it was restored under another name, or a restored
-    /// table had taken its own.
-    pub fn is_aside(&self, table: TableId, commit: Version) -> bool {
-        self.labels.lineages.is_aside(table, commit)
-    }
-
-    pub fn cuts(&self, table: TableId) -> &[Cut] {
-        self.labels.lineages.cuts(table)
-    }
-
-    /// The restored table that this label's rows went on to, from the one that they were loaded into.
-    pub fn restored_destination(&self, label: Label) -> Option<TableId> {
-        let name = self.labels.destination(label)?;
-        let mut tables = self.tables.values().map(|state| &state.table);
-        Some(tables.find(|it| self.labels.lineages.has(it.id) && digest_of(&it.name) == name)?.id)
-    }
-
-    /// To be asked before the commit's edits are made.
-    pub(crate) fn destination_of(&self, commit: &Commit) -> Option<u64> {
-        let loaded = commit.label.filter(|label| !label.is_of_a_part())?.3?;
-        let mut written = commit.tables.iter().filter_map(|delta| Some(&self.table(delta.table)?.table));
-        let lasting = written.find(|it| !it.is_temporary() && self.tables.contains_key(&it.name))?;
-        Some(digest_of(&lasting.name)).filter(|name| *name != loaded)
-    }
-
-    pub(crate) fn add_label_with(&mut self, label: Label, destination: Option<u64>) {
-        let labels = Arc::make_mut(&mut self.labels);
-        labels.destinations.extend(destination.map(|name| (labels.ever, name)));
-        self.add_label(label);
-    }
-
-    /// To be called as the feature version rises.
-    pub(crate) fn begin_labelling_parts(&mut self) {
-        if self.count_of_labels().is_some() {
-            Arc::make_mut(&mut self.labels).parts_labelled_since.get_or_insert(self.version);
-        }
-    }
-
-    pub fn label_mark(&self) -> LabelMark {
-        let count = self.labels.ever;
-        let last = count.checked_sub(1).and_then(|last| self.labels.fingerprint(last));
-        LabelMark { count, last, labels_parts: self.count_of_labels().is_some() }
-    }
-
-    /// How far the labels had come at a backup of this cluster. None if the cluster has been put back since, so that
-    /// its labels are others. Earlier builds left no `mark`.
-    pub fn labels_at_backup(&self, version: Version, mark: Option<LabelMark>) -> Option<LabelMark> {
-        let Some(LabelMark { count, last, .. }) = mark else {
-            let is_lost = self.losses.iter().any(|loss| loss.kept < version && version <= loss.seen);
-            return (version <= self.version && !is_lost).then(|| LabelMark {
-                count: self.labels.count_at(version),
-                last: None,
-                labels_parts: false,
-            });
+        let known = self.labels.ever;
+        let held = match oldest_source.filter(|it| it.cluster == self.cluster && saved.gaps.is_empty()) {
+            Some(source) => self.labels.count_at(source.version),
+            None => 0,
         };
-        let own = count.checked_sub(1).and_then(|last| self.labels.fingerprint(last));
-        mark.filter(|_| count <= self.labels.ever && (own.is_none() || own == last))
-    }
-
-    /// Gives each table's, by their places among those of [`Snapshot::labels`] that the backup `has`.
-    pub fn gaps_for_backup(&self, has: &dyn Fn(Label) -> bool) -> impl Fn(TableId) -> Vec<Gap> {
-        let (weak, mut strong) = (self.weak_labels.all().filter(|it| has(*it)).count(), self.labels.all());
-        strong.retain(|(_, label)| has(*label));
-        move |table| {
-            let place = |position| weak + strong.partition_point(|(other, _)| *other < position);
-            let gaps = self.labels.lineages.gaps(table, self.labels.ever);
-            gaps.iter().filter_map(|gap| gap.moved(place)).collect()
+        let restored =
+            Restored { holdings, source: is_own.then_some(saved.table.id), brought: Loads::default() };
+        Origin {
+            name: saved.table.name.clone(),
+            past: Past::Foreign { gaps: Vec::from_iter(Gap::over(held..known)), known },
+            brought_gaps: saved.gaps.iter().filter_map(|gap| gap.among(places)).collect(),
+            brought: places.len(),
+            cuts: vec![cut(oldest_taken_us, restored_us), cut(taken_us, restored_us)],
+            restored: self.records_loads().then(|| Box::new(restored)),
         }
     }
 
-    /// A restore `adds` only some of its labels, unless it is of all tables.
-    pub fn beside_labels(&self, backup: &[Label], adds: impl Fn(Label) -> bool) -> BackupLabels {
-        let mut places = HashMap::<Label, Vec<usize>>::new();
-        backup.iter().enumerate().for_each(|(place, label)| places.entry(*label).or_default().push(place));
-        let own = HashSet::<Label>::from_iter(self.labels());
-        let new =
-            backup.iter().copied().enumerate().filter(|(_, label)| adds(*label) && !own.contains(label));
-        let (places_of_new, new) = new.unzip();
-        let (mut places_of_known, mut roles_with_later) = (Vec::new(), HashSet::new());
-        for (position, label) in self.labels.all().into_iter().rev() {
-            let (role, found) = (label.2.map(|(role, _)| role), places.get(&label));
-            let is_brought = self.labels.lineages.is_brought(position);
-            if found.is_some() || !is_brought || !roles_with_later.contains(&role) {
-                places_of_known.push((position, found.cloned().unwrap_or_default()));
-            }
-            roles_with_later.extend(found.map(|_| role).filter(|_| is_brought));
-        }
-        places_of_known.reverse();
-        BackupLabels { new, places_of_new, places_of_known, known: self.labels.ever }
-    }
-
-    /// None while earlier builds may run.
-    pub(crate) fn count_of_labels(&self) -> Option<usize> {
-        (self.feature_version >= Label::REWINDS_SINCE_FEATURE_VERSION).then_some(self.labels.ever)
-    }
-
+    /// Notes a restore that only a lineage can describe.
     pub(crate) fn rewind(&mut self, table: TableId, origin: &Origin) {
-        let Some(name) = self.table(table).map(|state| state.table.name.clone()) else { return };
-        let mut names = vec![origin.name.clone()];
+        let is_needed = origin.restored.is_none() || !origin.brought_gaps.is_empty();
+        let Some(state) = self.table(table).filter(|_| is_needed) else { return };
+        let (name, mut names) = (state.table.name.clone(), vec![origin.name.clone()]);
         if let Past::Own { table, .. } = origin.past {
             names.extend(self.present_of(table).map(|source| source.name.clone()));
         }
         let labels = Arc::make_mut(&mut self.labels);
         labels.lineages.add((table, name), (origin, names), labels.ever, self.version);
-        labels.lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
     }
-}
 
-impl BackupLabels {
-    /// A table's gaps among this cluster's labels, given those among the backup's.
-    fn among_known(&self, saved: &[Gap]) -> Vec<Gap> {
-        let mut gaps = Vec::<Gap>::new();
-        let mut before = None;
-        for (position, places) in &self.places_of_known {
-            let kinds: Option<Vec<_>> = places.iter().map(|place| Gap::at(saved, *place)).collect();
-            // A label has several places if it was loaded again. Any of those will do.
-            let kind = kinds.map(|kinds| {
-                match Vec::from_iter(kinds.iter().filter(|kind| **kind != GapKind::Lacked))[..] {
-                    [] if !kinds.is_empty() => GapKind::Lacked,
-                    [only] => *only,
-                    _ => GapKind::Unknown,
-                }
-            });
-            match gaps.last_mut() {
-                Some(last) if kind.is_some() && kind == before => last.positions.end = position + 1,
-                _ => gaps.extend(kind.map(|kind| Gap { positions: *position..position + 1, kind })),
-            }
-            before = kind;
+    pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
+        if self.labels.lineages.of(old).is_some() {
+            Arc::make_mut(&mut self.labels).lineages.pass_on(old, new, |id| self.retained.contains_key(id));
         }
-        gaps
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn parts(numbers: std::ops::Range<u32>) -> Vec<Label> {
-        let mut cluster = Snapshot::default();
-        numbers.for_each(|number| cluster.add_label(Label::new(Some("etl"), &number.to_string())));
-        cluster.labels()
-    }
-
-    #[test]
-    fn what_a_later_backup_has_forgotten_is_in_no_doubt() {
-        let mut cluster = Snapshot { feature_version: 7, ..Snapshot::default() };
-        cluster.restore_labels(&parts(0..4));
-        let doubts = |backup| cluster.beside_labels(&parts(backup), |_| true).among_known(&[]);
-        assert_eq!(doubts(2..6), []);
-        assert_eq!(doubts(0..3), [Gap { positions: 3..4, kind: GapKind::Unknown }]);
-    }
-
-    #[test]
-    fn a_table_holds_the_forgotten_labels_that_its_own_backup_brings() {
-        let mut cluster = Snapshot { feature_version: 7, ..Snapshot::default() };
-        parts(1..3).into_iter().for_each(|label| cluster.add_label(label));
-        cluster.restore_labels(&parts(0..1));
-        let past = Past::Own { table: TableId(1), labels: 1 };
-        let origin =
-            Origin { name: "t".into(), past, brought_gaps: Vec::new(), brought: 1, cuts: Vec::new() };
-        let mut lineages = cluster.labels.lineages.clone();
-        lineages.add((TableId(2), "t".into()), (&origin, Vec::new()), 3, Version(9));
-        assert_eq!(
-            [0, 1, 2].map(|position| lineages.holds(TableId(2), position, None)),
-            [true, false, true].map(Some)
-        );
-    }
+fn cut(taken_us: i64, restored_us: i64) -> Cut {
+    Cut { taken_us, restored_us, position: None, in_force_at: Version(0) }
 }

@@ -3,12 +3,15 @@
 //! A part's label tells. One without a label counts as it is listed, unless by the clock a restore may have changed that.
 //! Clocks only ever give a reason to refuse.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use berth_types::{Table, TableId};
 
-use crate::labels::lineage::digest_of;
-use crate::{Cut, Label, Snapshot};
+use crate::labelled::verdict::Try;
+use crate::labels::holdings::{Holding, Restores};
+use crate::labels::loads::{Name, name_of};
+use crate::labels::{PARTS, digest_of};
+use crate::{Label, Snapshot};
 
 /// How long after its time a part may have been committed. 0.2.0 gave it the time at which its load began.
 const COMMIT_LAG_MAX_US: i64 = 24 * 3600 * 1_000_000;
@@ -21,41 +24,80 @@ pub struct ListedPart<'a> {
     pub was_undone: bool,
 }
 
-impl Label {
-    /// Tells the labels of the parts that were loaded into tables of these names. Those go wherever their table does.
-    pub fn is_part_of<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Box<dyn Fn(Label) -> bool + Send> {
-        let names = HashSet::<u64>::from_iter(tables.into_iter().map(|table| digest_of(&table.name)));
-        Box::new(move |label| label.is_of_a_part() && label.3.is_some_and(|name| names.contains(&name)))
+impl ListedPart<'_> {
+    fn name(&self) -> Name {
+        name_of(Label::of_part(self.loaded_at_us, self.place).2.expect("a new label is strong").1)
     }
 }
 
 impl Snapshot {
-    /// Whether a restore has taken parts from the `list` that `table` holds, and neither a run nor the user has seen to that
+    pub fn was_restored(&self, table: &Table) -> bool {
+        self.restores_of(table).is_some()
+    }
+
+    /// The remembered parts that were loaded under the table's name, each with whether the table holds it.
+    fn parts_of(&self, table: &Table) -> HashMap<Name, (Try<'_>, Holding)> {
+        let (restores, loaded) = (self.restores_of(table), Some(digest_of(&table.name)));
+        let earlier = self.labels.earlier_of(*PARTS).map(|it| (name_of(it.0), Try::Earlier(it)));
+        let recorded = self.labels.loads.entries().filter(|it| it.role() == *PARTS);
+        let all = earlier.chain(recorded.map(|it| (it.name(), Try::Recorded(it))));
+        let mut parts = HashMap::new();
+        for (name, commit) in all.filter(|(_, commit)| commit.loaded() == loaded) {
+            let holding = match (self.holding(restores.as_ref(), Some(table), commit), commit) {
+                // Every run repeats all of its list, so each later DELETE would stop it. With no restored table in sight,
+                // that DELETE is as any other, which RESUME does not make up for.
+                (Holding::Thinned, Try::Recorded(entry))
+                    if !entry.kind().is_beside_restored && self.follows(commit, restores.as_ref()) =>
+                {
+                    Holding::Whole
+                }
+                (holding, _) => holding,
+            };
+            // A backup may have brought a part a second time.
+            if holding == Holding::Whole || !parts.contains_key(&name) {
+                parts.insert(name, (commit, holding));
+            }
+        }
+        parts
+    }
+
+    /// Whether every part that they may have undone still has its label.
+    fn remembers_parts_since(&self, restores: &Restores) -> bool {
+        let labels = &self.labels;
+        restores.oldest_source.is_some_and(|source| {
+            restores.labels_later_parts
+                && labels.loads.forgotten_until <= source.version
+                // A source from among the forgotten ones gets the position just after them.
+                && labels.last_forgotten_part.is_none_or(|last| labels.count_at(source.version) > last + 1)
+        })
+    }
+
+    fn follows(&self, commit: Try, restores: Option<&Restores>) -> bool {
+        let at = self.moment_of(commit);
+        restores.is_none_or(|restores| at.cluster == self.cluster && at.version > restores.at)
+    }
+
+    /// Whether a restore may have taken parts from the `list` that `table` has, and neither a run nor the user has seen to that
     /// since. The user leaves a row without a time.
     pub fn is_list_behind(
         &self,
         table: &Table,
-        list: TableId,
+        list: &Table,
         parts: &BTreeSet<ListedPart>,
         has_timeless_row: bool,
     ) -> bool {
-        let Some(cut) = self.cuts(list).last() else { return false };
-        let is_written = self.retained.get(&list).is_some_and(|list| list.written_at > cut.in_force_at);
+        let Some(restores) = self.restores_of(list) else { return false };
+        let is_written = self.retained.get(&list.id).is_some_and(|list| list.written_at > restores.at);
         if has_timeless_row && is_written
-            || parts.last().is_some_and(|part| part.loaded_at_us > cut.restored_us)
+            || parts.last().is_some_and(|part| part.loaded_at_us > restores.restored_us)
         {
             return false;
         }
-        let (lineages, held) = (&self.labels.lineages, self.labels.parts_held(table));
-        let is_held = |part: &&ListedPart| {
-            let label = Label::of_part(part.loaded_at_us, part.place);
-            self.labels.commits_in(table.id, label).any(|(_, is_held)| is_held == Some(true))
-        };
-        // The list's lineage says nothing of the labels that came with the table's backup.
-        let is_newer = self.cuts(table.id).last().is_none_or(|own| own.taken_us > cut.taken_us);
-        held.iter()
-            .any(|at| is_newer && lineages.is_brought(*at) || lineages.holds(list, *at, None) != Some(true))
-            && held.len() > parts.iter().filter(is_held).count()
+        let mut unlisted = self.parts_of(table);
+        parts.iter().for_each(|part| _ = unlisted.remove(&part.name()));
+        unlisted
+            .into_values()
+            .any(|(it, holding)| holding != Holding::Lacked && restores.concern(self.moment_of(it)))
     }
 
     /// Whether `table` or its `list` has kept rows of commits that an operator gave up, so that either may have a part which
@@ -71,96 +113,72 @@ impl Snapshot {
         })
     }
 
-    /// The times of those `parts` of the table `list` whose rows a restore has taken from `table`. None if nothing tells.
+    /// The times of those `parts` of the `list` whose rows a restore has taken from `table`. None if nothing tells.
     pub fn undone_parts(
         &self,
         table: &Table,
-        list: TableId,
+        list: &Table,
         parts: &BTreeSet<ListedPart>,
+        has_timeless_row: bool,
     ) -> Option<BTreeSet<i64>> {
-        let (mut undone, mut held, mut unknown) = (BTreeSet::new(), Vec::new(), Vec::new());
-        let (mut is_newly_undone, mut last_unsure) = (false, None);
+        let Some(restores) = self.restores_of(table) else {
+            return Some(parts.iter().filter(|it| it.was_undone).map(|it| it.loaded_at_us).collect());
+        };
+        let (mut undone, mut forgotten, mut unlisted) = (BTreeSet::new(), Vec::new(), self.parts_of(table));
+        let (mut is_newly_undone, mut is_run_since) = (false, false);
+        let (mut last_held, mut last_unsure) = (None, None);
+        // The restores have left all parts up to this time alone.
+        let mut settled_us = restores.oldest_taken_us - COMMIT_LAG_MAX_US;
         for part in parts {
-            let Ok(label) =
-                self.label_after_restores(Label::of_part(part.loaded_at_us, part.place), table.id)
-            else {
-                last_unsure = Some(part.was_undone.then_some(part.loaded_at_us)?);
-                undone.extend(last_unsure);
-                continue;
-            };
-            if label.is_reload() {
-                undone.insert(part.loaded_at_us);
-                is_newly_undone |= !part.was_undone;
-            } else if self.committed_as(label).is_some() {
-                held.push(part.loaded_at_us);
-            } else {
-                undone.extend(part.was_undone.then_some(part.loaded_at_us));
-                unknown.push(part);
+            let time = part.loaded_at_us;
+            match unlisted.remove(&part.name()) {
+                Some((commit, Holding::Whole)) => {
+                    last_held = Some(time);
+                    is_run_since |= self.follows(commit, Some(&restores));
+                    if !restores.concern(self.moment_of(commit)) {
+                        settled_us = settled_us.max(time);
+                    }
+                    continue;
+                }
+                Some((_, Holding::Lacked)) => is_newly_undone |= !part.was_undone,
+                Some(_) => last_unsure = Some(part.was_undone.then_some(time)?),
+                None => {
+                    forgotten.push(part);
+                    if !part.was_undone {
+                        continue;
+                    }
+                }
             }
+            undone.insert(time);
         }
         // A part that was undone does not matter if the table holds all that was loaded in its stead.
-        if last_unsure.is_some() && (is_newly_undone || held.last() < last_unsure.as_ref()) {
+        if last_unsure.is_some() && (is_newly_undone || last_held < last_unsure) {
             return None;
         }
         // The table may have the same files by parts that have left the list.
-        if is_newly_undone && self.labels.parts_held(table).len() > held.len() {
+        if is_newly_undone && unlisted.values().any(|(_, holding)| *holding == Holding::Whole) {
             return None;
         }
-        let last_run_us = parts.iter().map(|part| part.loaded_at_us).rfind(|time| !undone.contains(time));
-        let listed_at = self.retained.get(&list).map(|list| list.written_at);
-        // A snapshot from among the forgotten parts gets this position too.
-        let first_remembered = self.labels.last_forgotten_part.map(|last| last + 1);
-        let casts_doubt = |cut: &Cut| {
-            let is_listed_since = last_run_us > Some(cut.restored_us) && listed_at > Some(cut.in_force_at);
-            if is_listed_since || cut.position > first_remembered {
-                return false;
-            }
-            let same = self.cuts(list).iter().rfind(|other| other.taken_us == cut.taken_us);
-            let last_held = held.iter().copied().rfind(|time| *time < cut.taken_us);
-            let held_until = last_held.max(Some(cut.taken_us - COMMIT_LAG_MAX_US));
-            // A list that went back to the same moment was right about all that it had then.
-            let mut since =
-                unknown.iter().filter(|it| same.is_none_or(|same| it.loaded_at_us > same.restored_us));
-            since.any(|part| part.was_undone || Some(part.loaded_at_us) > held_until)
+        // A list that went back to the same moment was right about all that it had then.
+        let own = |table: &Table| {
+            self.labels.holdings_of(table.id).restores.clone().or_else(|| self.restores_of(table))
         };
-        (!self.cuts(table.id).iter().any(casts_doubt)).then_some(undone)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use berth_types::Version;
-
-    use super::*;
-    use crate::{LABELS_MAX, RestoreTimes};
-
-    /// Part N was loaded at the time N, as version N. The table then went back to just after the part `kept`.
-    fn undone_after_restore(parts: i64, kept: i64) -> Option<BTreeSet<i64>> {
-        let mut cluster = Snapshot { feature_version: 7, ..Snapshot::default() };
-        let part = |loaded_at_us| ListedPart { loaded_at_us, place: "in", was_undone: false };
-        for time in 1..=parts {
-            cluster.version.0 += 1;
-            cluster.add_label(Label::of_part(time, "in"));
+        let moments = |it: &Restores| (it.oldest_taken_us, it.taken_us);
+        let same = own(list)
+            .filter(|it| own(table).is_some_and(|own| own.at == restores.at && moments(&own) == moments(it)));
+        // Rows without a time are the user's word on the table as it was then. The list's other parts came later.
+        let is_restored =
+            restores.tables.iter().any(|id| self.living(*id).is_some_and(|it| it.id == table.id));
+        let is_word_outdated = self.retained.get(&list.id).is_some_and(|it| it.written_at < restores.at)
+            && parts.first().is_none_or(|part| part.loaded_at_us > restores.taken_us);
+        if has_timeless_row && is_restored && same.is_none() && is_word_outdated {
+            return None;
         }
-        let table = Table { name: "t".into(), ..Table::default() };
-        let times = RestoreTimes { taken_us: kept, restored_us: parts };
-        let origin = cluster.origin_at(&table, Version(kept as u64), times);
-        let labels = Arc::make_mut(&mut cluster.labels);
-        labels.lineages.add(
-            (table.id, table.name.clone()),
-            (&origin, Vec::new()),
-            labels.ever,
-            cluster.version,
-        );
-        cluster.undone_parts(&table, TableId(99), &(1..=parts).map(part).collect())
-    }
-
-    #[test]
-    fn forgotten_parts_are_in_doubt_only_if_a_restore_went_back_among_them() {
-        let parts = LABELS_MAX as i64 + 5;
-        assert_eq!(undone_after_restore(parts, 2), None);
-        assert_eq!(undone_after_restore(parts, parts - 1), Some([parts].into()));
+        let is_in_doubt = |part: &&ListedPart| {
+            same.as_ref().is_none_or(|same| part.loaded_at_us > same.restored_us)
+                && (part.was_undone || part.loaded_at_us > settled_us)
+        };
+        (is_run_since || self.remembers_parts_since(&restores) || !forgotten.iter().any(is_in_doubt))
+            .then_some(undone)
     }
 }

@@ -39,6 +39,8 @@ pub enum Alteration {
     HasPrimaryKey(Vec<String>),
     /// By their first days. The definition stays the same, and the caller drops their rows.
     DropPartitions(Vec<String>),
+    /// After an accepted loss. The definition stays the same.
+    AllowLabels,
     Rename(String),
     SetSchema(String),
     /// On the table, or on one of its columns.
@@ -65,7 +67,7 @@ impl Alteration {
     /// Returns a notice for the client if there was nothing to do.
     pub fn apply(self, table: &mut Table) -> Result<Option<String>> {
         match self {
-            Alteration::DropPartitions(_) => {}
+            Alteration::DropPartitions(_) | Alteration::AllowLabels => {}
             Alteration::AddColumn { column, if_not_exists } => match check_free(table, &column.name) {
                 Err(taken) if if_not_exists => return Ok(Some(format!("{taken}, skipping"))),
                 free => free.and_then(|()| add(table, column))?,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema};
-use berth_catalog::Pinned;
+use berth_catalog::{Pinned, Writes};
 use berth_storage::segment::{cut_by_bytes, row_bytes};
 use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 
@@ -162,6 +162,14 @@ impl Rows {
 
     pub fn has_read(&self) -> bool {
         self.runs.iter().any(Run::is_delete)
+    }
+
+    pub fn writes(&self) -> Writes {
+        let has = |is_such: fn(&Write) -> bool| self.runs.iter().any(|run| is_such(&run.write));
+        Writes {
+            add: has(|write| matches!(write, Write::Append | Write::Feed)),
+            remove: has(|write| !matches!(write, Write::Append)),
+        }
     }
 
     pub fn run_count(&self) -> usize {

@@ -155,6 +155,7 @@ impl Applied {
 
     pub fn changes_per_checkpoint(&self) -> u64 {
         CHANGES_PER_TABLE * self.snapshot.retained.len() as u64
+            + self.snapshot.bytes_of_labels() as u64 / BYTES_PER_CHANGE
     }
 
     /// None if that version is later, or no longer at hand.

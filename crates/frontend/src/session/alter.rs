@@ -85,6 +85,12 @@ impl Session {
                     );
                 }
                 Alteration::SetSchema(schema) => drop(self.schema_for_new(Some(schema), &snapshot)?),
+                Alteration::AllowLabels => match snapshot.labels_to_allow(&before) {
+                    labels if labels.is_empty() => {
+                        self.notices.push(format!("\"{name}\" takes labelled loads already, skipping"))
+                    }
+                    labels => self.writes().edit(berth_catalog::Edit::Labels(labels)),
+                },
                 Alteration::DropPartitions(named) => first_days.append(named),
                 Alteration::SetOptions(options) => layout_options.extend(
                     options.extract_if(.., |(name, _)| LayoutChange::OPTIONS.contains(&name.as_str())),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
 use berth_sql::storing::{Form, Target, stored_column};
-use berth_types::{ChangeKind, Changes, Code, Column, Error, Result, Table, batch_bytes};
+use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
 use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -124,10 +124,6 @@ impl Session {
             let sources = Sources::of(&answer, change.original.as_ref());
             Box::pin(self.keep_deletes(&table, sources, parameters, cancel)).await?;
         }
-        // It adds no row of another table.
-        if change.only_locks || matches!(statement.tag, "UPDATE" | "DELETE") {
-            answer.tables.clear();
-        }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
         let Some(Written { count, first_key, returned, charge, .. }) = written.await? else {
             return Ok(None);
@@ -159,22 +155,6 @@ impl Session {
 
     /// Gives the transaction what a write's query has made. None if it must start again on the workers.
     pub(super) async fn write_answer(
-        &mut self,
-        answer: Answer,
-        table: &Arc<Table>,
-        form: Form,
-        returns: bool,
-    ) -> Result<Option<Written>> {
-        let fill = self.writes().fill_from(table, &answer.tables);
-        let only_inserts = !matches!(&form, Form::Change(change) if change.kind != ChangeKind::Insert);
-        let written = self.write_batches(answer, table, form, returns).await?;
-        if let Some((fill, count @ 1..)) = fill.zip(written.as_ref().map(|it| it.count)) {
-            self.writes().note_fill(fill, only_inserts.then_some(count));
-        }
-        Ok(written)
-    }
-
-    async fn write_batches(
         &mut self,
         mut answer: Answer,
         table: &Arc<Table>,

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use berth_catalog::Label;
 use berth_coordinator::Charge;
 use berth_sql::values::Form;
-use berth_types::{Code, Column, Constant, Error, Name, Result, Table};
+use berth_types::{Code, Column, Constant, Error, Name, Result, Table, hash};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Session;
@@ -25,6 +25,8 @@ pub struct CopyIn {
     drawn: Vec<(usize, Column)>,
     /// Its label is that of an earlier commit.
     is_repeat: bool,
+    /// If it has a label: the positions of the columns that the client sends. Defaults may differ from try to try.
+    digested: Option<Vec<usize>>,
     /// None while a blocking thread has it.
     decoder: Option<Box<dyn Decoder>>,
     gathered: Vec<u8>,
@@ -79,11 +81,14 @@ impl Session {
             is_repeat = self.writes().skips_change_of(table.id);
         }
         let columns = target.columns().len();
+        let given = (0..input.columns.len()).filter(|at| !target.left_out().any(|other| other == *at));
+        let digested = label.is_some().then(|| given.collect());
         Ok(CopyIn {
             table,
             mode: mode.clone(),
             drawn,
             is_repeat,
+            digested,
             columns,
             form: format.form(),
             decoder: Some(decoder(target, format)),
@@ -143,12 +148,23 @@ impl CopyIn {
 
     async fn write(&mut self, session: &mut Session, mut batch: RecordBatch) -> Result<()> {
         self.rows += batch.num_rows() as u64;
-        match self.mode.deletes(&mut batch)? {
+        let writes = session.writes();
+        if let Some(positions) = self.digested.as_ref().filter(|_| !self.is_repeat) {
+            let given = Vec::from_iter(positions.iter().map(|at| batch.column(*at).clone()));
+            hash::rows(&given, batch.num_rows())?
+                .into_iter()
+                .for_each(|row| writes.add_to_digest(hash::mix(row)));
+        }
+        let deletes = self.mode.deletes(&mut batch)?;
+        writes.set_loading(self.digested.is_some());
+        let written = match deletes {
             // It reports no rows, so the table reads rightly without them.
             _ if self.is_repeat => Ok(()),
-            Some(deletes) => session.writes().feed(&self.table, batch, deletes).await,
-            None => session.writes().append(&self.table, batch).await,
-        }
+            Some(deletes) => writes.feed(&self.table, batch, deletes).await,
+            None => writes.append(&self.table, batch).await,
+        };
+        writes.set_loading(false);
+        written
     }
 
     /// In the pieces that the values come in, since they may be far larger than the input.

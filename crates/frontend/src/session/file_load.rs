@@ -59,6 +59,11 @@ impl Session {
         let mut files =
             Files::to_load(place, load.from.format, options, columns, zone, self.memory_of_looks()).await?;
         self.notices.extend_from_slice(files.notices());
+        // Only the workers see the rows, so the files stand for them.
+        for file in files.files().filter(|_| load.label.is_some()) {
+            let file = format!("{} {} {}", file.address, file.bytes, file.version);
+            self.writes().add_to_digest(berth_types::hash::bytes(file.as_bytes()));
+        }
         let _charge = self.quota.wait_for(files.memory_bytes()).await?;
         let mut loading =
             Loading { load, table, columns: names, interrupt, shown: String::new(), rows: 0, rejected: 0 };
@@ -89,10 +94,12 @@ impl Session {
                 loading.rows
             );
             let rows_before = loading.rows;
+            self.writes().set_loading(load.label.is_some() || load.ledger.is_some());
             self.load_part(&part, &mut loading).await?;
             if let Some(ledger) = &load.ledger {
                 self.commit_part(&part, loading.rows - rows_before, ledger, &loading).await?;
             }
+            self.transaction.writes.iter_mut().for_each(|writes| writes.set_loading(false));
             (done_files, done_bytes) = (done_files + part.files().len(), done_bytes + part.bytes());
         }
         if let (Some((table, _)), rejected @ 1..) = (&load.rejects, loading.rejected) {

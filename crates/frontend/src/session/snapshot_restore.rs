@@ -46,12 +46,13 @@ impl Session {
             taken_us: found.unix_us,
             restored_us: chrono::Utc::now().timestamp_micros(),
         };
-        let version = found.last_version();
-        self.writes().note_restored(into.id, committed.origin_at(&then, version, times));
+        let origin = committed.origin_at(&then, found.last_version(), times);
         // Again, so that it has the new table.
         let from = Arc::new(Table { columns: into.columns.clone(), ..Table::clone(&then) });
         let saved = Arc::new(self.pin_as_of(&as_of)?.redefining(&from));
-        self.copy_saved(&from, &into, saved, cancel).await
+        self.copy_saved(&from, &into, saved, cancel).await?;
+        self.writes().note_restored(into.id, origin);
+        Ok(())
     }
 
     /// As TRUNCATE does, so the table keeps today's definition, grants and views.

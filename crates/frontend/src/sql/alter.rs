@@ -79,6 +79,8 @@ fn alteration(reader: &mut Reader) -> Result<Alteration> {
             (column, None) => Alteration::AddColumn { column, if_not_exists },
             (_, Some(_)) => return Err(unsupported("changing a table's constraints")),
         }
+    } else if reader.eat("allow labels") {
+        Alteration::AllowLabels
     } else if reader.eat("drop partition") {
         match reader.optional_list(|reader| (reader.eat("date"), reader.value()).1)? {
             first_days if !first_days.is_empty() => Alteration::DropPartitions(first_days),

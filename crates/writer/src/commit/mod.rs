@@ -237,6 +237,7 @@ impl CommitMachine {
             self.is_repeat = true;
             return Ok(vec![Action::Finish(Ok(version))]);
         }
+        self.snapshot.check_new_label(&self.commit)?;
         if let Some((key, violation)) = self.violation.take() {
             return Err(violated(&self.snapshot, key.table, violation));
         }

@@ -6,8 +6,8 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Pinned, Premise, Snapshot};
-use berth_types::{Code, Error, Result, Table};
+use berth_catalog::{Pinned, Premise, Snapshot};
+use berth_types::{Code, Error, Result, Table, TableId};
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::sync::OwnedSemaphorePermit;
@@ -25,12 +25,12 @@ impl Transaction {
     pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Committed> {
         let mut interrupt = pin!(interrupt.fuse());
         loop {
-            let terms = self.is_blind().then(|| (self.label, self.conditions.premises.clone()));
+            let terms = self.is_blind().then(|| (self.labelled.label, self.conditions.premises.clone()));
             match (self.end(true, &mut interrupt).await, terms) {
                 (Err(error), Some((label, premises)))
                     if error.code == Code::Conflict && !interrupt.is_terminated() =>
                 {
-                    self.label = label;
+                    self.labelled.label = label;
                     let now = self.context().catalog.cached();
                     self = tokio::select! {
                         biased;
@@ -121,19 +121,15 @@ impl Transaction {
             }
         }
         let mut again = Transaction::new(self.writer.clone());
-        (again.label, again.labelled, again.statement) = (self.label, self.labelled.clone(), self.statement);
+        (again.labelled, again.statement) = (self.labelled.clone(), self.statement);
         again.savepoints = self.savepoints.clone();
         again.rely_on(premises);
-        (again.fills, again.judges) = (self.fills.clone(), self.judges.clone());
-        for fill in &mut again.fills {
-            if let Edit::Fill { table: id, .. } = fill {
-                *id = self.written.get(id).map_or(*id, |(table, _)| as_now(table).id);
-            }
-        }
         let kept = Vec::from_iter(self.kept_rows().map(|(table, rows)| (as_now(table), rows.clone())));
         for (table, rows) in kept {
             again.write(&table, rows.for_table(&table)).await?;
         }
+        let id_now = |id: TableId| self.written.get(&id).map_or(id, |(table, _)| as_now(table).id);
+        again.by_sql = self.by_sql.iter().map(|&(id, writes)| (id_now(id), writes)).collect();
         Ok(Some(again))
     }
 }

@@ -21,20 +21,17 @@ impl Transaction {
         may_join: bool,
         interrupt: impl Future<Output = Error>,
     ) -> Result<Committed> {
-        if let Some(label) = &mut self.label {
-            let snapshot = self.writer.context.catalog.cached();
-            *label = snapshot.label_for(*label, &self.labelled);
-            snapshot.check_repeat(*label)?;
-        }
-        self.check_restored_alike()?;
+        self.settle_label()?;
         if let Some(version) = self.repeats {
             return Ok(Committed { version, is_repeat: true, notices: Vec::new() });
         }
         self.settle_drafts();
-        self.tell_of_fills();
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
-        let terms =
-            Terms { edits: take(&mut self.edits), label: self.label, conditions: take(&mut self.conditions) };
+        let terms = Terms {
+            edits: take(&mut self.edits),
+            label: self.labelled.label,
+            conditions: take(&mut self.conditions),
+        };
         let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
         let made = |version| Committed { version, is_repeat: false, notices: Vec::new() };
         match replace(&mut self.state, State::Small) {

@@ -1,99 +1,73 @@
 //! A transaction's label. It makes a repeat do nothing, unless restores have undone the first try in all its tables.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use berth_catalog::{Edit, Label, Origin, Snapshot};
-use berth_types::{Code, Error, Result, Table, TableId};
+use berth_catalog::{Edit, Label, Load, Origin, Snapshot, Verdict, Writes};
+use berth_types::{Code, Result, Table, TableId};
 
 use super::Transaction;
+
+/// What a transaction has done under its label. A savepoint keeps a copy.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Labelled {
+    pub label: Option<Label>,
+    /// Those that were loaded under it.
+    tables: Vec<Arc<Table>>,
+    digest_of_rows: u64,
+}
 
 impl Transaction {
     /// If a recent commit had this label, this one succeeds without changing anything. Says whether that is known already.
     /// But it fails if that commit loaded other tables under it.
-    pub fn set_label(&mut self, label: Label, table: &Table) -> Result<bool> {
-        if self.label.is_some_and(|own| !own.matches(label)) {
+    pub fn set_label(&mut self, label: Label, table: &Arc<Table>) -> Result<bool> {
+        if self.labelled.label.is_some_and(|own| !own.matches(label)) {
             return Err(Code::InvalidSetting.error("a transaction can have only one label"));
         }
-        let restores_it =
-            |edit: &Edit| matches!(edit, Edit::Labels(all) if all.iter().any(|it| label.matches(*it)));
+        let now = self.context().catalog.cached();
+        let restores_it = |edit: &Edit| match edit {
+            Edit::Labels(all) => all.iter().any(|it| label.matches(*it)),
+            Edit::Rewind { origin, .. } => origin.brings(label),
+            _ => false,
+        };
         if self.edits.iter().any(restores_it) {
             return Err(
                 Code::InvalidSetting.error("this transaction has restored the label: commit that first")
             );
         }
-        let now = self.context().catalog.cached();
-        // A job may drop its table, and make it anew.
-        let committed =
-            now.visible_table(self.committed_id(table.id)).or_else(|| now.tables.get(&table.name));
-        // Or its rows may only pass through this one.
-        let lasting = committed.filter(|_| !table.is_temporary()).map(|it| &it.table);
-        self.judges.extend(lasting.map(|it| (it.name.clone(), it.id)));
-        let judge = lasting.map(|it| it.id).or_else(|| now.restored_destination(label));
-        let judge = judge.or_else(|| now.last_holder(&table.name)).unwrap_or(table.id);
-        let label = now.label_after_restores(label, judge)?;
-        if self.label.get_or_insert(label).is_reload() != label.is_reload() {
-            return Err(partly_restored());
+        if !self.labelled.tables.iter().any(|known| known.name == table.name) {
+            self.labelled.tables.push(table.clone());
         }
-        // Each session has its temporary tables in another schema.
-        let name = if table.is_temporary() { table.local_name() } else { &table.name };
-        if !self.labelled.iter().any(|known| known == name) {
-            self.labelled.push(name.to_owned());
-        }
+        let verdict = now.judge(label, &self.judged_tables(&now))?;
+        let label = if verdict == Verdict::Undone { label.as_reload(now.version) } else { label };
+        let label = *self.labelled.label.get_or_insert(label);
         self.repeats = self.repeats.or(now.committed_as(label));
+        if self.repeats.is_none() {
+            now.check_takes_label(table, label)?;
+        }
         Ok(self.repeats.is_some())
     }
 
-    /// It fills the draft `table` from there.
+    /// While this is set, what it writes is its label's load. Any other write may be of rows from anywhere.
+    pub fn set_loading(&mut self, is_loading: bool) {
+        self.is_loading = is_loading;
+    }
+
+    /// Of some rows of its label's load, in any order.
+    pub fn add_to_digest(&mut self, digest: u64) {
+        self.labelled.digest_of_rows = self.labelled.digest_of_rows.wrapping_add(digest);
+    }
+
+    pub(super) fn note_writes(&mut self, table: &Table, writes: Writes) {
+        if !self.is_loading && !table.is_temporary() && !self.by_sql.contains(&(table.id, writes)) {
+            self.by_sql.push((table.id, writes));
+        }
+    }
+
+    /// All that the draft `table` has so far is from there.
     pub fn note_restored(&mut self, table: TableId, origin: Origin) {
-        if self.context().catalog.cached().check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok()
-        {
-            self.edits.push(Edit::Rewind { table, origin });
-        }
-    }
-
-    /// To be asked before a statement that has `read` these tables gives `table` rows, and [noted](Self::note_fill) after.
-    pub fn fill_from(&self, table: &Table, read: &[Arc<Table>]) -> Option<Edit> {
-        let others = Vec::from_iter(read.iter().filter(|it| it.id != table.id && it.plain_view.is_none()));
-        if others.is_empty() {
-            return None;
-        }
-        let names =
-            |table: &Table| BTreeSet::from_iter(table.visible_columns().map(|(_, it)| it.name.clone()));
-        let is_copy = matches!(others[..], [only] if names(only) == names(table));
-        let is_filled = |fill: &Edit| matches!(fill, Edit::Fill { table: id, .. } if *id == table.id);
-        let is_first = match self.context().catalog.cached().visible_table(table.id) {
-            Some(state) => state.rows == 0 && !self.written.contains_key(&table.id),
-            // Its records of deletes come before its rows.
-            None => !self.fills.iter().any(is_filled),
-        };
-        let from = others.iter().map(|it| it.id).collect();
-        Some(Edit::Fill { table: table.id, from, is_first, is_whole: is_copy })
-    }
-
-    /// `inserted` is the count of its rows, if it did nothing but insert. That settles whether a copy is whole.
-    pub fn note_fill(&mut self, mut fill: Edit, inserted: Option<u64>) {
-        if let Edit::Fill { from, is_whole: is_whole @ true, .. } = &mut fill {
-            let now = self.context().catalog.cached();
-            *is_whole = now.visible_table(from[0]).is_some_and(|source| inserted >= Some(source.rows));
-        }
-        if !self.fills.contains(&fill) {
-            self.fills.push(fill);
-        }
-    }
-
-    /// Adds those that the catalog needs to its edits.
-    pub(super) fn tell_of_fills(&mut self) {
-        let now = self.context().catalog.cached();
-        let mut is_needed = self.edits.iter().any(|edit| matches!(edit, Edit::Rewind { .. }));
-        for mut fill in self.fills.clone() {
-            if let Edit::Fill { table, .. } = &mut fill {
-                *table = self.own_id(*table);
-            }
-            // A later one may pass on what an earlier one has brought.
-            is_needed = is_needed || now.learns_from(&fill, self.label.is_some());
-            self.edits.extend(is_needed.then_some(fill));
-        }
+        self.by_sql.retain(|(written, _)| *written != table);
+        self.edits.push(Edit::Rewind { table, origin });
     }
 
     /// What it has made of a table, by TRUNCATE, a change of layout or a restore.
@@ -113,86 +87,104 @@ impl Transaction {
         })
     }
 
-    /// Fails if a table has taken the name of one that it has loaded, and a later commit of its label is undone there.
-    pub(super) fn check_not_undone(&self, now: &Snapshot) -> Result<()> {
-        let Some(label) = self.label else { return Ok(()) };
-        let is_undone =
-            |table| now.label_after_restores(label, table).map_or(true, |it| it.is_undone_since(label));
-        let successor =
-            |(name, id): (_, &TableId)| Some(now.tables.get(name)?.table.id).filter(|it| it != id);
-        if self.judges.iter().filter_map(successor).any(is_undone) {
-            return Err(Code::Conflict.error(
-                "a restore has meanwhile undone a load with this label; nothing was committed, so try again",
-            ));
-        }
-        Ok(())
-    }
-
-    /// Whether it has filled a new table only from tables that it has not loaded, and that may have its label's rows.
-    fn copies_its_load(&self, label: Label, now: &Snapshot) -> bool {
-        let may_have_it = |id: &TableId| {
-            !self.written.contains_key(id)
-                && now.is_written_since_label(*id, label)
-                && !now.label_after_restores(label, *id).is_ok_and(Label::is_reload)
-        };
-        self.fills.iter().any(|fill| {
-            let Edit::Fill { table, from, .. } = fill else { return false };
-            let own = self.own_id(*table);
-            let is_loaded =
-                |(it, _): &(Arc<Table>, _)| self.labelled.contains(&it.name) && !self.has_dropped(own);
-            now.visible_table(own).is_none()
-                && self.written.get(&own).is_some_and(is_loaded)
-                && from.iter().all(may_have_it)
-        })
-    }
-
-    /// Fails if doing nothing would leave out some of its effects, and doing all would double others.
-    pub(super) fn check_restored_alike(&self) -> Result<()> {
-        let Some(label) = self.label else { return Ok(()) };
-        let now = self.context().catalog.cached();
-        let restores = self.edits.iter().any(|edit| match edit {
-            Edit::Alter { before, after } => {
-                before.name != after.name && now.is_aside(before.id, self.repeats.unwrap_or(now.version))
-            }
-            _ => matches!(edit, Edit::Rewind { .. }),
+    /// The lasting tables that it loads, writes or redefines, as everybody else sees them.
+    fn judged_tables<'a>(&'a self, now: &'a Snapshot) -> Vec<&'a Table> {
+        let committed = |id: TableId| Some(&*now.visible_table(self.committed_id(id))?.table);
+        // A job may drop its table and make it anew, or another may have taken its name meanwhile.
+        let loaded = self.labelled.tables.iter().map(|own| {
+            now.tables.get(&own.name).map(|it| &*it.table).or_else(|| committed(own.id)).unwrap_or(own)
         });
-        if restores && (label.is_reload() || self.repeats.is_some_and(|first| !now.is_restore(first))) {
-            return Err(Code::InvalidSetting
-                .error("this transaction restores a table and repeats a label: commit the restore first"));
-        }
-        self.check_not_undone(&now)?;
-        // A rival has made the same reload.
-        if label.is_reload() && now.committed_as(label).is_some() {
-            return Ok(());
-        }
-        if label.is_reload() && self.copies_its_load(label, &now) {
-            return Err(Code::DuplicateObject.error(
-                "a restore has undone this load, and the rows that this transaction copies may or may not include it: \
-                 commit the copy first",
-            ));
-        }
-        // The first try may have swapped its rows in for one that it drops.
         let edited = self.edits.iter().filter_map(|edit| match edit {
             Edit::Drop(table) => Some(table),
-            Edit::Expire { table, .. } if label.is_reload() => Some(table),
             Edit::Alter { before, .. } => Some(&before.id),
             _ => None,
         });
-        let tables = self.written.keys().chain(&self.skipped).chain(edited);
-        let tables = tables.filter_map(|own| Some(&now.visible_table(self.committed_id(*own))?.table));
-        for table in tables.filter(|table| !table.is_temporary()) {
-            let there = now.label_after_restores(label, table.id)?;
-            if there.is_reload() != label.is_reload() {
-                return Err(partly_restored());
+        let others = self.written.keys().chain(&self.skipped).chain(edited).filter_map(|id| committed(*id));
+        loaded.chain(others).filter(|table| !table.is_temporary()).collect()
+    }
+
+    /// Completes its label and its restores for the commit. Fails if doing nothing would leave out some of its effects, or
+    /// doing all could double some.
+    pub(super) fn settle_label(&mut self) -> Result<()> {
+        for edit in &mut self.edits {
+            if let Edit::Rewind { table, origin } = edit {
+                self.by_sql.iter().filter(|it| it.0 == *table).for_each(|it| origin.note_writes(it.1));
             }
+        }
+        let Some(label) = self.labelled.label else { return Ok(()) };
+        let now = self.context().catalog.cached();
+        // Each session has its temporary tables in another schema.
+        let name = |it: &Arc<Table>| if it.is_temporary() { it.local_name() } else { &it.name }.to_owned();
+        let names = Vec::from_iter(self.labelled.tables.iter().map(name));
+        let label = now.label_for(label, &names, Some(self.load()));
+        self.labelled.label = Some(label);
+        now.check_repeat(label)?;
+        if label.is_reload() || self.repeats.is_some() {
+            self.check_no_restore(label, &now)?;
+        }
+        match now.judge(label, &self.judged_tables(&now))? {
+            Verdict::Done => self.repeats = self.repeats.or(Some(now.version)),
+            _ if label.is_reload() && self.repeats.is_none() => self.check_only_loads(&now)?,
+            Verdict::New => {}
+            Verdict::Undone => self.check_not_undone(&now)?,
         }
         Ok(())
     }
-}
 
-fn partly_restored() -> Error {
-    Code::DuplicateObject.error(
-        "a load with this label has been committed, and a restore has undone it in only some of its tables: load those \
-         again under a new label",
-    )
+    fn load(&self) -> Load {
+        let clock = &self.context().clock;
+        let earliest = clock.earliest().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Load {
+            table: self.labelled.tables[0].id,
+            digest_of_rows: self.labelled.digest_of_rows,
+            by_sql: self.by_sql.iter().fold(Writes::default(), |all, (_, writes)| all | *writes),
+            earliest_s: earliest.map_or(0, |time| time.as_secs()),
+            latest_s: clock.latest_known_us() as u64 / 1_000_000,
+        }
+    }
+
+    /// For a repeat that is to be skipped. Fails if a restore has come between.
+    pub(super) fn check_not_undone(&self, now: &Snapshot) -> Result<()> {
+        match self.labelled.label.map(|label| now.judge(label, &self.judged_tables(now))).transpose()? {
+            Some(Verdict::Undone) => Err(Code::Conflict.error(
+                "a restore has meanwhile undone a load with this label; nothing was committed, so try again",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Its label was judged by the tables that everybody else sees.
+    fn check_no_restore(&self, label: Label, now: &Snapshot) -> Result<()> {
+        let restores = self.edits.iter().any(|edit| match edit {
+            Edit::Alter { before, after } => {
+                before.name != after.name && now.is_restored_apart(before.id, label)
+            }
+            Edit::Rewind { table, .. } => {
+                !now.table(*table).is_some_and(|it| now.is_label_of_restore(&it.table.name, label))
+            }
+            _ => false,
+        });
+        match restores {
+            true => Err(Code::InvalidSetting
+                .error("this transaction restores a table and repeats a label: commit the restore first")),
+            false => Ok(()),
+        }
+    }
+
+    /// For a load that is to be stored again. Its own writes and tables could have the rows already.
+    fn check_only_loads(&self, now: &Snapshot) -> Result<()> {
+        let is_lasting = |id| now.visible_table(id).is_some_and(|it| !it.table.is_temporary());
+        let moves_table = |edit: &Edit| match *edit {
+            Edit::Drop(id) => is_lasting(self.committed_id(id)) && self.own_id(id) == id,
+            Edit::Alter { ref before, ref after } => before.name != after.name,
+            Edit::Undrop(_) => true,
+            _ => false,
+        };
+        if self.by_sql.iter().any(|(_, writes)| writes.add) || self.edits.iter().any(moves_table) {
+            return Err(Label::refusal(
+                "a restore has undone it, and this transaction also adds other rows or moves tables, which may bring it back",
+            ));
+        }
+        Ok(())
+    }
 }

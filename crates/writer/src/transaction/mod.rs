@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
-use berth_catalog::{AccessEdit, Change, Edit, Label, Object, Pinned, Premise, SchemaEdit, Snapshot};
+use berth_catalog::{AccessEdit, Change, Edit, Object, Pinned, Premise, SchemaEdit, Snapshot, Writes};
 use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
 pub use self::readouts::CopyCheck;
@@ -39,11 +39,10 @@ pub struct Transaction {
     writer: Writer,
     edits: Vec<Edit>,
     conditions: Conditions,
-    label: Option<Label>,
-    /// The names of the tables that were loaded under it.
-    labelled: Vec<String>,
-    /// Those that were asked whether they hold its label, each by its name then.
-    judges: BTreeMap<String, TableId>,
+    labelled: labels::Labelled,
+    is_loading: bool,
+    /// What it has done to lasting tables, other than while it `is_loading`.
+    by_sql: Vec<(TableId, Writes)>,
     /// The commit that had its label.
     repeats: Option<Version>,
     /// Counts its views: the deletes that are computed from one come before all rows that are added after it.
@@ -70,8 +69,6 @@ pub struct Transaction {
     failure: Option<Error>,
     /// The tables whose changes it has left out, as a repeat.
     skipped: Vec<TableId>,
-    /// Each is an [`Edit::Fill`]. Those that matter join its edits at the commit.
-    fills: Vec<Edit>,
 }
 
 enum State {
@@ -87,9 +84,9 @@ impl Transaction {
             writer,
             edits: Vec::new(),
             conditions: Conditions::default(),
-            label: None,
-            labelled: Vec::new(),
-            judges: BTreeMap::new(),
+            labelled: Default::default(),
+            is_loading: false,
+            by_sql: Vec::new(),
             repeats: None,
             statement: 0,
             owner: None,
@@ -106,7 +103,6 @@ impl Transaction {
             branch: 0,
             failure: None,
             skipped: Vec::new(),
-            fills: Vec::new(),
         }
     }
 
@@ -183,7 +179,7 @@ impl Transaction {
     }
 
     pub fn has_label(&self) -> bool {
-        self.label.is_some()
+        self.labelled.label.is_some()
     }
 
     /// Whether it repeats a committed label, and so leaves the change out. It cannot read the table from then on.
@@ -436,7 +432,7 @@ impl Transaction {
     pub fn view_without_own_rows(&mut self, base: Arc<Pinned>) -> Result<View> {
         self.statement += 1;
         // A first try that has won meanwhile has this one's keys, which is no error.
-        self.repeats = self.repeats.or_else(|| base.committed_as(self.label?));
+        self.repeats = self.repeats.or_else(|| base.committed_as(self.labelled.label?));
         if self.repeats.is_none() {
             self.check(&base, Premise::is_about_rows)?;
         }
@@ -448,6 +444,7 @@ impl Transaction {
         if rows.is_empty() || self.skips_change_of(table.id) {
             return Ok(());
         }
+        self.note_writes(table, rows.writes());
         let is_among_first = self.is_small() && self.first_bytes + rows.bytes() <= SMALL_BYTES_MAX;
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));

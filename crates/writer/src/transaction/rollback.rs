@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Label};
+use berth_catalog::Edit;
 use berth_types::{Code, Head, Result};
 
+use super::labels::Labelled;
 use super::{State, Transaction};
 use crate::savepoints::Rollback;
 
@@ -14,10 +15,9 @@ pub struct Savepoint {
     pub(super) edits: usize,
     appends: usize,
     premises: usize,
-    label: Option<Box<Label>>,
-    labelled: usize,
+    labelled: Option<Box<Labelled>>,
     skipped: usize,
-    fills: usize,
+    by_sql: usize,
     /// The first after it.
     statement: Arc<u32>,
     /// No rows from before it are missing.
@@ -31,10 +31,9 @@ impl Transaction {
             edits: self.edits.len(),
             appends: self.appends,
             premises: self.conditions.premises.len(),
-            label: self.label.map(Box::new),
-            labelled: self.labelled.len(),
+            labelled: self.has_label().then(|| Box::new(self.labelled.clone())),
             skipped: self.skipped.len(),
-            fills: self.fills.len(),
+            by_sql: self.by_sql.len(),
             statement: self.savepoints.add(self.statement),
             is_whole: self.failure.is_none(),
         }
@@ -55,11 +54,11 @@ impl Transaction {
         self.spare_rows.clear();
         self.edits.truncate(savepoint.edits);
         self.conditions.premises.truncate(savepoint.premises);
-        self.labelled.truncate(savepoint.labelled);
         self.skipped.truncate(savepoint.skipped);
-        self.fills.truncate(savepoint.fills);
-        self.label = savepoint.label.as_deref().copied();
-        self.repeats = self.label.and(self.repeats);
+        self.by_sql.truncate(savepoint.by_sql);
+        (self.labelled, self.is_loading) =
+            (savepoint.labelled.as_deref().cloned().unwrap_or_default(), false);
+        self.repeats = self.labelled.label.and(self.repeats);
         Ok(())
     }
 

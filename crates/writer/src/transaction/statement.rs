@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_catalog::Pinned;
+use berth_catalog::{Pinned, Writes};
 use berth_types::{ChangeKind, Changes, Error, Result, Table};
 
 use super::Transaction;
@@ -48,6 +48,8 @@ impl Transaction {
         self.written.insert(table.id, (table.clone(), self.appends));
         self.own_keys.give_up(table.id);
         let only_appends = !deletes && effects.kind != ChangeKind::Upsert;
+        let add = receipt.segments.iter().any(|segment| !segment.is_delete);
+        self.note_writes(table, Writes { add, remove: !only_appends });
         let origin = Origin { table, statement: self.statement, read: read.as_ref(), only_appends };
         self.with_load(async |load| {
             load.enter_all().await?;

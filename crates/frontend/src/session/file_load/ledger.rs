@@ -15,7 +15,7 @@ use arrow::temporal_conversions::timestamp_us_to_datetime;
 use berth_catalog::{Label, ListedPart, Snapshot};
 use berth_coordinator::{Charge, Mode, Request, Site};
 use berth_lake::{File, Files, would_list};
-use berth_types::{Code, Error, FileFormat, Name, Result, Table, TableId, batch_bytes};
+use berth_types::{Code, Error, FileFormat, Name, Result, Table, batch_bytes};
 
 use super::{Loading, literal};
 use crate::rows::Rows;
@@ -26,7 +26,6 @@ const COLUMNS: &str = "table_name TEXT, file TEXT, version TEXT NOT NULL, place 
                        loaded_at TIMESTAMPTZ DEFAULT now(), PRIMARY KEY (table_name, file)";
 /// Follows the version of a file whose part had no rows.
 const EMPTY: &str = " (no rows)";
-const EMPTY_SINCE_FEATURE_VERSION: u32 = 7;
 /// In a row that the user has added.
 const ANY_VERSION: &str = "any";
 /// Follows the address of a file whose part was once undone, and precedes that part's time.
@@ -61,10 +60,10 @@ impl Session {
             return Err(lacks_rows(&row.table));
         }
         listed.retain(|row| row.table == *name);
-        let list = self.table_named(&snapshot, ledger)?.id;
-        let is_asked = !listed.is_empty() || !snapshot.cuts(list).is_empty() || !snapshot.losses.is_empty();
+        let list = self.table_named(&snapshot, ledger)?;
+        let is_asked = !listed.is_empty() || snapshot.was_restored(&list) || !snapshot.losses.is_empty();
         let has_rows = is_asked && self.has_rows(loading).await?;
-        let undone = undone_parts(&listed, (&loading.table, has_rows), list, &snapshot)?;
+        let undone = undone_parts(&listed, (&loading.table, has_rows), &list, &snapshot)?;
         // A part that is back can have its keys only once the others have given them up.
         let superseded = superseded_parts(&listed, &undone);
         let marked = format!("file || '{UNDONE}' || loaded_at::text");
@@ -80,7 +79,9 @@ impl Session {
                 let sql = format!(
                     "UPDATE {ledger} SET file = {file} WHERE table_name = {name} AND loaded_at IN ({times})"
                 );
+                self.writes().set_loading(true);
                 self.run_unlisted(&sql, loading).await?;
+                self.writes().set_loading(false);
             }
         }
         listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
@@ -163,11 +164,9 @@ impl Session {
         ledger: &Name,
         loading: &Loading<'_>,
     ) -> Result<()> {
-        let now = self.frontend.coordinator.catalog().cached();
-        let is_marked = rows == 0 && now.check_feature_version(EMPTY_SINCE_FEATURE_VERSION).is_ok();
         let time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
         let row = |file: &File| {
-            let version = version_of(file) + if is_marked { EMPTY } else { "" };
+            let version = version_of(file) + if rows == 0 { EMPTY } else { "" };
             let values = [&loading.table.name, &file.address, &version, loading.place()];
             format!("({}, {})", values.map(literal).join(", "), time_literal(time_us))
         };
@@ -178,9 +177,7 @@ impl Session {
         );
         let listed = std::mem::take(&mut self.transaction.listed_writes);
         self.run_own(&sql, &Parameters::default(), loading.interrupt).await?;
-        if now.check_feature_version(Label::REWINDS_SINCE_FEATURE_VERSION).is_ok()
-            && self.writes().set_label(Label::of_part(time_us, loading.place()), &loading.table)?
-        {
+        if self.writes().set_label(Label::of_part(time_us, loading.place()), &loading.table)? {
             return Err(Code::Conflict.error("another load of this place is running"));
         }
         let writes = self.take_writes();
@@ -196,7 +193,7 @@ impl Session {
 fn undone_parts(
     listed: &[Listed],
     (table, has_rows): (&Table, bool),
-    ledger: TableId,
+    ledger: &Table,
     now: &Snapshot,
 ) -> Result<BTreeSet<i64>> {
     let parts = listed.iter().filter_map(|row| {
@@ -204,7 +201,7 @@ fn undone_parts(
     });
     let parts = parts.collect();
     let has_timeless_row = listed.iter().any(|row| row.loaded_at_us.is_none());
-    if has_rows && now.is_list_unsure_after_loss(table.id, ledger, has_timeless_row) {
+    if has_rows && now.is_list_unsure_after_loss(table.id, ledger.id, has_timeless_row) {
         return Err(Code::DuplicateObject.error(format!(
             "after an accepted loss, RESUME cannot tell which files \"{}\" has: leave a row in the list for each, with the \
              version '{ANY_VERSION}' in new rows and a NULL for loaded_at in all. If the list is gone, or is to be empty, \
@@ -219,7 +216,7 @@ fn undone_parts(
             table.name
         )));
     }
-    now.undone_parts(table, ledger, &parts).ok_or_else(|| {
+    now.undone_parts(table, ledger, &parts, has_timeless_row).ok_or_else(|| {
         Code::DuplicateObject.error(format!(
             "\"{}\" has been restored, and RESUME cannot tell which files it has: in the list, delete the rows of those \
              that it lacks, and set loaded_at to NULL in the others",

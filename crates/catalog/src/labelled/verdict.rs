@@ -1,0 +1,190 @@
+//! What becomes of a repeated load: see [`crate::labels`].
+
+use std::sync::Arc;
+
+use berth_types::{Code, Error, Result, Table, TableId, Version};
+
+use crate::Snapshot;
+use crate::labels::holdings::{Holding, Restores};
+use crate::labels::loads::{Moment, name_of};
+use crate::labels::{Label, digest_of, earlier, loads};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// No commit is known to have had the label.
+    New,
+    /// Its rows are there, or no restore is to blame if they are not.
+    Done,
+    /// Restores have taken its rows from all of its tables.
+    Undone,
+}
+
+/// A commit that had a label.
+#[derive(Clone, Copy)]
+pub(crate) enum Try<'a> {
+    Earlier(&'a earlier::Entry),
+    Recorded(loads::Entry<'a>),
+}
+
+impl Try<'_> {
+    /// The digest of the names that were loaded.
+    pub fn loaded(self) -> Option<u64> {
+        match self {
+            Try::Earlier(entry) => entry.3,
+            Try::Recorded(entry) => entry.kind().loaded,
+        }
+    }
+}
+
+impl Snapshot {
+    /// Fails if neither to store the load nor to skip it is known to be right. `tables` are those that the repeat has written.
+    pub fn judge(&self, label: Label, tables: &[&Table]) -> Result<Verdict> {
+        let (mut verdict, mut refusal, mut is_unrelated) = (Verdict::New, None, false);
+        for commit in self.tries(label) {
+            let of_own = |it: &&Table| self.holding(self.restores_of(it).as_ref(), Some(it), commit);
+            let all = match commit {
+                Try::Earlier(_) => Vec::from_iter(tables.iter().map(of_own)),
+                Try::Recorded(entry) => {
+                    let of_name = |&(name, id): &(u64, TableId)| {
+                        let table = self.table_of(name, id);
+                        self.holding(self.restores_by(name, table).as_ref(), table, commit)
+                    };
+                    entry.kind().written.iter().map(of_name).collect()
+                }
+            };
+            if all.iter().all(|it| *it == Holding::Whole) {
+                return Ok(Verdict::Done);
+            }
+            let all = Vec::from_iter(all.into_iter().chain(tables.iter().map(of_own)));
+            match [Holding::Lacked, Holding::Whole].map(|kind| all.iter().filter(|it| **it == kind).count()) {
+                [lacked, _] if lacked == all.len() => verdict = Verdict::Undone,
+                _ if all.iter().all(|it| *it == Holding::Unrelated) => is_unrelated = true,
+                [lacked, whole] if lacked > 0 && whole > 0 => {
+                    refusal = Some("a restore has undone it in only some of its tables")
+                }
+                _ => refusal = Some("its table has been restored, and may or may not have its rows"),
+            }
+        }
+        // A backup that knows of the label, and lacks its load, has not got that from another cluster either.
+        if is_unrelated && verdict == Verdict::New {
+            refusal = Some("its table has been restored from a backup that does not know of it");
+        }
+        match refusal {
+            Some(reason) => Err(Label::refusal(reason)),
+            None if verdict == Verdict::New && self.weak_labels.find(label).is_some() => Ok(Verdict::Done),
+            None => Ok(verdict),
+        }
+    }
+
+    /// Whether a restore has made the table, in a commit that did not have this label.
+    pub fn is_restored_apart(&self, table: TableId, label: Label) -> bool {
+        let Some(retained) = self.retained.get(&table) else { return false };
+        let restores =
+            self.restores_by(digest_of(&retained.name), self.visible_table(table).map(|it| &*it.table));
+        let is_own = |it: &Restores| self.tries(label).any(|commit| self.moment_of(commit).version == it.at);
+        restores.is_some_and(|it| it.tables.contains(&table) && !is_own(&it))
+    }
+
+    /// Whether the label's commit was that of a restore of this name.
+    pub fn is_label_of_restore(&self, name: &String, label: Label) -> bool {
+        let restores = self.restores_by(digest_of(name), None);
+        restores.is_some_and(|it| self.tries(label).any(|commit| self.moment_of(commit).version == it.at))
+    }
+
+    pub(crate) fn tries(&self, label: Label) -> impl Iterator<Item = Try<'_>> {
+        label.2.into_iter().flat_map(|(role, digest)| {
+            let earlier = self.labels.earlier_of(role).filter(move |it| it.0 == digest);
+            let recorded = self.labels.loads.named(name_of(digest)).filter(move |it| it.role() == role);
+            earlier.map(Try::Earlier).chain(recorded.map(Try::Recorded))
+        })
+    }
+
+    pub(crate) fn moment_of(&self, commit: Try) -> Moment {
+        match commit {
+            Try::Earlier(entry) => Moment { cluster: self.cluster, version: entry.1 },
+            Try::Recorded(entry) => entry.moment(),
+        }
+    }
+
+    /// The visible table of this id, or the one that it has become.
+    pub(crate) fn living(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.visible_table(id).map(|state| &state.table).or_else(|| self.successor_of(id))
+    }
+
+    /// The table whose name has this digest. It is likely to be `id`.
+    fn table_of(&self, name: u64, id: TableId) -> Option<&Table> {
+        let mut tables = self.living(id).into_iter().chain(self.tables.values().map(|state| &state.table));
+        tables.find(|table| digest_of(&table.name) == name).map(|table| &**table)
+    }
+
+    pub(crate) fn restores_of(&self, table: &Table) -> Option<Restores> {
+        self.restores_by(digest_of(&table.name), Some(table))
+    }
+
+    /// Those of a name, and of the table that has it.
+    pub(crate) fn restores_by(&self, name: u64, table: Option<&Table>) -> Option<Restores> {
+        let (labels, id) = (&self.labels, table.map(|it| it.id));
+        let earlier = labels.lineages.about(|it| digest_of(it) == name, id).into_iter().map(|(table, it)| {
+            let version =
+                it.first_gap().map_or(it.restored_at, |at| labels.version_before(at).min(it.restored_at));
+            Restores {
+                oldest_source: Some(Moment { cluster: self.cluster, version }),
+                oldest_taken_us: it.cuts.iter().map(|cut| cut.taken_us).min().unwrap_or(0),
+                labels_later_parts: it.cuts.iter().all(|cut| cut.position.is_some()),
+                at: it.restored_at,
+                taken_us: it.cuts.last().map_or(0, |cut| cut.taken_us),
+                restored_us: it.cuts.last().map_or(i64::MAX, |cut| cut.restored_us),
+                tables: vec![table],
+            }
+        });
+        let own = id.and_then(|id| labels.holdings.get(&id)?.restores.clone());
+        earlier.chain(own).chain(labels.restores.get(&name).cloned()).reduce(Restores::and)
+    }
+
+    /// Without a restore that concerns it, a commit counts as held whatever has become of its rows.
+    pub(crate) fn holding(&self, restores: Option<&Restores>, table: Option<&Table>, commit: Try) -> Holding {
+        let at = self.moment_of(commit);
+        if restores.map_or(at.cluster == self.cluster, |it| !it.concern(at)) {
+            return Holding::Whole;
+        }
+        let Some(table) = table else { return Holding::Unknown };
+        let (holdings, own) = (self.labels.holdings_of(table.id), (self.cluster, table.id));
+        match commit {
+            Try::Recorded(entry) => {
+                holdings.of(own, at, |id| entry.kind().written.iter().any(|it| it.1 == id))
+            }
+            Try::Earlier(entry) if self.surely_holds(table.id, entry) => Holding::Whole,
+            Try::Earlier(entry) if self.labels.lineages.is_brought(entry.2) => Holding::Unknown,
+            Try::Earlier(_) => holdings.of(own, at, |_| false),
+        }
+    }
+
+    /// Whether the table was there under its name for a commit that recorded no ids, and has lost no row since.
+    fn surely_holds(
+        &self,
+        table: TableId,
+        &earlier::Entry(_, version, position, _): &earlier::Entry,
+    ) -> bool {
+        let (lineages, Some(retained)) = (&self.labels.lineages, self.retained.get(&table)) else {
+            return false;
+        };
+        let restored_at = || -> Option<Version> {
+            let recorded = self.labels.holdings_of(table).restores.as_ref().map(|it| it.at);
+            recorded.or_else(|| Some(lineages.of(table)?.restored_at))
+        };
+        retained.since <= version
+            && !lineages.was_renamed(table)
+            && !lineages.of(table).is_some_and(|it| it.may_lack(position))
+            && (!lineages.is_brought(position) || restored_at() == Some(version))
+            && (retained.written_at <= version || retained.deleted_since_s.is_none() && retained.purges == 0)
+    }
+}
+
+impl Label {
+    /// Of a repeat that can be neither stored nor skipped.
+    pub fn refusal(reason: &str) -> Error {
+        Code::DuplicateObject.error(format!(
+            "a load with this label has been committed, but {reason}: check the table, and use a new label if it lacks the rows"
+        ))
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps the tables' [holdings](crate::labels::holdings) right, commit by commit.
+
+use std::sync::Arc;
+
+use berth_types::TableId;
+
+use crate::labels::digest_of;
+use crate::labels::holdings::{Restored, Restores};
+use crate::labels::loads::Moment;
+use crate::{Commit, Edit, Origin, Snapshot, Writes};
+
+impl Snapshot {
+    pub(crate) fn moment(&self) -> Moment {
+        Moment { cluster: self.cluster, version: self.version }
+    }
+
+    /// After the commit's edits are made.
+    pub(crate) fn update_holdings(&mut self, commit: &Commit) {
+        let restores = |table| {
+            commit.edits.iter().any(|it| matches!(it, Edit::Rewind { table: id, .. } if *id == table))
+        };
+        // Retention would take the same rows from a repeat.
+        let expires = |table| {
+            commit.edits.iter().any(|it| matches!(it, Edit::Expire { table: id, .. } if *id == table))
+        };
+        let by_sql = commit.label.and_then(|label| label.5).map(|load| load.by_sql);
+        let writes_to = |table| {
+            let at = commit.tables.binary_search_by_key(&table, |delta| delta.table).ok();
+            let delta = at.map(|at| &commit.tables[at]).filter(|_| !restores(table) && !expires(table));
+            delta.map_or(Writes::default(), |delta| Writes {
+                add: delta.buckets.iter().any(|it| it.rows > 0) && by_sql.is_none_or(|it| it.add),
+                remove: delta.deletes_at_s.is_some() && by_sql.is_none_or(|it| it.remove),
+            })
+        };
+        commit.tables.iter().for_each(|delta| self.note_writes(delta.table, writes_to(delta.table)));
+        for edit in &commit.edits {
+            match edit {
+                Edit::Replace { old, new } => {
+                    let mut holdings = self.labels.holdings_of(old.id).as_of(old.id, self.moment());
+                    if !Edit::copies(&commit.edits).any(|copy| copy == *new) {
+                        holdings.truncate();
+                    }
+                    Arc::make_mut(&mut self.labels).holdings.insert(*new, Arc::new(holdings));
+                    self.note_writes(*new, writes_to(*new));
+                }
+                Edit::Rewind { table, origin } => self.note_restore(*table, origin),
+                _ => {}
+            }
+        }
+        if self.labels.holdings.len() > 2 * self.retained.len() {
+            let kept =
+                self.labels.holdings.clone().into_iter().filter(|it| self.retained.contains_key(&it.0));
+            Arc::make_mut(&mut self.labels).holdings = kept.collect();
+        }
+    }
+
+    fn note_writes(&mut self, table: TableId, writes: Writes) {
+        if writes.remove
+            || writes.add && self.labels.holdings.get(&table).is_some_and(|it| it.has_gone_back())
+        {
+            let saved = self.saved.versions.iter().map(|it| it.last_version());
+            let holdings = Arc::make_mut(&mut self.labels).holdings.entry(table).or_default();
+            Arc::make_mut(holdings).note(writes, self.version, saved);
+        }
+    }
+
+    fn note_restore(&mut self, table: TableId, origin: &Origin) {
+        let Some(Restored { holdings, source, brought }) = origin.restored.as_deref() else { return };
+        let Some(restores) = holdings.restores.clone() else { return };
+        let restores = Restores { at: self.version, tables: vec![table], ..restores };
+        let with = |known: Option<Restores>| known.into_iter().fold(restores.clone(), Restores::and);
+        let source = source.and_then(|id| self.living(id).or(self.present_of(id))).map(|it| it.id);
+        let names = source.iter().chain([&table]).filter_map(|id| Some(&self.retained.get(id)?.name));
+        let names = Vec::from_iter(names.chain([&origin.name]).map(digest_of));
+        // A table that has the name here knows nothing of another cluster's commits.
+        let is_apart = source.is_none() && self.retained.get(&table).is_some_and(|it| it.name != origin.name);
+        let is_foreign = restores.oldest_source.is_some_and(|it| it.cluster != self.cluster);
+        let labels = Arc::make_mut(&mut self.labels);
+        labels.loads.extend(brought, restores.restored_us as u64 / 1_000_000);
+        for name in names {
+            let mut all = with(labels.restores.remove(&name));
+            all.oldest_source.take_if(|_| is_apart && is_foreign);
+            labels.restores.insert(name, all);
+        }
+        if let Some(source) = source {
+            let source = Arc::make_mut(labels.holdings.entry(source).or_default());
+            source.restores = Some(with(source.restores.take()));
+        }
+        let mut holdings = holdings.clone();
+        holdings.restores = Some(restores);
+        labels.holdings.insert(table, Arc::new(holdings));
+    }
+}

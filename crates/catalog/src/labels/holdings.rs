@@ -1,0 +1,204 @@
+//! Which labelled commits a table is known to hold, or to lack. It follows from the log alone, and no row is traced.
+//!
+//! Invariant: any write that is no labelled load's only takes knowledge away. One that may add rows ends what the table is
+//! known to lack, and one that may remove rows ends what it is known to hold.
+
+use std::sync::Arc;
+
+use berth_types::{ClusterId, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::loads::{Loads, Moment};
+use super::{Labels, Writes};
+
+/// Of one table. The oldest go, which only causes refusals.
+const EARLIER_IDS_MAX: usize = 64;
+const RESTORED_IDS_MAX: usize = 16;
+
+/// Of one table. It holds the commits that wrote to its own id too.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Holdings {
+    /// The ids that it had before a change of layout, a TRUNCATE or a restore. Oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<EarlierId>,
+    /// When SQL may have removed rows: the last time, and the last before each snapshot.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    removals: Vec<Version>,
+    /// It went back to these moments, and so lacks the later commits that it has not taken.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    sources: Vec<Moment>,
+    /// When it first got rows that may be of those commits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mixed_at: Option<Version>,
+    /// Those that made it, or took their rows from it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) restores: Option<Restores>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct EarlierId {
+    table: TableId,
+    until: Moment,
+    /// No row of a commit from this version on has been removed. None after a TRUNCATE.
+    whole_since: Option<Version>,
+}
+
+/// All the restores of a table or a name, in sum.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Restores {
+    /// They concern no commit up to this. None if they went back in the histories of several clusters.
+    pub oldest_source: Option<Moment>,
+    pub oldest_taken_us: i64,
+    /// Every part of a RESUME after that source has had a label here.
+    pub labels_later_parts: bool,
+    /// The last one's.
+    pub at: Version,
+    pub taken_us: i64,
+    pub restored_us: i64,
+    /// Those that the last few have made.
+    pub tables: Vec<TableId>,
+}
+
+/// What a restore gives its table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Restored {
+    pub holdings: Holdings,
+    /// If that is of this cluster.
+    pub source: Option<TableId>,
+    /// From a backup.
+    pub brought: Loads,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Holding {
+    Whole,
+    /// It took the commit, and SQL has deleted some rows since.
+    Thinned,
+    Lacked,
+    /// It has had only labelled loads since it went back, but to the history of another cluster than the commit's.
+    Unrelated,
+    Unknown,
+}
+
+impl Restores {
+    pub fn concern(&self, commit: Moment) -> bool {
+        self.oldest_source.is_none_or(|it| it.cluster != commit.cluster || it.version < commit.version)
+    }
+
+    pub fn and(self, other: Restores) -> Restores {
+        let (earlier, mut later) = if self.at <= other.at { (self, other) } else { (other, self) };
+        let sources = earlier.oldest_source.zip(later.oldest_source).filter(|(a, b)| a.cluster == b.cluster);
+        later.oldest_source = sources.map(|(a, b)| Moment { version: a.version.min(b.version), ..a });
+        later.oldest_taken_us = later.oldest_taken_us.min(earlier.oldest_taken_us);
+        later.labels_later_parts &= earlier.labels_later_parts;
+        later.tables.extend(earlier.tables);
+        later.tables.sort_unstable_by(|a, b| b.cmp(a));
+        later.tables.dedup();
+        later.tables.truncate(RESTORED_IDS_MAX);
+        later
+    }
+}
+
+impl Holdings {
+    pub fn is_empty(&self) -> bool {
+        *self == Holdings::default()
+    }
+
+    /// Of a commit that wrote to these ids. `own` is the table's, in its `cluster`.
+    pub(crate) fn of(
+        &self,
+        own: (ClusterId, TableId),
+        commit: Moment,
+        wrote: impl Fn(TableId) -> bool,
+    ) -> Holding {
+        let last_removal = self.removals.last().copied();
+        let whole_if = |is_whole| if is_whole { Holding::Whole } else { Holding::Thinned };
+        // Commits of one version share no bucket, so neither has removed the other's rows.
+        if commit.cluster == own.0 && wrote(own.1) {
+            return whole_if(last_removal <= Some(commit.version));
+        }
+        let took = |it: &&EarlierId| {
+            it.until.cluster == commit.cluster && commit.version <= it.until.version && wrote(it.table)
+        };
+        let precedes = |it: &Moment| it.cluster == commit.cluster && it.version < commit.version;
+        match self.earlier.iter().find(took).map(|it| it.whole_since) {
+            Some(Some(since)) => whole_if(since <= commit.version && last_removal.is_none()),
+            None if self.mixed_at.is_none() && self.sources.iter().any(precedes) => Holding::Lacked,
+            None if self.mixed_at.is_none()
+                && self.has_gone_back()
+                && !self.sources.iter().any(|it| it.cluster == commit.cluster) =>
+            {
+                Holding::Unrelated
+            }
+            _ => Holding::Unknown,
+        }
+    }
+
+    /// Those of a new table that has the rows which this one, with the id `table`, had then.
+    pub(crate) fn as_of(&self, table: TableId, then: Moment) -> Holdings {
+        let last_removal = self.removals.iter().copied().rfind(|at| *at <= then.version);
+        let mut earlier = self.earlier.clone();
+        for it in earlier.iter_mut().filter(|_| last_removal.is_some()) {
+            it.whole_since = it.whole_since.and(Some(Version(it.until.version.0 + 1)));
+        }
+        earlier.push(EarlierId { table, until: then, whole_since: Some(last_removal.unwrap_or_default()) });
+        let mut sources = self.sources.clone();
+        if self.mixed_at.is_some_and(|at| at <= then.version) || earlier.len() > EARLIER_IDS_MAX {
+            sources.clear();
+        }
+        earlier.drain(..earlier.len().saturating_sub(EARLIER_IDS_MAX));
+        Holdings { earlier, sources, restores: self.restores.clone(), ..Holdings::default() }
+    }
+
+    /// It lacks all that came after `source`.
+    pub(crate) fn go_back_to(&mut self, source: Moment) {
+        let is_there = |it: &Moment| it.cluster == source.cluster;
+        for until in self.earlier.iter_mut().map(|it| &mut it.until).filter(|it| is_there(it)) {
+            until.version = until.version.min(source.version);
+        }
+        let version = self
+            .sources
+            .extract_if(.., |it| is_there(it))
+            .map(|it| it.version)
+            .fold(source.version, Version::min);
+        self.sources.push(Moment { version, ..source });
+    }
+
+    pub(crate) fn change_cluster(&mut self, change: impl Fn(&mut ClusterId)) {
+        let oldest = self.restores.iter_mut().flat_map(|it| &mut it.oldest_source);
+        let moments = self.earlier.iter_mut().map(|it| &mut it.until).chain(&mut self.sources).chain(oldest);
+        moments.for_each(|it| change(&mut it.cluster));
+    }
+
+    pub(crate) fn has_gone_back(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    pub(crate) fn truncate(&mut self) {
+        self.earlier.iter_mut().for_each(|it| it.whole_since = None);
+        // They only keep a commit that it once took from passing for lacked.
+        if self.sources.is_empty() {
+            self.earlier.clear();
+        }
+    }
+
+    /// `saved` are the versions of the snapshots.
+    pub(crate) fn note(&mut self, writes: Writes, at: Version, saved: impl Iterator<Item = Version>) {
+        if writes.add && self.has_gone_back() {
+            self.mixed_at.get_or_insert(at);
+        }
+        if writes.remove {
+            let last_before = |saved| self.removals.iter().copied().rfind(|at| *at <= saved);
+            self.removals = saved.filter_map(last_before).chain([at]).collect();
+            self.removals.sort_unstable();
+            self.removals.dedup();
+        }
+    }
+}
+
+impl Labels {
+    pub fn holdings_of(&self, table: TableId) -> Arc<Holdings> {
+        self.holdings.get(&table).cloned().unwrap_or_default()
+    }
+}

@@ -1,0 +1,36 @@
+"""Beside the last release, nothing records what was written after a restore. A repeat that it concerns is refused."""
+
+import pytest
+
+import upgrade
+from cluster import BERTH
+from test_loads_and_restores import aside, check_repeats
+from test_repeated_loads import Loads
+from test_upgrade import earlier, half_upgraded  # noqa: F401
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_a_restore_during_an_upgrade_and_one_after_it(half_upgraded, tmp_path_factory, how):  # noqa: F811
+    def on_both(number):
+        return [(t.load(number), t.rows()) for t.db in (old, new)]
+
+    cluster, old, new = half_upgraded
+    old.execute("DROP TABLE t")
+    t = Loads(old, tmp_path_factory.mktemp("loads"), how)
+    t.load(1), t.save("snapshot", "a"), t.load(2), t.save("snapshot", "b")
+    old.execute(aside(t, "snapshot", "a", "u"))
+    assert on_both(2) == [(None, [1, 2])] * 2
+    new.execute("DELETE FROM t WHERE n = 2")
+    assert (t.load(2), t.rows()) == ("42710", [1])
+    t.restore("snapshot", "a")
+    assert on_both(2) == [("42710", [1])] * 2
+
+    old.close()
+    for node in cluster.workers[1], cluster.coordinators[0], cluster.workers[2]:
+        upgrade.replace(cluster, node, BERTH)
+    new.execute("FINISH UPGRADE")
+    assert (t.load(2), t.rows()) == ("42710", [1])
+    t.restore("snapshot", "a")
+    check_repeats(t, 3)
+    for node in cluster.nodes:
+        node.kill()
