@@ -1,8 +1,10 @@
 """The keepers after an accepted loss, after many changes of their list, and where a cluster has too few or none."""
 
 import contextlib
+import re
 import tarfile
 
+import psycopg
 import pytest
 
 from cluster import ROOT, Cluster, berth, comes_true, wait_until
@@ -153,3 +155,23 @@ def test_keepers_bring_back_an_embedded_catalog_before_the_upgrade_is_finished(t
         assert first_rows(cluster, SCHEMA) == [(1,)]
         commit(cluster, "later")
         assert coordinator.metric("berth_feature_version") == 7
+
+
+def test_the_first_start_after_a_release_without_keepers_names_the_worker_that_it_waits_for(tmp_path):
+    for folder in "cluster", "released":
+        with tarfile.open(ROOT / "tests/compat/folders/5c98419e-kinds-embedded.tar.xz") as files:
+            files.extractall(tmp_path / folder)
+    with Cluster(tmp_path / "cluster", workers=3) as cluster:
+        cut_power(cluster.nodes)
+        for node in cluster.nodes:
+            node.restore_disk(tmp_path / "released" / node.data_dir.relative_to(cluster.dir))
+        start(cluster.coordinators + cluster.workers[1:])
+
+        def refusal():
+            with pytest.raises(psycopg.Error) as raised:
+                cluster.sql("CREATE SCHEMA s")
+            return str(raised.value)
+
+        wait_until(lambda: re.search(r"start w0(?!.*\bw[12]\b).*or empty workers", refusal()), "the advice", 30)
+        start(cluster.workers[:1])
+        commit(cluster, "s")

@@ -1,4 +1,4 @@
-# After 0.2.0, an embedded catalog's coordinator can ask an operator without need: still open
+# After 0.2.0, an embedded catalog's coordinator can ask an operator without need: now the rule
 
 An outside test of [the fence](K9_deposed_copy_answers_without_keepers.md) found two cases. In both, statements get `58000` until the command in the error is run, which gives up nothing. The causes are by reading.
 
@@ -9,4 +9,4 @@ An outside test of [the fence](K9_deposed_copy_answers_without_keepers.md) found
 
 It also asks for a keeper that has moved if its own folder is empty, or older than 0.2.0's last start. That is the safe side.
 
-No fix has been tried, and no test shows either.
+No test shows either. Since 0.2.0 is [upgraded by a stop](../one-release-back.md), its session is no longer consulted, and the question is one of that upgrade's refusals.

@@ -108,7 +108,11 @@ impl Coordinator {
 
     /// Fails while it stands aside, or an old build could still serve.
     pub fn check_build(&self) -> Result<()> {
-        self.catalog.cached().check_old_builds_are_shut_out()?;
+        // If the catalog holds that up, its error says what to do.
+        self.catalog
+            .cached()
+            .check_old_builds_are_shut_out()
+            .or_else(|error| self.catalog.check().and(Err(error)))?;
         if !self.stands_aside.load(Relaxed) {
             return Ok(());
         }
