@@ -140,6 +140,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
 - [Erasing the catalog](erasing-the-catalog.md): a purged value in keepers' files, in samples and in etcd.
 - [Leaks that stay](leaks-that-stay.md): timing, the workers' key, and what a purge leaves of the catalog.
+- [One release back](one-release-back.md): the protocol beside 0.1.0 is deleted, and older clusters upgrade by a stop.
 - [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.
 
 ## Testing

@@ -750,7 +750,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Any role that may create tables can supply a waiting policy's table: still open](anybody_fills_a_waiting_policy.md)
 - [The catalog's log can fill a small etcd for good: still open](log_fills_a_small_etcd.md)
 - [Four ways to rows that should be hidden: two are open, and part of a third](rights_in_old_transactions_and_restores.md)
-- [After 0.2.0, an embedded catalog's coordinator can ask an operator without need: still open](upgrade_asks_though_nobody_runs.md)
+- [After 0.2.0, an embedded catalog's coordinator can ask an operator without need: now the rule](upgrade_asks_though_nobody_runs.md)
 - [A full disk was not freed after `DELETE` and `VACUUM`](full_disk_is_not_freed_after_a_vacuum.md)
 - z20: [Parquet's `VARIANT` was stored as its encoding](z20_parquet_variant.md)
 - z24: [Durations in files were read as other durations](z24_durations_in_files.md)
