@@ -135,6 +135,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Pruning backups](pruning-backups.md): without a lock; and what a backup need not read again.
 - [Snapshots](snapshots.md): why a snapshot is held heads and no pin, and how it meets purges.
 - [Policies](policies.md): a policy is an ordinary filter that its scan remembers.
+- [The rights of the past](rights-of-the-past.md): why old rows need the rights of then and of today, and how a snapshot keeps those.
 - [Single sign-on](single-sign-on.md): a provider's user is a role that the first login makes.
 - [The history of queries](query-history.md): an ordinary table that no statement waits for.
 - [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
