@@ -57,16 +57,6 @@ impl Snapshot {
         edits.iter().try_for_each(|edit| self.check_feature_version(needed_by_edit(edit)))
     }
 
-    /// Whether no build can come back that needs views and defaults as they were written.
-    pub fn stores_resolved_sql(&self) -> bool {
-        true
-    }
-
-    /// Refuses the stored text of numerics that the build before this one could not read, while it may come back.
-    pub fn check_numeric(&self, _text: &str) -> Result<()> {
-        Ok(())
-    }
-
     pub fn check_feature_version(&self, needed: u32) -> Result<()> {
         // A cluster of version 0 has no build to go back to.
         if self.feature_version == 0 || needed <= self.feature_version {

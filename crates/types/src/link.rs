@@ -49,7 +49,6 @@ pub enum Depth {
 impl Head {
     /// How many [branches](Head::on_branch) a transaction may have.
     pub const BRANCHES_MAX: u32 = 1 << 20;
-    pub const BRANCHES_SINCE_FEATURE_VERSION: u32 = 7;
 
     /// The head after `commit` is added to this one.
     pub fn then(self, commit: CommitId) -> Head {

@@ -23,9 +23,6 @@ pub struct Delegation {
 }
 
 impl Delegation {
-    /// The first whose workers take segments from each other.
-    pub const SINCE_FEATURE_VERSION: u32 = 6;
-
     /// For one attempt, whose `assignment` is among so many buckets.
     pub fn orders(
         &self,

@@ -27,7 +27,6 @@ mod load;
 mod memory;
 mod net_changes;
 mod pacing;
-mod readable;
 mod readout;
 mod receipt;
 mod relayed;

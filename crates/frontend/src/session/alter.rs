@@ -6,7 +6,7 @@ use berth_binder::types::Type;
 use berth_catalog::{Privileges, Snapshot, check_definition_size};
 use berth_coordinator::Mode;
 use berth_sql::values::fitted;
-use berth_types::{Code, Column, Constant, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
+use berth_types::{Code, Column, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table, Textual};
 use berth_writer::{Alteration, LayoutChange};
 use datafusion::sql::sqlparser::ast::Ident;
 use tokio_util::sync::CancellationToken;
@@ -52,14 +52,9 @@ impl Session {
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
-                    super::tables::keep_to_features(column, &snapshot)?;
+                    column.textual = column.textual.map(Textual::scaled);
                     self.resolve_default(column).await?;
                     column.missing = self.default_of_old_rows(column, cancel).await?;
-                    if let Some(Constant::Text(text)) =
-                        column.missing.as_ref().filter(|_| column.is_plain_numeric())
-                    {
-                        snapshot.check_numeric(text)?;
-                    }
                 }
                 Alteration::DropColumn { name, cascade: true, .. }
                     if let Some(position) = after.position(name) =>
@@ -71,7 +66,7 @@ impl Session {
                     if after.position(&column.name).is_some_and(|at| !after.columns[at].is_plain_numeric()) {
                         super::tables::narrow_numeric(column);
                     }
-                    super::tables::keep_to_features(column, &snapshot)?
+                    column.textual = column.textual.map(Textual::scaled);
                 }
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let mut column = Column { default: default.clone(), ..after.columns[position].clone() };

@@ -11,7 +11,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
 use berth_sql::storing::{Form, Target, stored_column};
 use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
-use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
+use berth_writer::{Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
@@ -85,9 +85,7 @@ impl Session {
         // Clients match what is returned to what they sent by its order, which an exchange does not keep.
         let returns = matches!(statement, Statement::Change(Change { returns: true, .. }))
             || parameters.batching.is_some();
-        let snapshot = self.frontend.coordinator.catalog().cached();
-        let is_too_new = snapshot.check_feature_version(Delegation::SINCE_FEATURE_VERSION).is_err();
-        match returns || is_too_new || self.transaction.writes.as_ref().is_some_and(|it| it.is_repeat()) {
+        match returns || self.transaction.writes.as_ref().is_some_and(|it| it.is_repeat()) {
             true => Site::Coordinator,
             false => self.settings.query.site(),
         }

@@ -149,12 +149,9 @@ impl Session {
         Ok(())
     }
 
-    /// Has the commit take a snapshot of the version before it, unless an upgrade is under way.
+    /// Has the commit take a snapshot of the version before it.
     pub(super) fn save_before_commit(&mut self, cause: Cause) {
         // The commit fills in its own time.
-        let edits = [Edit::Save { cause, unix_us: 0 }];
-        if self.frontend.coordinator.catalog().cached().check_features_of(&edits).is_ok() {
-            edits.into_iter().for_each(|edit| self.writes().edit(edit));
-        }
+        self.writes().edit(Edit::Save { cause, unix_us: 0 });
     }
 }

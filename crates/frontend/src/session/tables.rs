@@ -65,12 +65,6 @@ fn column_names<'a>(
     Ok(given.cloned().chain(rest.iter().map(|field| field.name().clone())).collect())
 }
 
-/// Makes a numeric keep its scale.
-pub(super) fn keep_to_features(column: &mut Column, _: &Snapshot) -> Result<()> {
-    column.textual = column.textual.map(Textual::scaled);
-    Ok(())
-}
-
 /// Makes a decimal of a plain numeric. It refuses a value that it would have to round.
 pub(super) fn narrow_numeric(column: &mut Column) {
     match column.textual {
@@ -252,7 +246,7 @@ impl Session {
             if column.modifier.is_some()
                 || !(bucket_key.contains(&at) || spec.primary_key.contains(&column.name))
             {
-                keep_to_features(column, &snapshot)?;
+                column.textual = column.textual.map(Textual::scaled);
             }
         }
         let spec = &spec;

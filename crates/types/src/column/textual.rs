@@ -38,16 +38,6 @@ pub enum Textual {
 }
 
 impl Textual {
-    /// Builds of an earlier feature version know no scaled numerics, and read none that [is long](Self::is_long_numeric).
-    pub const SCALES_SINCE_FEATURE_VERSION: u32 = 6;
-
-    /// Whether the stored text of numerics has NaN, an infinity, or over 38 digits on one side of a point.
-    pub fn is_long_numeric(text: &str) -> bool {
-        text.contains("NaN")
-            || text.contains('I')
-            || text.split(|it: char| !it.is_ascii_digit()).any(|run| run.len() > 38)
-    }
-
     /// How many zeros a numeric of this kind keeps at the end of its fraction, unless its column declares a scale. There is
     /// a limit, so that an index can be asked for every text that a number may have.
     pub fn zeros_max(self) -> Option<usize> {

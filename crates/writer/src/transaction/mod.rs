@@ -341,7 +341,6 @@ impl Transaction {
     /// the transaction can only be dropped or rolled back to a savepoint.
     pub async fn append(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
         self.prepare_for(table, filled_columns(&rows))?;
-        crate::readable::check(table, &rows, &self.writer.context.catalog).await?;
         self.write(table, Rows::appended(table, self.statement, &rows)?).await
     }
 
@@ -356,7 +355,6 @@ impl Transaction {
     /// Upserts `rows` in order, except that those marked in `deletes` delete their keys.
     pub async fn feed(&mut self, table: &Arc<Table>, rows: RecordBatch, deletes: BooleanArray) -> Result<()> {
         self.prepare_for(table, filled_columns(&rows))?;
-        crate::readable::check(table, &rows, &self.writer.context.catalog).await?;
         self.write(table, Rows::fed(table, self.statement, &rows, deletes)?).await
     }
 

@@ -71,10 +71,6 @@ impl Transaction {
             .map(|(id, _)| *id)
             .partition(|id| self.edits[savepoint.edits..].contains(&Edit::Publish(*id)));
         if !older.is_empty() && self.linked_appends > savepoint.appends {
-            let features =
-                self.context().catalog.cached().check_feature_version(Head::BRANCHES_SINCE_FEATURE_VERSION);
-            features
-                .map_err(|error| error.at("cannot undo rows that a transaction of over 1 MiB has read"))?;
             if self.branch + 1 == Head::BRANCHES_MAX {
                 return Err(
                     Code::TooComplex.error("a transaction may undo rows that it has read a million times")
