@@ -46,3 +46,24 @@ An answer to a window that rolls depends on an instant that the client does not 
 the check tries each second between sending and returning, from the first.
 
 Three habits now take about an eighth of the pages each, so **earlier figures of this workload do not compare with later ones.**
+
+## The baseline: 069de347 under this driver
+
+`bench/monday/figures run DIR --seed 911`, three times, on 32 cores of an AMD EPYC with nothing else running. Each part has cores of its own.
+
+| CPU ms, in all processes | A page, in runs 1, 2 and 3 | A commit | Answers checked |
+|---|---|---|---|
+| `quick --singly` | 258, 203, 226 | 123, 90, 93 | 1,426 |
+| With dashboards never seen | 310, 271, 270 | 116, 92, 89 | 1,389 |
+| With `--no-reuse` | 258, 219, 237 | 110, 92, 101 | 1,389 |
+| DuckDB, the same pages | 560, 490, 507 | | 506 |
+| `dense`, 200 pages | 413, 412, 413 | 83, 81, 89 | 646 |
+| `monday --singly`, 100 pages | 2,460, 2,507, 2,596 | 832, 830, 881 | 843 |
+| `quick` with feed, jobs, analysts and faults, 130 s | 232, 217, 224 | | 2,713 |
+
+No answer was wrong or undecided, and no tile failed. The host stole under 1% of the time, but 13.6% in the first run of `dense`. The driver took under 0.2 cores. It was under 5 ms late with faults, and under 50 ms at the real size.
+
+With faults, the p95 of all pages was 0.53, 0.45 and 0.52 s, and of trends 1.19, 0.88 and 0.98. So most of [the earlier misses](monday-figures.md) of `quick` came from the driver and from sharing its cores, though the pages differ too.
+All three runs failed the line on rows not yet summarised, which grew from about 34% to 48%. The third also failed that on rows not yet sealed, by 5.1 MB against 5.0. They had only 60 s of warm-up.
+
+Reuse saves at most 7% of a page. Berth takes 0.42 to 0.46 of DuckDB's CPU.
