@@ -168,6 +168,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Starved workers](starved-workers.md): why 600 workers on too few cores failed queries, and what mended that.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.
 - [Promises](promises.md): the 78 promises of that check, each with its verdict.
-- [Which loads a restored table holds](lineage-of-restored-tables.md): a lineage among the labels, so that a repeated load is stored once.
+- [Judging a repeated load by what was written](judging-repeats.md): one rule after restores, a day of labels, and other roles' repeats.
+- [Which loads a restored table holds](lineage-of-restored-tables.md): the tracing of rows that this has replaced.
 - [The cost of fixes](cost-of-fixes.md): sixteen kinds of work, timed before and after.
 - [The record of clients before 0.2.1](record-of-0.2.1.md): what held, and what was not checked.

@@ -1,5 +1,7 @@
 # Which loads a restored table holds
 
+[One rule](judging-repeats.md) has since replaced this.
+
 **Problem.** A label outlives its rows when a table is restored. The [first fix](bugs/o7_repeated_load_after_a_restore_stores_nothing.md) noted two versions for each restore, and took the commits between them for undone.
 Two outside tests found nine holes in it, which lost or doubled loads, or truncated another table.
 

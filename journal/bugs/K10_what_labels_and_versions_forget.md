@@ -1,5 +1,7 @@
 # What labels and versions forget (K10, K11): still open
 
+Labels [now last a day, and another role's repeat is refused](../judging-repeats.md).
+
 **How it showed.** A label is forgotten after 10,000 more, and is unknown to another role. A late upsert brings back a key that SQL deleted. All are in the manual. An outside review listed them at c10d57bf.
 [A copy of a table](copy_forgets_a_feeds_deletes.md) is mended.
 

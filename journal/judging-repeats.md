@@ -1,0 +1,62 @@
+# Judging a repeated load by what was written
+
+**Problem.** A label outlives its rows when a table is restored. The catalog [inferred what a table holds](lineage-of-restored-tables.md) by following rows through copies and renames.
+That took 17 fixes, and still lost loads in silence: a partition that was put back by `INSERT OVERWRITE` passed for a mend, a dump passed for new rows, and a transaction that put rows back doubled them.
+Rows can leave the cluster and come back, so no tracing can be whole.
+
+## The rule
+
+| Option | Verdict |
+|---|---|
+| Trace more: partitions, deletes, a transaction's own tables | No. It cannot see a dump |
+| Skip only if the name still leads to the id that took the load, and refuse all else | Least code. But it gives up the replay after a restore, and `DELETE` with a refill still loses loads |
+| Judge every repeat by what was written since | No names to keep. But a retry after `40003` would be refused on any table that SQL also updates |
+| **The same, for the labels that are newer than the source of a restore of their table or its name** | Chosen. It needs no knowledge of any statement, and a write can only take knowledge away |
+
+A label records the ids that it wrote. A table records its earlier ids, when SQL last removed rows, and where it went back to. A snapshot needs the table as it was, so the last removal before each snapshot is kept too.
+
+- **Time is a version, with its cluster.** The lineage had rejected versions, since commits share one. But those share no bucket, so none removes another's rows, and ids make renames harmless.
+  A backup's labels keep their own cluster's versions, so nothing is renumbered. A history that the cluster has left counts as another cluster's.
+- **`RESUME` has one exception.** Each run repeats its whole list, so under the plain rule every `DELETE` in a table that was ever restored would stop the next run, for good.
+  A `DELETE` is therefore passed over for parts that were loaded after the last restore, while no restored table stood beside theirs.
+- **A new, empty table truly lacks every load,** and I first meant to store repeats there. But a job that makes its table anew each day would then put yesterday's rows in place of today's on a late retry.
+- **Before feature version 8** nothing records removals or ids, and the release before would drop them from its checkpoints. So a repeat is never stored then. It is skipped only if its table is older than the load,
+  was never renamed, and has had no delete. A restore is logged as wholly unknown, which that release refuses too.
+
+**Cost.** More refusals: staged loads, jobs that swap tables, and repeats after a mend. A new label gets past each.
+
+## A day of labels
+
+A role's last 10,000 lasted under three hours at a commit a second. The queue was searched whole, and copied whole by each commit, so it could not just be made longer.
+
+| Option | Verdict |
+|---|---|
+| A persistent map | On paper over 50 bytes a label in a checkpoint, over 100 in a manifest, and a rebuild at each start |
+| A system table on the workers | The catalog stays small. But every labelled commit would write a second table, and a refusal could not be decided in the log |
+| 64 bits of each name | A collision skips a load, about once in 70,000 years at ten a second. Two more bytes make that negligible |
+| **Packed, sorted chunks of 2,048, stored as they lie** | Chosen |
+
+| Labels | In a checkpoint, and in memory | In a backup's manifest |
+|---|---|---|
+| Each | 22 bytes. The unit test holds 864,000 to under 23 each | 29.5 bytes, measured with 4,000. The rows below are worked out from these |
+| 25 hours at one a second | 2 MB | 2.7 MB |
+| A day at ten a second | 19 MB | 25 MB |
+
+A commit copies one chunk of at most 45 kB, where it copied a queue of up to 480 kB. A lookup searches about 420 chunks by halves.
+A checkpoint comes one change later for each kB of labels, so at 19 MB it is written every 19,000 commits and not every 1,000: about 1 kB for each commit, where it would have been 19 kB.
+Not measured: how long a keeper's repair takes with a full day of labels.
+
+At first only the count was bounded. A cluster with a commit a second would then have carried the full million after eleven days, so labels also go by age, on the clock that the workers agree on.
+
+## Another role
+
+Labels stay each role's own, so that none can block another's. The record also has 48 bits of a digest of the rows, and another role is refused only if label, tables and rows all agree.
+The columns' summaries, which each commit has anyway, would have covered loads from files for free. But they take in defaults such as `now()`, and a short text has only about ten bits in them.
+So rows from a client are hashed as they are decoded, and files count by their addresses and versions.
+
+## After an accepted loss
+
+A listed table may have rows whose labels are gone, so no label is known to be new. It refuses them all until `ALTER TABLE ... ALLOW LABELS`.
+That is stored as a label of a reserved role, which needs no new format and so works during an upgrade.
+
+**Test.** `tests/test_repeats_model.py` holds random loads, restores and SQL to the manual. On 0.2.1, 14 of its 16 walks lose or double a load, or skip one that the rule refuses.
