@@ -49,6 +49,20 @@ The library's copy that must not overwrite is an upload of one part, which lacks
 Headers for every request of a client would also go with the upload's start and end. A plain copy with `If-None-Match` would overwrite on a store that ignores that.
 So the headers are added to that one request, which is signed again. MinIO did not refuse the request without them, so the tests' proxy applies S3's rule.
 
+## Prefixes
+
+Up to 0.2.1 a backup's prefix was percent-encoded, and tidied.
+
+| Option | Verdict |
+|---|---|
+| Go on under the encoded name wherever it has backups | The bug would last for just those whom it has hit |
+| Move them | Terabytes, and no way back to 0.2.1 |
+| One view of both, file by file | A new backup would count on files under the old name, and a prune's notes would lie where 0.2.1 does not look |
+| One series of backups, each whole under one name | Chosen. A prune chooses among all, and collects under each name by itself |
+
+Until feature version 8, new backups go to the encoded name, since workers of 0.2.1 look nowhere else. The first backup after that copies everything.
+An address that is itself the encoded name of another shares that one's older backups. Nothing stored tells the two apart.
+
 ## The tests' servers
 
 Of 50 races to create one object, s3s-fs 0.14.1 had none with exactly one winner, and MinIO had all. Garage 2.2.0 ignores conditions, and SeaweedFS 4.18 timed out.

@@ -36,8 +36,8 @@ pub struct Agent {
     threads: usize,
     /// Started by the first call, and kept.
     runtime: OnceLock<Result<Handle>>,
-    /// The last location, with its connections. A call holds the lock, so the worker answers one at a time.
-    opened: Mutex<Option<(Location, Repository)>>,
+    /// The last location and backup, with the connections. A call holds the lock, so the worker answers one at a time.
+    opened: Mutex<Option<(Location, String, Repository)>>,
     findings: Arc<Findings>,
 }
 
@@ -113,10 +113,12 @@ impl Agent {
             let mut opened = self.opened.lock().await;
             let repository = match &*opened {
                 // A folder's path may be a link, and lead elsewhere by now.
-                Some((location, repository)) if *location == job.location && !repository.is_folder() => {
+                Some((location, backup, repository))
+                    if (location, backup) == (&job.location, &job.backup) && !repository.is_folder() =>
+                {
                     repository.clone()
                 }
-                _ => Repository::open(&job.location).await?,
+                _ => Repository::open(&job.location).await?.holding(&job.backup).await?.clone(),
             };
             if !repository.has(&format!("backups/{}/begun", job.backup)).await? {
                 return Err(Code::InvalidSetting.error(format!(
@@ -124,7 +126,7 @@ impl Agent {
                     job.backup, job.location.address
                 )));
             }
-            *opened = Some((job.location.clone(), repository.clone()));
+            *opened = Some((job.location.clone(), job.backup.clone(), repository.clone()));
             work(self.clone(), job, repository, Instant::now() + CALL_FOR).await
         });
         AbortOnDropHandle::new(task).await.map_err(Error::internal)?

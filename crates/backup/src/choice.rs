@@ -15,9 +15,19 @@ const REQUESTS_AT_ONCE: usize = 16;
 
 /// The names of all backups, oldest first.
 pub(crate) async fn by_version(repository: &Repository) -> Result<Vec<String>> {
-    let mut names = repository.folders("backups").await?;
-    names.sort_by_key(|name| Rank::of(name));
+    let mut names = Vec::from_iter(copies_by_version(repository).await?.into_iter().map(|(name, _)| name));
+    names.dedup();
     Ok(names)
+}
+
+/// Likewise, once for each of the [prefixes](Repository::prefixes) that it lies under, and with that one's number.
+pub(crate) async fn copies_by_version(repository: &Repository) -> Result<Vec<(String, usize)>> {
+    let mut copies = Vec::new();
+    for (number, prefix) in repository.prefixes().enumerate() {
+        copies.extend(prefix.folders("backups").await?.into_iter().map(|name| (name, number)));
+    }
+    copies.sort_by_cached_key(|(name, _)| (Rank::of(name), name.clone()));
+    Ok(copies)
 }
 
 /// A backup's place in its cluster's history, as the end of its name says: `-v8841`, or `-g1-v8841`.
@@ -75,7 +85,9 @@ pub(crate) async fn choose(
         Some(name) => name.to_owned(),
         None => newest(repository, address, table, &mut notices).await?,
     };
-    let manifest = read_manifest(repository, &backup).await.map_err(|error| failed(error, &backup))?;
+    let manifest = read_manifest(repository.holding(&backup).await?, &backup)
+        .await
+        .map_err(|error| failed(error, &backup))?;
     Ok(Choice { backup, manifest, notices })
 }
 
@@ -90,7 +102,9 @@ async fn candidates(repository: &Repository, table: Option<&Name>) -> Result<Vec
         let is_fit = match table {
             _ if !name.contains(PARTIAL) => true,
             // What is wrong with it is told if it is chosen.
-            Some(table) => read_manifest(repository, name).await.ok().is_none_or(|it| it.has(table)),
+            Some(table) => {
+                read_manifest(repository.holding(name).await?, name).await.ok().is_none_or(|it| it.has(table))
+            }
             None => false,
         };
         names.extend(is_fit.then(|| name.clone()));
@@ -151,7 +165,8 @@ async fn origin(repository: &Repository, backup: String) -> Result<Origin> {
         cluster: String,
     }
 
-    let path_of = |name| format!("backups/{backup}/{name}");
+    let (repository, path_of) =
+        (repository.holding(&backup).await?, |name| format!("backups/{backup}/{name}"));
     if !repository.has(&path_of("finished")).await? {
         return Ok(Origin::Unfinished);
     }

@@ -14,6 +14,7 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `format`, `repository` | what the files say, and reading, writing and listing them |
+//! | `prefixes` | the two names that a location in S3 may have |
 //! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
 //! | `list`, `prune`, `under_way` | which backups there are, and removing some beside one that is being taken |
@@ -32,6 +33,7 @@ mod download;
 mod format;
 mod list;
 mod notes;
+mod prefixes;
 mod prune;
 mod repository;
 mod restore;

@@ -32,7 +32,7 @@ pub struct Listed {
 pub async fn list(location: &Location) -> Result<Vec<Listed>> {
     let (repository, mut all) = (Repository::open(location).await?, Vec::new());
     for backup in by_version(&repository).await? {
-        all.push(match state_of(&repository, &backup).await? {
+        all.push(match state_of(repository.holding(&backup).await?, &backup).await? {
             State::Unfinished => Listed { backup, state: "unfinished", ..Listed::default() },
             State::Unreadable(_) => Listed { backup, state: "unreadable", ..Listed::default() },
             State::Finished(manifest) => Listed {

@@ -14,12 +14,12 @@ use berth_protocol::backups::Location;
 use berth_types::{Code, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
-use crate::choice::by_version;
+use crate::choice::copies_by_version;
 use crate::format::{is_hashed_name, json};
 use crate::list::{State, state_of};
 use crate::notes::{doomed_path, verified_path};
 use crate::repository::Repository;
-use crate::soundness::{self, FOLDERS_AT_ONCE};
+use crate::soundness::{self, FOLDERS_AT_ONCE, Listings};
 use crate::under_way;
 
 #[derive(Debug, Clone)]
@@ -51,21 +51,25 @@ struct Garbage {
 
 pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
     let (repository, mut pruned) = (Repository::open(location).await?, Pruned::default());
-    let known = by_version(&repository).await?;
+    let (prefixes, known) = (Vec::from_iter(repository.prefixes()), copies_by_version(&repository).await?);
     let is_named = |backup: &String| matches!(pruning, Pruning::Backup(name) if name == backup);
-    if known.is_empty() || matches!(pruning, Pruning::Backup(_)) && !known.iter().any(is_named) {
+    if known.is_empty()
+        || matches!(pruning, Pruning::Backup(_)) && !known.iter().any(|(name, _)| is_named(name))
+    {
         return Err(Code::UndefinedObject.error(format!("there is no such backup in {}", location.address)));
     }
-    let (mut going, mut needed, mut newer) = (Vec::new(), Ok(Needed::new()), BTreeMap::new());
+    let (mut going, mut needed, mut newer) =
+        (Vec::new(), Ok(vec![Needed::new(); prefixes.len()]), BTreeMap::new());
     // Of each cluster and choice of tables: the oldest that stays, and the listings of those that go.
     let (mut successors, mut replaced) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let most = match pruning {
         Pruning::Keep(most) => most.get(),
         Pruning::Backup(_) => usize::MAX,
     };
-    for backup in known.iter().rev() {
-        match state_of(&repository, backup).await? {
-            State::Unfinished => under_way::abandon(&repository, backup, is_named(backup)).await?,
+    for (backup, at) in known.iter().rev() {
+        let repository = prefixes[*at];
+        match state_of(repository, backup).await? {
+            State::Unfinished => under_way::abandon(repository, backup, is_named(backup)).await?,
             _ if is_named(backup) => {}
             State::Unreadable(error) => {
                 (needed, pruned.kept) = (Err(error), pruned.kept + 1);
@@ -73,36 +77,43 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
             }
             State::Finished(manifest) => {
                 let kind = (manifest.cluster.clone(), manifest.only_tables());
-                let staying: &mut Vec<&String> = newer.entry(kind.clone()).or_default();
+                let staying: &mut BTreeSet<&String> = newer.entry(kind.clone()).or_default();
                 // Names begin with the time. Where that and the versions disagree, either may be the wrong one.
                 let later = staying.iter().filter(|name| **name > backup).count();
                 if later < most {
-                    if staying.len() >= most {
+                    if staying.len() >= most && !staying.contains(backup) {
                         pruned.notices.push(format!(
                             "backup {backup} stays too, since it has a later time than one with a later version"
                         ));
                     }
-                    if !under_way::is_abandoned(&repository, backup).await? {
-                        staying.push(backup);
+                    if !under_way::is_abandoned(repository, backup).await? {
+                        staying.insert(backup);
                     }
                     pruned.kept += 1;
                     for (folder, listing) in manifest.listings() {
                         needed.iter_mut().for_each(|all| {
-                            _ = all.entry(folder.clone()).or_default().insert(listing.clone())
+                            _ = all[*at].entry(folder.clone()).or_default().insert(listing.clone())
                         });
                     }
-                    successors.insert(kind, manifest);
+                    successors.insert(kind, (*at, manifest));
                     continue;
                 }
-                replaced.entry(kind).or_default().push(soundness::listings(&manifest));
+                replaced.entry(kind).or_default().push((*at, soundness::listings(&manifest)));
             }
         }
-        going.push(backup);
+        going.push((backup, repository));
     }
     let checking = async {
-        let garbage = find_garbage(&repository, needed?).await?;
-        for (kind, going) in &replaced {
-            soundness::check_successor(&repository, &successors[kind], going).await?;
+        let mut garbage = Vec::new();
+        for (repository, needed) in prefixes.iter().zip(needed?) {
+            garbage.push(find_garbage(repository, needed).await?);
+        }
+        for (kind, going) in replaced {
+            let (at, successor) = &successors[&kind];
+            // It shares no file with one under the other prefix.
+            let shared = |(own, listings)| if own == *at { listings } else { Listings::new() };
+            let going = Vec::from_iter(going.into_iter().map(shared));
+            soundness::check_successor(prefixes[*at], successor, &going).await?;
         }
         Ok(garbage)
     };
@@ -119,20 +130,28 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         },
         found => found?,
     };
-    for backup in going.into_iter().rev() {
-        under_way::remove(&repository, backup).await?;
+    for (backup, repository) in going.into_iter().rev() {
+        under_way::remove(repository, backup).await?;
         tracing::info!(backup, from = location.address, "removed a backup");
         pruned.removed += 1;
     }
-    pruned.freed_bytes = garbage.iter().map(|garbage| garbage.bytes).sum();
-    let (id, once) = (rand::random(), Repository::without_retries(location).await?);
+    pruned.freed_bytes = garbage.iter().flatten().map(|garbage| garbage.bytes).sum();
+    for (at, garbage) in garbage.iter().enumerate() {
+        let known = Vec::from_iter(known.iter().filter(|(_, own)| *own == at).map(|(name, _)| name.clone()));
+        delete_garbage(prefixes[at], garbage, &known).await?;
+    }
+    Ok(pruned)
+}
+
+async fn delete_garbage(repository: &Repository, garbage: &[Garbage], known: &[String]) -> Result<()> {
+    let (id, once) = (rand::random(), repository.without_retries().await?);
     // Not one is dropped midway because another has failed, which would leave its note behind.
     for garbage in garbage.chunks(FOLDERS_AT_ONCE) {
         let deletes =
-            Vec::from_iter(garbage.iter().map(|garbage| garbage.delete(&repository, &once, &known, id)));
+            Vec::from_iter(garbage.iter().map(|garbage| garbage.delete(repository, &once, known, id)));
         futures::future::join_all(deletes).await.into_iter().collect::<Result<()>>()?;
     }
-    Ok(pruned)
+    Ok(())
 }
 
 /// Fails if something that is `needed` is missing.

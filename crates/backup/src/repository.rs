@@ -31,6 +31,7 @@ pub(crate) struct Repository {
     store: Store,
     address: String,
     options: Arc<s3::Options>,
+    encoded: Option<Arc<Repository>>,
 }
 
 /// What the store tells of a file. It changes whenever the file is written.
@@ -55,13 +56,24 @@ impl Repository {
         Repository::open(location).await
     }
 
-    pub async fn open(location: &Location) -> Result<Repository> {
+    /// Exactly there. To find all of a location's backups, [open](Repository::open) it.
+    pub async fn at(location: &Location) -> Result<Repository> {
         Repository::open_apart(location, true).await
     }
 
     /// After a success here, no earlier try of that request can still be on its way.
-    pub async fn without_retries(location: &Location) -> Result<Repository> {
-        Repository::open_apart(location, false).await
+    pub async fn without_retries(&self) -> Result<Repository> {
+        let location = Location { address: format!("{}/", self.address), options: (*self.options).clone() };
+        Repository::open_apart(&location, false).await
+    }
+
+    pub fn beside(self, encoded: Repository) -> Repository {
+        Repository { encoded: Some(Arc::new(encoded)), ..self }
+    }
+
+    /// The location's [other prefix](crate::prefixes), if that has backups. No request to this one reaches it.
+    pub fn encoded(&self) -> Option<&Repository> {
+        self.encoded.as_deref()
     }
 
     async fn open_apart(location: &Location, retries: bool) -> Result<Repository> {
@@ -74,7 +86,7 @@ impl Repository {
         let store: Store = if let Some((bucket, prefix)) = s3::split(address) {
             let client = if retries { s3::client } else { s3::client_without_retries };
             let s3 = client(bucket, options).map_err(|error| unusable(location, error))?;
-            Arc::new(PrefixStore::new(s3, prefix))
+            Arc::new(PrefixStore::new(s3, keys::parse(prefix).map_err(|why| unusable(location, why))?))
         } else if address.starts_with('/') && options.is_empty() {
             let files =
                 LocalFileSystem::new_with_prefix(address).map_err(|error| unusable(location, error))?;
@@ -86,6 +98,7 @@ impl Repository {
             store,
             address: address.trim_end_matches('/').to_owned(),
             options: Arc::new(options.clone()),
+            encoded: None,
         })
     }
 
@@ -322,8 +335,12 @@ mod tests {
     async fn an_outage_makes_no_file_damaged_or_absent_and_hides_none_that_is() {
         let (faulty, faults) =
             (Faulty::new(Arc::new(InMemory::new()), 1), [Fault::Error, Fault::LostReply, Fault::ShortRead]);
-        let repository =
-            Repository { store: Arc::new(faulty.clone()), address: "s3://b".into(), options: Arc::default() };
+        let repository = Repository {
+            store: Arc::new(faulty.clone()),
+            address: "s3://b".into(),
+            options: Arc::default(),
+            encoded: None,
+        };
         let [sound, rotten, absent] =
             ["sound", "rotten", "absent"].map(|text| format!("{}.json", hash_of(text.as_bytes())));
         repository.put(&sound, b"sound".into()).await.unwrap();

@@ -60,6 +60,7 @@ pub async fn take(
     let rank = Rank::after(&repository, &earlier, &snapshot).await?;
     // Backups that begin together have one time and one version.
     let name = format!("{time}{part}-{:08x}{rank}", rand::random::<u32>());
+    let repository = Repository::for_backup(location, &snapshot).await?;
     under_way::sign(&repository, &name).await?;
     repository.put(&format!("backups/{name}/begun"), snapshot.cluster.to_string().into()).await?;
     tracing::info!(backup = name, to = location.address, "began a backup");
