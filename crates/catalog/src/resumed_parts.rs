@@ -182,3 +182,39 @@ impl Snapshot {
             .then_some(undone)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use berth_types::Version;
+
+    use super::*;
+    use crate::RestoreTimes;
+    use crate::labels::earlier::OF_ONE_ROLE_MAX;
+
+    /// Part N was loaded at the time N, as version N. The table then went back to just after the part `kept`.
+    fn undone_after_restore(parts: i64, kept: i64) -> Option<BTreeSet<i64>> {
+        let mut cluster = Snapshot { feature_version: 8, ..Snapshot::default() };
+        let table = Table { name: "t".into(), ..Table::default() };
+        let part = |loaded_at_us| ListedPart { loaded_at_us, place: "in", was_undone: false };
+        cluster.begin_labelling_parts();
+        for time in 1..=parts {
+            cluster.version.0 += 1;
+            cluster.add_label(cluster.label_for(Label::of_part(time, "in"), &["t".into()], None));
+        }
+        let times = RestoreTimes { taken_us: kept, restored_us: parts };
+        let mut holdings = cluster.origin_at(&table, Version(kept as u64), times).restored.unwrap().holdings;
+        holdings.restores.as_mut().unwrap().at = cluster.version;
+        Arc::make_mut(&mut cluster.labels).holdings.insert(table.id, Arc::new(holdings));
+        let list = Table { id: TableId(99), name: "done".into(), ..Table::default() };
+        cluster.undone_parts(&table, &list, &(1..=parts).map(part).collect(), false)
+    }
+
+    #[test]
+    fn forgotten_parts_are_in_doubt_only_if_a_restore_went_back_among_them() {
+        let parts = OF_ONE_ROLE_MAX as i64 + 5;
+        assert_eq!(undone_after_restore(parts, 2), None);
+        assert_eq!(undone_after_restore(parts, parts - 1), Some([parts].into()));
+    }
+}
