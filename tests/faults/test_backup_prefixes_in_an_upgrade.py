@@ -9,6 +9,8 @@ from test_upgrade import earlier  # noqa: F401
 
 def test_backups_go_to_the_prefix_that_was_named_once_the_upgrade_is_finished(s3, earlier):  # noqa: F811
     (cluster, upgrade_half), address = earlier, s3.url("tromsø")
+    for node in cluster.nodes:
+        node.environment = s3.environment
 
     def back_up(coordinator):
         cluster.sql("UPDATE t SET v = v + 1", coordinator=coordinator)
