@@ -32,6 +32,33 @@ Nor can it take a later checkpoint under its old ballot, whose seal covers the b
 The best design that I found, not built: the leader sends an unseated worker the present term and a chosen checkpoint, which it stores as a learner that no quorum counts.
 That keeps both uses, with newer contents. `verdict.rs` must then tell a learner from a keeper, so it needs the keepers' simulation, and a feature version.
 
+## A column's sample: fixed
+
+A sample has 128 rows, each as a random rank, 16 bits of its value's hash, and a bin of the column's range. A purge dropped only those outside the new range.
+
+| Way | Verdict |
+|---|---|
+| Clear it | It would fill with new rows alone, and the planner would take a week's window for the whole table |
+| Drop the entries that match a deleted value | Many deletes match every 16 bits, and ordinary seals have dropped rows before the purge sees them |
+| Draw again, up to a rank that the coordinator names | It knows no true count of rows before the seals end. Too low a rank leaves a short sample, which new rows would fill |
+| Draw again, each bucket its share | Wrong for a column that has values in few buckets |
+| **Draw again, each bucket its 128 least ranks** | Chosen. Merged, they are a true sample, whatever the buckets' sizes and NULLs |
+
+The voter that measures a seal draws ranks in ascending order, and so reads only the pages of rows that get in: 128 for each column of a bucket, and more where most are NULL.
+A later bucket of the same job reads only what would displace a row of the earlier ones, so 64 equal buckets cost about 600 rows and not 8,192. That bounds the replies too. It was not timed.
+
+The catalog merges those with the samples of the commits since the purge began, and swaps at its end. Until then the planner has the old sample, and commits send what they did before.
+Commits during a purge are weighed only roughly: one before its bucket's seal began counts twice, and each leaves out what would not get into the old sample.
+The old sample stays whenever the old ranges do. It needs feature version 8.
+
+## The count of distinct values: open
+
+I had missed this one too. It is a HyperLogLog of 512 registers, which only grow. A value's hash picks a register by 9 bits, and may raise it to the count of its leading zeros.
+So whoever has the catalog or a backup, and the live rows, can test a guess of an erased value, if that value set a register. `test_a_backup_lacks_the_register_of_a_purged_value` shows it.
+
+A sample cannot give the registers back, and clearing them would wreck the estimates of joins. Counting again would hash every value of the table in each purge, where now only files with deleted rows are read whole.
+The best design that I found, not built: each sealed file stores the registers of its columns, at most 512 bytes for each, and a purge merges those. It needs a new part in both formats of files, and one full read of each older file.
+
 ## etcd's files: open
 
 Measured on 0.2.1 with etcd 3.4.23 and three members: 200 commits of one float each, a `DELETE` and a `VACUUM`. Each member's files were searched for the values.
@@ -57,5 +84,5 @@ In that design entries and checkpoints carry the summaries in a box. The checkpo
 
 I traced who goes by a summary. Estimates and the console can do without. Three others need an *unknown* that differs from *no values*, which is what a missing range means today:
 expiry (`writer/src/expiry.rs`), the test that a sum of floats cannot overflow (`coordinator/src/plans.rs`), and the test that a dropped column had values (`catalog/src/purges.rs`).
-Coordinators would need the key from a keeper before they replay, former keepers would have to lose it too, and the registers would need a way to be measured again.
+Coordinators would need the key from a keeper before they replay, former keepers would have to lose it too, and the registers would need the design above.
 Constants in definitions, such as a dropped column's default, would stay in etcd's files all the same.

@@ -18,11 +18,6 @@ No fix closes it while hidden and visible rows share files, caches and cores.
 Any worker may be given any bucket, and any shuffle's rows. So a worker that is taken over comes to see any row, whatever key it has.
 A key for each worker, with a coordinator's signed permit for each fetch, would limit a key that leaks *without* its machine. That can be built. [Revoking](bugs/k18_workers_key_cannot_be_revoked.md) is what there is.
 
-## The trimmed log, in etcd's and former keepers' files
+## What a purge leaves of the catalog
 
-See [Erasing the catalog](erasing-the-catalog.md).
-
-## A sample's 16 bits
-
-A column's sample has 128 entries, each with 16 bits of a value's hash. Clearing it at a purge is simple, but it would then fill with new rows alone, and the planner would take a week's window for the whole table.
-The fix is to draw it again in the purge, from all files, where today only those with deleted rows are read.
+See [Erasing the catalog](erasing-the-catalog.md), for etcd's files, former keepers and the count of distinct values. Each has a design, so none is shown to have no fix.

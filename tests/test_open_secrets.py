@@ -1,6 +1,5 @@
 """What a purge still leaves of a value, and what a worker's key still opens."""
 
-import json
 import socket
 import ssl
 import struct
@@ -13,6 +12,7 @@ from cluster import comes_true, wait_until
 from keepers import keepers_of, paused
 from known_bugs import expect, known_bug
 from test_certificates import settings
+from test_erased_samples import summaries_in_backup
 from test_erased_values import kept_by
 
 
@@ -33,21 +33,15 @@ def test_each_worker_has_a_certificate_of_its_own(start_cluster):
     expect(first != second, "both show the same certificate")
 
 
-@known_bug("a column's sample keeps 16 bits of the hash of an erased value")
-def test_a_backup_lacks_the_hash_of_a_purged_value(start_cluster, tmp_path):
-    def fingerprints(place):
-        cluster.sql(f"BACKUP TABLE t TO '{place}'")
-        [manifest] = place.rglob("manifest.json")
-        [table] = json.loads(manifest.read_text())["tables"]
-        return {fingerprint for _, fingerprint, _ in table["summaries"][0]["sample"]}
-
-    cluster = start_cluster(workers=1)
-    # One row in 256 is drawn.
-    cluster.sql("CREATE TABLE t (word TEXT); INSERT INTO t SELECT 'hush' FROM generate_series(1, 20000)")
-    [erased] = fingerprints(tmp_path / "before")
-    cluster.sql("INSERT INTO t VALUES ('kept'); DELETE FROM t WHERE word = 'hush'")
-    cluster.sql("VACUUM t")
-    expect(erased not in fingerprints(tmp_path / "after"), erased)
+@known_bug("a column's count of distinct values keeps bits of the hash of an erased value")
+def test_a_backup_lacks_the_register_of_a_purged_value(db, tmp_path):
+    db.execute("CREATE TABLE t AS SELECT 'kept' AS word")
+    [before] = summaries_in_backup(db, "t", tmp_path / "before")
+    db.execute("INSERT INTO t VALUES ('hush')")
+    db.execute("DELETE FROM t WHERE word = 'hush'")
+    db.execute("VACUUM t")
+    [after] = summaries_in_backup(db, "t", tmp_path / "after")
+    expect(after["registers"] == before["registers"])
 
 
 @known_bug("etcd's write-ahead log keeps the entries that a purge has trimmed")

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, ColumnType, CommitId, Error, GroupId, Incarnation, Ranges, Result, Sealed,
+    Bucket, BucketMap, Code, ColumnType, CommitId, Error, GroupId, Incarnation, Measures, Result, Sealed,
     Survivor, Table, TableId, TimePartitions, Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,7 @@ pub enum Change {
         sealed: Vec<(Bucket, Sealed)>,
         /// Of the rows of those that a purge [awaits](crate::Snapshot::awaits_ranges). None unless all were measured.
         #[serde(default)]
-        ranges: Option<Ranges>,
+        ranges: Option<Measures>,
     },
     /// The next seal of each of the table's buckets is due, and keeps no deleted row.
     BeginPurge(TableId),

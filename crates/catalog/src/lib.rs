@@ -61,7 +61,6 @@ mod resumed_parts;
 mod rights;
 mod room;
 mod runs;
-mod sample;
 mod saved;
 mod schemas;
 mod seals;

@@ -10,16 +10,19 @@
 //!
 //! Invariant: when the count rises, no sealed file of the table has a row that was deleted before the purge began. The
 //! ranges of its columns are then those of these files and of later commits, so they hold every live row, as expiry needs.
+//! Their samples are of the same rows.
 
 use std::sync::Arc;
 
-use berth_types::{Head, Ranges, RelationKind, ReplicaKey, Result, Table, TableId};
+use berth_types::{Head, RangedSample, Ranges, RelationKind, ReplicaKey, Result, Table, TableId};
 
 use crate::change::conflict;
 use crate::{SealState, Snapshot};
 
 /// Before it, the catalog kept the least and greatest values of rows that were purged.
 const MEASURING_SINCE_FEATURE_VERSION: u32 = 7;
+/// Before it, a column's sample kept bits of the hashes of such values.
+const SAMPLING_SINCE_FEATURE_VERSION: u32 = 8;
 
 impl Snapshot {
     /// When the first commit was made that may have deleted rows since the last purge began, in seconds since 1970.
@@ -101,6 +104,10 @@ impl Snapshot {
         }
         retained.ranges_after_purge =
             (self.feature_version >= MEASURING_SINCE_FEATURE_VERSION).then(Ranges::default);
+        if self.feature_version >= SAMPLING_SINCE_FEATURE_VERSION {
+            let columns = Arc::make_mut(&mut retained.columns);
+            columns.iter_mut().for_each(|summary| summary.redrawn = Some(RangedSample::default()));
+        }
         if self.buckets_to_purge(table) == 0 {
             self.narrow_ranges(table);
         }
@@ -117,9 +124,11 @@ impl Snapshot {
     pub(crate) fn narrow_ranges(&mut self, table: TableId) {
         self.note_erasure();
         let retained = Arc::make_mut(&mut self.retained[&table]);
-        let Some(ranges) = retained.ranges_after_purge.take() else { return };
         let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("a purged table is visible"));
         let columns = Arc::make_mut(&mut retained.columns);
+        let Some(ranges) = retained.ranges_after_purge.take() else {
+            return columns.iter_mut().for_each(|summary| summary.redrawn = None);
+        };
         columns.iter_mut().enumerate().for_each(|(at, summary)| summary.set_range(ranges.get(at)));
         state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
     }

@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Bucket, Head, Ranges, ReplicaKey, Result, Sealed, Seals, TableId};
+use berth_types::{Bucket, Head, Measures, ReplicaKey, Result, Sealed, Seals, TableId};
 
 use crate::change::{conflict, require};
 use crate::{SealState, Snapshot};
@@ -35,6 +35,11 @@ impl Snapshot {
         state.copied().unwrap_or_default()
     }
 
+    /// Whether those of the table's seals that are [measured](Snapshot::awaits_ranges) are to be sampled too.
+    pub fn awaits_samples(&self, table: TableId) -> bool {
+        self.summaries(table).iter().any(|summary| summary.redrawn.is_some())
+    }
+
     pub(crate) fn begin_seals(&mut self, table: TableId, buckets: &[Bucket]) -> Result<()> {
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
         let seals = Arc::make_mut(
@@ -55,16 +60,25 @@ impl Snapshot {
         &mut self,
         table: TableId,
         sealed: &[(Bucket, Sealed)],
-        ranges: Option<&Ranges>,
+        measures: Option<&Measures>,
     ) -> Result<()> {
         require(self.visible_table(table).is_some(), "no such table")?;
         let was_purging = self.buckets_to_purge(table) > 0;
         let is_awaited = sealed.iter().any(|&(bucket, _)| self.awaits_ranges(ReplicaKey { table, bucket }));
         let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
-        match retained.ranges_after_purge.as_mut().zip(ranges) {
-            _ if !is_awaited => {}
-            Some((all, ranges)) => all.merge(ranges),
-            None => retained.ranges_after_purge = None,
+        let (ranges, samples) = match measures {
+            Some(Measures::Sampled { ranges, samples }) => (Some(ranges), Some(samples)),
+            Some(Measures::Ranges(ranges)) => (Some(ranges), None),
+            None => (None, None),
+        };
+        if is_awaited {
+            match retained.ranges_after_purge.as_mut().zip(ranges) {
+                Some((all, ranges)) => all.merge(ranges),
+                None => retained.ranges_after_purge = None,
+            }
+            for (at, summary) in Arc::make_mut(&mut retained.columns).iter_mut().enumerate() {
+                summary.redraw(at, samples);
+            }
         }
         let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
         let seals = Arc::make_mut(&mut retained.seals);

@@ -1,9 +1,7 @@
 //! What is known of a column's values, in a form that commits can add to.
 
-use berth_types::ColumnStats;
+use berth_types::{ColumnStats, RangedSample, Sample, Samples};
 use serde::{Deserialize, Serialize};
-
-use crate::sample::{self, Sample};
 
 /// 512 registers: a standard error of 4.6%, for half a kilobyte in each commit.
 const REGISTER_BITS: u32 = 9;
@@ -17,18 +15,27 @@ pub struct ColumnSummary {
     registers: Vec<u8>,
     #[serde(default)]
     sample: Sample,
+    /// Of the buckets that the purge under way has sealed, and of the commits since it began. None if some are unknown.
+    #[serde(default)]
+    pub(crate) redrawn: Option<RangedSample>,
 }
 
 impl Default for ColumnSummary {
     fn default() -> Self {
-        ColumnSummary { range: None, nulls: 0, registers: vec![0; REGISTERS], sample: Sample::default() }
+        ColumnSummary {
+            range: None,
+            nulls: 0,
+            registers: vec![0; REGISTERS],
+            sample: Sample::default(),
+            redrawn: None,
+        }
     }
 }
 
 impl ColumnSummary {
     /// Draws a sample of `rows`, once the range is set. `value` gives a row's hash and its number, unless it is NULL.
     pub fn draw(&mut self, rows: usize, value: impl Fn(usize) -> Option<(u64, Option<f64>)>) {
-        let gap = || (rand::random::<f64>().ln() / (-1.0 / sample::ROWS_FOR_EACH_DRAWN).ln_1p()) as usize;
+        let gap = || (rand::random::<f64>().ln() / (-1.0 / Sample::ROWS_FOR_EACH_DRAWN).ln_1p()) as usize;
         let drawn = std::iter::successors(Some(gap()), |row| row.checked_add(gap())?.checked_add(1));
         for (hash, number) in drawn.take_while(|row| *row < rows).filter_map(value) {
             self.sample.add(rand::random::<f64>() as f32, hash, number, self.range);
@@ -52,15 +59,29 @@ impl ColumnSummary {
             self.add_range(range);
         }
         self.sample.merge(&other.sample, [own_range, other.range, self.range]);
+        if let Some(redrawn) = &mut self.redrawn {
+            redrawn.add(other.range, &other.sample);
+        }
         self.nulls += other.nulls;
         for (mine, theirs) in self.registers.iter_mut().zip(&other.registers) {
             *mine = (*mine).max(*theirs);
         }
     }
 
-    /// To that of the rows which are left.
+    /// Takes its own, by position, from the samples of a purge's seals.
+    pub(crate) fn redraw(&mut self, column: usize, samples: Option<&Samples>) {
+        self.redrawn.take_if(|_| samples.is_none());
+        if let Some((all, sample)) = self.redrawn.as_mut().zip(samples.and_then(|it| it.get(column))) {
+            all.merge(sample);
+        }
+    }
+
+    /// To the rows that a purge has left, which have this range.
     pub(crate) fn set_range(&mut self, range: Option<(f64, f64)>) {
         self.sample.narrow(std::mem::replace(&mut self.range, range), range);
+        if let Some(redrawn) = self.redrawn.take() {
+            self.sample = redrawn.within(range);
+        }
     }
 
     /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that

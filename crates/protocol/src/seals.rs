@@ -1,7 +1,8 @@
 //! Sealing: a coordinator has one voter build a bucket's files, and the others copy them.
 
 use berth_types::{
-    ClusterId, Link, ManifestId, Ranges, ReplicaKey, Result, Sealed, SealedFile, Seals, SegmentId, Table,
+    ClusterId, Link, ManifestId, Ranges, ReplicaKey, Result, Samples, Sealed, SealedFile, Seals, SegmentId,
+    Table,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ pub struct SealOrder {
     /// Whether to answer [`SealProgress::Measured`] once it holds the seal.
     #[serde(default)]
     pub measures: bool,
+    /// Whether that answer is to be [`SealProgress::Sampled`] instead.
+    #[serde(default)]
+    pub samples: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ pub enum SealProgress {
     Failed,
     /// It is held, and these are the ranges of its rows.
     Measured(Sealed, Ranges),
+    /// The samples leave out rows that those of other buckets crowd out.
+    Sampled(Sealed, Ranges, Samples),
 }
 
 /// The reply has the link of each manifest whose files the peer has.

@@ -11,7 +11,7 @@ use berth_protocol::FEATURE_VERSION_MIN;
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
 use berth_storage::{Built, Contents, Crew, Intent, SealLimits, Vote};
-use berth_types::{Code, Error, Head, ManifestId, Ranges, ReplicaKey, Result, Sealed, Seals, Table};
+use berth_types::{Code, Error, Head, ManifestId, Ranges, ReplicaKey, Result, Samples, Sealed, Seals, Table};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -58,7 +58,7 @@ pub(crate) struct Sealer {
 struct Job {
     replicas: Arc<Replicas>,
     orders: Vec<SealOrder>,
-    measured: FxHashMap<ReplicaKey, Ranges>,
+    measured: FxHashMap<ReplicaKey, (Ranges, Option<Samples>)>,
 }
 
 impl Sealer {
@@ -120,10 +120,7 @@ impl Replicas {
         let _ = tokio::time::timeout(REPLY_AFTER, tasks.count()).await;
 
         let progress: Vec<_> = orders.iter().map(|order| self.report(order)).collect();
-        if progress
-            .iter()
-            .any(|progress| matches!(progress, SealProgress::Held(_) | SealProgress::Measured(..)))
-        {
+        if progress.iter().any(|progress| !matches!(progress, SealProgress::Working | SealProgress::Failed)) {
             self.sync().await?;
         }
         Ok(progress)
@@ -170,7 +167,10 @@ impl Replicas {
         let has_ended = jobs.get(&order.key) != Some(&SealProgress::Working);
         match (held, has_ended.then(|| jobs.remove(&order.key)).flatten()) {
             (Some(sealed), _) if !order.measures => SealProgress::Held(sealed),
-            (Some(held), Some(measured @ SealProgress::Measured(sealed, _))) if sealed == held => measured,
+            (
+                Some(held),
+                Some(measured @ (SealProgress::Measured(sealed, _) | SealProgress::Sampled(sealed, ..))),
+            ) if sealed == held => measured,
             (_, Some(SealProgress::Failed)) => SealProgress::Failed,
             _ => SealProgress::Working,
         }
@@ -323,13 +323,24 @@ impl Job {
     }
 
     async fn measure(&mut self, tables: Arc<[Table]>) {
-        for order @ &SealOrder { key, .. } in self.orders.iter().filter(|order| order.measures) {
+        let mut known = FxHashMap::<_, Samples>::default();
+        for order @ &SealOrder { key, samples, .. } in self.orders.iter().filter(|order| order.measures) {
             let (place, tables) = (tables.iter().position(|table| table.id == key.table), tables.clone());
             let Some((place, sealed)) = place.zip(self.replicas.held(order)) else { continue };
-            let ranges =
-                self.replicas.on_disk(move |store| store.measure_seal(&tables[place], key, sealed.manifest));
-            match ranges.await.flatten() {
-                Ok(ranges) => _ = self.measured.insert(key, ranges),
+            let others = samples.then(|| known.entry(key.table).or_default().clone());
+            let measured = self.replicas.on_disk(move |store| {
+                let ranges = store.measure_seal(&tables[place], key, sealed.manifest)?;
+                let sample = |others| {
+                    niced(|| store.sample_seal(&tables[place], key, sealed.manifest, &ranges, &others))
+                };
+                let samples = others.map(sample).transpose()?;
+                Ok((ranges, samples))
+            });
+            match measured.await.flatten() {
+                Ok(measured) => {
+                    measured.1.iter().for_each(|samples| known.entry(key.table).or_default().merge(samples));
+                    self.measured.insert(key, measured);
+                }
                 Err(error) => tracing::warn!(%error, "cannot measure sealed files"),
             }
         }
@@ -337,7 +348,7 @@ impl Job {
 }
 
 /// On a thread of its own, since only root could raise a thread's priority again.
-fn niced(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+fn niced<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let work = || {
         // On Linux this sets the calling thread's, and not the process's.
         _ = setpriority_process(None, getpriority_process(Some(getpid())).unwrap_or(0) + NICENESS);
@@ -399,8 +410,11 @@ impl Drop for Job {
             let (held, jobs) = (self.replicas.held(order), &self.replicas.sealer.jobs);
             match (held, self.measured.remove(&order.key)) {
                 (Some(_), _) if !order.measures => jobs.lock().remove(&order.key),
-                (Some(sealed), Some(ranges)) => {
+                (Some(sealed), Some((ranges, None))) => {
                     jobs.lock().insert(order.key, SealProgress::Measured(sealed, ranges))
+                }
+                (Some(sealed), Some((ranges, Some(samples)))) => {
+                    jobs.lock().insert(order.key, SealProgress::Sampled(sealed, ranges, samples))
                 }
                 _ => jobs.lock().insert(order.key, SealProgress::Failed),
             };

@@ -25,6 +25,7 @@ mod policy;
 mod ranges;
 mod recipe;
 mod runtime_filter;
+mod sample;
 mod segment_id;
 mod share;
 mod shared_text;
@@ -53,7 +54,7 @@ pub use ids::{
     ReplicaKey, TableId, Version, WorkerId, WriterId, Zone,
 };
 pub use link::{Depth, Link};
-pub use manifest::{Manifest, Sealed, SealedFile, Seals};
+pub use manifest::{Manifest, Measures, Sealed, SealedFile, Seals};
 pub use named_partitions::times_meet;
 pub use operator_stats::OperatorStats;
 pub use partials::{Caching, PartialCounts, Purges, SummaryStatus, UNIT_ROWS_MIN};
@@ -66,6 +67,7 @@ pub use recipe::Recipe;
 pub use runtime_filter::{
     Condition, Cutoff, KeySet, Receipt, RuntimeFilter, Test, TextTest, Word, float_rank,
 };
+pub use sample::{RangedSample, Sample, Samples};
 pub use segment_id::SegmentId;
 pub use share::{DEFAULT_GROUP, Share, ShareId, ShareLimit, ShareLimits};
 pub use shared_text::{Compaction, each_text_buffer};

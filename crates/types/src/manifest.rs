@@ -54,6 +54,14 @@ pub struct Sealed {
     pub bytes: u64,
 }
 
+/// What the catalog is told of the rows in a purge's seals. Untagged, since older logs have bare ranges.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Measures {
+    Ranges(crate::Ranges),
+    Sampled { ranges: crate::Ranges, samples: crate::Samples },
+}
+
 impl SealedFile {
     /// What a bitmap file has for `deleted`.
     pub const BITMAP: Bytes = Bytes::from_static(&[0]);

@@ -25,7 +25,7 @@ impl Ranges {
     }
 }
 
-fn hull(one: (f64, f64), other: (f64, f64)) -> (f64, f64) {
+pub(crate) fn hull(one: (f64, f64), other: (f64, f64)) -> (f64, f64) {
     (one.0.min(other.0), one.1.max(other.1))
 }
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use berth_catalog::{Change, Snapshot, Start};
 use berth_protocol::seals::{SealOrder, SealProgress};
 use berth_types::hash::mix;
-use berth_types::{Ranges, ReplicaKey, Sealed, TableId, WorkerId};
+use berth_types::{Measures, Ranges, ReplicaKey, Samples, Sealed, TableId, WorkerId};
 
 use super::due::{SEALS_MAX, changed_tables};
 
@@ -58,6 +58,7 @@ struct Seal {
     built: Option<Sealed>,
     /// Of its rows, which are the same whoever builds it.
     ranges: Option<Ranges>,
+    samples: Option<Samples>,
     /// Each with its start when it was asked.
     holders: BTreeMap<WorkerId, Option<Start>>,
     failures: u32,
@@ -144,6 +145,7 @@ impl Progress {
                         purges: seal_state.purges,
                         built,
                         measures: built.is_none() && snapshot.awaits_ranges(key),
+                        samples: snapshot.awaits_samples(table),
                     });
                 }
                 self.seals.insert(key, seal);
@@ -182,7 +184,9 @@ impl Progress {
             seal.holders.remove(&worker);
             match reply {
                 SealProgress::Working => {}
-                SealProgress::Held(sealed) | SealProgress::Measured(sealed, _) => {
+                SealProgress::Held(sealed)
+                | SealProgress::Measured(sealed, _)
+                | SealProgress::Sampled(sealed, ..) => {
                     assert!(
                         *seal.built.get_or_insert(sealed) == sealed,
                         "a worker holds the seal that it was asked for"
@@ -191,8 +195,12 @@ impl Progress {
                 }
                 SealProgress::Failed => seal.fail(now),
             }
-            if let SealProgress::Measured(_, ranges) = reply {
-                seal.ranges = Some(ranges);
+            match reply {
+                SealProgress::Measured(_, ranges) => seal.ranges = Some(ranges),
+                SealProgress::Sampled(_, ranges, samples) => {
+                    (seal.ranges, seal.samples) = (Some(ranges), Some(samples))
+                }
+                _ => {}
             }
         }
     }
@@ -216,11 +224,22 @@ impl Progress {
         });
         let sealed: Vec<_> = ready.collect();
         let keys = sealed.iter().map(|&(bucket, _)| ReplicaKey { table, bucket });
-        let ranges =
-            keys.filter(|key| snapshot.awaits_ranges(*key)).try_fold(Ranges::default(), |mut all, key| {
+        let ranges = keys.clone().filter(|key| snapshot.awaits_ranges(*key)).try_fold(
+            Ranges::default(),
+            |mut all, key| {
                 all.merge(self.seals[&key].ranges.as_ref()?);
                 Some(all)
+            },
+        );
+        let samples =
+            keys.filter(|key| snapshot.awaits_ranges(*key)).try_fold(Samples::default(), |mut all, key| {
+                all.merge(self.seals[&key].samples.as_ref()?);
+                Some(all)
             });
+        let ranges = ranges.map(|ranges| match samples.filter(|_| snapshot.awaits_samples(table)) {
+            Some(samples) => Measures::Sampled { ranges, samples },
+            None => Measures::Ranges(ranges),
+        });
         (!sealed.is_empty()).then_some(Change::PublishSeals { table, sealed, ranges })
     }
 }

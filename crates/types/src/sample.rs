@@ -1,15 +1,16 @@
 //! A random sample of a column's values, from which come its common values and its histogram.
 //!
 //! Each row draws a random *rank*, and the sample is the rows with the least. So two samples merge into one of both, and a
-//! commit to a large table seldom has a row to add. No value is kept, since it would outlast its row's deletion: only 16
-//! bits of its hash, and which of about a thousand *bins* of the column's range it is in.
+//! commit to a large table seldom has a row to add. No value is kept: only 16 bits of its hash, and which of about a
+//! thousand *bins* of the column's range it is in. Those outlast their row's deletion until a purge draws the sample again.
 
-use berth_types::Spread;
 use serde::{Deserialize, Serialize};
 
+use crate::Spread;
+use crate::hash::mix;
+use crate::ranges::hull;
+
 const ROWS_MAX: usize = 128;
-/// Only one row in so many is drawn at all, so that a small table, whose plans matter little, has a small sample.
-pub const ROWS_FOR_EACH_DRAWN: f64 = 256.0;
 const ROWS_MIN: usize = 32;
 /// A value that was drawn less often may have been so by chance.
 const COMMON_MIN: usize = 4;
@@ -22,6 +23,17 @@ type Range = Option<(f64, f64)>;
 /// By ascending rank.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample(Vec<Drawn>);
+
+/// With the range that its bins divide.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RangedSample {
+    range: Range,
+    sample: Sample,
+}
+
+/// One for each column of some rows, by position.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Samples(Vec<RangedSample>);
 
 /// Its rank, its fingerprint and its bin.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -52,11 +64,73 @@ impl Bins {
     }
 }
 
+impl RangedSample {
+    pub fn add(&mut self, range: Range, sample: &Sample) {
+        let both = self.range.iter().chain(&range).copied().reduce(hull);
+        self.sample.merge(sample, [std::mem::replace(&mut self.range, both), range, both]);
+    }
+
+    pub fn merge(&mut self, other: &RangedSample) {
+        self.add(other.range, &other.sample);
+    }
+
+    /// With the bins of `range`, which is no wider than its own.
+    pub fn within(mut self, range: Range) -> Sample {
+        self.sample.narrow(self.range, range);
+        self.sample
+    }
+}
+
+impl Samples {
+    pub fn get(&self, column: usize) -> Option<&RangedSample> {
+        self.0.get(column)
+    }
+
+    pub fn add(&mut self, column: usize, range: Range, sample: &Sample) {
+        self.0.resize(self.0.len().max(column + 1), RangedSample::default());
+        self.0[column].add(range, sample);
+    }
+
+    pub fn merge(&mut self, other: &Samples) {
+        other.0.iter().enumerate().for_each(|(column, it)| self.add(column, it.range, &it.sample));
+    }
+
+    /// Whether a row of that rank would get in.
+    pub fn would_take(&self, column: usize, rank: f32) -> bool {
+        self.get(column).is_none_or(|it| it.sample.would_take(stored(rank)))
+    }
+}
+
+fn stored(rank: f32) -> u16 {
+    (rank.to_bits() >> 14) as u16
+}
+
 impl Sample {
+    /// Only one row in so many is drawn at all, so that a small table, whose plans matter little, has a small sample.
+    pub const ROWS_FOR_EACH_DRAWN: f64 = 256.0;
+
+    /// Those of so many `rows` that are drawn, each with its rank, the least first. So a reader can stop once it is full.
+    pub fn draws(rows: u64, seed: u64) -> impl Iterator<Item = (u64, f32)> {
+        let draws = (0..).scan(0.0, move |rank: &mut f64, nth: u64| {
+            let bits = mix(mix(seed).wrapping_add(nth));
+            *rank -= (bits as f64 / u64::MAX as f64).ln() * Sample::ROWS_FOR_EACH_DRAWN / rows as f64;
+            Some((mix(bits).checked_rem(rows)?, *rank as f32))
+        });
+        draws.take_while(|(_, rank)| *rank < 1.0)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() == ROWS_MAX
+    }
+
+    fn would_take(&self, rank: u16) -> bool {
+        self.0.get(ROWS_MAX - 1).is_none_or(|last| rank < last.0)
+    }
+
     /// `rank` is even between 0 and 1.
     pub fn add(&mut self, rank: f32, hash: u64, number: Option<f64>, range: Range) {
         let bin = number.map_or(0, |number| Bins::of(range).holding(number));
-        self.insert(Drawn((rank.to_bits() >> 14) as u16, Spread::fingerprint(hash), bin));
+        self.insert(Drawn(stored(rank), Spread::fingerprint(hash), bin));
     }
 
     fn insert(&mut self, drawn: Drawn) {
@@ -90,9 +164,7 @@ impl Sample {
 
     /// Drops the rows that would not get into `known`.
     pub fn omit_known(&mut self, known: &Sample) {
-        if let Some(last) = known.0.get(ROWS_MAX - 1) {
-            self.0.retain(|drawn| drawn.0 < last.0);
-        }
+        self.0.retain(|drawn| known.would_take(drawn.0));
     }
 
     /// Only what differs from an even spread by more than chance.
@@ -144,9 +216,32 @@ impl Sample {
 
 #[cfg(test)]
 mod tests {
-    use berth_types::hash::mix;
-
     use super::*;
+
+    #[test]
+    fn a_bucket_has_its_share_of_a_sample_though_it_draws_only_what_gets_in() {
+        let (sizes, mut of_first, mut read) = ([3_000_000].into_iter().chain([100_000; 70]), 0, 0);
+        for purge in 0..50 {
+            let mut all = Samples::default();
+            for (bucket, rows) in (0..).zip(sizes.clone()) {
+                let (range, mut own) = (Some((bucket as f64, bucket as f64)), Sample::default());
+                let draws = Sample::draws(rows, purge << 8 | bucket).take(ROWS_MAX);
+                for (row, rank) in draws.take_while(|(_, rank)| all.would_take(0, *rank)) {
+                    assert!(row < rows);
+                    own.add(rank, bucket, Some(bucket as f64), range);
+                    read += 1;
+                }
+                all.add(0, range, &own);
+            }
+            let sample = all.get(0).unwrap().clone().within(Some((0.0, 70.0)));
+            assert!(sample.is_full());
+            of_first += sample.0.iter().filter(|drawn| (drawn.1, drawn.2) == (0, 0)).count();
+        }
+        assert!((0.28..0.32).contains(&(of_first as f64 / (50 * ROWS_MAX) as f64)), "{of_first}");
+        assert!(read < 50 * 3 * ROWS_MAX, "{read}");
+        assert_eq!(Sample::draws(0, 1).count(), 0);
+        assert!((60..140).contains(&Sample::draws(25_600, 1).count()));
+    }
 
     #[test]
     fn an_even_column_stays_so_once_its_outlier_is_purged() {
