@@ -21,6 +21,8 @@ ROOT = Path(__file__).resolve().parent.parent
 BERTH = Path(os.environ.get("BERTH_BINARY", ROOT / "target/release/berth"))
 # A test that asks the same again, as after a fault, means the workers to answer.
 os.environ.setdefault("BERTH_RESULT_CACHE", "0B")
+# A node without keys for S3 asks its machine's metadata service for some. No test may reach that.
+os.environ["AWS_METADATA_ENDPOINT"] = "http://127.0.0.1:1"
 
 _HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
