@@ -11,7 +11,7 @@ Four leaks stayed open in 0.2.1, after about ten fixes that each closed one path
 | Read all rows through a view that was restored without its owner | No owner means the admins |
 | Made a table with the name that a restored policy waited for | Policies find their tables by name |
 
-One rule ends the first, and the second follows below. The last two are still open.
+They are of two kinds, and each kind now has one rule.
 
 ## An earlier form is read under the rights of then and of today
 
@@ -44,10 +44,30 @@ Our first version leaked: a transaction's own edits are laid over its old versio
 
 It needs feature version 8. For an earlier snapshot the rights of then are taken to be none, so only admins read what has changed. To trust today's owner was the leak of the second row.
 
-**A restore in place** is an admin's decision to make old rows today's, and keeps today's rights.
+**Restores.** One in place is an admin's decision to make old rows today's, and keeps today's rights. A copy beside its original gets what both times give.
+We first missed that for backups: the manual's `--as shipments_monday` gave the backup's grants to roles that had lost them since. A test of that recipe shows it.
 
-**A table that only a snapshot has** belongs to the admins, since no statement can change its owner.
+## What cannot be bound by identity is closed
+
+**A view** gets a mark, which the reader's check looks for in every table of a plan. Taking its grants away, as 0.2.1 did, stops neither `pg_read_all_data` nor an admin's view above it.
+A table that is found after a loss gets the same mark, since its policies are unknown. Earlier builds would pass over the mark, so until `FINISH UPGRADE` such a restore is refused.
+
+**A policy** has the key of a lost table replaced by one in the schema `system`, where no role can make a table. The key has the dropped table's id, so `UNDROP` finds it again.
+
+| Option | Why not |
+|---|---|
+| Refuse the name to other roles | It tells of the policy, and misses a table that was made before the `UNDROP` |
+| Compare the columns' names, as in 0.2.1 | The reader can choose those too. That check of every commit is deleted |
+| Trust a table that the admins own | `REASSIGN OWNED` would open a forged one later |
+| Keep the table's id in the policy | Each `TRUNCATE` changes it |
+| A new field | Earlier builds, and their restores, would pass over it. They all refuse a policy whose key finds no table |
+
+A restore cannot follow ids to another cluster, or through more than 16 truncations. So it also takes a table that the admins or the object's own owner have, at that moment: neither gains a right by it.
+Roles are still found by name, since only an admin makes one.
+
+**What it costs.** A policy whose table is restored after it needs an `ALTER POLICY`, where 0.2.1 bound it by name. So does each policy with a subquery that lay in the recycle bin during the upgrade.
 
 **What stays.** A column that has been dropped, or a view that has been replaced, is still for its owner alone in a snapshot. The first rule does not cover it: the reader has her grant at both times, and the column was dropped to hide it.
+A restrictive policy without its role still binds everybody, which closes as much and needs no mark.
 
-The tests are `test_earlier_rights.py` and `test_recipes.py`.
+The tests are `test_earlier_rights.py`, `test_unbound_rights.py` and `test_recipes.py`.

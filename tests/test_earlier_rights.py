@@ -236,6 +236,33 @@ def test_a_table_that_only_a_snapshot_has_is_the_admins(cluster):
     assert cluster.sql("TABLE copy") == [(2,)]
 
 
+def test_a_copy_from_a_snapshot_is_open_to_nobody_whom_it_was_not_then(cluster):
+    cluster.sql("CREATE SNAPSHOT s")
+    cluster.sql(
+        "TRUNCATE t; ALTER TABLE t DISABLE ROW LEVEL SECURITY; DROP POLICY first ON t; ALTER TABLE t OWNER TO ann"
+    )
+    cluster.sql("RESTORE TABLE t AS copy FROM SNAPSHOT s")
+    with log_in(cluster, "ann") as ann, log_in(cluster, "auditor") as auditor:
+        assert [ask(ann, "TABLE copy"), ask(auditor, "TABLE copy")] == ["42501", []]
+
+
+def test_a_copy_from_a_backup_has_the_rights_that_both_times_give(cluster, tmp_path):
+    cluster.sql("INSERT INTO t VALUES (3); CREATE POLICY third ON t USING (n = 3)")
+    cluster.sql(f"BACKUP TO '{tmp_path}/b'")
+    changes = [
+        ("TRUNCATE t", [(1,), (3,)]),
+        ("CREATE POLICY second ON t USING (n = 2)", [(1,), (3,)]),
+        ("DROP POLICY third ON t", OPEN),
+        ("CREATE POLICY none ON t AS RESTRICTIVE USING (n > 1)", []),
+        ("REVOKE SELECT ON t FROM ann", "42501"),
+    ]
+    with log_in(cluster, "ann") as ann:
+        for number, (change, expected) in enumerate(changes):
+            cluster.sql(change)
+            cluster.sql(f"RESTORE TABLE t AS copy{number} FROM '{tmp_path}/b'")
+            assert ask(ann, f"TABLE copy{number} ORDER BY n") == expected, change
+
+
 @pytest.mark.without_history
 def test_a_snapshot_without_its_rights_opens_only_unchanged_tables(start_cluster, monkeypatch):
     monkeypatch.setattr("cluster.BERTH", releases.LAST)

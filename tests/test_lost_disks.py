@@ -176,6 +176,10 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
     assert answer(cluster, "SELECT * FROM gone") == "42P01"
     (found,) = found_tables(cluster, 1)
     assert first_rows(cluster, f"TABLE {found}") == [("text",)]
+    # Its policies were lost with its name.
+    cluster.sql("CREATE USER auditor PASSWORD 'p' IN ROLE pg_read_all_data")
+    with cluster.connect(user="auditor", password="p") as auditor:
+        assert ask(auditor, f"TABLE {found}") == "42501"
     cluster.sql(f"DROP TABLE {found} PURGE")
 
     cluster.sql("CREATE TABLE new WITH (buckets = 1) AS SELECT 7::BIGINT AS x")

@@ -6,7 +6,6 @@ import pytest
 
 from cluster import ROOT, ask
 from doors import log_in
-from known_bugs import expect, known_bug
 
 ROWS = "INSERT INTO shipments VALUES (1, 'north', 'due', '2026-01-01'), (2, 'south', 'due', '2026-01-01')"
 
@@ -41,7 +40,7 @@ def follow(cluster, db, block):
             db.execute(statement)
             for (table,) in cluster.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"):
                 for reader in ann, auditor:
-                    expect(ask(reader, f"SELECT 1 FROM {table} WHERE shipment_id = 2") in ([], "42501"))
+                    assert ask(reader, f"SELECT 1 FROM {table} WHERE shipment_id = 2") in ([], "42501"), statement
 
 
 def is_as_before(cluster):
@@ -72,12 +71,7 @@ def test_the_recycle_bin(cluster, db):
     assert is_as_before(cluster)
 
 
-LATER = pytest.param(
-    True, marks=known_bug("a table that is restored beside its original has the backup's rights alone")
-)
-
-
-@pytest.mark.parametrize("is_policy_later", [False, LATER])
+@pytest.mark.parametrize("is_policy_later", [False, True])
 def test_a_table_from_a_backup_takes_its_originals_place(cluster, db, tmp_path, is_policy_later):
     db.execute(f"ALTER TABLE shipments {'DISABLE' if is_policy_later else 'ENABLE'} ROW LEVEL SECURITY")
     db.execute(f"BACKUP TO '{tmp_path}/b'")

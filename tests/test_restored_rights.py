@@ -13,6 +13,7 @@ NORTH = [("north",)]
 ORDERS = """CREATE TABLE orders AS SELECT unnest(ARRAY['north', 'south']) AS region;
             GRANT SELECT ON orders TO PUBLIC; ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
             CREATE POLICY own ON orders USING (region IN (SELECT region FROM territories WHERE analyst = current_user))"""
+BIND = "ALTER POLICY own ON orders USING (region IN (SELECT region FROM territories WHERE analyst = current_user))"
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -51,12 +52,12 @@ def test_a_policy_that_comes_back_reads_no_other_column(db, ann, drop_orders, co
     db.execute(territories(columns, "successor"))
     bring_back = drop_orders()
     db.execute("DROP TABLE territories; ALTER TABLE successor RENAME TO territories")
-    assert ask(db, bring_back) == "2BP01"
-    db.execute("DROP TABLE territories")
-    assert ask(db, f"{bring_back}; {territories(columns)}") == "2BP01"
     db.execute(bring_back)
-    assert ask(db, territories(columns)) == ask(ann, "TABLE orders") == "2BP01"
-    db.execute(territories(IN_ORDER))
+    assert ask(ann, "TABLE orders") == "2BP01"
+    for later in columns, IN_ORDER:
+        db.execute(f"DROP TABLE territories; {territories(later)}")
+        assert ask(ann, "TABLE orders") == "2BP01"
+    db.execute(BIND)
     assert ask(ann, "TABLE orders") == NORTH
 
 
@@ -90,14 +91,16 @@ def test_undrop_knows_of_a_rename_from_before_a_restore(db, ann, tmp_path):
 
 
 @pytest.mark.parametrize("apart", [False, True])
-def test_its_table_is_restored_last_after_a_rename(db, ann, tmp_path, apart):
+@pytest.mark.parametrize(("tables", "seen"), [(["territories", "orders"], NORTH), (["orders", "territories"], "2BP01")])
+def test_its_table_must_be_restored_first(db, ann, tmp_path, apart, tables, seen):
     db.execute("ALTER TABLE territories RENAME analyst TO who")
-    tables = ["orders", "territories"]
     for table in tables:
         db.execute(f"BACKUP {f'TABLE {table}' if apart else ''} TO '{tmp_path / table}'")
     db.execute("DROP TABLE orders, territories")
     for table in tables:
         db.execute(f"RESTORE TABLE {table} FROM '{tmp_path / table}'")
+    assert ask(ann, "TABLE orders") == seen
+    db.execute(BIND.replace("analyst", "who"))
     assert ask(ann, "TABLE orders") == NORTH
 
 
@@ -158,8 +161,8 @@ def test_pg_restore_makes_a_materialized_view_again(start_cluster, tmp_path):
 def test_a_restores_transaction_puts_no_other_column_under_its_policy(db, ann, tmp_path):
     db.execute(f"BACKUP TO '{tmp_path}'")
     db.execute(f"DROP TABLE orders, territories; {territories(SWAPPED, 'staged')}")
-    assert ask(db, f"RESTORE TABLE orders FROM '{tmp_path}'; ALTER TABLE staged RENAME TO territories") == "2BP01"
-    db.execute("DROP TABLE staged")
+    db.execute(f"RESTORE TABLE orders FROM '{tmp_path}'; ALTER TABLE staged RENAME TO territories")
+    assert ask(ann, "TABLE orders") == "2BP01"
 
 
 def test_a_backup_with_a_waiting_policy_is_restored(db, ann, tmp_path):
@@ -179,14 +182,16 @@ def test_a_policy_vouches_for_no_name_that_it_does_not_read(db, ann, tmp_path):
     db.execute(f"BACKUP TABLE ports, territories TO '{tmp_path}'")
     db.execute(f"DROP TABLE ports, territories; RESTORE FROM '{tmp_path}'")
     db.execute("DROP TABLE ports PURGE")
-    assert ask(db, "UNDROP TABLE orders") == "2BP01"
+    db.execute("UNDROP TABLE orders")
+    assert ask(ann, "TABLE orders") == "2BP01"
 
 
-def test_a_table_from_a_snapshot_has_its_former_names(db, ann):
+def test_a_table_from_a_snapshot_has_its_former_names(db, ann, tmp_path):
+    db.execute(f"BACKUP TABLE orders TO '{tmp_path}'")
     db.execute("ALTER TABLE territories RENAME analyst TO who")
     db.execute("CREATE SNAPSHOT renamed")
     db.execute("DROP TABLE orders, territories")
     db.execute("RESTORE TABLE territories FROM SNAPSHOT renamed; GRANT SELECT ON territories TO ann")
     db.execute("DROP SNAPSHOT renamed")
-    db.execute("UNDROP TABLE orders")
+    db.execute(f"RESTORE TABLE orders FROM '{tmp_path}'")
     assert ask(ann, "TABLE orders") == NORTH

@@ -1,6 +1,6 @@
-# Four ways to rows that should be hidden: two are open, and part of a third
+# Four ways to rows that should be hidden
 
-An outside test of rights found them. 0.2.0 has them too. [One rule](../rights-of-the-past.md) has since ended the third and the fourth, and replaced the fixes of 0.2.1 below. `tests/test_earlier_rights.py` shows those, and `tests/test_open_leaks.py` the second.
+An outside test of rights found them. 0.2.0 has them too. [Two rules](../rights-of-the-past.md) end them all, and have replaced the fixes of 0.2.1 below. `tests/test_earlier_rights.py` and `tests/test_unbound_rights.py` show each.
 
 | How it shows | Cause |
 |---|---|
@@ -14,4 +14,4 @@ An outside test of rights found them. 0.2.0 has them too. [One rule](../rights-o
 **Fix of the third, in part.** If a table or a view has been altered or replaced, and the policies that bound its reader then are not those of today, the query gets `40001`. A policy that has only been altered binds in its new form, as an existing test demands, so one that was widened still opens the old rows.
 `SET ROLE` after a later membership is left too: the check does not know the session's own role.
 
-**The second** needs a way to store a view that has no owner and no rights, which earlier releases must read too. No fix has been tried for it, or for the fourth.
+**The second** needs a way to store a view that has no owner and no rights, which earlier releases must read too. 0.2.1 had no fix for it, or for the fourth.

@@ -70,7 +70,7 @@ def test_a_backup_opens_whole(archive, start_cluster, tmp_path, s3):
 def test_a_policy_that_comes_back_knows_of_a_column_that_the_release_renamed(archive, tmp_path):
     recorded = unpack(archive, tmp_path)
     unpack(archive.parent.parent / "backups" / archive.name.replace("-embedded", ""), tmp_path)
-    restores = [f"RESTORE TABLE {table} FROM '{tmp_path}/backup'" for table in ("orders", "territories")]
+    restores = [f"RESTORE TABLE {table} FROM '{tmp_path}/backup'" for table in ("territories", "orders")]
     with Cluster(tmp_path, workers=3) as cluster:
         cluster.sql("FINISH UPGRADE")
         cluster.sql("DROP VIEW northern, sales.totals")

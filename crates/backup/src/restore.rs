@@ -2,20 +2,21 @@
 //!
 //! So the cluster may have any size and any other tables, and after any error nothing has changed.
 
+mod rights;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{
-    Access, AccessEdit, Acl, BackupLabels, BucketDelta, Catalog, EVERYONE, Edit, Object, Origin,
-    RestoreTimes, SchemaEdit, Snapshot, TableLabels,
+    Access, AccessEdit, BackupLabels, BucketDelta, Catalog, Edit, Object, Origin, RestoreTimes, SchemaEdit,
+    Snapshot, TableLabels,
 };
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
-use berth_types::{
-    Bucket, Code, Column, CommitId, Name, PlainSource, RelationKind, Result, SearchPath, Table,
-};
+use berth_types::{Bucket, Code, CommitId, Name, RelationKind, Result, SearchPath, Table};
 use berth_writer::{Imported, Transaction};
 
+use self::rights::{Sources, keep_restrictions};
 use crate::Report;
 use crate::choice::{Choice, choose, failed};
 use crate::dispatch::{Dispatch, Need, Stragglers};
@@ -56,7 +57,6 @@ pub async fn restore(
         Restoration { catalog, network, location, backup: &backup, stragglers: Stragglers::default() };
     let restored = async {
         retype_views_sources(&mut manifest.tables);
-        add_names_that_policies_know(&mut manifest.tables);
         let present = catalog.latest().await?.as_edited(transaction.edits())?;
         if selection.table.is_none() {
             surroundings(&manifest, &present, &mut report.notices)
@@ -76,13 +76,27 @@ pub async fn restore(
         // Before any gets its new name.
         let sources =
             BTreeMap::from_iter(manifest.tables.iter().map(|it| (it.definition.id, it.definition.clone())));
-        let mut tables = selected(manifest, only, &present)?;
+        let others = std::mem::take(&mut manifest.sources);
+        let mut tables = selected(manifest, only);
         let taken = chrono::NaiveDateTime::parse_and_remainder(&backup, TIME_IN_NAMES);
         let times = RestoreTimes {
             taken_us: taken.map_or(0, |(time, _)| time.and_utc().timestamp_micros()),
             restored_us: chrono::Utc::now().timestamp_micros(),
         };
-        let now = catalog.latest().await?.as_edited(transaction.edits())?;
+        let committed = catalog.latest().await?;
+        let now = committed.as_edited(transaction.edits())?;
+        let by_key = |table: &Table| (table.name.clone(), table.clone());
+        let meanings = Sources {
+            then: others.iter().chain(sources.values()).map(by_key).collect(),
+            restored: tables.iter().map(|saved| by_key(&saved.definition)).collect(),
+            present: &now,
+            committed: &committed,
+            is_own: committed.cluster.0 == cluster,
+        };
+        for saved in &mut tables {
+            meanings.narrow(saved, &mut report.notices);
+            transaction.rely_on(meanings.bind(saved, &mut report.notices)?);
+        }
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
         let of_tables =
@@ -151,7 +165,7 @@ impl Restoration<'_> {
         for (saved, draft) in tables.iter().zip(&drafts) {
             let former_names = present.edit_for_former_names(draft, saved.former_names.clone());
             former_names.into_iter().for_each(|edit| transaction.edit(edit));
-            for edit in grants(draft, &saved.acl, &present.access, &mut report.notices) {
+            for edit in rights::edits(draft, &saved.acl) {
                 transaction.edit(Edit::Access(edit));
             }
             report.notices.extend(expiry_notice(saved, draft));
@@ -266,27 +280,6 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
     edits
 }
 
-/// A view reads with its owner's rights. If the owner is gone it falls to the admins, whose rights its readers must
-/// not get.
-fn grants(draft: &Table, acl: &Acl, present: &Access, notices: &mut Vec<String>) -> Vec<AccessEdit> {
-    let object = Object::Table(draft.id);
-    let restore = AccessEdit::Restore { object: object.clone(), acl: acl.clone() };
-    match acl.owner.as_ref().filter(|_| draft.kind() != RelationKind::Table) {
-        None => Vec::from_iter((*acl != Acl::default()).then_some(restore)),
-        // The second fails the commit if the role is dropped meanwhile.
-        Some(owner) if present.roles.contains_key(owner) => {
-            vec![restore, AccessEdit::Owner { object, owner: Some(owner.clone()) }]
-        }
-        Some(owner) => {
-            let view = &draft.name;
-            notices.push(format!(
-                "view \"{view}\" comes without its grants, since its owner \"{owner}\" does not exist"
-            ));
-            Vec::new()
-        }
-    }
-}
-
 fn expiry_notice(saved: &SavedTable, draft: &Table) -> Option<String> {
     let partitioning = draft.partitioning.filter(|_| saved.rows > 0)?;
     let kept_from = partitioning.kept_from(draft.columns[partitioning.column].kind, chrono::Utc::now())?;
@@ -309,28 +302,8 @@ fn retype_views_sources(tables: &mut [SavedTable]) {
     }
 }
 
-/// Backups of earlier builds have no former names.
-fn add_names_that_policies_know(tables: &mut [SavedTable]) {
-    let securities = tables.iter().flat_map(|saved| &saved.acl.row_security);
-    let conditions = securities.flat_map(|security| security.conditions());
-    for source in Vec::from_iter(conditions.flat_map(|(_, condition)| condition.sources.clone())) {
-        let is_read =
-            |table: &Table| table.name == source.binding.key && source.check("", Some(table)).is_ok();
-        if let Some(saved) = tables.iter_mut().find(|saved| is_read(&saved.definition)) {
-            let read = source.columns.iter().filter(|it| it.may_be_read(&saved.definition));
-            saved.former_names.extend(read.map(|it| (it.position, it.name.clone())));
-        }
-    }
-}
-
 /// A bare new name stays in the table's schema.
-fn selected(
-    mut manifest: Manifest,
-    only: Option<(Name, &Name)>,
-    present: &Snapshot,
-) -> Result<Vec<SavedTable>> {
-    let mut then = std::mem::take(&mut manifest.sources);
-    then.extend(manifest.tables.iter().map(|saved| saved.definition.clone()));
+fn selected(mut manifest: Manifest, only: Option<(Name, &Name)>) -> Vec<SavedTable> {
     if let Some((name, new_name)) = only {
         manifest.tables.retain(|saved| saved.definition.full_name() == name);
         for SavedTable { definition, .. } in &mut manifest.tables {
@@ -338,78 +311,5 @@ fn selected(
             definition.set_name(&schema, &new_name.table);
         }
     }
-    let then = BTreeMap::from_iter(then.iter().map(|table| (&table.name, table)));
-    let restored =
-        BTreeMap::from_iter(manifest.tables.iter().map(|it| (&it.definition.name, &it.definition)));
-    for SavedTable { definition: table, acl, .. } in &manifest.tables {
-        let of_view = table.plain_view.iter().map(|view| (format!("view \"{}\"", table.name), &view.sources));
-        let conditions = acl.row_security.iter().flat_map(|security| security.conditions());
-        let of_policies = conditions
-            .map(|(name, it)| (format!("policy \"{name}\" of table \"{}\"", table.name), &it.sources));
-        for (reader, sources) in of_view.chain(of_policies) {
-            for source in sources {
-                let (key, then) = (&source.binding.key, then.get(&source.binding.key).copied());
-                let found = restored.get(key).copied().or(present.tables.get(key).map(|it| &*it.table));
-                // A policy may wait for its table or its columns, and shows no row meanwhile.
-                if table.plain_view.is_none() && source.check("", found).is_err() {
-                    continue;
-                }
-                match (restored.get(key), present.tables.get(key)) {
-                    (Some(now), _) => check_source(&reader, source, then, now, &Snapshot::default())?,
-                    (None, Some(now)) => check_source(&reader, source, then, &now.table, present)?,
-                    (None, None) => source.check(&table.name, None)?,
-                }
-            }
-        }
-    }
-    Ok(manifest.tables)
-}
-
-/// Views and policies read by position, and may find another table under their source's name. So that must have the same
-/// columns in the same places. Partial backups of earlier builds do not say what the table was `then`.
-fn check_source(
-    reader: &str,
-    source: &PlainSource,
-    then: Option<&Table>,
-    now: &Table,
-    renames: &Snapshot,
-) -> Result<()> {
-    for seen in source.columns.iter().filter(|seen| seen.may_be_read(then.unwrap_or(now))) {
-        let [old, new] = [then, Some(now)].map(|table| table?.columns.get(seen.position));
-        let name = old.map_or(&seen.name, |column| &column.name);
-        let has_type =
-            |new: &Column| old.is_none_or(|old| (old.kind, old.textual) == (new.kind, new.textual));
-        if !(new.is_some_and(has_type) && renames.is_or_was_called(now, seen.position, name)) {
-            return Err(Code::DependentObjects.error(format!(
-                "{reader} depends on column \"{name}\" of \"{}\", which now has another column in its place",
-                now.name
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Makes each restrictive policy bind at least those whom it bound among the roles of the backup, which are `then`'s.
-fn keep_restrictions(saved: &mut SavedTable, then: &Access, now: &Access, notices: &mut Vec<String>) {
-    let Some(security) = &mut saved.acl.row_security else { return };
-    for (name, policy) in Arc::make_mut(security).policies.iter_mut().filter(|(_, it)| !it.is_permissive) {
-        let subject = format!("restrictive policy \"{name}\" of table \"{}\"", saved.definition.name);
-        if let Some(role) =
-            policy.roles.iter().find(|role| *role != EVERYONE && !now.roles.contains_key(*role))
-        {
-            notices.push(format!(
-                "{subject} binds every role, since \"{role}\" does not exist: ALTER POLICY ... TO narrows it again"
-            ));
-            policy.roles = [EVERYONE.to_owned()].into();
-        }
-        let binds =
-            |access: &Access, role| policy.roles.iter().any(|group| access.rights_of(role).is_in(group));
-        let freed = now.roles.keys().filter(|role| binds(then, role) && !binds(now, role));
-        for role in Vec::from_iter(freed) {
-            notices.push(format!(
-                "{subject} binds \"{role}\" by name, since that role is not in its groups here"
-            ));
-            policy.roles.insert(role.clone());
-        }
-    }
+    manifest.tables
 }

@@ -18,7 +18,7 @@ use std::fmt;
 use std::ops::BitOr;
 use std::sync::Arc;
 
-use berth_types::{PUBLIC, Policy, RowSecurity, ShareLimit, ShareLimits, TableId, Tables};
+use berth_types::{PUBLIC, Policy, RowSecurity, ShareLimit, ShareLimits, Table, TableId, Tables};
 use serde::{Deserialize, Serialize};
 
 /// As a grantee, every role.
@@ -117,6 +117,25 @@ pub struct Acl {
     /// Of a table. It is here so that it goes wherever the grants do: through TRUNCATE, the recycle bin and backups.
     #[serde(default)]
     pub row_security: Option<Arc<RowSecurity>>,
+    /// It has come back without something that its rights rested on. Only admins read it, until its owner is set.
+    #[serde(default)]
+    pub is_closed: bool,
+}
+
+impl Acl {
+    pub const CLOSED_SINCE_FEATURE_VERSION: u32 = 8;
+
+    pub fn why_closed(table: &Table) -> String {
+        let lack = match table.sources().next() {
+            Some(_) => "its owner or a table that it read",
+            None => "its owner and its policies",
+        };
+        let (kind, name) = (table.kind().to_string(), &table.name);
+        format!(
+            "{kind} \"{name}\" has come back without {lack}, so only admins read it until one runs ALTER {} ... OWNER TO",
+            kind.to_uppercase()
+        )
+    }
 }
 
 /// By grantee.
@@ -312,6 +331,7 @@ static ADMINS_ONLY: Acl = Acl {
     defaults: BTreeMap::new(),
     columns: BTreeMap::new(),
     row_security: None,
+    is_closed: false,
 };
 static OPEN_TO_USE: std::sync::LazyLock<Acl> = std::sync::LazyLock::new(|| Acl {
     grants: Grants::from([(EVERYONE.to_owned(), Privileges::USAGE)]),

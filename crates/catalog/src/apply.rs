@@ -289,6 +289,7 @@ impl Snapshot {
                  drain it"
             )));
         }
+        self.unbind_untracked_policies(version);
         self.feature_version = version;
         self.learn_former_names();
         self.begin_labelling_parts();

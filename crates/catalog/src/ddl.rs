@@ -148,6 +148,7 @@ impl Snapshot {
                     return self.check_not_truncated(id);
                 };
                 self.tables.remove(&state.table.name);
+                self.unbind_policies_from(&state.table);
                 self.retain_dropped(state);
                 Ok(())
             }

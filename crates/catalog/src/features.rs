@@ -5,7 +5,7 @@
 pub use berth_protocol::FEATURE_VERSION_MIN;
 use berth_types::{Code, Result};
 
-use crate::{Change, Edit, Member, MemberState, Snapshot};
+use crate::{AccessEdit, Acl, Change, Edit, Member, MemberState, Snapshot};
 
 /// That of 0.1.0, which confirmed commits without keepers, even once later coordinators beside it had seated some.
 const LAST_FEATURE_VERSION_WITHOUT_KEEPERS: u32 = 5;
@@ -75,6 +75,7 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         Edit::Rewind { .. } | Edit::Fill { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
         Edit::FormerNames { .. } => crate::policies::FORMER_NAMES_SINCE_FEATURE_VERSION,
         Edit::Save { .. } | Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
+        Edit::Access(AccessEdit::Restore { acl, .. }) if acl.is_closed => Acl::CLOSED_SINCE_FEATURE_VERSION,
         Edit::Access(_) | Edit::Schema { .. } => FEATURE_VERSION_MIN,
     }
 }

@@ -74,7 +74,7 @@ impl Snapshot {
             }
             AccessEdit::Owner { object, owner } => {
                 owner.iter().try_for_each(|owner| self.access.check_role(owner))?;
-                self.change_acl(object, |acl| acl.owner.clone_from(owner))
+                self.change_acl(object, |acl| (acl.owner, acl.is_closed) = (owner.clone(), false))
             }
             AccessEdit::Created { table, creator, owner } => {
                 owner.iter().try_for_each(|owner| self.access.check_role(owner))?;

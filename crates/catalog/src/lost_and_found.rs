@@ -13,7 +13,7 @@ use itertools::Itertools;
 use crate::change::{Find, conflict};
 use crate::history::History;
 use crate::snapshot::Found;
-use crate::{HISTORY_MARK, NewGroup, SchemaEdit, SealState, Snapshot, free_name};
+use crate::{Acl, HISTORY_MARK, NewGroup, SchemaEdit, SealState, Snapshot, free_name};
 
 const SCHEMA: &str = "lost_and_found";
 const REPLICAS: usize = 3;
@@ -90,6 +90,9 @@ impl Snapshot {
         if let Some(earlier) = earlier {
             self.tables.remove(&earlier.name);
             self.leave_group(earlier.group, id);
+        } else if self.feature_version >= Acl::CLOSED_SINCE_FEATURE_VERSION {
+            // Its policies were lost with its name, and `pg_read_all_data` needs no grant.
+            self.set_acl(id, Acl { is_closed: true, ..Acl::default() });
         }
         self.publish(Arc::new(state))?;
 

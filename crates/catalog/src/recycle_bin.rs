@@ -104,6 +104,7 @@ impl Snapshot {
         if name.and_then(|name| self.group_named(name)).is_some_and(|other| other != table.group) {
             Arc::make_mut(self.groups.get_mut(&table.group).expect("it was just found")).name = None;
         }
+        self.rebind_policies_to(table);
         self.publish(state)
     }
 }

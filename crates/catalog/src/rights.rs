@@ -132,6 +132,14 @@ impl Rights<'_> {
             || owner.is_some_and(|owner| self.is_in(owner) && !self.access.rights_of(owner).is_admin)
     }
 
+    /// Whoever reads it, directly or not, and whatever has been granted.
+    pub fn check_not_closed(&self, table: &Table) -> Result<()> {
+        match self.access.table(table.id).is_closed && !self.is_admin {
+            true => Err(Code::Forbidden.error(format!("permission denied: {}", Acl::why_closed(table)))),
+            false => Ok(()),
+        }
+    }
+
     /// For `what` cannot follow policies.
     pub fn check_unrestricted(&self, table: &Table, what: &str) -> Result<()> {
         match self.is_restricted(table.id) {

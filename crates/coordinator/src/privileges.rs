@@ -30,6 +30,7 @@ impl Caller {
 
     fn check_by(&self, planned: &Planned, read: &Snapshot, granting: &Access) -> Result<()> {
         let (rights, mut checked) = (granting.rights(&self.principal)?, BTreeSet::new());
+        planned.tables().try_for_each(|table| rights.check_not_closed(table))?;
         let target = planned.change.as_ref().map(|change| change.table.id);
         planned.change.iter().try_for_each(|change| check_change(&rights, change))?;
         let reads = &planned.reads.columns;

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Code, PlainSource, Result, SeenColumn, Table, TableId, Tables};
 
+/// Begins the key of a table that a policy has lost. No role can make a table in that schema.
+const UNBOUND: &str = "system.unbound ";
+
 /// One table's.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RowSecurity {
@@ -97,15 +100,54 @@ impl RowSecurity {
     pub fn sources(&self) -> impl Iterator<Item = &str> {
         self.conditions().flat_map(|(_, condition)| condition.source_keys())
     }
+
+    /// Makes its policies read `key` in the place of each of the chosen sources.
+    pub fn repoint(&mut self, is_chosen: impl Fn(&PlainSource) -> bool, key: &str) {
+        let conditions = self.policies.values_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
+        for condition in conditions.filter(|condition| condition.sources.iter().any(&is_chosen)) {
+            for source in Arc::make_mut(condition).sources.iter_mut().filter(|source| is_chosen(source)) {
+                source.binding.key = key.to_owned();
+            }
+        }
+    }
+
+    /// For each policy that has lost a table, what that means and what to do.
+    pub fn notices(&self, table: &Table) -> BTreeSet<String> {
+        self.conditions()
+            .filter_map(|(name, it)| Some(it.check_bound(name, table).err()?.to_string()))
+            .collect()
+    }
 }
 
 impl PolicyCondition {
+    /// What it has for the key of a table that it has lost, so that it finds no namesake. `UNDROP` of the table with the
+    /// id `dropped` binds it again.
+    pub fn unbound_key(dropped: Option<TableId>) -> String {
+        dropped.map_or_else(|| UNBOUND.to_owned(), |id| format!("{UNBOUND}{}", id.0))
+    }
+
+    /// The first table that it has lost.
+    pub fn unbound_source(&self) -> Option<&PlainSource> {
+        self.sources.iter().find(|source| source.binding.key.starts_with(UNBOUND))
+    }
+
     pub fn source_keys(&self) -> impl Iterator<Item = &str> {
         self.sources.iter().map(|source| &*source.binding.key)
     }
 
+    fn check_bound(&self, policy: &str, table: &Table) -> Result<()> {
+        self.unbound_source().map_or(Ok(()), |source| {
+            Err(Code::DependentObjects.error(format!(
+                "policy \"{policy}\" of table \"{}\" has come back without the table \"{}\" that it read, and shows no row \
+                 until an admin or the owner writes its conditions again, with ALTER POLICY",
+                table.name, source.binding.written
+            )))
+        })
+    }
+
     /// Fails unless its `table` and the other `tables` have all that it reads. `policy` is its policy's name.
     pub fn check(&self, policy: &str, table: &Table, tables: &Tables) -> Result<()> {
+        self.check_bound(policy, table)?;
         let others = self.sources.iter().map(|source| {
             let key = &source.binding.key;
             (key, tables.get(key).map(|state| &*state.table), &source.columns)

@@ -1,4 +1,4 @@
-//! Whether a column is the one that a view or a policy means, when that comes back and finds its tables by name.
+//! Whether a column is the one that a view or a policy means, when that comes back from a backup.
 //!
 //! They read by position, so that they follow renames. The column in that place must have the name that they knew, or
 //! have had it. A table's id would prove nothing: a cluster that was put back hands it out again.
@@ -29,6 +29,20 @@ impl Snapshot {
     pub fn is_or_was_called(&self, table: &Table, position: usize, name: &str) -> bool {
         table.columns.get(position).is_some_and(|column| column.name == name)
             || self.former_names(table.id).iter().any(|(at, former)| (*at, &**former) == (position, name))
+    }
+
+    /// Earlier builds kept no former names, but the policies that are in force know those that matter.
+    pub(crate) fn learn_former_names(&mut self) {
+        let sources = self.policy_conditions().flat_map(|(.., condition)| &condition.sources);
+        let known = sources.filter_map(|source| {
+            let found = &*self.tables.get(&source.binding.key)?.table;
+            source.check("", Some(found)).ok()?;
+            let read = source.columns.iter().filter(|seen| seen.may_be_read(found));
+            Some((found.id, Vec::from_iter(read.map(|seen| (seen.position, seen.name.clone())))))
+        });
+        for (table, names) in Vec::from_iter(known) {
+            self.add_former_names(table, &names);
+        }
     }
 
     /// Remembers those of `names` that the table's columns no longer have.

@@ -2,8 +2,9 @@
 //!
 //! A policy names the tables that it reads by their keys, as a view does, and a rename is written into it. No edit may
 //! take from a policy what it reads. But a table may come back, from the recycle bin or a backup, with a policy that lacks
-//! something. Statements that need such a policy fail.
+//! something, or is [unbound](binding). Statements that need such a policy fail.
 
+mod binding;
 mod column_names;
 mod transitions;
 
@@ -97,19 +98,7 @@ impl Snapshot {
     }
 
     pub(crate) fn follow_rename_in_policies(&mut self, before: &str, renamed: &Table) {
-        let reads_it = |security: &RowSecurity| security.sources().any(|key| key == before);
-        let readers =
-            self.access.tables.iter().filter(|(_, acl)| acl.row_security.as_deref().is_some_and(reads_it));
-        for table in Vec::from_iter(readers.map(|(id, _)| *id)) {
-            self.change_row_security(table, |security| {
-                let conditions =
-                    security.policies.values_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
-                let sources = conditions.flat_map(|condition| &mut Arc::make_mut(condition).sources);
-                for source in sources.filter(|source| source.binding.key == before) {
-                    source.binding.key.clone_from(&renamed.name);
-                }
-            });
-        }
+        self.repoint_policies(before, &renamed.name);
     }
 
     /// Fails if `edits`, which lead to `after`, take from a policy what it reads. `dropped` has the keys of the tables
@@ -120,16 +109,18 @@ impl Snapshot {
         dropped: &BTreeSet<&str>,
         after: &Snapshot,
     ) -> Result<()> {
-        let comes_back = |table: &Table| {
+        let comes_back = |table: &Table, condition: &PolicyCondition| {
             edits.iter().any(|edit| match edit {
-                Edit::Undrop(own) => own.id == table.id,
+                Edit::Undrop(it) => it.id == table.id || condition.source_keys().any(|key| key == it.name),
                 Edit::Access(AccessEdit::Restore { object, .. }) => *object == Object::Table(table.id),
                 _ => false,
             })
         };
-        for (table, name, condition) in after.policy_conditions().filter(|(table, ..)| !comes_back(table)) {
+        let in_force = after.policy_conditions().filter(|(.., it)| it.unbound_source().is_none());
+        for (table, name, condition) in in_force {
             let earlier = || self.policy_conditions().find(|(.., other)| Arc::ptr_eq(other, condition));
             if let Err(lack) = condition.check(name, table, &after.tables)
+                && !comes_back(table, condition)
                 && earlier().is_none_or(|(then, ..)| condition.check(name, then, &self.tables).is_ok())
             {
                 return Err(lack);

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{Code, Result, Table, TableId};
+use berth_types::{Code, Result, RowSecurity, Table, TableId};
 
 use crate::access::Earlier;
 use crate::ddl::REPLACED_IDS_MAX;
@@ -178,6 +178,26 @@ impl Snapshot {
     pub(crate) fn is_or_was_restricted(&self, principal: &Principal, table: TableId) -> bool {
         let then = self.earlier_for(principal).filter(|it| it.forms.contains(&table)).map(|it| &it.access);
         then.into_iter().chain([&self.access]).any(|it| it.rights_of(&principal.name).is_restricted(table))
+    }
+
+    /// For a new table with the rows that this one has in the `older` version. It has no grants or policies, but
+    /// row-level security stays on, since `pg_read_all_data` needs no grant.
+    pub fn acl_of_copy(self: Arc<Self>, older: &Snapshot, table: TableId) -> Acl {
+        let granting = self.with_grants_for(older);
+        let earlier = granting.access.earlier.as_ref().filter(|it| it.forms.contains(&table));
+        let now = granting.access.table(table);
+        let then = earlier.map_or(now, |it| it.access.table(table));
+        let either = || now.row_security.iter().chain(&then.row_security);
+        let security = RowSecurity {
+            is_enabled: either().any(|it| it.is_enabled),
+            is_forced: either().any(|it| it.is_forced),
+            ..RowSecurity::default()
+        };
+        Acl {
+            owner: now.owner.clone().filter(|_| now.owner == then.owner),
+            row_security: either().next().map(|_| Arc::new(security)),
+            ..Acl::default()
+        }
     }
 
     /// Fails unless the table is listed for the role, and it may name it.

@@ -23,7 +23,12 @@ impl Session {
             return Err(taken.code.error(format!("{taken}: give another name with AS")));
         }
         self.notices.extend(snapshot.rename_taken_indexes([&mut table]));
-        self.writes().edit(Edit::Undrop(Arc::new(table)));
+        let table = Arc::new(table);
+        let edits = [vec![Edit::Undrop(table.clone())], snapshot.edits_after_undrop(table.id)].concat();
+        if let Some(security) = &snapshot.as_edited(&edits)?.access.table(table.id).row_security {
+            self.notices.extend(security.notices(&table));
+        }
+        edits.into_iter().for_each(|edit| self.writes().edit(edit));
         Ok(done("UNDROP TABLE"))
     }
 

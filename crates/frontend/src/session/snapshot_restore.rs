@@ -93,7 +93,6 @@ impl Session {
         Ok(self.newest().await?.tables[&name].table.clone())
     }
 
-    /// With its owner, and without grants. Row-level security stays on, since `pg_read_all_data` needs no grant.
     async fn create_like(
         &mut self,
         then: &Table,
@@ -116,11 +115,12 @@ impl Session {
         self.writes().edit(Edit::Publish(table.id));
         let names = [saved.former_names(then.id), present.former_names(then.id)].concat();
         present.edit_for_former_names(&table, names).into_iter().for_each(|edit| self.writes().edit(edit));
-        let (object, owner) = (Object::Table(table.id), saved.access.table(then.id).owner.clone());
+        let acl = self.frontend.coordinator.catalog().cached().acl_of_copy(saved, then.id);
+        let (object, owner) = (Object::Table(table.id), acl.owner);
         if owner.as_ref().is_some_and(|owner| present.access.roles.contains_key(owner)) {
             self.writes().edit(Edit::Access(AccessEdit::Owner { object, owner }));
         }
-        if let Some(security) = &saved.access.table(then.id).row_security {
+        if let Some(security) = &acl.row_security {
             let (is_enabled, is_forced) = (Some(security.is_enabled), Some(security.is_forced));
             self.edit_access(AccessEdit::RowSecurity { table: table.id, is_enabled, is_forced });
         }
