@@ -7,6 +7,7 @@ import pytest
 import releases
 from cluster import BERTH, ask
 from doors import flight_as, log_in, over_flight, over_http
+from known_bugs import expect, known_bug
 
 OPEN = [(1,)]
 OLD = "BEGIN ISOLATION LEVEL REPEATABLE READ"
@@ -131,6 +132,18 @@ def test_a_later_owner_cannot_change_the_rights_of_then(cluster, giving):
         for own in "ALTER TABLE t DISABLE ROW LEVEL SECURITY", WIDEN, "ALTER TABLE t OWNER TO ann":
             ann.execute(own)
             assert attempt(ann, "TABLE t") == OPEN, own
+
+
+@known_bug("an old transaction's own writes to a policy's table count under the policy of then")
+def test_a_later_right_to_write_a_policys_table_opens_no_deleted_row(cluster):
+    cluster.sql("CREATE TABLE allowed AS SELECT 1 AS n; GRANT SELECT ON allowed TO ann")
+    cluster.sql("ALTER POLICY first ON t USING (n IN (TABLE allowed))")
+    with log_in(cluster, "ann") as ann:
+        ann.execute(OLD)
+        assert ask(ann, "TABLE t") == OPEN
+        cluster.sql("DELETE FROM t WHERE n = 2; GRANT INSERT ON allowed TO ann")
+        ask(ann, "INSERT INTO allowed VALUES (2)")
+        expect(ask(ann, "TABLE t ORDER BY n") != [(1,), (2,)])
 
 
 def test_an_owner_of_both_times_lifts_its_own_policy(cluster):

@@ -180,6 +180,9 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
     cluster.sql("CREATE USER auditor PASSWORD 'p' IN ROLE pg_read_all_data")
     with cluster.connect(user="auditor", password="p") as auditor:
         assert ask(auditor, f"TABLE {found}") == "42501"
+        cluster.sql(f"CREATE MATERIALIZED VIEW over_it AS SELECT count(*) FROM {found}")
+        assert ask(auditor, "TABLE over_it") == "42501"
+        cluster.sql("DROP MATERIALIZED VIEW over_it")
     cluster.sql(f"DROP TABLE {found} PURGE")
 
     cluster.sql("CREATE TABLE new WITH (buckets = 1) AS SELECT 7::BIGINT AS x")

@@ -75,6 +75,17 @@ def test_a_restored_view_reads_no_table_that_its_reader_has_supplied(db, ann, tm
     assert ask(ann, "TABLE v") == "42501"
 
 
+def test_reassign_owned_opens_no_closed_view(db, ann, tmp_path):
+    db.execute("CREATE VIEW v AS SELECT n FROM t WHERE n IN (TABLE allowed)")
+    db.execute("ALTER VIEW v OWNER TO bob; GRANT SELECT ON v TO ann")
+    db.execute(f"BACKUP TABLE v TO '{tmp_path}/b'")
+    db.execute("DROP TABLE allowed CASCADE")
+    ann.execute(FORGED)
+    db.execute(f"RESTORE FROM '{tmp_path}/b'")
+    assert [ask(db, "REASSIGN OWNED BY bob TO admin"), ask(ann, "TABLE v")] == ["2BP01", "42501"]
+    db.execute("DROP VIEW v; REASSIGN OWNED BY bob TO admin")
+
+
 @pytest.mark.parametrize("way", ["UNDROP", "RESTORE"])
 @pytest.mark.parametrize("supplied", ["before", "after", "by a rename"])
 def test_a_reader_cannot_supply_the_table_that_a_policy_has_lost(db, ann, tmp_path, way, supplied):

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_catalog::{AccessEdit, Edit, Object, Pinned, Privileges, Rights, RoleChange, Snapshot};
+use berth_catalog::{AccessEdit, Acl, Edit, Object, Pinned, Privileges, Rights, RoleChange, Snapshot};
 use berth_coordinator::{Caller, Settings, Source};
 use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table, TableId};
 use berth_writer::TableSpec;
@@ -329,6 +329,13 @@ impl Session {
                 let recycled =
                     snapshot.recycled_tables().into_iter().map(|(it, _)| Object::Table(it.table.id));
                 let objects = snapshot.objects().chain(recycled).filter(is_theirs);
+                // A new owner opens it, which must be decided for each by name.
+                let is_closed = |it: &Object| is_theirs(it) && snapshot.access.acl(it).is_closed;
+                let mut tables = snapshot.tables.values().map(|state| &state.table);
+                if let Some(closed) = tables.find(|table| is_closed(&Object::Table(table.id))) {
+                    let why = Acl::why_closed(closed);
+                    return Err(Code::DependentObjects.error(format!("{why}: do that or drop it first")));
+                }
                 objects.map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
             }
         })
