@@ -50,6 +50,7 @@ We first missed that for backups: the manual's `--as shipments_monday` gave the 
 ## What cannot be bound by identity is closed
 
 **A view** gets a mark, which the reader's check looks for in every table of a plan. Taking its grants away, as 0.2.1 did, stops neither `pg_read_all_data` nor an admin's view above it.
+Setting its owner takes the mark off. We first missed that `REASSIGN OWNED` does so too, unasked: it now refuses while the role owns a closed view.
 A table that is found after a loss gets the same mark, since its policies are unknown. Earlier builds would pass over the mark, so until `FINISH UPGRADE` such a restore is refused.
 
 **A policy** has the key of a lost table replaced by one in the schema `system`, where no role can make a table. The key has the dropped table's id, so `UNDROP` finds it again.
@@ -68,6 +69,7 @@ Roles are still found by name, since only an admin makes one.
 **What it costs.** A policy whose table is restored after it needs an `ALTER POLICY`, where 0.2.1 bound it by name. So does each policy with a subquery that lay in the recycle bin during the upgrade.
 
 **What stays.** A column that has been dropped, or a view that has been replaced, is still for its owner alone in a snapshot. The first rule does not cover it: the reader has her grant at both times, and the column was dropped to hide it.
+A transaction reads its own writes, so a later right to write a policy's table lets it widen the policy of then. To refuse that, the check of a plan would have to know which tables the transaction has written.
 A restrictive policy without its role still binds everybody, which closes as much and needs no mark.
 
 The tests are `test_earlier_rights.py`, `test_unbound_rights.py` and `test_recipes.py`.

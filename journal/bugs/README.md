@@ -747,9 +747,9 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [REASSIGN OWNED left the recycle bin with the old owner](reassign_misses_the_bin.md)
 - [A correlated aggregate on a plain `NUMERIC` of a view got `0A000`](subquery_on_a_plain_numeric_is_refused.md)
 - [A query of a system table with a series and a correlated subquery gets `XX000`: still open](system_table_beside_a_series.md)
-- [Any role that may create tables can supply a waiting policy's table: still open](anybody_fills_a_waiting_policy.md)
+- [Any role that may create tables could supply a waiting policy's table](anybody_fills_a_waiting_policy.md)
 - [The catalog's log can fill a small etcd for good: still open](log_fills_a_small_etcd.md)
-- [Four ways to rows that should be hidden: two are open, and part of a third](rights_in_old_transactions_and_restores.md)
+- [Four ways to rows that should be hidden](rights_in_old_transactions_and_restores.md)
 - [After 0.2.0, an embedded catalog's coordinator can ask an operator without need: now the rule](upgrade_asks_though_nobody_runs.md)
 - [A full disk was not freed after `DELETE` and `VACUUM`](full_disk_is_not_freed_after_a_vacuum.md)
 - z20: [Parquet's `VARIANT` was stored as its encoding](z20_parquet_variant.md)
