@@ -103,7 +103,21 @@ def page(sizes, folders=()):
     return f"<ListBucketResult>{''.join(entries)}</ListBucketResult>".encode()
 
 
-@pytest.mark.parametrize("odd", ["_logs//run.txt", "_logs/../run.txt", "/run.txt", "run&#10;.txt", "a/./b.csv"])
+# Each with the places that would read it: its folder, and a glob in that.
+ODD_KEYS = {
+    "_logs//run.txt": [],
+    "_logs/../run.txt": [],
+    "./.b.csv.crc": [],
+    "/run.txt": [""],
+    "run&#10;.txt": [""],
+    "a/./b.csv": [""],
+    "a/../b.csv": [""],
+    "./b.csv": ["", "/*.csv"],
+    "/b.csv": ["", "/*.csv"],
+}
+
+
+@pytest.mark.parametrize("odd", ODD_KEYS)
 def test_an_odd_key_fails_only_a_place_that_would_read_it(cluster, db, place, odd):
     folder, address = place
     text(folder / "a.csv", "n\n1\n")
@@ -112,12 +126,13 @@ def test_an_odd_key_fails_only_a_place_that_would_read_it(cluster, db, place, od
         b"2026-01-01T00:00:00.000Z", time.encode()
     )
     cluster.proxy.fault = lambda _, path: listing if path.endswith(f"prefix={folder.name}%2F") else None
-    assert ask(db, f"SELECT n FROM read_csv('{address}/*.csv')") == [(1,)]
-    if odd.startswith(("_", "a/.")):
-        assert ask(db, f"SELECT n FROM read_csv('{address}')") == [(1,)]
-    else:
-        refusal = failure(db, f"SELECT n FROM read_csv('{address}')")
-        assert refusal.startswith(f"22023 cannot use {address}/{html.unescape(odd)}: a key in S3 must have no //")
+    for glob in "", "/*.csv":
+        query = f"SELECT n FROM read_csv('{address}{glob}')"
+        if glob in ODD_KEYS[odd]:
+            refusal = f"22023 cannot use {address}/{html.unescape(odd)}: a key in S3 must have no //"
+            assert failure(db, query).startswith(refusal)
+        else:
+            assert ask(db, query) == [(1,)]
     listing = page({f"{folder.name}/{odd}": 4})
     assert ask(db, f"COPY (SELECT 1 AS n) TO '{address}' (FORMAT parquet)") == "58P02"
 

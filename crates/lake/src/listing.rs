@@ -171,7 +171,10 @@ fn in_s3(reach: &Reach, root: &str, glob: &Glob, refuses_tables: bool) -> Result
         let mut matched = glob.from(0);
         for name in object.location.parts().skip(prefix.parts().count()) {
             matched.first().map_or(Ok(()), |_| check_finished(root, name.as_ref()))?;
-            matched = glob.after(&matched, &keys::as_stored(name.as_ref()));
+            let name = keys::as_stored(name.as_ref());
+            let next = glob.after(&matched, &name);
+            // Scripts that join paths make keys such as `a/./b.csv`. Such a part hides no file, and may mean no folder.
+            matched = if matches!(&*name, "" | "." | "..") { &matched | &next } else { next };
         }
         // One with an odd key is refused by its name if it comes to be read.
         let address = || format!("s3://{bucket}/{}", keys::as_stored(object.location.as_ref()));
