@@ -1,18 +1,20 @@
 """Tables of Iceberg with a past: adopted files, dropped fields, failed commits, and an earlier table in their folder."""
 
 import datetime
+import itertools
 import json
 import shutil
 
 import pyarrow as pa
 import pytest
 from pyiceberg.schema import Schema
+from pyiceberg.transforms import DayTransform
 from pyiceberg.types import LongType, NestedField, StringType
 
 import test_iceberg
 from cluster import ask
 from lakes import failure, iceberg_catalog
-from test_iceberg import VALUES, add_file, local, read, with_ids
+from test_iceberg import VALUES, add_file, avro, local, read, with_ids
 
 create = test_iceberg.create
 
@@ -25,8 +27,10 @@ def edit_fields(table, edit):
 
 
 def test_a_manifest_is_read_wherever_its_header_ends(db, tmp_path):
+    numbers = itertools.count()
+
     def header_bytes(letters):
-        table = catalog.create_table(f"n.t{letters}", Schema(NestedField(1, "n", LongType(), doc="x" * letters)))
+        table = catalog.create_table(f"n.t{next(numbers)}", Schema(NestedField(1, "n", LongType(), doc="x" * letters)))
         table.append(pa.table({"n": [1]}))
         assert read(db, table) == [(1,)]
         manifest = local(table.current_snapshot().manifests(table.io)[0].manifest_path).read_bytes()
@@ -34,6 +38,8 @@ def test_a_manifest_is_read_wherever_its_header_ends(db, tmp_path):
 
     with iceberg_catalog(tmp_path) as catalog:
         shortest = header_bytes(1)
+        # Its last 16 bytes are a marker, which the end of a buffer may cut anywhere.
+        assert {header_bytes(length - shortest) for length in range(8186, 8214)} >= set(range(8188, 8212))
         for boundary in 8 << 10, 16 << 10, 128 << 10:
             assert boundary < header_bytes(boundary + 8 - shortest) < boundary + 16
 
@@ -51,11 +57,31 @@ def test_deletes_by_value_find_an_adopted_file_by_its_partition(db, create, is_d
     assert read(db, table) == [(n, None if is_dropped else "north") for n in (0, 2)]
 
 
+def test_an_upsert_replaces_a_row_of_a_file_without_ids_or_its_partitions_column(db, create):
+    table = create(pa.table({"n": [0], "region": ["north"], "state": ["other"]}), "region")
+    mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
+    table.transaction().set_properties(mapping).commit_transaction()
+    table.append(pa.table({"n": [1], "region": ["north"], "state": ["new"]}))
+    add_file(table, "north", 1, lambda _: {"n": [1, 2], "state": ["old", "old"]}, kind=0)
+    deletes = with_ids({"n": [1], "region": ["north"]}, 1, 2)
+    add_file(table, "north", 2, lambda _: deletes, kind=VALUES, equality_ids=[1, 2])
+    assert read(db, table) == [(0, "north", "other"), (1, "north", "new"), (2, "north", "old")]
+
+
 @pytest.mark.parametrize("name", ["partitions", "value_counts"])
 def test_a_partition_may_have_the_name_of_a_field_of_manifests(db, create, name):
     table = create(pa.table({"n": [1, 1], name: [3, 6]}), name)
     add_file(table, f"{name}=3", 2, lambda _: with_ids({"n": [1]}, 1), kind=VALUES, equality_ids=[1])
     assert read(db, table) == [(1, 6)]
+
+
+@pytest.mark.parametrize("name", ["partitions", "value_counts"])
+def test_a_delete_stays_in_its_partition_though_only_such_a_name_tells_it_apart(db, create, name):
+    table = create((rows := pa.table({"n": [1, 1], "topic": ["a", "a"], name: [3, 6]})).slice(0, 0), "topic")
+    table.update_spec().add_identity(name).commit()
+    table.append(rows)
+    add_file(table, f"{name}=3", 3, lambda _: with_ids({"n": [1]}, 1), kind=VALUES, equality_ids=[1])
+    assert read(db, table) == [(1, "a", 6)]
 
 
 def test_a_timestamp_that_a_file_marks_as_utc_does_not_move(db, create):
@@ -67,6 +93,21 @@ def test_a_timestamp_that_a_file_marks_as_utc_does_not_move(db, create):
         f"SELECT at FROM read_iceberg('{local(table.location())}', guess_version => true) WHERE at < '2026-01-02 15:00'"
     )
     assert read(db, table) == ask(db, query) == [(noon,), (noon,)]
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Asia/Tokyo", "America/Denver"])
+def test_such_a_timestamp_agrees_with_its_bounds_and_its_partition(db, create, zone):
+    noon = datetime.datetime(2026, 1, 2, 12)
+    table = create((rows := pa.table({"at": [noon]})).slice(0, 0))
+    table.update_spec().add_field("at", DayTransform()).commit()
+    table.append(rows)
+    [entry] = avro(table.current_snapshot().manifests(table.io)[0].manifest_path)[1]
+    bounds = {name: entry["data_file"][name] for name in ("lower_bounds", "upper_bounds")}
+    add_file(table, "=", 2, lambda _: with_ids({"at": [noon.replace(tzinfo=datetime.UTC)]}, 1), kind=0, **bounds)
+    db.execute(f"SET TIME ZONE '{zone}'")
+    query = f"SELECT at FROM read_iceberg('{local(table.metadata_location)}') WHERE at"
+    assert ask(db, f"{query} > '2026-01-02 09:00' AND at < '2026-01-02 15:00'") == [(noon,), (noon,)]
+    assert ask(db, f"{query} <= '2026-01-02 09:00'") == ask(db, f"{query} >= '2026-01-02 15:00'") == []
 
 
 def test_a_delete_by_nanoseconds_spares_the_rest_of_its_microsecond(db, create):
