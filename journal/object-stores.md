@@ -43,6 +43,8 @@ The library fails a page at a key with `//`, `.`, `..` or a control character, a
 | Read them | The library cannot name them, and URLs' own rules remove `.` and `..` |
 | List a stand-in, and refuse it by its name if it comes to be read | Chosen |
 
+At first a part `.` or `..` counted as a hidden name, so a folder was read without the rows of `a/./b.csv`. Such a part, like an empty one, may now also stand for no folder.
+
 ## A customer's key
 
 The library's copy that must not overwrite is an upload of one part, which lacks the key for its source.
