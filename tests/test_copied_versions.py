@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 from test_late_upserts import VERSIONED
@@ -151,3 +152,25 @@ def test_a_copy_whose_key_gains_a_constant_keeps_deletes_for_that_value(db, shop
     """)
     copy(db, "t", "MODE upsert", [(1, 4, 9), (1, 4, 8)])
     assert ask(db, "SELECT k, shop::int FROM t ORDER BY 1") == [(1, 8), (2, 9), (3, 9)]
+
+
+def test_a_table_that_only_a_policy_reads_is_not_copied(db):
+    make_original(db)
+    db.execute(f"CREATE TABLE t {VERSIONED}; CREATE TABLE plain AS SELECT 3 AS k, 1 AS at; CREATE ROLE filler")
+    for table in "t", "plain":
+        db.execute(f"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY")
+        db.execute(f"CREATE POLICY known ON {table} USING (k IN (SELECT k FROM old))")
+    db.execute("GRANT ALL ON old, t, plain TO filler; SET ROLE filler")
+    for filling, answer in ("VALUES (2, 1)", [(2,)]), ("TABLE plain", [(3,)]), ("TABLE old", "0A000"):
+        with db.transaction(force_rollback=True):
+            assert ask(db, f"INSERT INTO t {filling} RETURNING k") == answer
+
+
+@known_bug("only a table's first rows bring the records of a feed's deletes")
+def test_a_table_that_delete_has_emptied_keeps_the_deletes_of_what_refills_it(db):
+    make_original(db)
+    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (9, 9)")
+    db.execute("DELETE FROM t")
+    if ask(db, "INSERT INTO t TABLE old") != "0A000":
+        copy(db, "t", "MODE upsert", [(1, 4)])
+        expect(ask(db, "SELECT at FROM t WHERE k = 1") == [])

@@ -372,10 +372,10 @@ impl Planned {
         self.tables().filter(|table| !is_target(table) || self.scans(table.id)).cloned().collect()
     }
 
-    /// Those in the statement's own FROM clauses, and not in its views.
+    /// Those in the statement's own FROM clauses, and not in its views or policies.
     pub fn named_in_from(&self) -> Vec<Arc<Table>> {
-        let is_named = |id| self.reads.columns.iter().any(|read| (read.through, read.table) == (None, id));
-        self.tables().filter(|table| is_named(table.id)).cloned().collect()
+        let is_read = |id| self.reads.columns.iter().any(|read| (read.through, read.table) == (None, id));
+        self.tables().filter(|table| self.named.contains(&table.name) && is_read(table.id)).cloned().collect()
     }
 
     pub fn names_tables(&self) -> bool {
