@@ -177,3 +177,19 @@ def test_a_statement_that_names_another_database_is_refused(db, real, tmp_path):
     assert dict(errors(OF_A_DATABASE, "staging")) == dict.fromkeys(OF_A_DATABASE, "3D000")
     with pytest.raises(psycopg.errors.FeatureNotSupported), db.cursor().copy("COPY staging.public.real FROM STDIN"):
         pass
+
+
+def test_only_a_dot_divides_a_name_in_a_string(namesakes):
+    db = namesakes
+    db.execute('CREATE TABLE "x-y-z" (n INT); CREATE TABLE "2x" (n INT); CREATE TABLE "A.""b" (n INT)')
+    for written, meant in {
+        "X-y-z": '"x-y-z"',
+        "berth . sales.x-y-z ": '"x-y-z"',
+        "2x": '"2x"',
+        '"sales"."A.""b"': '"A.""b"',
+        "public-t": None,
+        "public.a-b": None,
+        "a-b-c-d": None,
+    }.items():
+        assert ask(db, "SELECT to_regclass(%s)::text", [written]) == [(meant,)], written
+    assert ask(db, "SELECT has_table_privilege('x-y-z', 'select')") == [(True,)]

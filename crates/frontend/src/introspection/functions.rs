@@ -299,11 +299,27 @@ fn check_database(id_or_name: &str) -> Result<()> {
     }
 }
 
-/// Fails for a name in another database. `None` for what is no name, such as an id.
+/// Fails for a name in another database. `None` for what is no name.
 fn name_in(written: &str) -> Result<Option<Name>> {
-    let parts = skim::lexemes(written).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
-    let parts = Vec::from_iter(parts);
-    (!parts.is_empty()).then(|| Name::of_parts(parts)).transpose()
+    parts_of(written).map(Name::of_parts).transpose()
+}
+
+/// Unlike in a statement, a part without quotes runs to the next dot or space: `a-b` is one.
+fn parts_of(written: &str) -> Option<Vec<String>> {
+    let (mut parts, mut rest) = (Vec::new(), written.trim_ascii_start());
+    loop {
+        let (part, end) = if rest.starts_with('"') {
+            skim::lexemes(rest).next().map(|(quoted, place)| (quoted, place.end))?
+        } else {
+            let word = rest.split(|it: char| it == '.' || it.is_ascii_whitespace()).next()?;
+            (skim::Lexeme::Word(word), word.len())
+        };
+        parts.push(part.name().filter(|name| !name.is_empty())?.into_owned());
+        rest = match rest[end..].trim_ascii_start() {
+            "" => return Some(parts),
+            more => more.strip_prefix('.')?.trim_ascii_start(),
+        };
+    }
 }
 
 fn parsed(written: &str) -> Option<Name> {
