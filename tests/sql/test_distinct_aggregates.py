@@ -216,3 +216,12 @@ def test_an_approximate_percentile_is_refused_where_it_would_be_wrong(db):
     assert ask(db, weighted.format(0)) == [(1,)]
     huge = "SELECT approx_median(1e308::float8 + n * 1e300::float8) FROM generate_series(1, 1000) n"
     assert ask(db, huge) == "22003"
+
+
+@pytest.mark.parametrize(
+    "call", ["approx_percentile_cont(n, 0.9{})", "approx_percentile_cont_with_weight(n, 1, 0.9{})"]
+)
+def test_the_order_of_its_rows_does_not_change_an_approximate_percentile(db, call):
+    for order in "", " ORDER BY n", " ORDER BY n DESC", " ORDER BY n % 7 DESC":
+        [(got,)] = ask(db, f"SELECT {call.format(order)} FROM generate_series(1, 100) n")
+        assert got == pytest.approx(90, abs=1), order

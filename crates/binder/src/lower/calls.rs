@@ -116,8 +116,10 @@ impl<'a> Lowerer<'a> {
             matches!(call.function.lowering, Lowering::OrderedSet(_)) || call.is_distinct && makes_set;
         let (descending, nulls_first) =
             call.order.first().map_or((false, false), |key| (key.is_descending, key.nulls_first));
+        // Its kernel would take the order for that of WITHIN GROUP, and count from the other end.
+        let ignores_order = call.function.name.starts_with("approx_percentile_cont");
         let mut order = Vec::new();
-        for key in call.order.iter().filter(|_| !sorts_itself) {
+        for key in call.order.iter().filter(|_| !sorts_itself && !ignores_order) {
             let argument = call.arguments.iter().position(|argument| *argument == key.value);
             let value = argument.map_or_else(|| self.expr(&key.value), |at| Ok(arguments[at].clone()))?;
             order.push(sorted(functions::key(value)?, key));
