@@ -32,3 +32,6 @@ Each fix above added a form that is recognised, and every other form still forgo
 A view stays the way to ask for the rows alone, as in 0.2.1. The carrying of a subquery's value is deleted, since it could race. A marker whose version does not fit the copy was dropped, and now refuses it.
 
 **Cost.** A table without markers is read for them once, at the first fill. A role that a policy binds learns from the refusal that some feed has deleted some key. A table that already has rows is no copy, and takes no markers.
+
+**Found later.** A policy's subquery counted as the statement's own, so that `INSERT ... VALUES` was refused under a policy that reads a fed table. Now only the statement's own names count.
+A table that `DELETE` has emptied, or that another source has begun to fill, still takes a copy without its markers. A refusal there would also stop a nightly `DELETE` and `INSERT` from a staging table, which sends the same requests. It is a known issue.
