@@ -53,23 +53,12 @@ impl Snapshot {
             .filter(move |it| it.deleted_since_s.is_some() || was_emptied(it.state.table.id))
     }
 
-    /// What VACUUM commits first, to mark the images that it spares. Before feature version 7, a label is the only mark
-    /// that every build keeps and none acts on.
-    pub fn labels_of_vacuum(&self, table: TableId) -> impl Iterator<Item = Label> {
-        let spared =
-            self.images_with_lost_rows(table).filter(|it| !self.spares_images() && self.is_named(it));
-        spared.filter(|image| !self.was_spared(image)).map(|image| self.label_of(image))
-    }
-
-    /// By such a label.
+    /// By a VACUUM before feature version 7, which marked it with a label.
     pub fn was_spared(&self, image: &Image) -> bool {
-        self.committed_as(self.label_of(image)).is_some()
-    }
-
-    fn label_of(&self, image: &Image) -> Label {
         let (table, number) = image.name();
         // No role can have this name.
-        Label::new(Some("\0vacuum"), &format!("{} {} {number}", self.cluster, table.0))
+        let label = Label::new(Some("\0vacuum"), &format!("{} {} {number}", self.cluster, table.0));
+        self.committed_as(label).is_some()
     }
 
     /// Of the named snapshots that keep rows which a VACUUM was to erase.

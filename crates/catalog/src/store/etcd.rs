@@ -202,7 +202,7 @@ impl Etcd {
                         failures[member] = failure;
                         // One member that goes back is damaged. If most have, the keepers make up for it.
                         if self.is_most(failures.iter().filter(|it| it.starts_with(WENT_BACK)).count()) {
-                                        self.highest_revision.store(0, Relaxed);
+                            self.highest_revision.store(0, Relaxed);
                         }
                         unanswered[member] -= 1;
                         repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Schema};
 use berth_binder::types::{Base, Type};
-use berth_catalog::{Edit, Snapshot};
+use berth_catalog::Snapshot;
 use berth_coordinator::{Answer, Request, Site};
 use berth_sql::functions::modifiers::LENGTH_MAX;
 use berth_sql::literals::PLAIN_NUMERIC;
 use berth_sql::storing::{Form, Target};
 use berth_sql::values::column_for;
 use berth_types::{
-    Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, TableId, Textual,
+    Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual,
 };
 use berth_writer::{Effects, TableSpec};
 use tokio_util::sync::CancellationToken;
@@ -154,7 +154,6 @@ impl Session {
         for table in &mut tables[..names.len()] {
             left.extend(Box::pin(self.leave_dropped_columns_behind(table)).await?);
         }
-        self.mark_spared_images(&tables).await?;
         self.frontend.coordinator.controller().vacuum(&tables).await?;
         let snapshot = self.frontend.coordinator.catalog().cached();
         let present = || tables.iter().filter_map(|table| Some(snapshot.present_of(*table)?.id));
@@ -172,18 +171,6 @@ impl Session {
         }
         self.notices.extend(left);
         Ok(done("VACUUM"))
-    }
-
-    /// So that what a VACUUM of these tables spares for named snapshots goes with the last of those.
-    async fn mark_spared_images(&mut self, tables: &[TableId]) -> Result<()> {
-        let now = self.frontend.coordinator.catalog().cached();
-        let labels = Vec::from_iter(tables.iter().flat_map(|table| now.labels_of_vacuum(*table)));
-        if !labels.is_empty() {
-            let mut writes = self.frontend.coordinator.writer().begin();
-            writes.edit(Edit::Labels(labels));
-            Box::pin(writes.commit(std::future::pending())).await?;
-        }
-        Ok(())
     }
 
     /// CREATE TABLE with a list of columns.
