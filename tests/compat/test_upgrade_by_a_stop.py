@@ -10,6 +10,7 @@ from archives import each_archive, unpack
 from cluster import BERTH, Cluster, wait_until
 from keepers import answer, cut_power, first_rows, start
 from kinds import answers
+from test_snapshots import as_of, take_automatic
 
 
 @pytest.fixture
@@ -84,3 +85,27 @@ def test_a_cluster_that_is_halfway_up_is_told_how_to_finish_and_loses_nothing(ar
         wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
         switch(cluster.nodes, BERTH)
         assert first_rows(cluster, "SELECT k FROM t ORDER BY k") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("meanwhile", ["SELECT 1", "FINISH UPGRADE"])
+def test_what_a_vacuum_spared_before_the_upgrade_goes_with_its_named_snapshot(on_the_last_release, meanwhile):
+    cluster, _ = on_the_last_release("folders/c10d57bf-kinds-embedded.tar.xz")
+    with cluster.connect() as db:
+        for table in "t", "unvacuumed", "truncated":
+            db.execute(f"CREATE TABLE {table} AS SELECT 1 AS id")
+        db.execute("VACUUM unvacuumed")
+        automatic = take_automatic(db)
+        db.execute("CREATE SNAPSHOT named")
+        db.execute("DELETE FROM t; DELETE FROM unvacuumed; TRUNCATE truncated")
+        db.execute("VACUUM t, truncated")
+    assert feature_version(cluster) == 6
+
+    switch(cluster.nodes, BERTH)
+    for node in cluster.nodes:
+        node.wait_healthy()
+    with cluster.connect() as db:
+        db.execute(meanwhile)
+        assert [as_of(db, "named", f"TABLE {table}") for table in ("t", "truncated")] == [[(1,)]] * 2
+        db.execute("DROP SNAPSHOT named")
+        assert [as_of(db, automatic, f"TABLE {table}") for table in ("t", "truncated")] == ["72000"] * 2
+        assert as_of(db, automatic, "TABLE unvacuumed") == [(1,)]
