@@ -15,9 +15,11 @@ from keepers import (
     commit,
     cut_power,
     first_rows,
+    give_up_what_is_lost,
     keepers_of,
     paused,
     snapshot,
+    spoil_kept_log,
     start,
     way_on,
 )
@@ -157,21 +159,53 @@ def test_keepers_bring_back_an_embedded_catalog_before_the_upgrade_is_finished(t
         assert coordinator.metric("berth_feature_version") == 7
 
 
-def test_the_first_start_after_a_release_without_keepers_names_the_worker_that_it_waits_for(tmp_path):
+@pytest.fixture
+def stopped(tmp_path):
+    """A stopped cluster, and what gives nodes their disks of 0.1.0 back."""
     for folder in "cluster", "released":
         with tarfile.open(ROOT / "tests/compat/folders/5c98419e-kinds-embedded.tar.xz") as files:
             files.extractall(tmp_path / folder)
-    with Cluster(tmp_path / "cluster", workers=3) as cluster:
-        cut_power(cluster.nodes)
-        for node in cluster.nodes:
+
+    def put_back(nodes):
+        for node in nodes:
             node.restore_disk(tmp_path / "released" / node.data_dir.relative_to(cluster.dir))
-        start(cluster.coordinators + cluster.workers[1:])
 
-        def refusal():
-            with pytest.raises(psycopg.Error) as raised:
-                cluster.sql("CREATE SCHEMA s")
-            return str(raised.value)
-
-        wait_until(lambda: re.search(r"start w0(?!.*\bw[12]\b).*or empty workers", refusal()), "the advice", 30)
-        start(cluster.workers[:1])
+    with Cluster(tmp_path / "cluster", workers=3) as cluster:
         commit(cluster, "s")
+        cut_power(cluster.nodes)
+        yield cluster, put_back
+
+
+@pytest.mark.parametrize("way", ["its disk", "an empty disk", "an operator"])
+def test_the_first_start_after_a_release_without_keepers_names_the_worker_that_it_waits_for(stopped, way):
+    cluster, put_back = stopped
+    put_back(cluster.nodes)
+    start(cluster.coordinators + cluster.workers[1:])
+
+    def refusal():
+        with pytest.raises(psycopg.Error) as raised:
+            cluster.sql("CREATE SCHEMA s")
+        return str(raised.value)
+
+    wait_until(lambda: re.search(r"start w0(?!.*\bw[12]\b).*or empty workers", refusal()), "the advice", 30)
+    if way == "an operator":
+        accept_loss(cluster.coordinators[0], way_on(cluster.coordinators[0])[0])
+    else:
+        if way == "an empty disk":
+            cluster.workers[0].wipe()
+        start(cluster.workers[:1])
+    commit(cluster, "s")
+    assert first_rows(cluster, "SELECT count(*) FROM ports") == [(3,)]
+
+
+def test_the_first_start_after_a_release_without_keepers_waits_for_the_only_witness_of_a_lost_commit(stopped):
+    cluster, put_back = stopped
+    (coordinator,), (*others, witness) = cluster.coordinators, cluster.workers
+    put_back([coordinator, *others])
+    # Like a worker of that release, it then has only the number of the last version that it was told of.
+    spoil_kept_log(witness)
+    start([coordinator, *others])
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15)
+    start([witness])
+    give_up_what_is_lost(cluster)
+    commit(cluster, "later")

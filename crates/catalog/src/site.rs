@@ -62,6 +62,9 @@ pub(crate) struct Site {
     pub rooms: Arc<Mutex<BTreeMap<String, Option<u64>>>>,
     /// Names and addresses at which a call has been turned away. Unlike silence, that shows that no such keeper ran there.
     vacated: Arc<Mutex<BTreeSet<(String, SocketAddr)>>>,
+    /// Whether the store's tip, when last read, was one that any two workers alone may have been told of. The raise that
+    /// follows it is not published before there are keepers, so the cached snapshot does not tell.
+    awaits_all_workers: AtomicBool,
     pub progress: Progress,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
@@ -87,6 +90,7 @@ impl Site {
             failures: Arc::default(),
             rooms: Arc::default(),
             vacated: Arc::default(),
+            awaits_all_workers: false.into(),
             progress: Progress::default(),
             borne_out: Mutex::default(),
             may_outbid: false.into(),
@@ -138,7 +142,7 @@ impl Site {
                 names.into_iter().sorted().map(with_cause).join(", ")
             ),
             Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
-            Obstacle::FewWorkers if cached.is_of_release_without_keepers() => {
+            Obstacle::FewWorkers if self.awaits_all_workers.load(Relaxed) => {
                 let names = cached.active_members().map(|(_, member)| member.name.clone());
                 let silent = Vec::from_iter(names.filter(|name| !self.rooms.lock().contains_key(name)));
                 return self.describe(Obstacle::Silent(silent), found, seen);
@@ -258,9 +262,8 @@ impl berth_keepers::Site for Site {
 
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool {
         let cached = self.log.cached();
-        match cached.is_of_release_without_keepers() {
+        match self.awaits_all_workers.load(Relaxed) {
             _ if self.config.is_none() => true,
-            // Any two workers may be the only ones that were told of its last commit.
             true => cached.active_members().all(|(_, member)| has_answered(&member.name)),
             false => cached.most_workers(|member| has_answered(&member.name)),
         }
@@ -281,7 +284,10 @@ impl berth_keepers::Site for Site {
     }
 
     async fn read(&self) -> Result<Option<Found>> {
-        self.own(self.log.read().await?)
+        let found = self.own(self.log.read().await?)?;
+        let is_old = found.as_ref().is_some_and(|it| it.tip.snapshot.is_of_release_without_keepers());
+        self.awaits_all_workers.store(is_old, Relaxed);
+        Ok(found)
     }
 
     async fn glance(&self) -> Result<Option<Found>> {
