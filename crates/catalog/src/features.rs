@@ -73,7 +73,7 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
         Edit::Rewind { .. } | Edit::Fill { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
-        Edit::FormerNames { .. } => crate::policies::FORMER_NAMES_SINCE_FEATURE_VERSION,
+        Edit::FormerNames { .. } => FEATURE_VERSION_MIN,
         Edit::Save { .. } | Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
         Edit::Access(AccessEdit::Restore { acl, .. }) if acl.is_closed => Acl::CLOSED_SINCE_FEATURE_VERSION,
         Edit::Access(_) | Edit::Schema { .. } => FEATURE_VERSION_MIN,

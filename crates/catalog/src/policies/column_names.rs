@@ -9,7 +9,7 @@ use berth_types::{Table, TableId};
 
 use crate::{Edit, Snapshot};
 
-pub(crate) const SINCE_FEATURE_VERSION: u32 = 7;
+const SINCE_FEATURE_VERSION: u32 = 7;
 /// Of one table.
 const FORMER_NAMES_MAX: usize = 100;
 
@@ -22,8 +22,7 @@ impl Snapshot {
     /// What gives a restored table the `names` that its columns have had. None if there is nothing to remember.
     pub fn edit_for_former_names(&self, table: &Table, mut names: Vec<(usize, String)>) -> Option<Edit> {
         names.retain(|(at, name)| table.columns.get(*at).is_some_and(|column| column.name != *name));
-        (self.feature_version >= SINCE_FEATURE_VERSION && !names.is_empty())
-            .then_some(Edit::FormerNames { table: table.id, names })
+        (!names.is_empty()).then_some(Edit::FormerNames { table: table.id, names })
     }
 
     pub fn is_or_was_called(&self, table: &Table, position: usize, name: &str) -> bool {

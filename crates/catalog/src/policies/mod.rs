@@ -15,7 +15,6 @@ use berth_types::{
     Code, PolicyCondition, RelationKind, RestrictedReader, Result, RowRules, RowSecurity, Table,
 };
 
-pub(crate) use self::column_names::SINCE_FEATURE_VERSION as FORMER_NAMES_SINCE_FEATURE_VERSION;
 use crate::system_schema::only_rows_of;
 use crate::{AccessEdit, EVERYONE, Edit, Object, Principal, Snapshot};
 
