@@ -5,6 +5,7 @@ import random
 import pytest
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
@@ -324,3 +325,12 @@ def test_against_a_model(db, tmp_path, how, seed):
             replace(db, rng.choice(INSIDE), source, is_one_transaction)
             excused["t"] = set(excused[source])
     [load(number) for number in range(1, loads + 1)]
+
+
+@known_bug("RESUME passes over the removal of a part that was loaded with no restored table in sight")
+def test_resume_in_a_table_that_is_refilled_from_the_copy_of_a_dropped_restored_one(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a"), db.execute(aside(t, "snapshot", "a", "restored"))
+    db.execute("CREATE TABLE kept AS TABLE restored; DROP TABLE restored")
+    t.load(2), db.execute("DELETE FROM t; INSERT INTO t TABLE kept")
+    expect((t.load(2), t.rows()) == ("42710", [1]))

@@ -118,6 +118,14 @@ def test_a_snapshot_lacks_the_load_of_the_commit_that_saves_it(db, tmp_path):
     check_repeats(t, 1)
 
 
+def test_a_job_that_makes_a_restored_table_anew_is_skipped_on_its_retry(db, tmp_path):
+    t, anew = Loads(db, tmp_path, "label"), "DROP TABLE t; CREATE TABLE t (n INT)"
+    t.save("backup", "a"), t.restore("backup", "a")
+    for day in 1, 2:
+        assert (t.job(anew, day), t.job(anew, day), t.load(day), t.rows()) == (None, None, None, [day])
+    assert (t.job(anew, 1), t.rows()) == ("42710", [2])
+
+
 @pytest.mark.parametrize("first", ["TRUNCATE t", "DELETE FROM t"])
 def test_every_job_that_emptied_its_table_is_repeated(db, tmp_path, first):
     t = Loads(db, tmp_path, "label")
@@ -280,6 +288,7 @@ def test_loads_that_it_lacks_are_refused_once_the_original_table_is_back(db, tmp
     db.execute(f"ALTER TABLE t RENAME TO restored; {back}")
     assert t.rows() == [1, 2]
     assert (t.load(3), t.rows()) == ("42710", [1, 2])
+    assert how == "resume" or (t.load(1), t.load(2), t.load(4), t.rows()) == (None, None, None, [1, 2, 4])
     db.execute("DROP TABLE t; ALTER TABLE restored RENAME TO t")
     check_repeats(t, 5)
 

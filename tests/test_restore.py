@@ -6,6 +6,7 @@ import shutil
 import tarfile
 
 import duckdb
+import psycopg
 import pytest
 
 from cluster import ROOT, ask, wait_until
@@ -74,6 +75,8 @@ def test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle(start_
     target.sql(f"RESTORE FROM '{tmp_path}/b'")
     target.coordinators[0].restart()
     assert load(target, "monday", "tuesday") == [0, 0]
+    with pytest.raises(psycopg.errors.DuplicateObject, match="another role"):
+        load(target, "tuesday", "monday")
     assert load(target, "tuesday", "monday", row="2") == [1, 1]
     target.sql("CREATE OR REPLACE VIEW a AS SELECT 5 AS x")
     assert target.sql("SELECT * FROM b") == [(5,)]

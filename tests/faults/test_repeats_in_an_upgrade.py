@@ -3,7 +3,7 @@
 import pytest
 
 import upgrade
-from cluster import BERTH
+from cluster import BERTH, ask
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
 from test_upgrade import earlier, half_upgraded  # noqa: F401
@@ -34,3 +34,11 @@ def test_a_restore_during_an_upgrade_and_one_after_it(half_upgraded, tmp_path_fa
     check_repeats(t, 3)
     for node in cluster.nodes:
         node.kill()
+
+
+def test_a_later_backup_is_not_restored_without_its_labels(start_cluster, half_upgraded, tmp_path_factory):  # noqa: F811
+    with start_cluster(workers=1).connect() as source:
+        t = Loads(source, tmp_path_factory.mktemp("loads"), "label")
+        t.load(1), t.save("backup", "a")
+    _, old, new = half_upgraded
+    assert [ask(db, aside(t, "backup", "a", "u")) for db in (old, new)] == ["0A000"] * 2
