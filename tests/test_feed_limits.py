@@ -3,6 +3,7 @@
 import psycopg
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 
@@ -30,6 +31,14 @@ def test_another_role_repeats_a_label(db, connect, tmp_path):
     from_file = f"COPY t (k) FROM '{tmp_path}/rows.csv' (FORMAT csv, HEADER, LABEL 'tuesday')"
     assert [ask(loader, from_file) for loader in (relief, db)] == [None, "42710"]
     assert ask(db, "SELECT k FROM t ORDER BY k") == [(1,), (2,), (3,)]
+
+
+@known_bug("a load from files is compared by the files, and not by their rows")
+def test_another_role_sends_the_rows_of_a_file_itself(db, connect, tmp_path):
+    db.execute("CREATE TABLE t (k INT); CREATE USER sender PASSWORD 'p'; GRANT INSERT ON t TO sender")
+    (tmp_path / "rows.csv").write_text("k\n1\n")
+    db.execute(f"COPY t (k) FROM '{tmp_path}/rows.csv' (FORMAT csv, HEADER, LABEL 'friday')")
+    expect((load(connect(user="sender", password="p"), "friday", [1]), ask(db, "TABLE t")) == ("42710", [(1,)]))
 
 
 def test_a_role_blocks_no_load_by_guessing_its_label(db, connect):

@@ -4,6 +4,7 @@ import pytest
 
 import upgrade
 from cluster import BERTH, ask
+from known_bugs import expect, known_bug
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
 from test_upgrade import earlier, half_upgraded  # noqa: F401
@@ -42,3 +43,23 @@ def test_a_later_backup_is_not_restored_without_its_labels(start_cluster, half_u
         t.load(1), t.save("backup", "a")
     _, old, new = half_upgraded
     assert [ask(db, aside(t, "backup", "a", "u")) for db in (old, new)] == ["0A000"] * 2
+
+
+@known_bug("the release before judges a repeat by copies, of which this build does not tell it")
+@pytest.mark.parametrize(
+    "mend",
+    [
+        "RESTORE TABLE t AS u FROM SNAPSHOT public_a; TRUNCATE t; INSERT INTO t TABLE u",
+        "CREATE TABLE u AS TABLE t; RESTORE TABLE t FROM SNAPSHOT public_a; INSERT INTO t SELECT * FROM u WHERE n = 2",
+    ],
+    ids=["lost", "doubled"],
+)
+def test_the_release_before_gets_a_repeat_after_this_build_has_mended(half_upgraded, tmp_path_factory, mend):  # noqa: F811
+    _, old, new = half_upgraded
+    old.execute("DROP TABLE t")
+    t = Loads(old, tmp_path_factory.mktemp("loads"), "label")
+    t.load(1), t.save("snapshot", "a"), t.load(2)
+    # Only that build's own restore tells it what a table lacks.
+    [(old if statement.startswith("RESTORE") else new).execute(statement) for statement in mend.split("; ")]
+    before, outcome = t.rows(), (t.load(2), t.rows())
+    expect(outcome in [(None, [1, 2]), ("42710", before)], outcome)
