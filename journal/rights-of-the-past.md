@@ -53,20 +53,21 @@ We first missed that for backups: the manual's `--as shipments_monday` gave the 
 Setting its owner takes the mark off. We first missed that `REASSIGN OWNED` does so too, unasked: it now refuses while the role owns a closed view.
 A table that is found after a loss gets the same mark, since its policies are unknown. Earlier builds would pass over the mark, so until `FINISH UPGRADE` such a restore is refused.
 
-**A policy** has the key of a lost table replaced by one in the schema `system`, where no role can make a table. The key has the dropped table's id, so `UNDROP` finds it again.
+**A policy** has the key of a lost table replaced by one in the schema `system`, where no role can make a table. The key has the dropped table's id, so `UNDROP` finds it again, and its last name.
 
 | Option | Why not |
 |---|---|
 | Refuse the name to other roles | It tells of the policy, and misses a table that was made before the `UNDROP` |
 | Compare the columns' names, as in 0.2.1 | The reader can choose those too. That check of every commit is deleted |
-| Trust a table that the admins own | `REASSIGN OWNED` would open a forged one later |
+| Trust a table whenever the admins own it | `REASSIGN OWNED` would open a forged one later |
 | Keep the table's id in the policy | Each `TRUNCATE` changes it |
 | A new field | Earlier builds, and their restores, would pass over it. They all refuse a policy whose key finds no table |
 
 A restore cannot follow ids to another cluster, or through more than 16 truncations. So it also takes a table that the admins or the object's own owner have, at that moment: neither gains a right by it.
+`UNDROP` at first took only the very table. That refused what 0.2.1 allowed and a restore still did, an admin making the table again, so both now ask the same.
 Roles are still found by name, since only an admin makes one.
 
-**What it costs.** A policy whose table is restored after it needs an `ALTER POLICY`, where 0.2.1 bound it by name. So does each policy with a subquery that lay in the recycle bin during the upgrade.
+**What it costs.** A policy whose table is restored after it needs an `ALTER POLICY`, where 0.2.1 bound it by name. So does each policy with a subquery that lay in the recycle bin during the upgrade, if it reads another role's table.
 
 **What stays.** A column that has been dropped, or a view that has been replaced, is still for its owner alone in a snapshot. The first rule does not cover it: the reader has her grant at both times, and the column was dropped to hide it.
 A transaction reads its own writes, so a later right to write a policy's table lets it widen the policy of then. To refuse that, the check of a plan would have to know which tables the transaction has written.

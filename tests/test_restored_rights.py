@@ -61,6 +61,14 @@ def test_a_policy_that_comes_back_reads_no_other_column(db, ann, drop_orders, co
     assert ask(ann, "TABLE orders") == NORTH
 
 
+def test_it_reads_a_table_that_the_admins_have_put_in_the_place_of_its_own(db, ann, drop_orders):
+    bring_back = drop_orders()
+    db.execute("DROP TABLE territories")
+    db.execute(territories(IN_ORDER))
+    db.execute(bring_back)
+    assert ask(ann, "TABLE orders") == NORTH
+
+
 def test_it_finds_a_column_that_was_renamed_before_or_after(db, ann, drop_orders):
     db.execute("ALTER TABLE territories RENAME analyst TO who")
     bring_back = drop_orders()

@@ -121,6 +121,12 @@ def test_a_policy_finds_its_very_table_again(cluster, db, ann, steps):
     assert ask(ann, "TABLE t") == OPEN
 
 
+def test_a_name_that_its_table_had_earlier_binds_no_policy(db, ann):
+    for step in BIND, "ALTER TABLE allowed RENAME TO later", FORGED, "DROP TABLE t, later", "UNDROP TABLE t":
+        db.execute(step)
+    assert ask(ann, "TABLE t") == "2BP01"
+
+
 def test_a_policy_gets_its_tables_back_one_by_one(db, ann):
     db.execute(ALLOWED.replace("allowed", "second"))
     db.execute("ALTER POLICY first ON t USING (n IN (TABLE allowed) AND n IN (TABLE second))")

@@ -101,12 +101,14 @@ impl RowSecurity {
         self.conditions().flat_map(|(_, condition)| condition.source_keys())
     }
 
-    /// Makes its policies read `key` in the place of each of the chosen sources.
-    pub fn repoint(&mut self, is_chosen: impl Fn(&PlainSource) -> bool, key: &str) {
+    /// Makes its policies read, in the place of each source, the key that `new_key` gives for it, if any.
+    pub fn repoint(&mut self, new_key: impl Fn(&PlainSource) -> Option<String>) {
         let conditions = self.policies.values_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
-        for condition in conditions.filter(|condition| condition.sources.iter().any(&is_chosen)) {
-            for source in Arc::make_mut(condition).sources.iter_mut().filter(|source| is_chosen(source)) {
-                source.binding.key = key.to_owned();
+        for condition in conditions {
+            for at in 0..condition.sources.len() {
+                if let Some(key) = new_key(&condition.sources[at]) {
+                    Arc::make_mut(condition).sources[at].binding.key = key;
+                }
             }
         }
     }
@@ -119,16 +121,24 @@ impl RowSecurity {
     }
 }
 
-impl PolicyCondition {
-    /// What it has for the key of a table that it has lost, so that it finds no namesake. `UNDROP` of the table with the
-    /// id `dropped` binds it again.
-    pub fn unbound_key(dropped: Option<TableId>) -> String {
-        dropped.map_or_else(|| UNBOUND.to_owned(), |id| format!("{UNBOUND}{}", id.0))
+impl PlainSource {
+    /// What a policy has for the key of a table that it has lost, so that it finds no namesake. `UNDROP` of the table
+    /// with the id `dropped` binds it again.
+    pub fn unbound_key(&self, dropped: Option<TableId>) -> String {
+        let id = dropped.map(|id| id.0.to_string()).unwrap_or_default();
+        format!("{UNBOUND}{id} {}", self.lost_key().unwrap_or(&self.binding.key))
     }
 
+    /// If it is unbound, the key that its table last had.
+    pub fn lost_key(&self) -> Option<&str> {
+        Some(self.binding.key.strip_prefix(UNBOUND)?.split_once(' ')?.1)
+    }
+}
+
+impl PolicyCondition {
     /// The first table that it has lost.
     pub fn unbound_source(&self) -> Option<&PlainSource> {
-        self.sources.iter().find(|source| source.binding.key.starts_with(UNBOUND))
+        self.sources.iter().find(|source| source.lost_key().is_some())
     }
 
     pub fn source_keys(&self) -> impl Iterator<Item = &str> {

@@ -2,13 +2,13 @@
 //!
 //! They name their tables by key, and whoever may create tables can take a key that is free. So they are bound only to
 //! the table that they read in the backup, or to one that the admins or their own owner have put in its place. Otherwise
-//! a view is [closed](Acl::is_closed), and a policy [unbound](PolicyCondition::unbound_key).
+//! a view is [closed](Acl::is_closed), and a policy [unbound](PlainSource::unbound_key).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{Access, AccessEdit, Acl, EVERYONE, Grants, Object, Premise, Privileges, Snapshot};
-use berth_types::{Code, Column, PlainSource, PolicyCondition, RelationKind, Result, Table, TableId};
+use berth_types::{Code, Column, PlainSource, RelationKind, Result, Table, TableId};
 
 use crate::format::SavedTable;
 
@@ -55,7 +55,7 @@ impl Sources<'_> {
                 !self.is_meant(key, &owner)
                     || source.check("", self.find(key)).and_then(|()| self.check_columns("", source)).is_err()
             };
-            security.repoint(is_lost, &PolicyCondition::unbound_key(None));
+            security.repoint(|source| is_lost(source).then(|| source.unbound_key(None)));
             notices.extend(security.notices(table));
         }
         let keys = table.sources().chain(acl.row_security.iter().flat_map(|it| it.sources()));
@@ -100,8 +100,7 @@ impl Sources<'_> {
             return then == Some(found.id);
         }
         let newest = then.map(|id| self.newest_id(id));
-        self.is_own && newest == Some(found.id)
-            || [&None, owner].contains(&&self.present.access.table(found.id).owner)
+        self.is_own && newest == Some(found.id) || self.present.may_stand_in(found.id, owner)
     }
 
     /// Views and policies read by position. So the table that they find must have the same columns in the same places.

@@ -1,35 +1,46 @@
 //! Which tables a policy reads once it has been in the recycle bin.
 //!
 //! Nothing keeps those from being dropped meanwhile, and whoever made a namesake would decide which rows it shows. So a
-//! policy is [unbound](PolicyCondition::unbound_key) from a table that is dropped, until that very table is brought back.
+//! policy is [unbound](PlainSource::unbound_key) from a table that is dropped, until that very table is brought back, or its own
+//! comes back and finds one that [may stand in](Snapshot::may_stand_in).
 
 use std::sync::Arc;
 
-use berth_types::{Code, PlainSource, PolicyCondition, Result, RowSecurity, Table, TableId};
+use berth_types::{Code, PlainSource, Result, Table, TableId};
 
 use crate::{AccessEdit, Edit, Snapshot};
 
 const SINCE_FEATURE_VERSION: u32 = 8;
 
 impl Snapshot {
-    pub(crate) fn repoint_policies(&mut self, before: &str, after: &str) {
-        let reads_it = |security: &RowSecurity| security.sources().any(|key| key == before);
-        let readers =
-            self.access.tables.iter().filter(|(_, acl)| acl.row_security.as_deref().is_some_and(reads_it));
+    pub(crate) fn repoint_policies(&mut self, new_key: impl Fn(&PlainSource) -> Option<String>) {
+        let readers = self.access.tables.iter().filter(|(_, acl)| {
+            let conditions = acl.row_security.iter().flat_map(|security| security.conditions());
+            conditions.flat_map(|(_, condition)| &condition.sources).any(|source| new_key(source).is_some())
+        });
         for table in Vec::from_iter(readers.map(|(id, _)| *id)) {
-            self.change_row_security(table, |it| it.repoint(|source| source.binding.key == before, after));
+            self.change_row_security(table, |it| it.repoint(&new_key));
         }
+    }
+
+    /// Whether a view or a policy of `owner` may read this table in the place of its own: no other role has chosen it.
+    pub fn may_stand_in(&self, table: TableId, owner: &Option<String>) -> bool {
+        [&None, owner].contains(&&self.access.table(table).owner)
     }
 
     pub(crate) fn unbind_policies_from(&mut self, dropped: &Table) {
         let lives_on = self.drafts.keys().any(|draft| self.retained[draft].replaces.contains(&dropped.id));
         if self.tracks_sources() && !lives_on {
-            self.repoint_policies(&dropped.name, &PolicyCondition::unbound_key(Some(dropped.id)));
+            self.repoint_policies(|it| {
+                (it.binding.key == dropped.name).then(|| it.unbound_key(Some(dropped.id)))
+            });
         }
     }
 
     pub(crate) fn rebind_policies_to(&mut self, undropped: &Table) {
-        self.repoint_policies(&PolicyCondition::unbound_key(Some(undropped.id)), &undropped.name);
+        self.repoint_policies(|it| {
+            (it.binding.key == it.unbound_key(Some(undropped.id))).then(|| undropped.name.clone())
+        });
     }
 
     fn tracks_sources(&self) -> bool {
@@ -47,18 +58,29 @@ impl Snapshot {
             let is_lost = |source: &PlainSource| {
                 is_recycled || source.check("", tables.get(&source.binding.key).map(|it| &*it.table)).is_err()
             };
-            self.change_row_security(id, |it| it.repoint(is_lost, &PolicyCondition::unbound_key(None)));
+            self.change_row_security(id, |it| it.repoint(|it| is_lost(it).then(|| it.unbound_key(None))));
         }
     }
 
-    /// What must follow the `UNDROP` of a table, while nothing notes which tables its policies have lost.
+    /// What must follow the `UNDROP` that has just brought back this table. While nothing notes which tables its policies
+    /// have lost, each may be a namesake.
     pub fn edits_after_undrop(&self, table: TableId) -> Vec<Edit> {
-        let Some(before) = self.access.table(table).row_security.as_ref().filter(|_| !self.tracks_sources())
-        else {
-            return Vec::new();
-        };
+        let acl = self.access.table(table);
+        let Some(before) = &acl.row_security else { return Vec::new() };
         let mut after = Arc::unwrap_or_clone(before.clone());
-        after.repoint(|_| true, &PolicyCondition::unbound_key(None));
+        after.repoint(|source| {
+            let key = source.lost_key().or((!self.tracks_sources()).then_some(&*source.binding.key))?;
+            let fits = |found: &&Table| {
+                let mut read = source.columns.iter().filter(|seen| seen.may_be_read(found));
+                self.may_stand_in(found.id, &acl.owner)
+                    && source.check("", Some(found)).is_ok()
+                    && read.all(|seen| self.is_or_was_called(found, seen.position, &seen.name))
+            };
+            match self.tables.get(key).map(|state| &*state.table).filter(fits) {
+                Some(found) => Some(found.name.clone()),
+                None => source.lost_key().is_none().then(|| source.unbound_key(None)),
+            }
+        });
         let changed = after.policies.into_iter().filter(|(name, policy)| before.policies[name] != *policy);
         changed.map(|(name, it)| Edit::Access(AccessEdit::Policy { table, name, policy: Some(it) })).collect()
     }

@@ -97,7 +97,7 @@ impl Snapshot {
     }
 
     pub(crate) fn follow_rename_in_policies(&mut self, before: &str, renamed: &Table) {
-        self.repoint_policies(before, &renamed.name);
+        self.repoint_policies(|source| (source.binding.key == before).then(|| renamed.name.clone()));
     }
 
     /// Fails if `edits`, which lead to `after`, take from a policy what it reads. `dropped` has the keys of the tables

@@ -24,7 +24,8 @@ impl Session {
         }
         self.notices.extend(snapshot.rename_taken_indexes([&mut table]));
         let table = Arc::new(table);
-        let edits = [vec![Edit::Undrop(table.clone())], snapshot.edits_after_undrop(table.id)].concat();
+        let mut edits = vec![Edit::Undrop(table.clone())];
+        edits.extend(snapshot.as_edited(&edits)?.edits_after_undrop(table.id));
         if let Some(security) = &snapshot.as_edited(&edits)?.access.table(table.id).row_security {
             self.notices.extend(security.notices(&table));
         }
