@@ -5,7 +5,7 @@ import pytest
 from cluster import ask
 from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
-from test_loads_and_restores import aside
+from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
 
 # ruff: noqa: F811
@@ -21,7 +21,6 @@ def resume_in_u(t):
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
 @pytest.mark.parametrize("is_renamed_first", [False, True])
-@known_bug("parts are looked up by the present name of their table")
 def test_resume_stores_undone_parts_again_in_a_renamed_table(db, tmp_path, source, is_renamed_first):
     t = Loads(db, tmp_path, "resume")
     t.load(1), t.save(source, "a"), t.load(2)
@@ -29,27 +28,24 @@ def test_resume_stores_undone_parts_again_in_a_renamed_table(db, tmp_path, sourc
         db.execute(f"{RENAME}; {FOLLOW}; {aside(t, source, 'a', 'r')}; DROP TABLE u; ALTER TABLE r RENAME TO u")
     else:
         t.restore(source, "a"), db.execute(f"{RENAME}; {FOLLOW}")
-    expect([resume_in_u(t), resume_in_u(t)] == [(None, [1, 2])] * 2)
+    assert [resume_in_u(t), resume_in_u(t)] == [(None, [1, 2])] * 2
 
 
-@known_bug("parts are looked up by the present name of their table")
 def test_resume_is_refused_in_a_renamed_table_that_was_mended(db, tmp_path):
     t = Loads(db, tmp_path, "resume")
     t.load(1), t.save("snapshot", "a"), t.load(2), db.execute(aside(t, "snapshot", "a", "r"))
     db.execute(f"TRUNCATE t; INSERT INTO t TABLE r; {RENAME}; {FOLLOW}")
-    expect(resume_in_u(t) == ("42710", [1]))
+    assert resume_in_u(t) == ("42710", [1])
 
 
-@known_bug("parts are looked up by the present name of their table")
 def test_and_if_only_the_list_of_a_renamed_table_went_back(db, tmp_path):
     t = Loads(db, tmp_path, "resume")
     t.load(1), t.save("snapshot", "a"), t.load(2)
     db.execute(f"RESTORE TABLE done FROM SNAPSHOT {t.schema}_a"), db.execute(RENAME)
     db.execute(FOLLOW)
-    expect(resume_in_u(t) == ("42710", [1, 2]))
+    assert resume_in_u(t) == ("42710", [1, 2])
 
 
-@known_bug("a backup of some tables picks labels by the present names of those")
 def test_a_renamed_table_brings_its_labels_to_another_cluster(start_cluster, tmp_path):
     with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
         t = Loads(old, tmp_path, "label")
@@ -57,7 +53,7 @@ def test_a_renamed_table_brings_its_labels_to_another_cluster(start_cluster, tmp
         old.execute(f"BACKUP TABLE u TO '{tmp_path}/a'")
         new.execute(f"RESTORE TABLE u AS t FROM '{tmp_path}/a'")
         t.db = new
-        expect(([t.load(number) for number in (1, 2, 3)], t.rows()) == ([None] * 3, [1, 2, 3]))
+        check_repeats(t, 3)
 
 
 @known_bug("the rows that a transaction copies to another layout pass for added by SQL")

@@ -135,7 +135,10 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>, is_whole: bool) ->
         || snapshot.access.roles.values().any(|role| role.has_later_options());
     let mut labels = snapshot.labels_for_backup();
     if !is_whole {
-        labels.keep_those_of(tables.iter().map(|saved| &saved.definition));
+        let definitions = tables.iter().map(|saved| &saved.definition);
+        let holdings =
+            Vec::from_iter(definitions.clone().map(|it| snapshot.holdings_at(it, snapshot.version)));
+        labels.keep_those_of(definitions.zip(&holdings));
     }
     for saved in &mut tables {
         (saved.holdings, saved.gaps, saved.cuts) =

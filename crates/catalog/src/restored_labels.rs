@@ -49,9 +49,16 @@ pub struct TableLabels<'a> {
 
 impl BackupLabels {
     /// Leaves only those of the loads into these tables. Gives the places that the remaining earlier ones had.
-    pub fn keep_those_of<'a>(&mut self, tables: impl IntoIterator<Item = &'a Table>) -> Vec<usize> {
-        let names = HashSet::<u64>::from_iter(tables.into_iter().map(|table| digest_of(&table.name)));
-        self.loads = self.loads.only(|it| it.kind().written.iter().any(|(name, _)| names.contains(name)));
+    pub fn keep_those_of<'a>(
+        &mut self,
+        tables: impl Iterator<Item = (&'a Table, &'a Holdings)>,
+    ) -> Vec<usize> {
+        let (names, holdings): (HashSet<u64>, Vec<_>) =
+            tables.map(|(table, holdings)| (digest_of(&table.name), holdings)).unzip();
+        self.loads = self.loads.only(|load| {
+            load.kind().written.iter().any(|(name, _)| names.contains(name))
+                || holdings.iter().any(|it| it.took(load))
+        });
         // Only a part's is known to have loaded no other table.
         self.keep_earlier(|label| label.is_of_a_part() && label.3.is_some_and(|name| names.contains(&name)))
     }
@@ -79,7 +86,8 @@ impl Snapshot {
         (if self.records_loads() { holdings } else { Holdings::default() }, gaps, cuts)
     }
 
-    fn holdings_at(&self, table: &Table, version: Version) -> Holdings {
+    /// They have its own id among the earlier ones.
+    pub fn holdings_at(&self, table: &Table, version: Version) -> Holdings {
         let mut holdings =
             self.labels.holdings_of(table.id).as_of(table.id, Moment { cluster: self.cluster, version });
         holdings.restores = self.restores_of(table);
@@ -102,7 +110,8 @@ impl Snapshot {
     ) -> Result<(Vec<Label>, Vec<Origin>)> {
         let known = HashSet::<Label>::from_iter(self.labels());
         let own = self.own_version_of(&backup);
-        let selected = (!is_whole).then(|| backup.keep_those_of(tables.iter().map(|it| it.table)));
+        let selected =
+            (!is_whole).then(|| backup.keep_those_of(tables.iter().map(|it| (it.table, it.holdings))));
         let places = backup.keep_earlier(|label| !known.contains(label)).into_iter();
         let places = Vec::from_iter(places.map(|at| selected.as_ref().map_or(at, |all| all[at])));
         // A history that this cluster has left counts as another cluster's.

@@ -3,7 +3,7 @@
 //! A part's label tells. One without a label counts as it is listed, unless by the clock a restore may have changed that.
 //! Clocks only ever give a reason to refuse.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use berth_types::{Table, TableId};
 
@@ -35,14 +35,22 @@ impl Snapshot {
         self.restores_of(table).is_some()
     }
 
-    /// The remembered parts that were loaded under the table's name, each with whether the table holds it.
-    fn parts_of(&self, table: &Table) -> HashMap<Name, (Try<'_>, Holding)> {
+    /// The remembered parts that are `listed` for the table, or were loaded into it or under its name, each with whether the
+    /// table holds it. It may have been renamed since.
+    fn parts_of(&self, table: &Table, listed: &BTreeSet<ListedPart>) -> HashMap<Name, (Try<'_>, Holding)> {
         let (restores, loaded) = (self.restores_of(table), Some(digest_of(&table.name)));
+        let listed = HashSet::<Name>::from_iter(listed.iter().map(ListedPart::name));
+        let holdings = self.holdings_at(table, self.version);
+        let is_own = |(name, commit): &(Name, Try)| {
+            commit.loaded() == loaded
+                || listed.contains(name)
+                || matches!(*commit, Try::Recorded(entry) if holdings.took(entry))
+        };
         let earlier = self.labels.earlier_of(*PARTS).map(|it| (name_of(it.0), Try::Earlier(it)));
         let recorded = self.labels.loads.entries().filter(|it| it.role() == *PARTS);
         let all = earlier.chain(recorded.map(|it| (it.name(), Try::Recorded(it))));
         let mut parts = HashMap::new();
-        for (name, commit) in all.filter(|(_, commit)| commit.loaded() == loaded) {
+        for (name, commit) in all.filter(is_own) {
             let holding = match (self.holding(restores.as_ref(), Some(table), commit), commit) {
                 // Every run repeats all of its list, so each later DELETE would stop it. With no restored table in sight,
                 // that DELETE is as any other, which RESUME does not make up for.
@@ -93,7 +101,7 @@ impl Snapshot {
         {
             return false;
         }
-        let mut unlisted = self.parts_of(table);
+        let mut unlisted = self.parts_of(table, parts);
         parts.iter().for_each(|part| _ = unlisted.remove(&part.name()));
         unlisted
             .into_values()
@@ -124,7 +132,8 @@ impl Snapshot {
         let Some(restores) = self.restores_of(table) else {
             return Some(parts.iter().filter(|it| it.was_undone).map(|it| it.loaded_at_us).collect());
         };
-        let (mut undone, mut forgotten, mut unlisted) = (BTreeSet::new(), Vec::new(), self.parts_of(table));
+        let (mut undone, mut forgotten, mut unlisted) =
+            (BTreeSet::new(), Vec::new(), self.parts_of(table, parts));
         let (mut is_newly_undone, mut is_run_since) = (false, false);
         let (mut last_held, mut last_unsure) = (None, None);
         // The restores have left all parts up to this time alone.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use berth_types::{ClusterId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::loads::{Loads, Moment};
+use super::loads::{Entry, Loads, Moment};
 use super::{Labels, Writes};
 
 /// Of one table. The oldest go, which only causes refusals.
@@ -133,6 +133,12 @@ impl Holdings {
             }
             _ => Holding::Unknown,
         }
+    }
+
+    /// Whether the commit wrote to one of its earlier ids, under whatever name.
+    pub(crate) fn took(&self, commit: Entry) -> bool {
+        let wrote = |id| commit.kind().written.iter().any(|it| it.1 == id);
+        self.earlier.iter().any(|it| it.until.cluster == commit.moment().cluster && wrote(it.table))
     }
 
     /// Those of a new table that has the rows which this one, with the id `table`, had then.
