@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -48,6 +49,27 @@ def test_an_export_that_is_overtaken_fails_and_harms_nothing(cluster, name, held
             released.set()
         assert first.result() == error
     assert cluster.sql(f"SELECT who FROM read_parquet('{cluster.store.url(name)}')") == [("second",)]
+
+
+def test_an_export_that_claims_a_finished_place_takes_its_marker_away_before_it_fails(cluster):
+    reached, released = threading.Event(), threading.Event()
+
+    def hold(method, path):
+        if method == "PUT" and "finished/UNFINISHED" in path and not reached.is_set():
+            reached.set(), released.wait()
+        elif method == "DELETE" and "finished/UNFINISHED" in path and released.is_set():
+            time.sleep(1)
+
+    cluster.proxy.fault = hold
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(export, cluster, "first", "finished")
+        try:
+            assert reached.wait(60)
+            assert export(cluster, "second", "finished") is None
+        finally:
+            released.set()
+        assert first.result() == "58P02"
+    assert cluster.sql(f"SELECT who FROM read_parquet('{cluster.store.url('finished')}')") == [("second",)]
 
 
 def test_an_export_that_is_cancelled_as_it_begins_takes_its_marker_away(cluster):

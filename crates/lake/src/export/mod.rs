@@ -106,7 +106,16 @@ impl Export {
         let Place { address, .. } = &site.destination.place;
         let has_made_folder = !site.destination.place.is_remote()
             && !mounts::apart(tokio::fs::try_exists(address)).await.map_err(|it| unreadable(address, it))?;
-        let export = Export { site: Some(site.clone()), has_made_folder, is_naming: false };
+        let mut export = Export { site: Some(site), has_made_folder, is_naming: false };
+        if let Err(error) = export.claim().await {
+            export.clear_away().await;
+            return Err(error);
+        }
+        Ok(export)
+    }
+
+    async fn claim(&self) -> Result<()> {
+        let site = self.site();
         // Before the claim, so that it goes with the claim if the folder is removed.
         site.store
             .put(&site.staging.clone().join(BEGUN), "".into())
@@ -117,7 +126,7 @@ impl Export {
             // Another may have come and finished since the first look.
             site.check_empty(true).await?;
         }
-        Ok(export)
+        Ok(())
     }
 
     /// For a [`Writer`].
@@ -133,11 +142,15 @@ impl Export {
     /// Takes all the receipts of the query, or its error. Returns the number of rows.
     pub async fn finish(mut self, receipts: Result<Vec<RecordBatch>>) -> Result<u64> {
         let outcome = async { self.publish(&receipts?).await }.await;
-        // So that the statement can be sent again at once. It goes on if this is dropped.
+        self.clear_away().await;
+        outcome
+    }
+
+    /// Waited for, so that the statement can be sent again at once, and a rival's files read. It goes on if this is dropped.
+    async fn clear_away(&mut self) {
         if let Some(removal) = self.remove() {
             _ = tokio::time::timeout(SWEPT_AGAIN_AFTER / 2, removal).await;
         }
-        outcome
     }
 
     fn site(&self) -> &Site {
