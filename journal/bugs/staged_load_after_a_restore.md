@@ -8,6 +8,8 @@
 
 **What else was weighed.** Guessing that the job will write a restored table would refuse ordinary repeats after any restore.
 
-**Test.** `test_a_staged_load_is_stored_again` in `tests/test_loads_and_restores.py`. `test_a_staged_load_is_stored_again_in_another_cluster` in `tests/test_open_files.py` is expected to fail.
+**Since then.** A repeat is judged by what was written, so a staged load that was undone gets `42710` again, and needs a new label.
+
+**Test.** `test_a_staged_load_that_is_undone_is_refused` in `tests/test_loads_and_restores.py`, and its twin for another cluster in `tests/test_open_files.py`.
 
 **Cost.** About 15 bytes for such a label. Backups lack the note, so another cluster still refuses.
