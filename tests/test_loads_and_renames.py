@@ -64,3 +64,18 @@ def test_a_replay_after_a_change_of_layout_inside_a_transaction(db, tmp_path):
     outcome = t.load(2), t.rows()
     assert outcome in [(None, [1, 2]), ("42710", [1])]
     expect(outcome[0] is None)
+
+
+@known_bug("the backup of a table that was truncated and renamed lacks the labels from before")
+def test_a_refilled_and_renamed_table_brings_its_labels_to_another_cluster(start_cluster, tmp_path):
+    with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
+        t = Loads(old, tmp_path, "label")
+        t.load(1)
+        for statement in "CREATE TABLE kept AS TABLE t", "TRUNCATE t", "INSERT INTO t TABLE kept", RENAME:
+            old.execute(statement)
+        old.execute(f"BACKUP TABLE u TO '{tmp_path}/a'")
+        new.execute(f"RESTORE TABLE u AS t FROM '{tmp_path}/a'")
+        t.db = new
+        assert t.rows() == [1]
+        t.load(1)
+        expect(t.rows() == [1], t.rows())

@@ -5,6 +5,7 @@ import pytest
 
 import releases
 from cluster import BERTH, ask
+from known_bugs import expect, known_bug
 from doors import log_in, over_postgres
 from test_earlier_rights import OPEN, SETUP
 
@@ -175,3 +176,14 @@ def test_nothing_is_bound_by_name_during_an_upgrade_or_after_it(start_cluster, m
         db.execute("UNDROP TABLE after")
         ann.execute(forge["waiting"])
         assert [ask(ann, f"TABLE {name}") for name in tables] == ["2BP01"] * 3
+
+
+@known_bug("a policy that comes back takes a namesake of the admins for its table, whoever has filled that")
+def test_nor_can_a_reader_supply_it_by_way_of_the_admins(db, ann):
+    db.execute(BIND)
+    db.execute("DROP TABLE t, allowed")
+    ann.execute(FORGED)
+    db.execute("ALTER TABLE allowed OWNER TO admin; GRANT SELECT ON allowed TO PUBLIC")
+    db.execute("UNDROP TABLE t")
+    seen = ask(ann, "TABLE t")
+    expect(seen in ("2BP01", OPEN), seen)

@@ -11,5 +11,3 @@
 **Since then.** A repeat is judged by what was written, so a staged load that was undone gets `42710` again, and needs a new label.
 
 **Test.** `test_a_staged_load_that_is_undone_is_refused` in `tests/test_loads_and_restores.py`, and its twin for another cluster in `tests/test_open_files.py`.
-
-**Cost.** About 15 bytes for such a label. Backups lack the note, so another cluster still refuses.
