@@ -5,8 +5,8 @@ import pytest
 
 import releases
 from cluster import BERTH, ask
-from known_bugs import expect, known_bug
 from doors import log_in, over_postgres
+from known_bugs import expect, known_bug
 from test_earlier_rights import OPEN, SETUP
 
 BIND = "ALTER POLICY first ON t USING (n IN (SELECT n FROM allowed))"
