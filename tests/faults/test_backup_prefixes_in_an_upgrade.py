@@ -23,7 +23,7 @@ def test_backups_go_to_the_prefix_that_was_named_once_the_upgrade_is_finished(s3
     assert cluster.sql("SELECT v FROM by_the_release") == [(3,)]
     assert [path.name for path in s3.path("").iterdir()] == [quote("tromsø")]
 
-    for node in *cluster.workers[1:], cluster.coordinators[0]:
+    for node in cluster.workers[1], cluster.coordinators[0], cluster.workers[2]:
         upgrade.replace(cluster, node, BERTH)
     cluster.sql("FINISH UPGRADE")
     names.append(back_up(0))
