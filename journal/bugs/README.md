@@ -238,6 +238,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A rolling restart failed a long query that had sent no rows yet](restarts_fail_a_query_without_rows.md)
 - [A query was taken for the killer of a zone's workers](zone_outage_blamed_on_a_query.md)
 - [A sorted result that was made again came out of order](remade_result_out_of_order.md)
+- [One kill failed a result sorted by a sum of floats, beside a series](range_bound_beside_a_series.md)
 - [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
 - [A test of etcd sometimes began with a dead member](a_test_of_etcd_lost_a_port.md)
 - [One kill failed a large ROLLUP with a sum of floats](one_kill_fails_a_large_rollup.md)

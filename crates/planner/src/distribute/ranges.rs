@@ -99,7 +99,8 @@ impl Distributor<'_> {
         let keys: Vec<SortKey> = keys.filter(|key| seen.insert(key.column)).collect();
         // A scan is placed anew, so that it reads only the keys. Anything else would repeat its exchanges.
         let sampled = if tree.is_scan() { self.place(tree, &seen, &[]) } else { input.clone() };
-        let sample = self.sample(sampled, &keys, &tree.varying(self.columns).unwrap_or_default());
+        // If not even the rows are known to repeat, any key may vary.
+        let sample = self.sample(sampled, &keys, &tree.varying(self.columns).unwrap_or(seen));
         let range = self.columns.add("range", &DataType::Int32);
         let route = Route::Ranges { order: keys, number: range };
         let arms = input.arms().into_iter().map(|arm| {
