@@ -12,6 +12,7 @@ import resource
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Awaitable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
@@ -20,12 +21,12 @@ from typing import Any, TypeVar
 import clones
 import lab
 import programs
-from monday import berth, host, score, singly, timed
+from monday import berth, host, score, singly, timed, timeline
 from monday.check import Checked, check
 from monday.dialects import POSTGRES
 from monday.driver import Driver, today
 from monday.engines import PEERS, Engine
-from monday.load import load
+from monday.load import load, version_of
 from monday.mart import Mart
 from monday.oracle import Oracle
 from monday.setup import PARTS, SETUPS, Setup
@@ -49,7 +50,9 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("setup", nargs="?", choices=SETUPS, default="quick")
     add("--engine", choices=["berth", *PEERS], default="berth", help="a peer gets the pages alone")
-    add("--url", type=names, help="the coordinators of a running cluster that has no mart of this seed")
+    add(
+        "--url", type=names, help="the coordinators of a running cluster. A run goes on with the mart of an earlier one"
+    )
     add("--seed", type=int, default=1)
     add("--rows", type=lambda text: int(float(text)), help="of facts, such as 3e6")
     add("--feed-rows", type=int, help="a second")
@@ -59,6 +62,7 @@ def arguments() -> argparse.Namespace:
     add("--duration", dest="duration_s", type=float, metavar="SECONDS")
     add("--with", dest="parts", type=names, help=f"only these beside the pages: {','.join(PARTS)}, or nothing")
     add("--mix", choices=MIXES, help="few-repeats: a fifth of the pages repeat. unseen, with --singly: all are new")
+    add("--timeline", action="store_true", help="say where the time of a sample of tiles went")
     add("--search", action="store_true", help="for the highest rate at which the pages pass")
     add(
         "--singly",
@@ -89,8 +93,8 @@ def arguments() -> argparse.Namespace:
     options.singly |= options.setup == "dense"
     if options.mix == "unseen" and not (options.singly or options.dump):
         parser.error("--mix unseen needs --singly")
-    if options.setup == "marts" and not options.url:
-        parser.error("marts needs --url")
+    if options.setup in ("marts", "fleet") and not options.url:
+        parser.error(f"{options.setup} needs --url")
     if options.engine in PEERS and (options.up or options.url):
         parser.error("--up and --url are for Berth")
     if options.search and (options.url or options.singly):
@@ -134,7 +138,7 @@ def mart_of(options: argparse.Namespace, setup: Setup, years: int = 5) -> Iterat
 
 @contextlib.contextmanager
 def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iterator[Engine]:
-    """At version 0."""
+    """At the set-up's version."""
     settings = options.set + ["berth.query_cache=off", "berth.view_rewrite=off"] * options.no_reuse
     loads = _folder(oracle.mart, programs.WORK if options.keep else options.data or oracle.folder)
     for_workers = setup.workers * setup.worker_cores
@@ -145,7 +149,6 @@ def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iter
             with host.running_on(cores.workers if cores else host.ALLOWED):
                 yield peer
     elif options.url:
-        asyncio.run(load(options.url, oracle))
         yield berth.Berth(lab.found_at(options.url, oracle.folder), oracle.mart.schema, settings)
     else:
         flags = [f"--workers={setup.workers}", f"--coordinators={setup.coordinators}"]
@@ -159,6 +162,14 @@ def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iter
             print(f"{programs.BERTH}; {cores or 'not pinned'}", file=sys.stderr)
             with host.running_on(cores.driver if cores else host.ALLOWED):
                 yield berth.LocalBerth(cluster, oracle.mart.schema, settings, cores)
+
+
+def _loaded_version(urls: list[str], setup: Setup, oracle: Oracle) -> int:
+    if (version := asyncio.run(version_of(urls, oracle.mart))) is None:
+        began = time.monotonic()
+        asyncio.run(load(urls, oracle, setup.buckets, streams=len(urls)))
+        print(f"loaded and sealed in {time.monotonic() - began:.0f} s", file=sys.stderr)
+    return version or 0
 
 
 def _run(engine: Engine, work: Awaitable[Result]) -> Result:
@@ -195,7 +206,7 @@ def _figures(oracle: Oracle, page_ms: float, stored_bytes: int, checked: Checked
 
 
 def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
-    _extend(oracle, 1.5 * options.pages / setup.rate)
+    _extend(oracle, setup.version + 1.5 * options.pages / setup.rate)
     with engine_of(options, setup, oracle) as engine:
         stored_bytes = engine.stored_bytes()
         driver, costs = _run(engine, singly.run(engine, oracle, setup, options.pages, options.only))
@@ -214,13 +225,15 @@ def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Rep
 
 
 def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
-    _extend(oracle, setup.warm_up_s + setup.end_s)
+    _extend(oracle, setup.version + setup.warm_up_s + setup.end_s)
     with engine_of(options, setup, oracle) as engine:
         stored_bytes = engine.stored_bytes()
         driver = _run(engine, timed.run(engine, oracle, setup))
         growth = engine.stored_bytes() / stored_bytes
     record, by_years = driver.record, []
     print(score.describe(record, setup), flush=True)
+    if record.timelines:
+        print(timeline.describe(record.timelines), flush=True)
     checked = _checked(options, oracle, driver)
     if "years" in setup.parts:
         fed = replace(setup, parts=("feed",))
@@ -285,7 +298,7 @@ def stay_up(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> None:
         print(*berth.urls_of(engine.cluster), flush=True)
         print(f"The nodes are listed in {engine.cluster.dir}/cluster.json", file=sys.stderr)
         if "feed" in (options.parts or []):
-            _extend(oracle, setup.duration_s)
+            _extend(oracle, setup.version + setup.duration_s)
             _run(engine, Driver(engine, oracle.mart, replace(setup, parts=("feed",))).feed(oracle))
             print("The feed has ended", file=sys.stderr)
         signal.pause()
@@ -315,6 +328,8 @@ def main() -> None:
     if not (options.no_build or options.url or options.engine in PEERS or "BERTH_BINARY" in os.environ):
         programs.build(with_server=True)
     with mart_of(options, setup) as oracle:
+        if options.url:
+            setup = replace(setup, version=_loaded_version(options.url, setup, oracle))
         if options.up:
             return stay_up(options, setup, oracle)
         report = (run_singly if options.singly else search if options.search else run_timed)(options, setup, oracle)

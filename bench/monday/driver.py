@@ -13,7 +13,7 @@ from multiprocessing import sharedctypes
 
 import pyarrow as pa
 
-from monday import background, host
+from monday import background, host, timeline
 from monday.berth import Berth
 from monday.check import Answer, Query, utc
 from monday.client import Client, Failure
@@ -97,6 +97,7 @@ class Record:
     other_bytes: int = 0
     cpu_s: dict[str, float] = field(default_factory=dict)
     strains: list[Strain] = field(default_factory=list)
+    timelines: list[timeline.Timeline] = field(default_factory=list)
     stolen_share: float = 0
     errors: dict[str, Errors] = field(default_factory=dict)
 
@@ -110,7 +111,7 @@ class Driver:
 
     def __init__(self, engine: Engine, mart: Mart, setup: Setup, fed: Progress | None = None):
         self.engine, self.mart, self.setup, self.record = engine, mart, setup, Record()
-        self.fed = fed or sharedctypes.RawValue(Progress)
+        self.fed = fed or sharedctypes.RawValue(Progress, setup.version, setup.version)
         self.answers: list[Answer] = []
         self.start_s, self.zero, self.give_up_s = 0.0, time.monotonic(), math.inf
 
@@ -195,10 +196,11 @@ class Driver:
 
     async def feed(self, oracle: Oracle) -> None:
         """A commit is timed from its own second, so a feed that falls behind shows. The next one is read meanwhile."""
-        seconds, loads = range(math.ceil(self.start_s), math.ceil(self.setup.end_s)), self.loads(oracle, 1)
+        seconds, first = range(math.ceil(self.start_s), math.ceil(self.setup.end_s)), self.fed.confirmed + 1
+        loads = self.loads(oracle, first)
         try:
             async with asyncio.timeout(self.give_up_s - self.now_s()):
-                for batch, due_s in enumerate(seconds, 1):
+                for batch, due_s in enumerate(seconds, first):
                     following = asyncio.create_task(asyncio.to_thread(self.loads, oracle, batch + 1))
                     await self.until(due_s)
                     await self.commit(loads)
@@ -276,6 +278,15 @@ class Driver:
             await self.until(at_s + TAIL_EVERY_S)
         if self.record.summaries:
             self.record.other_bytes = await asyncio.to_thread(self.berth.stored_bytes) - self.record.summaries[-1].bytes
+
+    async def follow_tiles(self) -> None:
+        await self.until(0)
+        self.record.timelines = await asyncio.to_thread(
+            timeline.sample,
+            self.berth.cluster.coordinators[0],
+            f"{self.mart.schema}_pages",
+            lambda: self.now_s() > self.setup.duration_s,
+        )
 
     async def meter(self) -> None:
         await self.until(0)

@@ -67,9 +67,8 @@ class Table:
         return f"""SELECT {", ".join(values)}, k, batch::INTEGER AS since, {is_deleted} AS is_deleted
                    FROM (SELECT *, n * 8 + slot AS k, k * 1000003 + batch AS v FROM ({keys}))"""
 
-    def loaded_keys(self) -> str:
-        return f"""SELECT n, unnest(range({self.slots_of_booking()})) AS slot, 0 AS batch
-                   FROM range({self.numbers.start}, {self.numbers.stop}) numbers(n)"""
+    def loaded_keys(self, numbers: str) -> str:
+        return f"SELECT n, unnest(range({self.slots_of_booking()})) AS slot, 0 AS batch FROM {numbers}"
 
 
 @dataclass(frozen=True)
@@ -89,6 +88,11 @@ class Mart:
     @property
     def bookings(self) -> int:
         return self.rows // ROWS_A_BOOKING
+
+    @property
+    def new_bookings(self) -> int:
+        """In each commit."""
+        return max(round(self.feed_rows / ROWS_A_BOOKING * NEW_SHARE), 1)
 
     @property
     def accounts(self) -> int:
@@ -126,7 +130,7 @@ class Mart:
             return f"""SELECT DISTINCT pick(draw, 80, {len(table.numbers)}) AS n, 0 AS slot, batch
                 FROM {draws(table.changes)}"""
         count, bookings = self.bookings, self.feed_rows / ROWS_A_BOOKING
-        new, changed = max(round(bookings * NEW_SHARE), 1), round(bookings * (1 - NEW_SHARE) * (table.slots + 1) / 2)
+        new, changed = self.new_bookings, round(bookings * (1 - NEW_SHARE) * (table.slots + 1) / 2)
         first_new = f"({count} + (batch - 1) * {new})"
         # The first seven tenths of the bookings are over a year old, and the last twentieth is of about ten weeks.
         earlier = f"""CASE WHEN part(draw, 81) < {OLD_SHARE / (1 - NEW_SHARE)} THEN pick(draw, 82, {count * 7 // 10})

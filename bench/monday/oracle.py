@@ -18,7 +18,7 @@ from monday.mart import SHEETS, Mart, Table
 
 Rows = list[tuple[Any, ...]]
 FOR_EVER = 2**31 - 1
-LOAD_ROWS = 1_000_000
+LOAD_ROWS, LOADS_MAX = 1_000_000, 270
 FILE = "oracle.duckdb"
 
 
@@ -54,9 +54,13 @@ class Oracle:
         for macro in self.mart.macros():
             db.execute(f"CREATE OR REPLACE MACRO {macro}")
         for table in self.mart.tables():
+            # A table is read on all cores, and a range on one.
+            db.execute(
+                f"CREATE OR REPLACE TABLE numbers AS FROM range({table.numbers.start}, {table.numbers.stop}) r(n)"
+            )
             db.execute(
                 f"""CREATE OR REPLACE TABLE all_{table.name} AS SELECT *, {FOR_EVER} AS until
-                    FROM ({table.rows(table.loaded_keys())})"""
+                    FROM ({table.rows(table.loaded_keys("numbers"))})"""
             )
             db.execute(f"""CREATE OR REPLACE VIEW {schema}.{table.name} AS SELECT {table.names()}
                 FROM main.all_{table.name}
@@ -96,7 +100,7 @@ class Oracle:
         """Version 0, in order of time."""
         with self.db.cursor() as cursor:
             rows = cursor.sql(f"SELECT {table.names()} FROM all_{table.name} WHERE since = 0")
-            for batch in rows.to_arrow_reader(LOAD_ROWS):
+            for batch in rows.to_arrow_reader(max(LOAD_ROWS, self.mart.rows // LOADS_MAX)):
                 yield pa.Table.from_batches([batch])
 
     def changes(self, table: Table, batch: int) -> pa.Table:

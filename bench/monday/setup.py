@@ -26,6 +26,11 @@ class Setup:
     # One of traffic.MIXES.
     mix: str = "usual"
     worker_cores: int = 1
+    # Of the co-located tables, unless Berth is to choose.
+    buckets: int | None = None
+    # The feed's commits that earlier runs have made.
+    version: int = 0
+    timeline: bool = False
 
     @property
     def page_processes(self) -> int:
@@ -61,6 +66,8 @@ SETUPS = {
     "monday": Setup(24, 2, 270_000_000, 8000, memory_part=0.5),
     # One of the four marts. Each has a driver and a seed of its own.
     "marts": Setup(90, 3, 1_000_000_000, 7500, rate=3),
+    # The pages and the feed of all four, on one mart.
+    "fleet": Setup(600, 3, 1_000_000_000, 30_000, buckets=8192),
     # Only for one tile at a time.
     "dense": Setup(1, 2, 100_000_000, 1000, warm_up_s=60, duration_s=300, worker_cores=4),
 }

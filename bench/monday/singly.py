@@ -84,7 +84,8 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: int, only: li
     driver, costs = Driver(engine, oracle.mart, setup), Costs(pages)
     chosen = list(visits(Traffic(oracle.mart, setup.mix), pages, only))
     is_fed = isinstance(engine, Berth) and "feed" in setup.parts
-    batches = [driver.loads(oracle, batch + 1) for batch in range(math.ceil(len(chosen) / setup.rate) * is_fed)]
+    commits = math.ceil(len(chosen) / setup.rate) * is_fed
+    batches = [driver.loads(oracle, setup.version + batch + 1) for batch in range(commits)]
     meter = Meter(engine)
 
     async def other(name: str, work: Awaitable[object]) -> None:
@@ -92,8 +93,8 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: int, only: li
 
     async def open_pages(first: int, end: int) -> None:
         for sent, (number, visit, queries) in enumerate(chosen[first:end], first):
-            if is_fed and driver.fed.confirmed <= sent / setup.rate:
-                await other("commit", asyncio.wait_for(driver.commit(batches[driver.fed.confirmed]), PATIENCE_S))
+            if is_fed and (made := driver.fed.confirmed - setup.version) <= sent / setup.rate:
+                await other("commit", asyncio.wait_for(driver.commit(batches[made]), PATIENCE_S))
             if number < 0 and queries:
                 await meter.cpu_ms(driver.page(replace(visit, queries=queries), driver.now_s()))
             for query in queries * (number >= 0):

@@ -44,6 +44,7 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup) -> Driver:
         "analysts": Driver.analysts,
     }
     parts = [(name, work) for name, work in beside.items() if name in setup.parts]
+    parts += [("timeline", Driver.follow_tiles)] * setup.timeline
     count = setup.page_processes
     parts += [("pages", functools.partial(Driver.pages, visits=visits[first::count])) for first in range(count)]
     with contextlib.ExitStack() as stack:
