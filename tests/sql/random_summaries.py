@@ -92,6 +92,9 @@ ALTERATIONS = [
 class Hunt:
     """One seed's tables and dashboards."""
 
+    # The setting that turns off what is tested.
+    twin = "berth.query_cache"
+
     def __init__(self, cluster, seed):
         self.cluster, self.seed, self.rng = cluster, seed, random.Random(seed)
         self.names = {name: f"s{seed}_{name}" for name in TABLES}
@@ -197,10 +200,10 @@ class Hunt:
                 if is_private:
                     db.execute(ending)
 
-    def compare(self, db, sql, settings):
+    def compare(self, db, sql, settings, of_both=()):
         # A session with a limit of its own takes no other query's rows, and so reaches the workers.
-        got = self.outcome(db, sql, {"berth.query_memory": "1GB"} | settings)
-        expected = self.outcome(db, sql, {"berth.query_cache": "off"})
+        got = self.outcome(db, sql, {"berth.query_memory": "1GB"} | settings | dict(of_both))
+        expected = self.outcome(db, sql, {"berth.query_cache": "off", self.twin: "off"} | dict(of_both))
         self.counts.update(queries=1, with_rows=bool(expected))
         if got != expected:
             self.reports.append(
@@ -288,27 +291,27 @@ def run_seeds(cluster, seeds, jobs=4, kind=Hunt):
 
     rng, hunts, counts = random.Random(seeds[0]), [kind(cluster, seed) for seed in seeds], Counter()
     with ThreadPoolExecutor(jobs) as pool:
-        list(pool.map(Hunt.create, hunts))
+        list(pool.map(kind.create, hunts))
         for number in range(ROUNDS):
             if number:
                 (restart_all, kill_one)[number % 2]()
-            list(pool.map(Hunt.round, hunts))
+            list(pool.map(kind.round, hunts))
     counts["with_hits"] = int(cluster.coordinators[0].metric("berth_queries_with_partial_hits_total"))
     return sum((hunt.counts for hunt in hunts), counts), [report for hunt in hunts for report in hunt.reports]
 
 
-def main():
+def main(kinds):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("seeds", help="one seed, or FIRST-LAST")
-    parser.add_argument("--kind", choices=KINDS, default="plain")
+    parser.add_argument("--kind", choices=kinds, default=next(iter(kinds)))
     arguments = parser.parse_args()
     first, _, last = arguments.seeds.partition("-")
     with Cluster(arguments.folder, workers=3) as cluster:
-        counts, reports = run_seeds(cluster, range(int(first), int(last or first) + 1), kind=KINDS[arguments.kind])
+        counts, reports = run_seeds(cluster, range(int(first), int(last or first) + 1), kind=kinds[arguments.kind])
     print(*reports, dict(counts), sep="\n")
     return 1 if reports else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(KINDS))

@@ -39,12 +39,13 @@ pub struct FragmentPlan {
     pub(crate) root: Arc<dyn Operator>,
     pub(crate) parts: usize,
     pub(crate) shared: Option<Arc<Shared>>,
+    borrows: bool,
 }
 
 /// For the process that has built it.
 impl From<crate::Plan> for FragmentPlan {
     fn from(plan: crate::Plan) -> FragmentPlan {
-        FragmentPlan { root: plan.into_operator(), parts: 0, shared: None }
+        FragmentPlan { root: plan.into_operator(), parts: 0, shared: None, borrows: false }
     }
 }
 
@@ -65,7 +66,8 @@ impl FragmentPlan {
                 operators.push(operators::compile(step, inputs, &FUNCTIONS).map_err(error)?);
             }
             let root = operators.pop().expect("a plan has a step");
-            Ok(FragmentPlan { root, parts: steps.len() + DECODED_PARTS.get() - parts_before, shared: None })
+            let parts = steps.len() + DECODED_PARTS.get() - parts_before;
+            Ok(FragmentPlan { root, parts, shared: None, borrows: false })
         };
         contain(|| meter::folding(decode))
     }
@@ -79,7 +81,12 @@ impl FragmentPlan {
     /// table of those is built by the first run that needs it, and stays reserved until the copy is dropped.
     pub fn sharing(&self, same: Vec<bool>) -> FragmentPlan {
         let shared = same.contains(&true).then(|| Arc::new(Shared::new(same)));
-        FragmentPlan { root: self.root.clone(), parts: self.parts, shared }
+        FragmentPlan { root: self.root.clone(), shared, ..*self }
+    }
+
+    /// The same plan, for a caller that heeds [`Request::borrowing`]. For any other, a borrowed join is an ordinary one.
+    pub fn borrowing(self) -> FragmentPlan {
+        FragmentPlan { borrows: true, ..self }
     }
 
     /// The batches that `open` gives must have the right types; names and nullability are put on here.
@@ -112,6 +119,7 @@ impl FragmentPlan {
             states,
             sliced: None,
             shared: self.shared.clone(),
+            borrows: self.borrows,
             memory: context.memory.clone(),
             waiting: Waiting::default(),
             line: profile.map(Profile::first_line),

@@ -34,7 +34,7 @@ pub fn run_locally(plan: &LogicalPlan, session: SessionState, context: &RunConte
             .map_err(error)
             .boxed()
     };
-    FragmentPlan { root: plan.into_operator(), parts: 0, shared: None }.run(open, None, context)
+    FragmentPlan::from(plan).run(open, None, context)
 }
 
 async fn read(

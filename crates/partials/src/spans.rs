@@ -1,10 +1,50 @@
 //! The ranges of times or keys that parts have.
 
-use berth_storage::Span;
+use std::sync::Arc;
+
+use berth_storage::{Part, Span};
+use berth_types::Result;
+
+use crate::key::Key;
+use crate::store::{Origin, Record, Store};
+use crate::summary::{decode, encode};
 
 /// A part is compared with so many that begin after it.
 const NEIGHBOURS: usize = 4;
 const SCATTERED_OVER_COMPACT: u128 = 4;
+
+/// Of a column of integers in each of `parts`. Those that take a read from the disk are kept.
+pub async fn read_spans(
+    store: &Arc<Store>,
+    origin: &Arc<Origin>,
+    parts: impl IntoIterator<Item = &Part>,
+    column: usize,
+) -> Result<Vec<Span>> {
+    let (mut found, mut unknown) = (Vec::new(), Vec::new());
+    for part in parts {
+        let mut span = part.known_span(Some(column));
+        if span == Span::ALL {
+            let key = Key::of(&("span", part.replica(), part.stored_name(), column));
+            match decode(store.in_memory(key)) {
+                Some(kept) => span = kept,
+                None => unknown.push((found.len(), key, part.clone())),
+            }
+        }
+        found.push(span);
+    }
+    if unknown.is_empty() {
+        return Ok(found);
+    }
+    let origin = origin.clone();
+    let read = store.blocking(move |store| {
+        for (at, key, part) in unknown {
+            found[at] = part.read_span(column);
+            store.remember(key, Record { bytes: encode(&found[at]), cost_us: 0, origin: origin.clone() });
+        }
+        found
+    });
+    read.await
+}
 
 /// For each of a bucket's parts, whether it is *scattered*: far wider than a lasting part that lies inside it. Such a part
 /// has a feed's late rows, and seals keep replacing it. The parts come with whether they are lasting.

@@ -123,11 +123,15 @@ impl Summary {
 
     /// A record of one input, which other summaries may use too.
     pub fn shared(&self, input: usize, bytes: Bytes) -> Record {
+        Record { bytes, cost_us: SUPPORT_COST_US, origin: self.origin_of(input) }
+    }
+
+    pub fn origin_of(&self, input: usize) -> Arc<Origin> {
         let mut tables = self.origin.tables.clone();
         if let Input::Scan(scan) = self.input(input) {
             tables.retain(|purges| purges.table == scan.table);
         }
-        Record { bytes, cost_us: SUPPORT_COST_US, origin: Arc::new(Origin { summary: 0, tables }) }
+        Arc::new(Origin { summary: 0, tables })
     }
 
     pub fn input(&self, index: usize) -> &Input {
@@ -153,7 +157,10 @@ impl Summary {
 
     /// In Arrow's form.
     pub fn scan(&self, index: usize, slice: &Slice, runtime_filters: Vec<RuntimeFilter>) -> Chunks {
-        self.driver.open_slice(Request { index, morsel: None, runtime_filters, grains: None }, slice)
+        self.driver.open_slice(
+            Request { index, morsel: None, runtime_filters, grains: None, borrowing: None },
+            slice,
+        )
     }
 
     pub fn count(&self, counts: PartialCounts) {

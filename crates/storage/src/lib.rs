@@ -6,6 +6,7 @@
 //! Everything here blocks, except [`Store::try_read`] and [`Scanner::poll_next`].
 
 mod batches;
+mod beside;
 mod bitmap_files;
 mod bloom;
 mod bucket_keys;
@@ -70,6 +71,7 @@ mod upkeep_memory;
 mod written;
 mod zone;
 
+pub use beside::{Beside, FIRST_BESIDE, PackedColumn, PackedMask};
 pub use changes::{CheckedLink, Difference, Excerpt, Verdict};
 pub use collect::{Intent, Versions, Vote};
 pub use contents::{Contents, Part};
@@ -87,7 +89,7 @@ pub use log::owner::Owner;
 pub use part::{Overlap, PartName, StoredName};
 pub use reclaim::ScrubCursor;
 pub use reserve::Purpose;
-pub use scan::Scanner;
+pub use scan::{RowGroup, Scanner, Widener};
 pub use sealed::{Built, Crew, Download, SealLimits};
 pub use span::Span;
 pub use store::{Arrival, Shortfall, Store, Usage};

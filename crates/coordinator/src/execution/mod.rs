@@ -258,7 +258,7 @@ impl QueryExecution {
             split_seals: self.split_seals(&task, &program),
             cost_us: task.cost_us,
             caching: self.caching[task.fragment.index()],
-            purges: self.purges(task.fragment),
+            purges: self.purges(),
             is_profiled: self.is_profiled,
             limits: AttemptLimits {
                 inline_bytes_max,
@@ -335,8 +335,8 @@ impl QueryExecution {
         found
     }
 
-    fn purges(&self, fragment: FragmentId) -> Vec<berth_types::Purges> {
-        let tables = self.sizes.tables.keys().filter(|_| self.caching[fragment.index()] != Caching::Off);
+    fn purges(&self) -> Vec<berth_types::Purges> {
+        let tables = self.sizes.tables.keys();
         tables
             .map(|&table| berth_types::Purges { table, count: self.workers.snapshot.purges(table) })
             .collect()

@@ -68,7 +68,8 @@ impl Input {
         runtime_filters: Vec<RuntimeFilter>,
         grains: Option<Vec<Grain>>,
     ) -> ChunkStream {
-        let mut chunks = (run.open)(Request { index: self.index, morsel: None, runtime_filters, grains });
+        let mut chunks =
+            (run.open)(Request { index: self.index, morsel: None, runtime_filters, grains, borrowing: None });
         if let Some(line) = run.line.clone() {
             let is_sliced = run.sliced == Some(self.index);
             let count = move |chunk: &berth_columns::Chunk| {

@@ -19,7 +19,7 @@ use crate::deletions::{Basis, Since};
 use crate::driver::Slice;
 use crate::key::Key;
 use crate::rows::{self, Digest};
-use crate::spans::scattered;
+use crate::spans::{read_spans, scattered};
 use crate::summary::{Summary, decode, encode};
 use crate::units::Unit;
 
@@ -313,7 +313,8 @@ pub async fn narrow(
     for open in slices {
         let (index, morsel, grains) =
             (summary.decomposable.scan, request.morsel.clone(), Some(only(summary, link.scan_column)));
-        let mut chunks = open(Request { index, morsel, runtime_filters: Vec::new(), grains });
+        let mut chunks =
+            open(Request { index, morsel, runtime_filters: Vec::new(), grains, borrowing: None });
         while let Some(chunk) = chunks.try_next().await? {
             let own = integers(&chunk.columns[link.scan_column]);
             all = all.join(span(&own));
@@ -352,35 +353,17 @@ fn span(keys: &[i64]) -> Span {
     ends.map_or(Span::NONE, |(least, greatest)| Span { least: least.into(), greatest: greatest.into() })
 }
 
-/// Those of each part in `columns` of its table. They are kept, since finding them reads from the disk.
+/// Those of each part in `columns` of its table.
 async fn spans(
-    summary: &Arc<Summary>,
+    summary: &Summary,
     input: usize,
     parts: &[(Bucket, Part)],
     columns: Vec<usize>,
 ) -> Result<Vec<Spans>> {
-    if columns.is_empty() {
-        return Ok(vec![Vec::new(); parts.len()]);
+    let (mut all, origin) = (vec![Vec::new(); parts.len()], summary.origin_of(input));
+    for column in columns {
+        let spans = read_spans(&summary.store, &origin, parts.iter().map(|(_, part)| part), column).await?;
+        all.iter_mut().zip(spans).for_each(|(own, span)| own.push(span));
     }
-    let keys = Vec::from_iter(
-        parts.iter().map(|(_, it)| Key::of(&("spans", it.replica(), it.stored_name(), &columns))),
-    );
-    let mut found = Vec::from_iter(
-        keys.iter().map(|key| decode::<Spans>(summary.store.in_memory(*key)).unwrap_or_default()),
-    );
-    let unknown = Vec::from_iter(
-        (0..parts.len()).filter(|at| found[*at].is_empty()).map(|at| (at, parts[at].1.clone())),
-    );
-    if unknown.is_empty() {
-        return Ok(found);
-    }
-    let own = summary.clone();
-    let read = summary.store.blocking(move |store| {
-        for (at, part) in unknown {
-            found[at] = columns.iter().map(|column| part.read_span(*column)).collect();
-            store.remember(keys[at], own.shared(input, encode(&found[at])));
-        }
-        found
-    });
-    read.await
+    Ok(all)
 }

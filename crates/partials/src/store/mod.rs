@@ -16,6 +16,7 @@ mod tests;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use berth_exec::Reservation;
 use berth_types::{Error, PartialCounts, Purges, Result, SummaryStatus, TableId};
@@ -57,6 +58,17 @@ pub struct Store {
     /// For digests of rows, so that no client can aim two sets of them at one. It is a record too.
     seed: u64,
     runtime: Handle,
+    pub borrowed: BorrowedCounts,
+}
+
+/// The stored rows of the row groups that borrowed joins have met.
+#[derive(Default)]
+pub struct BorrowedCounts {
+    /// With their columns, and of those, the ones for which a lender's were made first.
+    pub read_rows: AtomicU64,
+    pub made_rows: AtomicU64,
+    /// Left to the ordinary join.
+    pub joined_rows: AtomicU64,
 }
 
 #[derive(Default)]
@@ -89,6 +101,7 @@ impl Store {
             reservation: Mutex::new(reservation),
             memory_bytes_max,
             runtime: Handle::current(),
+            borrowed: BorrowedCounts::default(),
         }
     }
 

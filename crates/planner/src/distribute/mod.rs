@@ -20,6 +20,7 @@
 //! distributions alone (`tree/distribution.rs`).
 
 mod aggregate;
+mod borrow;
 mod coarser;
 mod cost;
 mod costly_distinct;
@@ -95,7 +96,8 @@ pub fn distribute(
         shared: HashMap::new(),
         hidden: ColSet::new(),
     };
-    distributor.result(tree, &result)
+    let (placed, assembly) = distributor.result(tree, &result);
+    (Placed { tree: borrow::borrowed(&placed.tree, columns, options), ..placed }, assembly)
 }
 
 /// The tree for one run that is given all its inputs, which needs no more exchanges than it has.

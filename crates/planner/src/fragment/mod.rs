@@ -4,6 +4,7 @@ mod lower;
 mod outline;
 mod shuffled;
 mod variants;
+mod wide;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;

@@ -13,6 +13,7 @@ mod files;
 mod ids;
 mod inexact;
 pub mod key_bitmaps;
+pub mod loans;
 mod order;
 mod ties;
 mod unique;

@@ -15,6 +15,7 @@ use super::top::Top;
 use super::{WINDOW_GROUPS, Window};
 use crate::Part;
 use crate::batches::{Batches, Selected};
+use crate::beside::{Besides, FIRST_BESIDE};
 use crate::bucket_keys::BucketKeys;
 use crate::check::{Check, Passes};
 use crate::deal::Deal;
@@ -63,6 +64,7 @@ pub(super) struct Filter {
     pub picks: Vec<u32>,
     /// Of every row group that is being read.
     pub bitmaps: Bitmaps,
+    pub besides: Besides,
 }
 
 /// A row group that is being read.
@@ -81,6 +83,9 @@ impl<'a> Visit<'a> {
     pub fn drop_deleted(&mut self, bitmaps: &Bitmaps, picks: &mut Vec<u32>) {
         if let Some(deleted) = self.part.deleted.as_ref().filter(|_| self.rows() > 0) {
             deleted.filter(bitmaps, self.group.first_row as u32, &mut self.selected.rows, picks);
+        }
+        if let Some(beside) = &self.selected.columns.beside {
+            beside.filter(&mut self.selected.rows, picks);
         }
     }
 
@@ -110,6 +115,7 @@ impl Filter {
             deal: None,
             picks: Vec::new(),
             bitmaps: Bitmaps::default(),
+            besides: Besides::default(),
         };
         for range in &scan.ranges {
             let (column, zone) = (range.column, Zone::around(range));
@@ -197,8 +203,8 @@ impl Filter {
     /// Once it has all its checks.
     pub fn want(&mut self, batches: &Batches) {
         let tested = self.checks.iter().flat_map(Check::columns).chain(self.searched_column());
-        self.wanted =
-            Wanted::new(tested.chain(self.deal.iter().flat_map(Deal::all_columns)).chain(batches.wanted()));
+        let all = tested.chain(self.deal.iter().flat_map(Deal::all_columns)).chain(batches.wanted());
+        self.wanted = Wanted::new(all.filter(|column| in_table(*column) < FIRST_BESIDE));
     }
 
     /// Where the pages of the wanted columns are. A miss would otherwise wait for each in turn.
@@ -313,6 +319,15 @@ impl Filter {
         })
     }
 
+    /// By what is in memory for as long as its segment is listed.
+    #[inline]
+    pub fn may_read_group(&self, part: &Part, index: usize) -> bool {
+        let group = part.segment.group(index);
+        self.may_search(part, &group.sort_zone)
+            && !self.top.as_ref().is_some_and(|top| top.cuts_off_group(part, index))
+            && group.resident_directory().is_none_or(|it| self.may_match(it, part.groups > 1))
+    }
+
     /// Reads the row groups that are all in the cache, and returns the others.
     pub fn read_cached<'a>(
         &mut self,
@@ -324,12 +339,7 @@ impl Filter {
             let chunks = part.segment.group(index).resident_directory().map_or(&[][..], |it| &it.chunks);
             self.limits.iter().filter_map(|(column, _)| chunks.get(*column)).for_each(prefetch);
         }
-        window.retain(|(part, index)| {
-            let group = part.segment.group(*index);
-            self.may_search(part, &group.sort_zone)
-                && !self.top.as_ref().is_some_and(|top| top.cuts_off_group(part, *index))
-                && group.resident_directory().is_none_or(|it| self.may_match(it, part.groups > 1))
-        });
+        window.retain(|(part, index)| self.may_read_group(part, *index));
 
         let locked: SmallVec<[_; WINDOW_GROUPS]> = window
             .iter()
@@ -346,8 +356,9 @@ impl Filter {
                 Some(columns) if columns.directory().is_some_and(|it| !self.may_match(it, true)) => {
                     group.slots.touch_directory()
                 }
-                Some(columns) => {
+                Some(mut columns) => {
                     group.slots.touch_all(&self.wanted);
+                    columns.beside = self.besides.of(part.segment.serial, index);
                     visits.push(self.visit(part, group, columns))
                 }
                 None => {
@@ -398,7 +409,7 @@ impl Filter {
                 let (check, Selected { columns, rows, is_exact }) =
                     (&mut self.checks[turn], &mut visit.selected);
                 let directory = visit.group.resident_directory().or(columns.directory());
-                let chunk = directory.map(|directory| &directory.chunks[check.column]);
+                let chunk = directory.and_then(|directory| directory.chunks.get(check.column));
                 *is_exact &= !check.is_left_out(rows.len(), rows.len() * batches.wanted().len(), false)
                     && check.apply(columns, (|| visit.part.bucket(), chunk), rows, &mut self.picks);
                 self.prefetch(visit, turn + 1, batches);

@@ -221,6 +221,7 @@ impl Miss {
             None => take(&mut reader.spare_columns),
         };
 
+        columns.beside = filter.besides.of(part.segment.serial, self.group);
         let mut visit = Visit::new(part, group, columns.with_own(own), progress.rows.clone());
         let (pages, replies, is_admitted) = (&mut self.pages, &mut self.replies, progress.is_admitted);
         let mut step = Step { reader, segment, directory, pages, replies, is_admitted };

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
+use crate::beside::Beside;
 use crate::bloom::Bloom;
 use crate::decoded::{Decoded, in_table, is_presence};
 use crate::prefetch::prefetch;
@@ -43,6 +44,7 @@ struct Blooms(Vec<(usize, Bloom)>);
 pub(crate) struct Columns<'a> {
     cached: RwLockReadGuard<'a, Cached>,
     own: Vec<(usize, Decoded)>,
+    pub beside: Option<Arc<Beside>>,
 }
 
 /// The columns that a scan may read.
@@ -132,6 +134,7 @@ impl Columns<'_> {
         self.cached
             .column(column)
             .or_else(|| self.own.iter().find(|(own, _)| *own == column).map(|(_, own)| own))
+            .or_else(|| self.beside.as_ref()?.column(column))
     }
 
     pub fn is_cached(&self, column: usize) -> bool {
@@ -180,12 +183,12 @@ impl Slots {
     pub fn try_lock(&self, wanted: &Wanted) -> Option<Columns<'_>> {
         let cached = self.cached.try_read()?;
         wanted.columns().filter_map(|column| cached.column(column)).for_each(prefetch);
-        Some(Columns { cached, own: Vec::new() })
+        Some(Columns { cached, own: Vec::new(), beside: None })
     }
 
     /// Hold no others meanwhile.
     pub fn lock(&self) -> Columns<'_> {
-        Columns { cached: self.cached.read(), own: Vec::new() }
+        Columns { cached: self.cached.read(), own: Vec::new(), beside: None }
     }
 
     pub(super) fn lock_to_change(&self) -> RwLockWriteGuard<'_, Cached> {

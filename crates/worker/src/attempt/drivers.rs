@@ -12,15 +12,18 @@
 //! that others have filled. Then the whole output is dropped, and the drivers run again one at a time, with none of the
 //! query's others on this worker. They wait a while for other queries to free memory, and then the attempt fails.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use berth_columns::{Chunk, Grain};
+use berth_columns::Chunk;
 use berth_exchange::{Buffer, Builder, Router, Selection};
-use berth_exec::{Chunks, MEMORY_WAIT_MAX, Partitions, Request, RunContext, Transit, chunk_bytes};
+use berth_exec::{
+    Borrowing, Chunks, MEMORY_WAIT_MAX, Partitions, Pass, Request, RunContext, Transit, chunk_bytes,
+};
+use berth_storage::{Contents, Scanner};
 use berth_types::{
     Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy, batch_bytes,
 };
@@ -45,6 +48,7 @@ const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What an attempt's drivers share.
 pub(super) struct Drivers {
+    itself: Weak<Drivers>,
     pub attempt: Arc<Attempt>,
     pub prepared: Arc<Prepared>,
     pub inputs: Arc<[LocalInput]>,
@@ -88,11 +92,13 @@ pub(super) async fn run(
     let drivers = |_beside_others: Option<_>| {
         // Drivers that are short of memory free each table as soon as they can.
         let same = program.inputs.iter().enumerate().map(|input| _beside_others.is_some() && is_same(input));
-        Arc::new(Drivers {
+        let plan = prepared.plan.sharing(same.collect()).borrowing();
+        Arc::new_cyclic(|itself| Drivers {
+            itself: itself.clone(),
             attempt: attempt.clone(),
             prepared: prepared.clone(),
             inputs: inputs.clone(),
-            plan: prepared.plan.sharing(same.collect()),
+            plan,
             is_only_driver: assignments.len() == 1,
             partitions_in_first_morsel,
             router: router.clone(),
@@ -170,18 +176,14 @@ impl Drivers {
         let export = self.attempt.run.export.as_ref().map(|orders| (orders, assignment.clone()));
         let states = self.state_source(&assignment);
         let (drivers, counter) = (self.clone(), read_bytes.clone());
-        let open = move |Request { index, morsel, runtime_filters, grains }| {
+        let open = move |mut request: Request| {
             let counter = counter.clone();
             let count = move |chunk: &_| _ = counter.fetch_add(chunk_bytes(chunk) as u64, Relaxed);
-            let morsel = morsel.map(|morsel| Assignment::of(assignment.whole[morsel].iter().copied()));
-            let rows = drivers.input(
-                index,
-                &drivers.inputs[index],
-                morsel.as_ref().unwrap_or(&assignment),
-                drivers.is_only_driver && morsel.is_none(),
-                runtime_filters,
-                grains,
-            );
+            let morsel =
+                request.morsel.take().map(|morsel| Assignment::of(assignment.whole[morsel].iter().copied()));
+            let (local, is_everything) =
+                (&drivers.inputs[request.index], drivers.is_only_driver && morsel.is_none());
+            let rows = drivers.input(request, local, morsel.as_ref().unwrap_or(&assignment), is_everything);
             rows.inspect_ok(count).boxed()
         };
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
@@ -224,21 +226,32 @@ impl Drivers {
         held.resize(builder.unbudgeted_bytes())
     }
 
+    pub fn scanner(
+        &self,
+        contents: Arc<[Contents]>,
+        scan: &Scan,
+        borrowing: Option<(Arc<Borrowing>, Pass)>,
+    ) -> Scanner {
+        let worker = &self.attempt.worker;
+        let Some(borrowing) = borrowing else { return worker.replicas.scan(contents, scan) };
+        let driver = self.itself.upgrade().expect("it is being used");
+        let (scan, widener) = berth_partials::borrowed::scan(&worker.summaries, driver, borrowing, scan);
+        worker.replicas.scan(contents, &scan).widened_by(widener)
+    }
+
     pub fn input(
         &self,
-        index: usize,
+        Request { index, runtime_filters, grains, borrowing, .. }: Request,
         local: &LocalInput,
         assignment: &Assignment,
         is_everything: bool,
-        runtime_filters: Vec<RuntimeFilter>,
-        grains: Option<Vec<Grain>>,
     ) -> Chunks {
         let program = &self.prepared.program;
         match (local, &program.inputs[index]) {
             (LocalInput::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
                 let wanted = buckets_to_read(scan, assignment, is_everything, &runtime_filters);
-                let mut scanner = attempt.worker.replicas.scan(contents.clone(), scan);
+                let mut scanner = self.scanner(contents.clone(), scan, borrowing);
                 if let Some(wanted) = wanted {
                     scanner = scanner.only(
                         wanted.iter().filter_map(|partition| buckets.binary_search(partition).ok()).collect(),

@@ -92,23 +92,27 @@ impl berth_partials::Driver for Drivers {
         self.inputs[input].rows().map_or(0, |rows| rows.rows())
     }
 
-    fn open(&self, Request { index, runtime_filters, grains, .. }: Request, buckets: &[Bucket]) -> Chunks {
-        let assignment = Assignment::of(buckets.iter().copied());
-        self.input(index, &self.inputs[index], &assignment, false, runtime_filters, grains)
+    fn open(&self, request: Request, buckets: &[Bucket]) -> Chunks {
+        let (local, assignment) = (&self.inputs[request.index], Assignment::of(buckets.iter().copied()));
+        self.input(request, local, &assignment, false)
     }
 
-    fn open_slice(&self, Request { index, runtime_filters, grains, .. }: Request, slice: &Slice) -> Chunks {
+    fn open_slice(&self, request: Request, slice: &Slice) -> Chunks {
         if slice.buckets.is_empty() {
             return stream::empty().boxed();
         }
-        if let (Some(period), Input::Scan(scan)) = (&slice.period, &self.program().inputs[index]) {
+        if let (Some(period), Input::Scan(scan)) = (&slice.period, &self.program().inputs[request.index]) {
             let mut scan = scan.clone();
             scan.ranges.push(period.clone());
-            return self.scan(&scan, slice, runtime_filters, grains);
+            let scanner = self.scanner(slice.contents.clone(), &scan, request.borrowing);
+            return self
+                .attempt
+                .chunks_of(scanner.through(request.runtime_filters).for_grains(request.grains))
+                .boxed();
         }
         let assignment = Assignment::of(slice.buckets.iter().copied());
         let sliced = LocalInput::Buckets(slice.buckets.clone(), slice.contents.clone());
-        self.input(index, &sliced, &assignment, true, runtime_filters, grains)
+        self.input(request, &sliced, &assignment, true)
     }
 
     fn scan(

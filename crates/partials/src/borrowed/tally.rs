@@ -1,0 +1,134 @@
+//! A *tally* has the digest of each block of one part's live rows: of their keys, and of one more column.
+//!
+//! Digests add up. So a hull's is the sum over all parts, however the rows lie in them, and a deleted row is subtracted.
+
+use std::collections::BTreeMap;
+use std::num::Wrapping;
+use std::ops::RangeInclusive;
+
+use berth_columns::simd;
+use berth_exec::{Blocks, Chunks};
+use berth_types::Result;
+use berth_types::hash::mix;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use roaring::RoaringBitmap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::cells::{Cells, Dictionary, with_keys};
+use crate::rows::Digest;
+
+const ENTRY_BYTES: usize = size_of::<i64>() + size_of::<u128>();
+const HEAD_BYTES: usize = 2 * size_of::<u64>();
+
+/// The digest of the part's deleted rows, and the number of blocks. Then each block, ascending, with the sum of the digests
+/// up to it. Then the deleted rows. It is searched as it is stored.
+#[derive(Clone)]
+pub struct Tally(pub Bytes);
+
+/// The digests by block, while they change.
+#[derive(Default)]
+pub struct Sums(BTreeMap<i64, Digest>);
+
+fn entry(bytes: &[u8; ENTRY_BYTES]) -> (i64, Digest) {
+    let (block, sum) = (bytes.first_chunk().expect("it fits"), bytes.last_chunk().expect("it fits"));
+    (i64::from_le_bytes(*block), Wrapping(u128::from_le_bytes(*sum)))
+}
+
+impl Tally {
+    pub fn new(Sums(sums): Sums, deleted: &RoaringBitmap, deleted_digest: u64) -> Tally {
+        let mut bytes = Vec::with_capacity(HEAD_BYTES + sums.len() * ENTRY_BYTES + deleted.serialized_size());
+        bytes.extend([deleted_digest, sums.len() as u64].map(u64::to_le_bytes).as_flattened());
+        let mut sum = Digest::default();
+        for (block, own) in sums {
+            sum += own;
+            bytes.extend(block.to_le_bytes().into_iter().chain(sum.0.to_le_bytes()));
+        }
+        deleted.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        Tally(bytes.into())
+    }
+
+    pub fn deleted_digest(&self) -> u64 {
+        self.word(0)
+    }
+
+    pub fn digest(&self, hull: &RangeInclusive<i64>) -> Digest {
+        let entries = self.entries();
+        let sum_of =
+            |count: usize| count.checked_sub(1).map_or(Digest::default(), |last| entry(&entries[last]).1);
+        let ends = [
+            entries.partition_point(|own| entry(own).0 < *hull.start()),
+            entries.partition_point(|own| entry(own).0 <= *hull.end()),
+        ];
+        sum_of(ends[1]) - sum_of(ends[0])
+    }
+
+    /// With the rows that were deleted.
+    pub fn opened(&self) -> Option<(Sums, RoaringBitmap)> {
+        let mut before = Digest::default();
+        let sums =
+            self.entries().iter().map(entry).map(|(at, sum)| (at, sum - std::mem::replace(&mut before, sum)));
+        let deleted = &self.0[HEAD_BYTES + size_of_val(self.entries())..];
+        Some((Sums(sums.collect()), RoaringBitmap::deserialize_from(deleted).ok()?))
+    }
+
+    fn entries(&self) -> &[[u8; ENTRY_BYTES]] {
+        &self.0[HEAD_BYTES..].as_chunks().0[..self.word(1) as usize]
+    }
+
+    fn word(&self, at: usize) -> u64 {
+        u64::from_le_bytes(self.0.as_chunks().0[at])
+    }
+}
+
+impl Sums {
+    /// Adds rows, or takes them out. Their first columns are so many `keys`, and one more may follow.
+    pub async fn change(
+        &mut self,
+        mut chunks: Chunks,
+        (keys, blocks): (usize, Option<Blocks>),
+        seed: u64,
+        adds: bool,
+    ) -> Result<()> {
+        while let Some(chunk) = chunks.try_next().await? {
+            let mut dictionaries = Vec::from_iter(chunk.columns.iter().map(|_| Dictionary::default()));
+            let all = Cells::all(&chunk, &mut dictionaries);
+            let [low, high] = [seed, mix(seed)].map(|seed| hashes(&all, &dictionaries, seed));
+            let (has_keys, mut run) = (with_keys(&all[..keys]), None::<(i64, Digest)>);
+            for row in (0..chunk.rows).filter(|row| has_keys.as_ref().is_none_or(|it| it.is_valid(*row))) {
+                let block = blocks.map_or(0, |Blocks { key, shift }| all[key].values[row] >> shift);
+                self.add(run.take_if(|(own, _)| *own != block), adds);
+                run.get_or_insert((block, Digest::default())).1 +=
+                    u128::from(high[row]) << 64 | u128::from(low[row]);
+            }
+            self.add(run, adds);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn add(&mut self, run: Option<(i64, Digest)>, adds: bool) {
+        if let Some((block, digest)) = run {
+            *self.0.entry(block).or_default() += if adds { digest } else { -digest };
+        }
+    }
+}
+
+/// Half of each row's digest. Each step is a permutation, so two rows collide only by the chance of the secret `seed`.
+fn hashes(columns: &[Cells], dictionaries: &[Dictionary], seed: u64) -> Vec<u64> {
+    let mut all = vec![mix(seed); columns[0].values.len()];
+    for (cells, Dictionary { texts, .. }) in columns.iter().zip(dictionaries) {
+        let texts = Vec::from_iter(texts.iter().map(|text| xxh3_64_with_seed(text, seed) as i64));
+        let of_texts =
+            (!texts.is_empty()).then(|| Vec::from_iter(cells.values.iter().map(|at| texts[*at as usize])));
+        let (values, before) =
+            (of_texts.as_ref().unwrap_or(&cells.values), cells.nulls.as_ref().map(|_| all.clone()));
+        simd!(for (hash, value) in all.iter_mut().zip(values) {
+            *hash = mix(mix(*hash ^ *value as u64) ^ seed);
+        });
+        if let Some((nulls, before)) = cells.nulls.as_ref().zip(before) {
+            (!nulls.inner()).set_indices().for_each(|row| all[row] = before[row]);
+        }
+    }
+    all
+}

@@ -1,0 +1,70 @@
+//! The *wide* form of some borrowed joins: their inputs' filters and computations, over one scan that has all the columns.
+
+use std::rc::Rc;
+
+use berth_exec::{Loan, Loans};
+use datafusion::common::JoinType;
+
+use crate::JoinStrategy;
+use crate::tree::loans::Lending;
+use crate::tree::{Col, Columns, Node, Op, Scan, Tree};
+
+/// A smaller row group is in the tail, and is replaced before its columns have paid.
+const GROUP_ROWS_MIN: f64 = 512.0;
+/// Of the lender's rows in a bucket. With more, a change outdates the columns of more facts.
+const BLOCK_ROWS: f64 = 256.0;
+/// A join of fewer facts is borrowed only when forced. Both limits then shrink with them, so that tests meet every case.
+const FULL_BUCKET_ROWS: u64 = 8192;
+
+/// `top` is the highest of the joins, and its facts are the input `first`.
+pub fn of(top: &Node, first: usize, columns: &Columns) -> (Tree, Loans) {
+    let is_borrowed =
+        |node: &&Node| matches!(&node.op, Op::Join(it) if it.strategy == Some(JoinStrategy::Borrowed));
+    let mut joins =
+        Vec::from_iter(std::iter::successors(Some(top), |node| Some(&*node.inputs[0]).filter(is_borrowed)));
+    joins.reverse();
+    let facts = &joins[0].inputs[0];
+    let leaf = facts.leaves()[0];
+    let Op::Scan(scan) = &leaf.op else { unreachable!("facts are scanned") };
+    let (mut scan, mut each) = (Scan::clone(scan), Vec::new());
+    let added = leaf.output.iter().copied().filter(|own| scan.columns.iter().all(|(other, _)| other != own));
+    let added = Vec::from_iter(added);
+    let scale = (scan.state.rows / scan.state.buckets.len() as u64).next_power_of_two().min(FULL_BUCKET_ROWS);
+    let scale = scale as f64 / FULL_BUCKET_ROWS as f64;
+    for (node, lender) in joins.iter().zip(first + 1..) {
+        let lending = Lending::of(node, columns).expect("only such a join is marked");
+        scan.columns.extend(lending.columns.iter().map(|at| lending.lender.columns[*at]));
+        let blocks = lending.blocks(scale * BLOCK_ROWS);
+        let needs_partner = matches!(&node.op, Op::Join(join) if join.kind == JoinType::Inner);
+        each.push(Loan { lender, keys: lending.keys, columns: lending.columns, needs_partner, blocks });
+    }
+    let output = scan.columns.iter().map(|(column, _)| *column).chain(added).collect();
+    let mut tree = Rc::new(Node { op: Op::Scan(scan), output, ..leaf.clone() });
+
+    // A policy's filter is the lowest of its side, and stays below that side's others. The lowest of all sides become one,
+    // which the scan can then sign for.
+    let sides = std::iter::once(facts).chain(joins.iter().map(|node| &node.inputs[1]));
+    let (mut lowest, mut others) = (Vec::new(), Vec::new());
+    for side in sides {
+        let mut operators = side.operators().into_iter().rev().skip(1).map(|node| node.op.clone()).peekable();
+        if let Some(Op::Filter(conditions)) = operators.next_if(|op| matches!(op, Op::Filter(_))) {
+            lowest.extend(conditions);
+        }
+        others.extend(operators);
+    }
+    for mut op in (!lowest.is_empty()).then_some(Op::Filter(lowest)).into_iter().chain(others) {
+        if let Op::Compute(values) = &mut op {
+            values.retain(|(_, value)| tree.has(&Col::used_by([value])));
+        }
+        let inputs = vec![tree];
+        tree = Rc::new(Node {
+            output: op.columns(&inputs),
+            op,
+            inputs,
+            estimate: top.estimate.clone(),
+            height: 0,
+        });
+    }
+    Rc::make_mut(&mut tree).output = top.output.clone();
+    (tree, Loans { facts: first, each, group_rows_min: (scale * GROUP_ROWS_MIN) as usize })
+}

@@ -1,0 +1,84 @@
+"""What workers do with the joined columns that they keep beside the facts: share, check, keep and erase them."""
+
+import contextlib
+from collections import Counter
+
+import psycopg
+import pytest
+
+from cluster import wait_until
+from test_summary_store import ORDERS, Mart
+
+LINES = 2 * ORDERS
+JOINED = "lines l LEFT JOIN orders o USING (account, id)"
+BY_CHANNEL = f"SELECT channel, sum(units), count(*) FROM {JOINED} GROUP BY 1"
+
+
+@pytest.fixture
+def mart(start_cluster):
+    with contextlib.closing(Mart(start_cluster(workers=1), "mart")) as mart:
+        mart.db.execute("SET berth.query_cache = off; SET berth.hedging = off")
+        yield mart
+
+
+def check(mart, sql):
+    """Returns how many rows were read with borrowed columns, had those made first, and were left to the join."""
+    counts = lambda: Counter({how: mart.metric(f"berth_borrowed_{how}_rows") for how in ("read", "made", "joined")})
+    before, rows = counts(), Counter(mart.db.execute(sql).fetchall())
+    used = counts() - before
+    mart.db.execute("SET berth.borrowed_columns = off")
+    assert rows == Counter(mart.db.execute(sql).fetchall()), sql
+    assert counts() - before == used
+    mart.db.execute("RESET berth.borrowed_columns")
+    return used
+
+
+def test_one_query_leaves_a_column_for_all_others(mart):
+    assert "borrowed left join" in str(mart.db.execute(f"EXPLAIN {BY_CHANNEL}").fetchall())
+    assert check(mart, BY_CHANNEL) == {"read": LINES, "made": LINES}
+    other = f"SELECT line, max(l.day) FROM {JOINED} WHERE channel <> 'channel 1' AND l.day > '2020-02-02' GROUP BY 1"
+    assert set(check(mart, other)) == {"read"}
+
+
+def test_only_a_changed_value_has_columns_made_again_and_only_near_its_key(mart):
+    check(mart, BY_CHANNEL)
+    mart.db.execute("UPDATE orders SET total = 0 WHERE id % 100 = 1")
+    assert check(mart, BY_CHANNEL) == {"read": LINES}
+    for change in ["UPDATE orders SET channel = NULL WHERE id = 50001", "DELETE FROM orders WHERE id = 30001"]:
+        mart.db.execute(change)
+        assert 0 < check(mart, BY_CHANNEL)["made"] < LINES / 10
+
+
+def test_rows_with_two_partners_are_left_to_the_join(mart):
+    mart.db.execute("INSERT INTO orders SELECT account, id, day + 400, rep, 'twin' FROM orders WHERE id = 50001")
+    assert 0 < check(mart, BY_CHANNEL)["joined"] < LINES / 10
+    mart.db.execute("DELETE FROM orders WHERE channel = 'twin'")
+    assert not check(mart, BY_CHANNEL)["joined"]
+
+
+def test_columns_are_made_in_less_memory_than_the_join_takes(mart):
+    mart.db.execute("SET berth.query_memory = '2MB'")
+    sql = BY_CHANNEL.replace("count(*)", "sum(total), max(weight)")
+    assert "spilled" not in str(mart.db.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+    assert check(mart, sql) == {"read": LINES}
+
+
+def test_columns_outlast_a_restart_but_no_purge_and_give_no_rights(mart):
+    mart.db.execute("UPDATE orders SET channel = 'a secret' WHERE id = 50001")
+    check(mart, BY_CHANNEL)
+    mart.db.execute("SET berth.query_cache = on")
+    mart.await_disk("a marker")
+    mart.db.execute("SET berth.query_cache = off")
+    assert mart.has_on_disk("a secret")
+    mart.cluster.workers[0].restart()
+    assert check(mart, BY_CHANNEL) == {"read": LINES}
+
+    mart.db.execute("CREATE ROLE clerk; GRANT USAGE ON SCHEMA mart TO clerk; GRANT SELECT ON lines TO clerk")
+    mart.db.execute("SET ROLE clerk")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        mart.db.execute(BY_CHANNEL)
+    mart.db.execute("RESET ROLE")
+
+    mart.db.execute("DELETE FROM orders WHERE id = 50001")
+    mart.db.execute("VACUUM orders")
+    wait_until(lambda: not mart.has_on_disk("a secret"), "the value to be erased")
