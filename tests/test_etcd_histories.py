@@ -90,6 +90,7 @@ def test_a_member_that_hung_while_an_operator_overrode_the_others_wait_rejoins(c
         return tip(hung) == theirs
 
     assert comes_true(has_their_tip, 20)
+    assert "standing for election" not in hung.log.read_text().rpartition("given up this one's history")[0]
     hung.wait_healthy()
     others[0].kill()
     start(cluster.coordinators)

@@ -8,7 +8,11 @@
 //! for the disks and the CPU as a write does, but needs no entry. A leader has *stalled* if read after read overtakes a write,
 //! and nothing is committed. The read also shows that this member has every committed entry, and so can win.
 //! A leader that was elected in its stall answers no read either, and only a much longer time can tell that.
+//!
+//! Nothing may be committed on the other followers either. A member whose [history](super::histories) was given up sees all of
+//! the above under a sound leader, and would depose it again and again.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,12 +73,18 @@ async fn watch(members: &Members, etcd_peers: SocketAddr) -> Result<()> {
     loop {
         let view = View::ask(&mut own).await?;
         sleep(LOOK_EVERY).await;
-        if !view.follows() || !has_stalled(&mut own, view).await? {
+        let mut earlier = Vec::new();
+        let has_stalled = view.follows()
+            && tokio::select! {
+                has_stalled = has_stalled(&mut own, view) => has_stalled?,
+                never = note_others(members, &mut earlier) => match never {},
+            };
+        if !has_stalled {
             continue;
         }
         // It has the longest log, so it may be elected again. It then answers no read, and the proof stands.
         while View::ask(&mut own).await?.commit == view.commit {
-            if let Some(turn) = turn(members, view).await {
+            if let Some(turn) = turn(members, view, &earlier).await? {
                 sleep(TURN * turn).await;
                 let status = in_time(own.status()).await?;
                 if View::of(&status) == view {
@@ -104,8 +114,19 @@ async fn has_stalled(own: &mut Client, view: View) -> Result<bool> {
     Ok(View::ask(own).await? == view)
 }
 
+/// Once the first write is overdue, and so before the later ones.
+async fn note_others(members: &Members, views: &mut Vec<View>) -> Infallible {
+    sleep(WRITE_PATIENCE).await;
+    let mut answers = FuturesUnordered::from_iter(members.others().iter().map(|it| members.status(it)));
+    while let Some(answer) = answers.next().await {
+        views.extend(answer.as_ref().map(View::of));
+    }
+    std::future::pending().await
+}
+
 /// How many followers stand before this one. None unless they are a majority without the leader, whose vote none would get.
-async fn turn(members: &Members, own: View) -> Option<u32> {
+/// It fails if the stall must be proved anew.
+async fn turn(members: &Members, own: View, earlier: &[View]) -> Result<Option<u32>> {
     // None for a member on trial, which has caught up and votes, but does not stand.
     let ask = async |member| match members.trial_port(member).await? {
         Some(_) => anyhow::Ok(None),
@@ -114,18 +135,21 @@ async fn turn(members: &Members, own: View) -> Option<u32> {
     let mut answers = FuturesUnordered::from_iter(members.others().iter().map(ask));
     let (mut voters, mut turn) = (1, 0);
     while 2 * voters <= 1 + members.others().len() {
-        match answers.next().await? {
+        let Some(answer) = answers.next().await else { return Ok(None) };
+        match answer {
             Ok(None) => voters += 1,
-            Ok(Some(other))
-                if other.follows() && other.leader == own.leader && other.commit <= own.commit =>
-            {
-                voters += 1;
-                turn += u32::from(other.commit == own.commit && other.member < own.member);
+            Ok(Some(other)) => {
+                let has_moved = earlier.iter().any(|it| it.member == other.member && it.commit < other.commit);
+                ensure!(!has_moved, "another member has committed meanwhile");
+                if other.follows() && other.leader == own.leader && other.commit <= own.commit {
+                    voters += 1;
+                    turn += u32::from(other.commit == own.commit && other.member < own.member);
+                }
             }
-            _ => {}
+            Err(_) => {}
         }
     }
-    Some(turn)
+    Ok(Some(turn))
 }
 
 /// The message with which a leader hands over, by the tags of etcd's protocol buffers. It names no term, so it changes none.
