@@ -223,6 +223,7 @@ impl Coordinator {
         tokio::spawn(server.serve(router));
         tokio::spawn(coordinator.controller.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());
+        tokio::spawn(coordinator.clone().keep_large_read_replicas());
         tokio::spawn(coordinator.clone().share_admission());
         tokio::spawn(coordinator.clone().shut_out_old_builds());
         tokio::spawn(coordinator.clone().watch_builds());
@@ -334,7 +335,7 @@ fn register_gauges(
     }
     let fleet = fleet.clone();
     gauge(registry, "berth_read_replicas", "Further copies that popular buckets have", move || {
-        fleet.read_replicas() as f64
+        fleet.read_replicas().read().count() as f64
     });
     admission.metrics.register(registry);
     let (running, waiting, controller, catalog) =

@@ -144,8 +144,8 @@ impl Fleet {
         self.read_replicas.write().tick(elapsed, map, bytes, &views);
     }
 
-    pub fn read_replicas(&self) -> usize {
-        self.read_replicas.read().count()
+    pub fn read_replicas(&self) -> &RwLock<ReadReplicas> {
+        &self.read_replicas
     }
 
     pub fn workers(&self) -> usize {
@@ -199,8 +199,8 @@ impl WorkerStatus {
             Status::Unreachable | Status::DiskFailed => "down",
             Status::Unresponsive | Status::OutOfTouch => "suspect",
             Status::Stopping => "draining",
-            Status::Up if self.member.state == MemberState::Draining => "draining",
-            Status::Up => "up",
+            Status::Up | Status::Refilling if self.member.state == MemberState::Draining => "draining",
+            Status::Up | Status::Refilling => "up",
         }
     }
 }

@@ -33,6 +33,7 @@ mod plans;
 mod privileges;
 mod proxy_fetches;
 mod query;
+mod read_replicas;
 mod recent;
 mod records;
 mod renewal;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_types::{
     Assignment, AttemptId, Bucket, Caching, ClusterId, Error, FragmentId, Head, Incarnation, OperatorStats,
-    PartialCounts, Partition, QueryId, Seals, Share, WorkerId,
+    PartialCounts, Partition, QueryId, ReplicaKey, Seals, Share, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -186,6 +186,27 @@ pub struct WorkerLoad {
     pub has_stalled_disk: bool,
     /// Its heartbeats have long had no answer, so it does not know what it lacks.
     pub is_out_of_touch: bool,
+    /// It is fetching replicas that it lacks, and refuses to read those.
+    pub is_refilling: bool,
+}
+
+/// Asks a worker to fetch a large bucket, or what is new in it, before queries are sent to read it there.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PrepareReadReplica {
+    pub coordinator: SocketAddr,
+    /// The bucket in each table of its group.
+    pub replicas: Vec<(ReplicaKey, Head, Seals)>,
+    /// It is refused unless the disk has this much room.
+    pub room_bytes: u64,
+}
+call!(7, Bulk, PrepareReadReplica => Preparation);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Preparation {
+    Ready,
+    Fetching,
+    /// It has no room, or no voter gives the rows.
+    Refused,
 }
 
 /// Reads one page of a materialized output. The reader pulls, so a slow one costs the producer nothing.

@@ -8,6 +8,7 @@
 //! | `commit`, `gaps`, `checks` | stages, checks and links a coordinator's commits |
 //! | `heartbeat`, `desired_state` | learns which heads it should have |
 //! | `repair`, `pull`, `stalls` | anti-entropy: fetches the heads that it lacks from its peers |
+//! | `read_replicas` | fetches a large bucket before any query is sent to read it here |
 //! | `mend` | pieces together a head that no one peer can prove |
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer`, `manifests`, `peers` | moves links, segments and files between workers, through a coordinator if need be |
@@ -41,6 +42,7 @@ mod metrics;
 mod pace;
 mod peers;
 mod pull;
+mod read_replicas;
 mod readout;
 mod repair;
 mod rounds;
@@ -132,6 +134,8 @@ pub struct Replicas {
     /// Notified when no peer has what this worker lacks.
     stuck: Notify,
     has_caught_up: AtomicBool,
+    /// The last pass of repair ran out of time while rows were coming.
+    is_far_behind: AtomicBool,
     /// Since it started, it has asked its peers for what open commits have staged.
     has_restaged: AtomicBool,
     disk_fault: watch::Sender<Option<Fault>>,
@@ -170,6 +174,7 @@ impl Replicas {
             lagging: Mutex::default(),
             stuck: Notify::new(),
             has_caught_up: AtomicBool::new(false),
+            is_far_behind: AtomicBool::new(false),
             has_restaged: AtomicBool::new(false),
             disk_fault: watch::Sender::new(None),
             counters: Counters::default(),
@@ -181,6 +186,7 @@ impl Replicas {
         self.route_counts(router);
         self.route_gaps(router);
         self.route_pulls(router);
+        self.route_read_replicas(router);
         self.route_transfers(router);
         self.route_seals(router);
         self.route_manifests(router);

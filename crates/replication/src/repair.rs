@@ -43,6 +43,11 @@ impl Replicas {
             && self.held_repair.has_caught_up.load(Relaxed)
     }
 
+    /// Whether it lacks more than a query should wait for, and can expect to get it.
+    pub fn is_refilling(&self) -> bool {
+        (self.is_far_behind.load(Relaxed) || !self.has_caught_up.load(Relaxed)) && !self.lagging.lock().is_empty()
+    }
+
     /// The replicas that lack their newest rows, or some that a snapshot has.
     pub(crate) fn incomplete(&self) -> FxHashSet<ReplicaKey> {
         let saved = self.held_repair.lacking().into_iter().map(|saved| saved.key);
@@ -87,6 +92,7 @@ impl Replicas {
         }
         self.set_lagging(&lacking);
         if lacking.is_empty() {
+            self.is_far_behind.store(false, Relaxed);
             return Ok(true);
         }
         // First, since the links that prove them may be collected, or replaced by a peer's. If it fails, those stay.
@@ -102,6 +108,7 @@ impl Replicas {
         let was_cut_short =
             tokio::time::timeout(PASS_MAX, self.obtain_in_background(&lacking)).await.is_err();
         let is_progressing = was_cut_short && self.counters.pulled_bytes.load(Relaxed) > pulled_bytes;
+        self.is_far_behind.store(is_progressing, Relaxed);
         lacking = self.store.lacking(lacking);
         self.set_lagging(&lacking);
         if !lacking.is_empty() && !is_progressing {

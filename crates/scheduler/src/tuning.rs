@@ -182,6 +182,8 @@ pub(crate) mod skew {
     pub const SPLIT_COST_MIN: f32 = 20.0;
     /// In fixed costs: what a query must save before a worker copies a bucket for it.
     pub const SAVING_FOR_A_COPY_MIN: f32 = 200.0;
+    /// A large bucket's splits aim at this, once it has read replicas. Smaller work goes whole, and leaves a summary.
+    pub const LARGE_SPLIT_US: f32 = 250_000.0;
     /// Only this many of the largest buckets get read replicas, so that one query never copies a whole table.
     pub const WITH_READ_REPLICAS_MAX: usize = 8;
     /// In splits' costs: the further penalty of a copy that comes after twice the cores that the splits need, and
@@ -197,6 +199,8 @@ pub(crate) mod read_replicas {
 
     /// Popularity is averaged over about this long, so that one burst earns no copy.
     pub const MEMORY: Duration = Duration::from_secs(5);
+    /// A large bucket's fades this slowly, since its copies take minutes to make again.
+    pub const LARGE_MEMORY: Duration = Duration::from_secs(60);
     /// Choosing ranks every worker for every popular bucket, which is too dear for each query.
     pub const CHOOSE_EVERY: Duration = Duration::from_millis(500);
     /// A bucket gets read replicas until it gives each copy no more than this part of a worker's mean load...
@@ -209,8 +213,8 @@ pub(crate) mod read_replicas {
     /// A guess at what a copy costs at both ends. A bucket has no more read replicas than its demand so far would
     /// have paid for, so that copying at worst doubles what it has cost.
     pub const COPY_US_A_BYTE: f64 = 0.005;
-    /// As Arrow. A read replica copies all of a bucket, while the queries that were sent to it wait. A larger one would
-    /// take minutes, and could fill the disk.
+    /// As Arrow. A read replica copies all of a bucket, while the queries that were sent to it wait. A larger one is
+    /// copied beforehand.
     pub const COPIED_BYTES_MAX: u64 = 2 << 30;
     /// With three voters that makes 32 copies, each of which must fetch every commit.
     pub const FOR_A_BUCKET_MAX: usize = 29;

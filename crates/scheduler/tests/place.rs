@@ -300,6 +300,25 @@ fn a_bucket_of_fifty_times_the_mean_is_split_onto_the_same_read_replicas_each_ti
 }
 
 #[test]
+fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summary() {
+    let mut case = Case::even(60, 820, 100.0);
+    let voters = case.map.voters(17).to_vec();
+    let ready: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).take(13).collect();
+    case.read_replicas.insert(17, ready.clone());
+    let mut readers = |cost_us, seed| -> Vec<_> {
+        case.work[17] = Work { cost_us, may_be_copied: false, ..case.work[17] };
+        case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split: false });
+        let reading = case.place().into_iter().filter(|it| it.assignment.partitions().contains(&17));
+        reading.map(|it| it.worker).collect()
+    };
+    let copies = BTreeSet::from_iter(voters.into_iter().chain(ready));
+    assert_eq!(BTreeSet::from_iter(readers(10e6, 1)), copies, "a long miss is split");
+    assert_eq!(readers(1e5, 1).len(), 1, "a short one is whole");
+    assert_eq!(readers(1e5, 1), readers(0.5e5, 1), "and returns to its summary");
+    assert_eq!(BTreeSet::from_iter((0..200).flat_map(|seed| readers(1e5, seed))), copies);
+}
+
+#[test]
 fn a_bucket_gets_fewer_skew_splits_the_more_of_its_cost_each_would_repeat() {
     let mut case = Case::even(60, 820, 100_000.0);
     case.work[17].cost_us *= 50.0;

@@ -126,6 +126,7 @@ impl Worker {
             has_failed_disk: false,
             has_stalled_disk: false,
             is_out_of_touch: false,
+            is_refilling: false,
         }
     }
 

@@ -385,6 +385,7 @@ impl Worker {
             has_failed_disk: self.resources.replicas.check_disk().is_err(),
             has_stalled_disk: self.resources.replicas.is_disk_stalled(),
             is_out_of_touch: self.resources.replicas.check_heartbeats().is_err(),
+            is_refilling: self.resources.replicas.is_refilling(),
         }
     }
 

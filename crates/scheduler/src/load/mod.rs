@@ -95,6 +95,7 @@ struct WorkerState {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Status {
     Up,
+    Refilling,
     Stopping,
     /// It does not answer probes, or its disk has stalled.
     Unresponsive,
@@ -304,9 +305,7 @@ impl Status {
         match self {
             Status::Up => Health::Up,
             // A last resort. Even with a failed disk, a worker can still answer from its cache.
-            Status::Stopping | Status::Unresponsive | Status::OutOfTouch | Status::DiskFailed => {
-                Health::Suspect
-            }
+            Status::Refilling | Status::Stopping | Status::Unresponsive | Status::OutOfTouch | Status::DiskFailed => Health::Suspect,
             Status::Unreachable | Status::Removed => Health::Down,
         }
     }
@@ -327,6 +326,7 @@ impl WorkerState {
                 has_failed_disk: false,
                 has_stalled_disk: false,
                 is_out_of_touch: false,
+                is_refilling: false,
             },
             is_fresh: false,
             reported_us: 0,
@@ -345,6 +345,7 @@ impl WorkerState {
             _ if self.observed.is_out_of_touch => Status::OutOfTouch,
             _ if self.is_unresponsive || self.observed.has_stalled_disk => Status::Unresponsive,
             _ if self.observed.is_draining => Status::Stopping,
+            _ if self.observed.is_refilling => Status::Refilling,
             _ => Status::Up,
         }
     }

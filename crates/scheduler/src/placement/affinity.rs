@@ -81,6 +81,20 @@ impl<'a> Preference<'a> {
         })
     }
 
+    /// Among all the `copies` of a bucket that has read replicas.
+    pub fn of_copies(&self, position: usize, copies: &[WorkerId]) -> Option<WorkerId> {
+        let bucket = self.problem.work[position].partition;
+        let fit = copies.iter().copied().filter(|copy| self.is_fit(*copy));
+        fit.max_by_key(|copy| self.affinity.of_copy(bucket, *copy))
+    }
+
+    fn is_fit(&self, worker: WorkerId) -> bool {
+        let view = || &self.problem.workers[worker.index()];
+        self.problem.health(worker) == Health::Up
+            && view().slowdown < SICK_SLOWDOWN
+            && view().wait_us() <= self.wait_us_max
+    }
+
     /// From `skipped` after its home.
     fn fit_voters(&self, position: usize, skipped: usize) -> impl Iterator<Item = WorkerId> {
         let bucket = self.problem.work[position].partition;
@@ -88,13 +102,6 @@ impl<'a> Preference<'a> {
         let home = self.homes.of(position).unwrap_or(self.affinity.seed as usize % voters.len());
         // Half of the buckets go round the other way, or one worker would get all those of another that is away.
         let step = if (bucket as usize / voters.len()).is_multiple_of(2) { 1 } else { voters.len() - 1 };
-        (0..voters.len()).map(move |turn| voters[(home + skipped + turn * step) % voters.len()]).filter(
-            |voter| {
-                let view = || &self.problem.workers[voter.index()];
-                self.problem.health(*voter) == Health::Up
-                    && view().slowdown < SICK_SLOWDOWN
-                    && view().wait_us() <= self.wait_us_max
-            },
-        )
+        (0..voters.len()).map(move |turn| voters[(home + skipped + turn * step) % voters.len()]).filter(|voter| self.is_fit(*voter))
     }
 }

@@ -18,7 +18,7 @@ pub use policy::{Choice, Policy, SkewSplitting, Width};
 pub use problem::{
     Affinity, Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView,
 };
-pub use read_replicas::ReadReplicas;
+pub use read_replicas::{ReadReplica, ReadReplicas};
 
 /// Gives every part of `problem.work` to exactly one worker.
 pub fn place(problem: &Problem) -> Result<Solution, Unplaceable> {

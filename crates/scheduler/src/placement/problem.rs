@@ -46,7 +46,7 @@ pub struct Work {
     pub skew_split: Option<SkewSplit>,
     /// CPU time on a worker of normal speed.
     pub cost_us: f32,
-    /// False for a bucket that is too large for read replicas.
+    /// False for a bucket that is too large for a query to wait for its copy.
     pub may_be_copied: bool,
 }
 
@@ -150,7 +150,12 @@ impl Affinity {
 
     /// Likewise, among the voters of `bucket`.
     pub(crate) fn of_voter(&self, bucket: Bucket, voter: WorkerId, zone: Zone) -> (u64, u64) {
-        (self.of_zone(zone), mix(self.seed ^ u64::from(bucket) << 32 ^ u64::from(voter.0)))
+        (self.of_zone(zone), self.of_copy(bucket, voter))
+    }
+
+    /// Likewise, in any zone.
+    pub(crate) fn of_copy(&self, bucket: Bucket, worker: WorkerId) -> u64 {
+        mix(self.seed ^ u64::from(bucket) << 32 ^ u64::from(worker.0))
     }
 }
 

@@ -4,6 +4,8 @@
 //! copies to keep each one's part of that under a limit. With a limit of 0.008 cores, a bucket that takes 0.1 needs 13
 //! copies: its 3 voters and 10 read replicas. They go when it cools.
 //!
+//! A *large* bucket is one that no query should wait for a copy of. Its read replicas count only once they are ready.
+//!
 //! Invariant: a bucket has no more read replicas than its reads so far would have paid to copy. Their workers come from
 //! rendezvous hashing, so coordinators choose alike without talking, and a new one joins those that there are.
 
@@ -11,17 +13,24 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_types::{Bucket, BucketMap, GroupId, WorkerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::placement::replicas::notable_us;
 use crate::placement::skew::rendezvous;
 use crate::placement::{Health, Work, WorkerView};
 use crate::tuning::read_replicas::{
-    BUCKETS_MAX, BUSY_PART, CHOOSE_EVERY, COPY_US_A_BYTE, FOR_A_BUCKET_MAX, FORGOTTEN, HYSTERESIS, MEAN_PART,
+    BUCKETS_MAX, BUSY_PART, CHOOSE_EVERY, COPY_US_A_BYTE, FOR_A_BUCKET_MAX, FORGOTTEN, HYSTERESIS, LARGE_MEMORY, MEAN_PART,
     MEMORY,
 };
 
 type ByBucket = BTreeMap<Bucket, Vec<WorkerId>>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ReadReplica {
+    pub group: GroupId,
+    pub bucket: Bucket,
+    pub worker: WorkerId,
+}
 
 #[derive(Debug, Default)]
 pub struct ReadReplicas {
@@ -29,6 +38,8 @@ pub struct ReadReplicas {
     all: Popularity,
     since_chosen: Duration,
     chosen: BTreeMap<GroupId, ByBucket>,
+    to_prepare: Vec<ReadReplica>,
+    ready: FxHashSet<ReadReplica>,
 }
 
 #[derive(Debug, Default)]
@@ -38,13 +49,15 @@ struct Popularity {
     total_us: f64,
     cores: f64,
     read_replicas: usize,
+    is_large: bool,
 }
 
 impl Popularity {
     fn tick(&mut self, elapsed: Duration) {
-        let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
-        self.total_us += self.since_tick_us;
-        let cores = std::mem::take(&mut self.since_tick_us) / (elapsed.as_secs_f64() * 1e6);
+        let cores = self.since_tick_us / (elapsed.as_secs_f64() * 1e6);
+        let memory = if self.is_large && cores < self.cores { LARGE_MEMORY } else { MEMORY };
+        let kept = (-elapsed.div_duration_f64(memory)).exp();
+        self.total_us += std::mem::take(&mut self.since_tick_us);
         self.cores = kept * self.cores + (1.0 - kept) * cores;
     }
 }
@@ -55,13 +68,29 @@ impl ReadReplicas {
         let notable_us = notable_us(work, workers);
         self.all.since_tick_us += work.iter().map(|work| work.cost_us).sum::<f32>() as f64;
         let fixed_us = fixed_cost_us / work.len() as f32;
-        for work in work.iter().filter(|work| work.cost_us > notable_us && work.may_be_copied) {
-            self.charge(group, work.partition, work.cost_us + fixed_us);
+        for work in work.iter().filter(|work| work.cost_us > notable_us) {
+            self.charge(group, work.partition, work.cost_us + fixed_us).is_large |= !work.may_be_copied;
         }
     }
 
-    fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) {
-        self.demand.entry((group, bucket)).or_default().since_tick_us += f64::from(cost_us);
+    fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) -> &mut Popularity {
+        let demand = self.demand.entry((group, bucket)).or_default();
+        demand.since_tick_us += f64::from(cost_us);
+        demand
+    }
+
+    /// Those of large buckets, ready or not, in the order in which to fetch them.
+    pub fn to_prepare(&self) -> &[ReadReplica] {
+        &self.to_prepare
+    }
+
+    /// It counts from the next choice.
+    pub fn set_ready(&mut self, replica: ReadReplica, is_ready: bool) {
+        if is_ready {
+            self.ready.insert(replica);
+        } else {
+            self.ready.remove(&replica);
+        }
     }
 
     pub fn of(&self, group: GroupId) -> &ByBucket {
@@ -100,6 +129,7 @@ impl ReadReplicas {
         let mut hottest: Vec<_> = self.demand.iter_mut().collect();
         hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
         self.chosen.clear();
+        self.to_prepare.clear();
         for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
             let voters = maps(group).expect("dropped groups are forgotten").voters(bucket);
             let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(voters.len());
@@ -109,11 +139,17 @@ impl ReadReplicas {
             demand.read_replicas =
                 demand.read_replicas.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
             let others = up().map(|(worker, _)| worker).filter(|worker| !voters.contains(worker));
-            let read_replicas = rendezvous(bucket, demand.read_replicas, others, workers);
+            let mut read_replicas = rendezvous(bucket, demand.read_replicas, others, workers);
+            if demand.is_large {
+                let on = |worker: &WorkerId| ReadReplica { group, bucket, worker: *worker };
+                self.to_prepare.extend(read_replicas.iter().map(on));
+                read_replicas.retain(|worker| self.ready.contains(&on(worker)));
+            }
             if !read_replicas.is_empty() {
                 self.chosen.entry(group).or_default().insert(bucket, read_replicas);
             }
         }
+        self.ready.retain(|replica| self.to_prepare.contains(replica));
     }
 }
 
@@ -144,6 +180,32 @@ mod tests {
         assert_eq!(run(20, 0.7e6), read_replicas, "a dip moves no copy");
         assert!(run(20, 1.5e6).starts_with(&read_replicas), "new read replicas join the old ones");
         assert_eq!(run(30, 0.0), []);
+    }
+
+    #[test]
+    fn a_large_buckets_read_replicas_count_only_while_they_are_ready() {
+        let map = BucketMap::new(3, (0..3).map(WorkerId).collect());
+        let workers = vec![WorkerView::idle(Zone(0), 1); 8];
+        let work = [Work { partition: 0, skew_split: None, cost_us: 1e6, may_be_copied: false }];
+        let run = |demand: &mut ReadReplicas, seconds: u32, reads: usize| {
+            for _ in 0..seconds {
+                (0..reads).for_each(|_| demand.observe(GroupId(0), &work, workers.len(), 0.0));
+                demand.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 3 << 30, &workers);
+            }
+            demand.of(GroupId(0)).get(&0).cloned().unwrap_or_default()
+        };
+        let demand = &mut ReadReplicas::default();
+        assert_eq!(run(demand, 100, 1), []);
+        let [_, second, _, _, _] = *demand.to_prepare() else { panic!("every other worker is wanted") };
+        demand.set_ready(second, true);
+        assert_eq!(run(demand, 1, 1), [second.worker]);
+        demand.set_ready(second, false);
+        assert_eq!(run(demand, 1, 1), []);
+
+        demand.set_ready(second, true);
+        run(demand, 1000, 0);
+        assert_eq!(demand.to_prepare(), []);
+        assert_eq!(run(demand, 100, 1), [], "it has been dropped meanwhile");
     }
 
     #[test]

@@ -105,8 +105,33 @@ impl Solver<'_> {
     /// Gives each bucket to the voter that has its summary, and chooses only where that will not do.
     fn return_to(&mut self, preference: &Preference) -> Result<(), Unplaceable> {
         let all = 0..self.problem.work.len();
-        let open = all.filter(|position| self.return_one(preference, *position).is_none()).collect();
+        let mut place = |position| match self.problem.work[position] {
+            Work { may_be_copied: false, partition, .. } if self.read_replicas.contains_key(&partition) => {
+                self.share_large(preference, position)
+            }
+            _ => self.return_one(preference, position),
+        };
+        let open = all.filter(|position| place(*position).is_none()).collect();
         self.choose_each(open)
+    }
+
+    /// Its voters are too few for it, so each fragment has another of its copies, or several. `None` if it has placed nothing.
+    fn share_large(&mut self, preference: &Preference, position: usize) -> Option<()> {
+        let (problem, work) = (self.problem, &self.problem.work[position]);
+        let mut copies = self.copies(work.partition);
+        copies.retain(|worker| problem.health(*worker) == Health::Up);
+        let cores = copies.iter().map(|worker| problem.workers[worker.index()].cores).sum();
+        let Some(splits) = self.splitter.split_large(work, problem.affinity?.miss_factor * work.cost_us, cores) else {
+            let slot = self.schedule.slot(preference.of_copies(position, &copies)?);
+            self.schedule.give(position, slot);
+            return Some(());
+        };
+        for split in splits.iter() {
+            let candidates = copies.iter().map(|worker| (*worker, Penalty::default()));
+            let slot = self.schedule.best(candidates, splits.each_us, split.index.into()).expect("they are up");
+            self.schedule.give_skew_split(split, splits.each_us, slot);
+        }
+        Some(())
     }
 
     /// `None` if it has placed nothing.

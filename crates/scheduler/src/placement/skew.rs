@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::placement::{Health, Problem, SkewSplitting, Work, WorkerView};
 use crate::tuning::skew::{
-    FORCED_MAX, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM, SPLIT_AIM_MIN,
+    FORCED_MAX, LARGE_SPLIT_US, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM, SPLIT_AIM_MIN,
     SPLIT_COST_MIN, SPLIT_FROM, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
 };
 
@@ -98,6 +98,14 @@ impl<'a> SkewSplitter<'a> {
         let pays = miss_us > f32::from(of) * SPLIT_COST_MIN * self.problem.fixed_cost_us;
         let may_split = work.skew_split.is_none() && self.threshold_us().is_finite();
         SkewSplits::new(work, reread, of, 0).filter(|_| pays && may_split)
+    }
+
+    /// For a large bucket whose copies have `cores`. It is split even if it would leave a summary: one miss on one core is too slow.
+    pub fn split_large(&self, work: &Work, miss_us: f32, cores: u32) -> Option<SkewSplits> {
+        let reread = self.problem.reread?.clamp(REREAD_MIN, 1.0);
+        let of = ((miss_us / LARGE_SPLIT_US) as u32).min(cores).min(splits_max(reread).into()) as u16;
+        let may_split = work.skew_split.is_none() && self.problem.policy.skew_splitting != SkewSplitting::Off;
+        SkewSplits::new(&Work { cost_us: miss_us, ..*work }, reread, of, 0).filter(|_| may_split)
     }
 
     /// The next `count` in the order that gave the partition those `copies` that are not on its `voters`.
