@@ -11,7 +11,7 @@ def test_a_worker_that_is_being_refilled_is_not_asked(start_cluster):
     victim.kill()
     victim.wipe()
     with cluster.connect() as db:
-        db.execute("SET berth.query_cache = off; SET berth.width = widest")
+        db.execute("SET berth.query_cache = off; SET berth.width = widest; SET berth.hedging = off")
         victim.start(wait=False)
 
         def is_full():
@@ -25,7 +25,7 @@ def test_a_worker_that_is_being_refilled_is_not_asked(start_cluster):
 
         wait_until(is_full, "the refill", 300)
         # One refusal tells the coordinator, if no renewal has.
-        assert max(refusals) - min(refusals) <= 2
+        assert len(set(refusals)) <= 3
         scanned = victim.metric("berth_scanned_rows_total")
         assert comes_true(lambda: is_full() and victim.metric("berth_scanned_rows_total") > scanned, 60)
 

@@ -57,12 +57,20 @@ impl Coordinator {
         }
     }
 
-    async fn prepare(&self, ReadReplica { group, bucket, worker }: ReadReplica, needs_room: bool) -> Preparation {
+    async fn prepare(
+        &self,
+        ReadReplica { group, bucket, worker }: ReadReplica,
+        needs_room: bool,
+    ) -> Preparation {
         let (snapshot, mut replicas, mut bytes) = (self.catalog.cached(), Vec::new(), 0);
         for state in snapshot.tables_in(group) {
             let (table, stored) = (state.table.id, &state.buckets[bucket as usize]);
             if stored.head != Head::EMPTY {
-                replicas.push((ReplicaKey { table, bucket }, stored.head, snapshot.seal_state(table, bucket).seals()));
+                replicas.push((
+                    ReplicaKey { table, bucket },
+                    stored.head,
+                    snapshot.seal_state(table, bucket).seals(),
+                ));
                 bytes += stored.bytes;
             }
         }

@@ -45,7 +45,8 @@ impl Replicas {
 
     /// Whether it lacks more than a query should wait for, and can expect to get it.
     pub fn is_refilling(&self) -> bool {
-        (self.is_far_behind.load(Relaxed) || !self.has_caught_up.load(Relaxed)) && !self.lagging.lock().is_empty()
+        (self.is_far_behind.load(Relaxed) || !self.has_caught_up.load(Relaxed))
+            && !self.lagging.lock().is_empty()
     }
 
     /// The replicas that lack their newest rows, or some that a snapshot has.

@@ -139,7 +139,8 @@ async fn turn(members: &Members, own: View, earlier: &[View]) -> Result<Option<u
         match answer {
             Ok(None) => voters += 1,
             Ok(Some(other)) => {
-                let has_moved = earlier.iter().any(|it| it.member == other.member && it.commit < other.commit);
+                let has_moved =
+                    earlier.iter().any(|it| it.member == other.member && it.commit < other.commit);
                 ensure!(!has_moved, "another member has committed meanwhile");
                 if other.follows() && other.leader == own.leader && other.commit <= own.commit {
                     voters += 1;

@@ -305,7 +305,11 @@ impl Status {
         match self {
             Status::Up => Health::Up,
             // A last resort. Even with a failed disk, a worker can still answer from its cache.
-            Status::Refilling | Status::Stopping | Status::Unresponsive | Status::OutOfTouch | Status::DiskFailed => Health::Suspect,
+            Status::Refilling
+            | Status::Stopping
+            | Status::Unresponsive
+            | Status::OutOfTouch
+            | Status::DiskFailed => Health::Suspect,
             Status::Unreachable | Status::Removed => Health::Down,
         }
     }

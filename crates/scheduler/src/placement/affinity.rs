@@ -102,6 +102,8 @@ impl<'a> Preference<'a> {
         let home = self.homes.of(position).unwrap_or(self.affinity.seed as usize % voters.len());
         // Half of the buckets go round the other way, or one worker would get all those of another that is away.
         let step = if (bucket as usize / voters.len()).is_multiple_of(2) { 1 } else { voters.len() - 1 };
-        (0..voters.len()).map(move |turn| voters[(home + skipped + turn * step) % voters.len()]).filter(|voter| self.is_fit(*voter))
+        (0..voters.len())
+            .map(move |turn| voters[(home + skipped + turn * step) % voters.len()])
+            .filter(|voter| self.is_fit(*voter))
     }
 }

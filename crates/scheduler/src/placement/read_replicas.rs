@@ -19,8 +19,8 @@ use crate::placement::replicas::notable_us;
 use crate::placement::skew::rendezvous;
 use crate::placement::{Health, Work, WorkerView};
 use crate::tuning::read_replicas::{
-    BUCKETS_MAX, BUSY_PART, CHOOSE_EVERY, COPY_US_A_BYTE, FOR_A_BUCKET_MAX, FORGOTTEN, HYSTERESIS, LARGE_MEMORY, MEAN_PART,
-    MEMORY,
+    BUCKETS_MAX, BUSY_PART, CHOOSE_EVERY, COPY_US_A_BYTE, FOR_A_BUCKET_MAX, FORGOTTEN, HYSTERESIS,
+    LARGE_MEMORY, MEAN_PART, MEMORY,
 };
 
 type ByBucket = BTreeMap<Bucket, Vec<WorkerId>>;

@@ -121,14 +121,17 @@ impl Solver<'_> {
         let mut copies = self.copies(work.partition);
         copies.retain(|worker| problem.health(*worker) == Health::Up);
         let cores = copies.iter().map(|worker| problem.workers[worker.index()].cores).sum();
-        let Some(splits) = self.splitter.split_large(work, problem.affinity?.miss_factor * work.cost_us, cores) else {
+        let Some(splits) =
+            self.splitter.split_large(work, problem.affinity?.miss_factor * work.cost_us, cores)
+        else {
             let slot = self.schedule.slot(preference.of_copies(position, &copies)?);
             self.schedule.give(position, slot);
             return Some(());
         };
         for split in splits.iter() {
             let candidates = copies.iter().map(|worker| (*worker, Penalty::default()));
-            let slot = self.schedule.best(candidates, splits.each_us, split.index.into()).expect("they are up");
+            let slot =
+                self.schedule.best(candidates, splits.each_us, split.index.into()).expect("they are up");
             self.schedule.give_skew_split(split, splits.each_us, slot);
         }
         Some(())
