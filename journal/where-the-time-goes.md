@@ -71,3 +71,7 @@ So the limit is **about 7 ms** for a mean page, and 4 cores for 12 pages a secon
 We had guessed that coordinators and wide stages would be the limit on 600 workers. They were 70% idle.
 
 The load took 638 s with its seals, in 12 streams of 120,000 rows a commit. Workers were 82% idle and coordinators 54%, so each stream mostly waited for its own commits.
+
+## With read replicas of the giant bucket
+
+The question: do [copies made beforehand](large-read-replicas.md) end that tail, how soon, and what is the limit then? And what do a dead worker and its refill cost?

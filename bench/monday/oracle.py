@@ -18,7 +18,7 @@ from monday.mart import SHEETS, Mart, Table
 
 Rows = list[tuple[Any, ...]]
 FOR_EVER = 2**31 - 1
-LOAD_ROWS, LOADS_MAX = 1_000_000, 270
+LOAD_ROWS = 1_000_000
 FILE = "oracle.duckdb"
 
 
@@ -100,8 +100,15 @@ class Oracle:
         """Version 0, in order of time."""
         with self.db.cursor() as cursor:
             rows = cursor.sql(f"SELECT {table.names()} FROM all_{table.name} WHERE since = 0")
-            for batch in rows.to_arrow_reader(max(LOAD_ROWS, self.mart.rows // LOADS_MAX)):
-                yield pa.Table.from_batches([batch])
+            # DuckDB gives no more than a row group at a time, whatever it is asked for.
+            batches = []
+            for batch in rows.to_arrow_reader():
+                batches.append(batch)
+                if sum(map(len, batches)) >= LOAD_ROWS:
+                    yield pa.Table.from_batches(batches)
+                    batches = []
+            if batches:
+                yield pa.Table.from_batches(batches)
 
     def changes(self, table: Table, batch: int) -> pa.Table:
         with self.db.cursor() as cursor:
