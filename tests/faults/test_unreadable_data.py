@@ -1,6 +1,7 @@
 """Workers delete nothing that they cannot read, or that is another's."""
 
 import fcntl
+import os
 import shutil
 import subprocess
 import time
@@ -47,6 +48,20 @@ def test_an_unknown_version_keeps_every_worker_from_starting_and_costs_nothing(s
         assert "format version 3, and this build knows only versions up to 2" in refusal(worker)
     overwrite(sound)
     assert total(cluster.up()) == expected
+
+
+def test_a_read_that_fails_for_want_of_memory_makes_no_pack_damaged(start_cluster):
+    cluster = start_cluster(workers=1)
+    expected = fill(cluster)
+    [worker] = cluster.workers
+    worker.kill()
+    # With -D the worker is the child, so a timeout ends it.
+    strace = [shutil.which("strace"), "-D", "-f", "-o", os.devnull, "-e", "inject=pread64:error=ENOMEM"]
+    strace += [f"--trace-path={pack}" for pack in packs(worker)]
+    ended = subprocess.run([*strace, *worker.argv], env={}, capture_output=True, text=True, timeout=60)
+    assert ended.returncode != 0 and "Cannot allocate memory" in ended.stderr and "damaged" not in ended.stderr
+    worker.start()
+    assert total(cluster) == expected
 
 
 def test_a_worker_refuses_the_folder_of_another_worker_or_a_later_build(start_cluster):

@@ -310,12 +310,12 @@ impl Store {
         None
     }
 
-    /// Returns where the next one begins and about how much it has read, unless the listing has rotted.
+    /// Returns where the next one begins and about how much it has read, unless the listing has rotted or cannot be read now.
     fn check_frame(&self, pack: &Pack, offset: u64) -> Option<(u64, u64)> {
         if let Some(gap) = pack.gaps.get().into_iter().flatten().find(|gap| gap.start == offset) {
             return Some((gap.end, 0));
         }
-        let Some(frame) = frame::read(pack, offset) else {
+        let Some(frame) = frame::read(pack, offset).ok()? else {
             let path = self.log.path(pack);
             tracing::warn!(pack = %path.display(), offset, "a listing is damaged: writing its pack again");
             pack.has_rotted.store(true, SeqCst);

@@ -1,5 +1,7 @@
 //! Builds the index from the packs, and tells damage from a format that this build does not know.
 
+use std::cell::Cell;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -23,7 +25,7 @@ impl Store {
     /// It refuses, having changed nothing, if a pack is in another format.
     pub fn open(directory: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
         let store = Store::over(Log::open(directory).map_err(disk_error)?, cache_bytes);
-        if let Some((pack, sign)) = store.replay(|_| true) {
+        if let Some((pack, sign)) = store.replay(|_| true).map_err(disk_error)? {
             return Err(refusal(&store.log.path(&pack), sign));
         }
         store.log.files.delete_temporaries().map_err(disk_error)?;
@@ -40,14 +42,16 @@ impl Store {
     }
 
     /// Sets aside every pack that it cannot read in full, and returns the first that is in another format.
+    /// It fails at a read that tells nothing of the pack.
     pub(crate) fn replay(
         &self,
         is_wanted: impl Fn(&ReplicaKey) -> bool + Sync,
-    ) -> Option<(Arc<Pack>, Foreign)> {
+    ) -> io::Result<Option<(Arc<Pack>, Foreign)>> {
         let mut replicas = self.replicas.write();
         assert!(replicas.is_empty(), "a log is replayed once");
         let (packs, mut frames, mut foreign) = (self.log.packs(), Vec::new(), None);
         for (pack, reading) in packs.iter().zip(read_side_by_side(&packs, |pack| frame::read_all(pack))) {
+            let reading = reading?;
             foreign = foreign.or(reading.foreign.map(|sign| (pack.clone(), sign)));
             pack.set_aside.store(!reading.gaps.is_empty(), SeqCst);
             pack.gaps.get_or_init(|| reading.gaps);
@@ -61,17 +65,19 @@ impl Store {
                     listing.segments.iter().zip(Place::each(pack, *payload_offset, &listing.segments));
                 let open = |(label, place): (&Label, Place)| {
                     let file = sealed.get(&(label.key, label.id)).copied();
-                    let segment = self.open_segment(*label, &place, file, *may_be_torn);
+                    let segment = self.open_segment(*label, &place, file, *may_be_torn)?;
                     if segment.is_none() {
                         pack.set_aside.store(true, SeqCst);
                         self.remnants.lock().insert((label.key, label.id), (place, label.length));
                     }
-                    segment
+                    Ok(segment)
                 };
-                Vec::from_iter(placed.filter(|(label, _)| is_wanted(&label.key)).filter_map(open))
+                io::Result::<Vec<_>>::from_iter(placed.filter(|(label, _)| is_wanted(&label.key)).map(open))
             });
-        for segment in segments.into_iter().flatten() {
-            replicas.entry(segment.label.key).or_default().add_segment(segment);
+        for of_frame in segments {
+            for segment in of_frame?.into_iter().flatten() {
+                replicas.entry(segment.label.key).or_default().add_segment(segment);
+            }
         }
         let mut links = Vec::new();
         for (pack, _, Frame { listing, .. }) in frames {
@@ -98,7 +104,7 @@ impl Store {
         }
         drop(replicas);
         self.derive_at_start();
-        foreign
+        Ok(foreign)
     }
 
     /// A sealed `file` that was synced is not read, like one of its own.
@@ -108,13 +114,12 @@ impl Store {
         place: &Place,
         file: Option<&SealedFile>,
         may_be_torn: bool,
-    ) -> Option<Arc<Segment>> {
-        match file.filter(|file| !may_be_torn && file.length == label.length) {
+    ) -> io::Result<Option<Arc<Segment>>> {
+        Ok(match file.filter(|file| !may_be_torn && file.length == label.length) {
             Some(file) => self.listed_segment(label.key, label.commit, file, place).ok(),
-            None => {
-                Some(self.segment(label, place, read_summary(place, label.length as usize, may_be_torn)?))
-            }
-        }
+            None => read_summary(place, label.length as usize, may_be_torn)?
+                .map(|summary| self.segment(label, place, summary)),
+        })
     }
 
     /// A link that was written after a better one to its head may have replaced that for damage, which no summary shows.
@@ -176,11 +181,16 @@ fn read_side_by_side<T: Sync, R: Send>(items: &[T], read: impl Fn(&T) -> R + Syn
 }
 
 /// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
-fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<Summary> {
-    if may_be_torn {
-        return Summary::verify(&place.read(0, length).ok()?);
-    }
-    Summary::read(length as u64, |range| place.read(range.start, (range.end - range.start) as usize).ok())
+fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> io::Result<Option<Summary>> {
+    let failure = Cell::new(None);
+    let read = |start, length| {
+        frame::if_intact(place.read(start, length)).map_err(|error| failure.set(Some(error))).ok()?
+    };
+    let summary = match may_be_torn {
+        true => read(0, length).and_then(|bytes| Summary::verify(&bytes)),
+        false => Summary::read(length as u64, |range| read(range.start, (range.end - range.start) as usize)),
+    };
+    failure.take().map_or(Ok(summary), Err)
 }
 
 fn refusal(pack: &Path, sign: Foreign) -> Error {

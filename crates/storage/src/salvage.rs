@@ -73,7 +73,7 @@ impl Store {
         let keys: FxHashSet<ReplicaKey> =
             heads.iter().map(|(key, _)| *key).chain(saved.iter().map(|it| it.key)).collect();
         let disk = Store::over(Log::view(&self.log.directory).map_err(disk_error)?, 0);
-        disk.replay(|key| keys.contains(key));
+        disk.replay(|key| keys.contains(key)).map_err(disk_error)?;
         for &(key, head) in heads {
             self.copy_from(&disk, key, head)?;
             self.copy_pieces(&disk, key, self.shortfall_toward(key, head, Vec::new()))?;

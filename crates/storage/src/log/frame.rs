@@ -13,11 +13,12 @@
 use std::io;
 use std::ops::Range;
 
-use berth_types::{CommitId, Link, ReplicaKey, SegmentId};
+use berth_types::{CommitId, Link, ReadFailure, ReplicaKey, SegmentId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Pack, first};
+use crate::disk::failure_of;
 
 /// Of everything that a worker stores. Raise it with any change to the bytes of a [`Listing`], a [`Link`], a
 /// segment or a file in the data folder.
@@ -109,9 +110,28 @@ pub(crate) enum Foreign {
     Listing,
 }
 
-enum Flaw {
+pub(crate) enum Flaw {
     Damaged,
     ForeignListing,
+    /// The read has failed, and tells nothing of the pack.
+    Unreachable(io::Error),
+}
+
+impl From<io::Error> for Flaw {
+    fn from(error: io::Error) -> Flaw {
+        match failure_of(&error) {
+            ReadFailure::Unreachable => Flaw::Unreachable(error),
+            ReadFailure::Absent | ReadFailure::Damaged => Flaw::Damaged,
+        }
+    }
+}
+
+/// None for a flaw of the pack itself.
+pub(crate) fn if_intact<T>(read: Result<T, impl Into<Flaw>>) -> io::Result<Option<T>> {
+    match read.map_err(Into::into) {
+        Err(Flaw::Unreachable(error)) => Err(error),
+        read => Ok(read.ok()),
+    }
 }
 
 const fn magic(version: u8) -> [u8; 8] {
@@ -139,10 +159,10 @@ pub(crate) fn encode(pack: &Pack, offset: u64, listing: &Listing, segments: &[By
     (parts.concat(), HEADER_BYTES + listing.len())
 }
 
-pub(crate) fn read_all(pack: &Pack) -> Reading {
+pub(crate) fn read_all(pack: &Pack) -> io::Result<Reading> {
     let (mut reading, mut offset) = (Reading::default(), 0);
     if !(1..=FORMAT_VERSION).contains(&pack.version) {
-        return Reading { foreign: Some(Foreign::Version(pack.version)), ..reading };
+        return Ok(Reading { foreign: Some(Foreign::Version(pack.version)), ..reading });
     }
     while offset < pack.length() {
         offset = match read_at(pack, offset) {
@@ -151,37 +171,37 @@ pub(crate) fn read_all(pack: &Pack) -> Reading {
                 reading.frames.push(frame);
                 end
             }
+            Err(Flaw::Unreachable(error)) => return Err(error),
             Err(flaw) => {
                 if let Flaw::ForeignListing = flaw {
                     reading.foreign = Some(Foreign::Listing);
                 }
                 let next =
-                    find(pack, magic(pack.version), offset + 1).unwrap_or(offset + SEARCH_BYTES as u64);
+                    if_intact(find(pack, magic(pack.version), offset + 1))?.unwrap_or(offset + SEARCH_BYTES as u64);
                 reading.gaps.push(offset..next);
                 next
             }
         }
     }
     if reading.frames.is_empty() && reading.foreign.is_none() {
-        reading.foreign = foreign_version(pack);
+        reading.foreign = if_intact(foreign_version(pack))?.flatten();
     }
-    reading
+    Ok(reading)
 }
 
 /// The frame that begins at `offset`, if it is intact.
-pub(crate) fn read(pack: &Pack, offset: u64) -> Option<Frame> {
-    read_at(pack, offset).ok()
+pub(crate) fn read(pack: &Pack, offset: u64) -> io::Result<Option<Frame>> {
+    if_intact(read_at(pack, offset))
 }
 
 fn read_at(pack: &Pack, offset: u64) -> Result<Frame, Flaw> {
     let start = offset + HEADER_BYTES as u64;
-    let checked = || {
-        let header = pack.read(offset, HEADER_BYTES).ok()?;
-        let length = u32::from_le_bytes(*header.strip_prefix(&magic(pack.version))?.first_chunk()?);
-        let listing = pack.read(start, length as usize).ok()?;
-        (header[12..] == checksum(pack, offset, &listing)).then_some(listing)
-    };
-    let bytes = checked().ok_or(Flaw::Damaged)?;
+    let header = pack.read(offset, HEADER_BYTES)?;
+    let length = header.strip_prefix(&magic(pack.version)).and_then(|rest| rest.first_chunk());
+    let bytes = pack.read(start, u32::from_le_bytes(*length.ok_or(Flaw::Damaged)?) as usize)?;
+    if header[12..] != checksum(pack, offset, &bytes) {
+        return Err(Flaw::Damaged);
+    }
     let parsed = match pack.version {
         1 => postcard::take_from_bytes::<first::Listing>(&bytes).map(|(old, rest)| (old.into(), rest)),
         _ => postcard::take_from_bytes(&bytes),
@@ -192,11 +212,12 @@ fn read_at(pack: &Pack, offset: u64) -> Result<Frame, Flaw> {
     }
 }
 
-fn foreign_version(pack: &Pack) -> Option<Foreign> {
-    let first = pack.read(0, MAGIC.len()).ok()?;
-    let version = *first.last()?;
-    let is_repeated = || find(pack, magic(version), 1).is_ok_and(|offset| offset < pack.length());
-    (version != pack.version && first == magic(version) && is_repeated()).then_some(Foreign::Version(version))
+fn foreign_version(pack: &Pack) -> io::Result<Option<Foreign>> {
+    let first = pack.read(0, MAGIC.len())?;
+    let version = first[MAGIC.len() - 1];
+    let is_foreign =
+        version != pack.version && first == magic(version) && find(pack, magic(version), 1)? < pack.length();
+    Ok(is_foreign.then_some(Foreign::Version(version)))
 }
 
 /// The pack's length if there is no `magic` from `offset` on.

@@ -273,7 +273,7 @@ impl Log {
             pack.tainted.store(pack.file.sync_data().is_err(), SeqCst);
             // So does a sync that failed before, and no later one writes them. Only the disk may be believed.
             pack.drop_cached_pages()?;
-            pack.names_owner.store(Owner::of(pack).is_some(), SeqCst);
+            pack.names_owner.store(Owner::of(pack)?.is_some(), SeqCst);
         }
         // The entries of these packs, or else that of the directory, which may be new.
         File::open(directory.join(if packs.is_empty() { ".." } else { "." }))?.sync_all()?;
@@ -314,7 +314,7 @@ impl Log {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 pack => pack?,
             };
-            if Owner::of(&pack).is_none_or(|owner| self.owner.get() == Some(&owner)) {
+            if Owner::of(&pack)?.is_none_or(|owner| self.owner.get() == Some(&owner)) {
                 prepare(&pack);
                 tail.next_number = tail.next_number.max(number + 1);
                 let mut packs = self.packs.lock();

@@ -29,17 +29,21 @@ impl Owner {
         if !directory.try_exists()? {
             return Ok(Vec::new());
         }
-        let mut owners =
-            Vec::from_iter(Log::view(directory)?.packs().iter().filter_map(|pack| Owner::of(pack)));
+        let mut owners = Vec::new();
+        for pack in Log::view(directory)?.packs() {
+            owners.extend(Owner::of(&pack)?);
+        }
         owners.sort_unstable();
         owners.dedup();
         Ok(owners)
     }
 
-    pub(crate) fn of(pack: &Pack) -> Option<Owner> {
-        let first = frame::read(pack, 0).filter(|first| first.listing.synced_bytes != 0)?;
-        let name_hash = frame::read(pack, first.end())?.listing.synced_bytes;
-        Some(Owner { cluster: ClusterId(first.listing.synced_bytes), name_hash })
+    pub(crate) fn of(pack: &Pack) -> io::Result<Option<Owner>> {
+        let Some(first) = frame::read(pack, 0)?.filter(|first| first.listing.synced_bytes != 0) else {
+            return Ok(None);
+        };
+        let (cluster, second) = (ClusterId(first.listing.synced_bytes), frame::read(pack, first.end())?);
+        Ok(second.map(|second| Owner { cluster, name_hash: second.listing.synced_bytes }))
     }
 }
 
