@@ -31,7 +31,7 @@ The store that injects faults has one that ends a body early with no error. A ba
 
 On a worker's own disk the default is the other way round from a store's: an unknown error is damage, since a copy that is not repaired is lost unseen.
 Only limits of the process, and errors of the way to the disk, are spared. Parsers take bytes that they do not get for damage, so `Segment::parse` keeps the read's own error.
-The listings of packs are still read without that distinction. Their files are always open, so only a kernel without memory could mislead them.
+The listings of packs make the same distinction. Before, one `ENOMEM` at a start set a sound pack aside and left its rows out. Now that start fails, and a scrub passes on.
 
 ## Odd keys
 
@@ -63,7 +63,17 @@ Up to 0.2.1 a backup's prefix was percent-encoded, and tidied.
 | One series of backups, each whole under one name | Chosen. A prune chooses among all, and collects under each name by itself |
 
 Until feature version 8, new backups go to the encoded name, since workers of 0.2.1 look nowhere else. The first backup after that copies everything.
-An address that is itself the encoded name of another shares that one's older backups. Nothing stored tells the two apart.
+
+An address that is itself the encoded name of another shared that one's backups, and either could prune the other's.
+
+| Option | Verdict |
+|---|---|
+| Refuse such an address | It worked in 0.2.1 |
+| Keep it under its own encoded name | The bug would last for it |
+| Mark each backup | A prune would have to spare the files of backups that it does not list |
+| The first backup claims an unused prefix, by one object | Chosen. The other address passes over a claimed prefix, and this one adds nothing to an unclaimed one that has backups, and prunes nothing there |
+
+A backup under another customer's key failed only if it met an earlier file, which the first under a new name never does, nor one of other tables. Each backup now looks at the newest finished one first.
 
 ## The tests' servers
 

@@ -20,6 +20,15 @@ def back_up(db, address, number):
     return ask(db, f"BACKUP TO '{address}'")[0][0]
 
 
+def back_up_as_of_old(cluster, db, name, number):
+    """Where 0.2.1 put a backup to `name`, and as it did, with no claim to that prefix."""
+    (claim := cluster.store.path(f"{quote(name)}/as-written")).mkdir(parents=True)
+    (claim / "claim").touch()
+    backup = back_up(db, cluster.store.url(quote(name)), number)
+    shutil.rmtree(claim)
+    return backup
+
+
 def listed(db, address):
     return [name for name, *_ in ask(db, f"SHOW BACKUPS FROM '{address}'")]
 
@@ -69,11 +78,11 @@ def test_backups_under_a_tidied_prefix_are_found_by_the_address_that_wrote_them(
 
 def test_backups_under_both_names_are_one_series(cluster, db):
     address, encoded = cluster.store.url("bodø"), quote("bodø")
-    names = [back_up(db, cluster.store.url(encoded), number) for number in (1, 2)]
+    names = [back_up_as_of_old(cluster, db, "bodø", number) for number in (1, 2)]
     assert (listed(db, address), restored(db, address)) == (names, 2)
     # It has the same files as the one before, and must not count on those.
     names.append(ask(db, f"BACKUP TO '{address}'")[0][0])
-    names += [back_up(db, cluster.store.url(encoded), 4), back_up(db, address, 5)]
+    names += [back_up_as_of_old(cluster, db, "bodø", 4), back_up(db, address, 5)]
     assert (listed(db, address), restored(db, address)) == (names, 5)
     for kept in 4, 3, 1:
         db.execute(f"PRUNE BACKUPS FROM '{address}' KEEP {kept}")
@@ -84,7 +93,7 @@ def test_backups_under_both_names_are_one_series(cluster, db):
 
 def test_backups_that_were_copied_to_the_right_name_count_once_and_stay_whole_under_both(cluster, db):
     address, encoded = cluster.store.url("vardø"), cluster.store.path(quote("vardø"))
-    names = [back_up(db, cluster.store.url(encoded.name), number) for number in (1, 2, 3)]
+    names = [back_up_as_of_old(cluster, db, "vardø", number) for number in (1, 2, 3)]
     shutil.copytree(encoded, cluster.store.path("vardø"))
     db.execute(f"PRUNE BACKUPS FROM '{address}' KEEP 2")
     for _ in range(2):
@@ -94,11 +103,26 @@ def test_backups_that_were_copied_to_the_right_name_count_once_and_stay_whole_un
 
 def test_a_backup_is_not_pruned_for_one_under_the_other_name_that_has_rotted(cluster, db):
     address = cluster.store.url("vadsø")
-    first = back_up(db, cluster.store.url(quote("vadsø")), 1)
+    first = back_up_as_of_old(cluster, db, "vadsø", 1)
     db.execute(f"BACKUP TO '{address}'")
     [rows] = cluster.store.path("vadsø").rglob("*.parquet")
     rows.write_bytes(bytes(rows.stat().st_size))
     assert (ask(db, f"PRUNE BACKUPS FROM '{address}' KEEP 1"), restored(db, address, first)) == ("XX001", 1)
+
+
+def test_an_address_that_is_the_encoded_name_of_another_shares_no_backups_with_it(cluster, db):
+    addresses = cluster.store.url(quote("florø")), cluster.store.url("florø")
+    names = [back_up(db, address, number) for number, address in enumerate(addresses)]
+    for number, address in reversed(list(enumerate(addresses))):
+        db.execute(f"PRUNE BACKUPS FROM '{address}' KEEP 1")
+        assert (listed(db, address), restored(db, address)) == ([names[number]], number)
+
+
+def test_nor_does_it_add_to_that_ones_old_backups_or_prune_them(cluster, db):
+    names, encoded = [back_up_as_of_old(cluster, db, "måløy", number) for number in (1, 2)], quote("måløy")
+    for statement in "BACKUP TO '{}'", "PRUNE BACKUPS FROM '{}' KEEP 1":
+        assert ask(db, statement.format(cluster.store.url(encoded))) == "22023"
+    assert listed(db, cluster.store.url("måløy")) == names
 
 
 def test_a_backup_whose_folder_was_renamed_is_whole_after_a_prune(db, tmp_path):

@@ -46,6 +46,17 @@ def test_a_backup_is_written_under_a_customers_key(cluster, db):
     assert ask(db, f"{ROWS} restored") == [(1000, 500500)]
 
 
+def test_a_backup_under_another_key_joins_no_series(cluster, db):
+    address = cluster.store.url("keyed")
+    own, other = (with_key(cluster, bytes([byte]) * 32)("=") for byte in (0, 1))
+    db.execute(f"BACKUP TABLE calls TO '{address}' WITH ({own})")
+    # It shares no file with the first, as under the other of two prefixes.
+    db.execute("CREATE TABLE IF NOT EXISTS unsaved AS SELECT 1 AS n")
+    assert ask(db, f"BACKUP TABLE unsaved TO '{address}' WITH ({other})") in ("22023", "42501")
+    db.execute(f"BACKUP TABLE unsaved TO '{address}' WITH ({own})")
+    assert len(ask(db, f"SHOW BACKUPS FROM '{address}' WITH ({own})")) == 2
+
+
 @pytest.mark.parametrize("ending", ["", ".parquet"])
 def test_one_of_the_exports_that_race_for_a_place_wins(cluster, db, ending):
     def export(address, number):

@@ -30,6 +30,18 @@ pub(crate) async fn copies_by_version(repository: &Repository) -> Result<Vec<(St
     Ok(copies)
 }
 
+/// Fails if the newest of the `earlier` backups that is finished cannot be looked at, as under another customer's key. No
+/// restore could choose from such a series, and no prune could shorten it.
+pub(crate) async fn check_continues(repository: &Repository, earlier: &[String]) -> Result<()> {
+    for name in earlier.iter().rev() {
+        let is_finished = async { repository.holding(name).await?.has(&format!("backups/{name}/finished")).await };
+        if is_finished.await.map_err(|error| error.at("a backup needs the settings of those before it"))? {
+            break;
+        }
+    }
+    Ok(())
+}
+
 /// A backup's place in its cluster's history, as the end of its name says: `-v8841`, or `-g1-v8841`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {

@@ -2,6 +2,9 @@
 //!
 //! Up to 0.2.1, backups to `tromsø` went to `troms%C3%B8`, and those to `a//b` to `a/b`. The backups of both prefixes are
 //! one series. Invariant: a backup has all its files under the prefix that it lies under.
+//!
+//! So `troms%C3%B8` may hold the backups of either of two addresses, but never of both. They are those of `tromsø`, unless
+//! the other has *claimed* the prefix while it had none.
 
 use berth_catalog::Snapshot;
 use berth_objects::{keys, s3};
@@ -13,6 +16,13 @@ use crate::repository::Repository;
 
 /// Until then, a worker or the build that comes back may look only under the encoded prefix.
 const AS_WRITTEN_SINCE_FEATURE_VERSION: u32 = 8;
+
+/// A folder, so that the listing which finds backups finds it too.
+const CLAIM: &str = "as-written";
+
+fn has_unclaimed_backups(folders: &[String]) -> bool {
+    folders.iter().any(|name| name == "backups" || name == "tables") && !folders.iter().any(|name| name == CLAIM)
+}
 
 /// None if it is the same.
 fn encoded(location: &Location) -> Option<Location> {
@@ -30,7 +40,7 @@ impl Repository {
         let is_used = match encoded.folders("").await {
             // A policy may allow only the prefix that was named.
             Err(error) if error.code == Code::Forbidden => false,
-            folders => folders?.iter().any(|name| name == "backups" || name == "tables"),
+            folders => has_unclaimed_backups(&folders?),
         };
         match (written, is_used) {
             (written, false) => written,
@@ -42,7 +52,29 @@ impl Repository {
     /// The one prefix that a new backup goes to.
     pub async fn for_backup(location: &Location, snapshot: &Snapshot) -> Result<Repository> {
         let is_upgrading = snapshot.check_feature_version(AS_WRITTEN_SINCE_FEATURE_VERSION).is_err();
-        Repository::at(encoded(location).filter(|_| is_upgrading).as_ref().unwrap_or(location)).await
+        if let Some(encoded) = encoded(location).filter(|_| is_upgrading) {
+            return Repository::at(&encoded).await;
+        }
+        let written = Repository::at(location).await?;
+        if written.check_is_own(location).await? {
+            written.put(&format!("{CLAIM}/claim"), Vec::new()).await?;
+        }
+        Ok(written)
+    }
+
+    /// Fails if the prefix as it is written has another address's backups. Says whether it could have.
+    pub async fn check_is_own(&self, location: &Location) -> Result<bool> {
+        let Some(other) = s3::split(&location.address).and_then(|(_, prefix)| keys::decoded(prefix)) else {
+            return Ok(false);
+        };
+        if has_unclaimed_backups(&self.folders("").await?) {
+            return Err(Code::InvalidSetting.error(format!(
+                "{} has the backups that an earlier release took to the prefix {other:?}: use that address. If they are \
+                 copies of this one's own, put an empty object named {CLAIM}/claim beside them",
+                location.address
+            )));
+        }
+        Ok(true)
     }
 
     /// Each of them. A backup that is under both was copied from the first.

@@ -51,6 +51,7 @@ struct Garbage {
 
 pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
     let (repository, mut pruned) = (Repository::open(location).await?, Pruned::default());
+    repository.check_is_own(location).await?;
     let (prefixes, known) = (Vec::from_iter(repository.prefixes()), copies_by_version(&repository).await?);
     let is_named = |backup: &String| matches!(pruning, Pruning::Backup(name) if name == backup);
     if known.is_empty()

@@ -8,7 +8,7 @@ use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
 use berth_types::{Bucket, Code, Head, Name, PUBLIC, RelationKind, Result, SearchPath, TableState};
 
-use crate::choice::{Rank, by_version};
+use crate::choice::{Rank, by_version, check_continues};
 use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{
     FORMAT, FORMAT_MAX, FORMAT_WITH_LIMITS, Manifest, PARTIAL, SavedSchema, SavedTable, TIME_IN_NAMES,
@@ -52,6 +52,7 @@ pub async fn take(
 ) -> Result<Report> {
     let repository = Repository::create(location).await?;
     let earlier = by_version(&repository).await?;
+    check_continues(&repository, &earlier).await?;
     catalog.latest().await?;
     let snapshot = catalog.pin().await?;
     scope.tables_in(&snapshot)?;

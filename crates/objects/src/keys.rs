@@ -18,6 +18,12 @@ pub fn parse(text: &str) -> Result<Key, &'static str> {
     key.ok_or("a key in S3 must have no //, no part that is . or .., and no control character")
 }
 
+/// The other text that the library encodes as this key, if there is one.
+pub fn decoded(key: &str) -> Option<Cow<'_, str>> {
+    let text = percent_decode_str(key).decode_utf8().ok()?;
+    (text != key && Ok(Key::from(&*text)) == parse(key)).then_some(text)
+}
+
 pub fn is_stand_in(listed: &Key) -> bool {
     listed.as_ref().contains(MARK) && parts(listed.as_ref()).any(|part| part.starts_with(MARK))
 }
