@@ -35,7 +35,7 @@ def load(cluster: Cluster, days: int, day_rows: int) -> None:
     if not cluster.sql("SELECT 1 FROM events LIMIT 1"):
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(insert, range(0, days, DAYS_A_COMMIT)))
-        cluster.sql("SET statement_timeout = 0; COMMIT; VACUUM events")
+        cluster.sql("VACUUM events")
     settle(cluster)
     while cluster.workers[0].metric("berth_index_pending_rows"):
         time.sleep(1)

@@ -42,7 +42,7 @@ def measured(cluster: Cluster, name: str, work: Callable[[], object]) -> dict[st
 
 
 def seal(cluster: Cluster, table: str) -> None:
-    cluster.sql(f"SET statement_timeout = 0; VACUUM {table}")
+    cluster.sql(f"VACUUM {table}")
     setups.settle(cluster)
 
 

@@ -85,6 +85,13 @@ def test_what_needs_no_transaction_is_refused_after_another_statement(db, tmp_pa
     assert pipeline(db, first, "COMMIT", "VACUUM t")[1:] == ["COMMIT", "VACUUM"]
 
 
+@pytest.mark.parametrize("statement", ["VACUUM t", "DISCARD ALL"])
+def test_vacuum_and_discard_all_need_a_request_of_their_own(db, statement):
+    for request in f"SELECT 1; {statement}", f"{statement}; SELECT 1", f"COMMIT; {statement}":
+        assert ask(db, request) == "25001", request
+    assert ask(db, f"; {statement};; -- alone") is None
+
+
 def test_discard_all_ends_its_transaction_at_once(db):
     db.execute("SET TIME ZONE 'Asia/Tokyo'; CREATE TEMPORARY TABLE mine (n INT)")
     assert pipeline(db, "DISCARD ALL", "DISCARD ALL", "SELECT 1 / 0") == ["DISCARD ALL", "DISCARD ALL", "22012"]

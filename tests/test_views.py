@@ -207,7 +207,8 @@ def test_rollups_outlast_a_restart_are_rebuilt_if_lost_and_go_with_their_view(st
     cluster, sql = start_cluster(workers=3), MONTHLY.format("kept")
     with cluster.connect() as db:
         load(db, "kept")
-        db.execute(f"VACUUM kept; CREATE MATERIALIZED VIEW days AS {DAILY.format('kept')}")
+        db.execute("VACUUM kept")
+        db.execute(f"CREATE MATERIALIZED VIEW days AS {DAILY.format('kept')}")
         await_built(db, "days")
     expected, files = without_views(cluster, sql), {path: path.stat().st_ino for path in rollup_files(cluster)}
     for node in cluster.nodes:
@@ -236,7 +237,8 @@ def test_rollups_outlast_a_restart_are_rebuilt_if_lost_and_go_with_their_view(st
 def test_expired_rows_leave_a_view(cluster, db):
     db.execute("CREATE TABLE aging (k INTEGER, day DATE) WITH (buckets = 2, partition_by = 'day')")
     db.execute("INSERT INTO aging SELECT n, current_date - (n % 400)::int FROM generate_series(1, 40000) g(n)")
-    db.execute("VACUUM aging; CREATE MATERIALIZED VIEW ages AS SELECT count(*), min(day) FROM aging")
+    db.execute("VACUUM aging")
+    db.execute("CREATE MATERIALIZED VIEW ages AS SELECT count(*), min(day) FROM aging")
     await_built(db, "ages")
     db.execute("ALTER TABLE aging SET (retention = '100 days')")
     wait_until(lambda: db.execute("SELECT * FROM ages").fetchone()[0] < 20_000, "old rows to expire")

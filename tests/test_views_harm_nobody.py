@@ -209,7 +209,8 @@ def test_queries_carry_on_without_lost_rollups_and_believe_none_that_is_anothers
         db.execute(
             "CREATE TABLE t WITH (buckets = 16) AS SELECT n AS id, n % 3 AS k FROM generate_series(1, 100000) g(n)"
         )
-        db.execute("VACUUM t; CREATE MATERIALIZED VIEW v AS SELECT k, sum(id) FROM t GROUP BY k")
+        db.execute("VACUUM t")
+        db.execute("CREATE MATERIALIZED VIEW v AS SELECT k, sum(id) FROM t GROUP BY k")
         await_built(db, "v")
         folder = worker.data_dir / "rollups"
         size = sum(path.stat().st_size for path in folder.glob("*.pack"))

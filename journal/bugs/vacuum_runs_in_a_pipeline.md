@@ -8,7 +8,7 @@
 We asked PostgreSQL 15 about the edges. It commits `DISCARD ALL` at once, so a later error does not undo it. We guessed the same of
 `VACUUM`, wrongly: a second `VACUUM` in a pipeline is refused. Berth does both as it does.
 
-PostgreSQL also refuses them in a simple query of several statements. Berth still runs them there if nothing has been written,
-since the manual allowed that and no row can be lost by it.
+PostgreSQL also refuses them in a simple query of several statements. So does Berth now.
+Its own statements, such as `CREATE SNAPSHOT`, still run there if nothing has been written, since scripts may rely on that and no row can be lost by it.
 
 **Test.** `tests/test_pipelines.py`.

@@ -76,7 +76,8 @@ class RawClient:
 
     def exchange(self, data):
         """Sends whole messages, and undoes what they did. Returns the errors, and whether the session lives."""
-        ending = [message(b"f", b"\0"), message(b"S"), message(b"Q", strings("ROLLBACK; DISCARD ALL"))]
+        ending = [message(b"f", b"\0"), message(b"S")]
+        ending += [message(b"Q", strings(sql)) for sql in ("ROLLBACK", "DISCARD ALL")]
         errors = []
         try:
             self.socket.sendall(b"".join([data, *ending, message(b"Q", strings("SHOW end_of_input"))]))

@@ -158,7 +158,10 @@ impl Session {
     }
 
     pub(super) fn check_outside_block(&self, statement: &Statement) -> Result<()> {
-        let has_begun = self.block() != Block::Implicit || self.holds_resources();
+        // PostgreSQL takes a request of several statements for a block. Scripts may go on using Berth's own statements.
+        let is_in_script =
+            self.transaction.is_script && matches!(statement, Statement::Vacuum(_) | Statement::DiscardAll);
+        let has_begun = self.block() != Block::Implicit || self.holds_resources() || is_in_script;
         let Some(name) = statement.outside_transactions() else { return Ok(()) };
         let place = match (has_begun, self.transaction.is_pipeline) {
             (false, false) => return Ok(()),
