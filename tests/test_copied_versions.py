@@ -3,7 +3,6 @@
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 from test_late_upserts import VERSIONED
@@ -81,13 +80,14 @@ def test_a_copy_that_cannot_hold_the_version_of_a_delete_is_refused(db):
 @pytest.mark.parametrize(
     "filling",
     [
-        "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE old",
-        "INSERT INTO t VALUES (1, 0); COMMIT; BEGIN; INSERT INTO t TABLE old",
+        "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE live",
+        "INSERT INTO t VALUES (1, 0); COMMIT; BEGIN; INSERT INTO t TABLE live",
         "SAVEPOINT s; INSERT INTO t TABLE old; ROLLBACK TO s",
     ],
 )
 def test_a_table_that_is_no_such_copy_takes_every_key(db, filling):
     make_original(db)
+    db.execute("CREATE VIEW live AS TABLE old")
     db.execute(f"BEGIN; CREATE TABLE t {VERSIONED}; {filling}; COMMIT")
     copy(db, "t", "MODE upsert", [(1, 1)])
     assert ask(db, "SELECT at FROM t WHERE k = 1") == [(1,)]
@@ -127,12 +127,30 @@ def test_a_copy_in_other_types_keeps_deletes(db, keys, versions, is_cast):
         assert ask(db, "SELECT count(*) FROM t") == [(count,)]
 
 
-def test_a_deleted_key_that_the_copy_cannot_hold_stands_for_no_other(db):
-    db.execute(f"CREATE TABLE old {VERSIONED.replace('k INT', 'k DECIMAL(9,1)')}")
-    copy(db, "old", "MODE delete", [(1, 6), (1.6, 6), (12345, 6)])
-    db.execute(f"CREATE TABLE t {VERSIONED.replace('k INT', 'k DECIMAL(3,0)')}; INSERT INTO t TABLE old")
-    copy(db, "t", "MODE upsert", [(1, 5), (2, 5)])
-    assert ask(db, "TABLE t") == [(2, 5)]
+@pytest.mark.parametrize(
+    "old, new, key",
+    [
+        ("DECIMAL(9,1)", "DECIMAL(3,0)", 1.6),
+        ("DECIMAL(9,1)", "DECIMAL(3,0)", 12345),
+        ("TEXT", "BIGINT", "00123"),
+        ("TEXT", "UUID", "A" * 32),
+        ("TEXT", "DATE", "2027-01-05"),
+        ("BOOLEAN", "TEXT", "true"),
+        ("TIMESTAMP", "TIMESTAMP(0)", "2027-01-05 10:00:00.25"),
+    ],
+)
+def test_a_copy_is_refused_unless_it_is_known_to_hold_each_deleted_key_exactly(db, old, new, key):
+    db.execute(f"CREATE TABLE old {VERSIONED.replace('k INT', f'k {old}')}")
+    copy(db, "old", "MODE delete", [(key, 6)])
+    create = f"CREATE TABLE t {VERSIONED.replace('k INT', f'k {new}')}"
+    assert ask(db, f"{create}; INSERT INTO t SELECT k::{new}, at FROM old") == "0A000"
+
+
+def test_an_overwrite_that_would_forget_deletes_is_refused(db):
+    definition = "(k INT, day DATE, at INT, PRIMARY KEY (k, day)) WITH (version_by = 'at', partition_by = 'day')"
+    db.execute(f"CREATE TABLE old {definition}")
+    copy(db, "old", "MODE delete", [(1, "2027-01-01", 6)])
+    assert ask(db, f"CREATE TABLE t {definition}; INSERT OVERWRITE t PARTITION ('2027-01-01') TABLE old") == "0A000"
 
 
 @pytest.mark.parametrize(
@@ -166,11 +184,18 @@ def test_a_table_that_only_a_policy_reads_is_not_copied(db):
             assert ask(db, f"INSERT INTO t {filling} RETURNING k") == answer
 
 
-@known_bug("only a table's first rows bring the records of a feed's deletes")
-def test_a_table_that_delete_has_emptied_keeps_the_deletes_of_what_refills_it(db):
+@pytest.mark.parametrize(
+    "earlier",
+    [
+        "INSERT INTO t VALUES (9, 9)",
+        "INSERT INTO t VALUES (9, 9); COMMIT; BEGIN",
+        "INSERT INTO t VALUES (9, 9); COMMIT; BEGIN; DELETE FROM t; COMMIT; BEGIN",
+    ],
+)
+def test_a_table_that_has_had_rows_takes_no_copy_that_would_forget_deletes(db, earlier):
     make_original(db)
-    db.execute(f"CREATE TABLE t {VERSIONED}; INSERT INTO t VALUES (9, 9)")
-    db.execute("DELETE FROM t")
-    if ask(db, "INSERT INTO t TABLE old") != "0A000":
-        copy(db, "t", "MODE upsert", [(1, 4)])
-        expect(ask(db, "SELECT at FROM t WHERE k = 1") == [])
+    db.execute(f"CREATE VIEW live AS TABLE old; CREATE TABLE clean {VERSIONED}; INSERT INTO clean VALUES (7, 7)")
+    db.execute(f"BEGIN; CREATE TABLE t {VERSIONED}; {earlier}; SAVEPOINT s")
+    assert ask(db, "INSERT INTO t TABLE old") == "0A000"
+    db.execute("ROLLBACK TO s; INSERT INTO t TABLE clean; INSERT INTO t TABLE live; COMMIT")
+    assert ask(db, "SELECT k FROM t WHERE k < 9 ORDER BY k") == [(2,), (3,), (7,)]

@@ -31,7 +31,9 @@ Each fix above added a form that is recognised, and every other form still forgo
 
 A view stays the way to ask for the rows alone, as in 0.2.1. The carrying of a subquery's value is deleted, since it could race. A marker whose version does not fit the copy was dropped, and now refuses it.
 
-**Cost.** A table without markers is read for them once, at the first fill. A role that a policy binds learns from the refusal that some feed has deleted some key. A table that already has rows is no copy, and takes no markers.
+**Cost.** A table without markers is read for them at each such statement. A role that a policy binds learns from the refusal that some feed has deleted some key.
 
-**Found later.** A policy's subquery counted as the statement's own, so that `INSERT ... VALUES` was refused under a policy that reads a fed table. Now only the statement's own names count.
-A table that `DELETE` has emptied, or that another source has begun to fill, still takes a copy without its markers. A refusal there would also stop a nightly `DELETE` and `INSERT` from a staging table, which sends the same requests. It is a known issue.
+**Found later.** A key that did not survive a cast and its way back was left out, so that it would stand for no other. But the feed's `00123` is the copy's 123, and came back. Such a copy is now refused.
+A policy's subquery counted as the statement's own, so that `INSERT ... VALUES` was refused under a policy that reads a fed table. Now only the statement's own names count.
+A table that `DELETE` has emptied, or that another source has begun to fill, still took a copy without its markers. A nightly `DELETE` and `INSERT` from a fed staging table sends the same requests, so nothing tells the two apart.
+The rule now fails closed, and holds for every statement that adds rows. That job selects through a view.

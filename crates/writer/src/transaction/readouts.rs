@@ -6,7 +6,7 @@ use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use berth_catalog::{Edit, Snapshot};
 use berth_protocol::readout::Kind;
-use berth_types::{Error, Head, Result, Table, TableId, TableState};
+use berth_types::{Error, Result, Table, TableId, TableState};
 use tokio::sync::mpsc;
 
 use super::Transaction;
@@ -32,16 +32,11 @@ impl Transaction {
         self.copy_markers_as(from, into, &Ok, check).await
     }
 
-    /// Whether nothing has been written to the table since it was created or truncated.
-    pub fn is_yet_to_fill(&self, table: TableId) -> bool {
-        let is_empty = |state: &Arc<TableState>| state.buckets.iter().all(|it| it.head == Head::EMPTY);
-        !self.written.contains_key(&table)
-            && self.context().catalog.cached().visible_table(table).is_none_or(is_empty)
-    }
-
-    /// Whether it has created the table, which nobody else can then write to.
-    pub fn has_created(&self, table: TableId) -> bool {
-        self.edits.contains(&Edit::Publish(table)) && self.committed_id(table) == table
+    /// Whether it has created the table, which nobody else can then write to, and has not yet written to it.
+    pub fn is_new_and_empty(&self, table: TableId) -> bool {
+        self.edits.contains(&Edit::Publish(table))
+            && self.committed_id(table) == table
+            && !self.written.contains_key(&table)
     }
 
     pub fn has_locked(&self, id: TableId) -> bool {

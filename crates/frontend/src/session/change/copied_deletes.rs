@@ -1,12 +1,10 @@
-//! A statement that gives a table with `version_by` its first rows also gives it the records of what feeds have deleted
-//! in the tables that it names, or fails. Without them, a late upsert would bring a key back in the copy.
+//! A statement that adds rows to a table with `version_by` also gives it the records of what feeds have deleted in the
+//! tables that it names, or fails. Without them, a late upsert would bring a key back in the copy.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_null_array};
-use arrow::compute::kernels::cmp::not_distinct;
-use arrow::compute::{and, cast, concat, filter_record_batch};
-use arrow::error::ArrowError;
+use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
+use arrow::compute::cast;
 use berth_coordinator::{Answer, WriteRecord};
 use berth_sql::change::Original;
 use berth_sql::literals::Zone;
@@ -41,13 +39,13 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<()> {
         tables.retain(|table| table.id != copy.id);
-        if copy.version_by.is_none() || tables.is_empty() || !self.writes().is_yet_to_fill(copy.id) {
+        if copy.version_by.is_none() || tables.is_empty() {
             return Ok(());
         }
-        // In a table that others can write, the records could delete their rows. And some of a table's rows are no
-        // copy of it, unless it is locked in order to be replaced.
+        // In a table that has other rows, the records could delete those. And some of a table's rows are no copy of it,
+        // unless it is locked in order to be replaced.
         let original = original.filter(|it| {
-            self.writes().has_created(copy.id) && (it.is_whole || self.writes().has_locked(it.table))
+            self.writes().is_new_and_empty(copy.id) && (it.is_whole || self.writes().has_locked(it.table))
         });
         let gained = match original {
             Some(original) => self.gained_columns(original, copy, parameters, cancel).await?,
@@ -77,7 +75,6 @@ impl Session {
             let arrange = |markers| {
                 let (original, gained) = mapping.ok_or_else(|| would_forget(&table, copy))?;
                 arranged(&markers, [&from.table, copy], &original.columns, gained, &zone)
-                    .map_err(Error::internal)?
                     .ok_or_else(|| would_forget(&table, copy))
             };
             writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
@@ -121,55 +118,41 @@ fn would_forget(from: &Table, copy: &Table) -> Error {
     Code::Unsupported.error(format!(
         "\"{copy}\" would not know which keys a feed has deleted from \"{from}\", so a late upsert could bring them back. \
          To keep them deleted: in one transaction, LOCK \"{from}\", create \"{copy}\", and INSERT the same key and version \
-         into it, with no join or subquery. To copy only the rows: let the feed catch up, and select through a view"
+         into it, with no join or subquery, in types that hold them exactly. To copy only the rows: let the feed catch up, and select through a view"
     ))
 }
 
-/// In the columns and types of `copy`. A key that it cannot hold exactly is left out, or that would stand for another.
-/// None if it can hold a key, but not its version.
+/// In the columns and types of `copy`. None unless that holds each key exactly, since another might stand for it.
 fn arranged(
     markers: &RecordBatch,
     [from, copy]: [&Table; 2],
     columns: &[(usize, usize)],
     gained: &[(usize, Column)],
     zone: &Zone,
-) -> arrow::error::Result<Option<RecordBatch>> {
+) -> Option<RecordBatch> {
     let rows = markers.num_rows();
     let mut all = Vec::from_iter(copy.columns.iter().map(|it| ("", new_null_array(&it.kind.arrow(), rows))));
     for (at, column) in gained {
-        all[*at].1 = column.conform(None, rows).map_err(|error| ArrowError::ExternalError(error.into()))?;
+        all[*at].1 = column.conform(None, rows).ok()?;
     }
-    let mut kept = BooleanArray::from(vec![true; rows]);
     for &(at, source) in columns {
-        let (old, new) = (&from.columns[source], &copy.columns[at]);
-        all[at].1 = or_null(markers.column(source), [old, new], zone)?;
-        if copy.version_by != Some(at) {
-            kept =
-                and(&kept, &not_distinct(&or_null(&all[at].1, [new, old], zone)?, markers.column(source))?)?;
+        let (old, new, values) = (&from.columns[source], &copy.columns[at], markers.column(source));
+        all[at].1 = converted(values, [old, new], zone)?;
+        if copy.version_by != Some(at) && converted(&all[at].1, [new, old], zone)? != values.clone() {
+            return None;
         }
     }
-    let kept = filter_record_batch(&RecordBatch::try_from_iter(all)?, &kept)?;
-    let has_versions = copy.version_by.is_none_or(|at| kept.column(at).null_count() == 0);
-    Ok(has_versions.then_some(kept))
+    RecordBatch::try_from_iter(all).ok()
 }
 
-/// Stored values of one column as those of another, with NULL for each that does not fit.
-fn or_null(values: &ArrayRef, [from, to]: [&Column; 2], zone: &Zone) -> arrow::error::Result<ArrayRef> {
+/// Stored values of one column as those of another. None if any does not fit.
+fn converted(values: &ArrayRef, [from, to]: [&Column; 2], zone: &Zone) -> Option<ArrayRef> {
     if (from.kind, from.textual, from.modifier) == (to.kind, to.textual, to.modifier) {
-        return Ok(values.clone());
+        return Some(values.clone());
     }
     // A query makes text of a number before it is stored.
     if values.data_type().is_numeric() && (to.kind, to.textual) == (ColumnType::Text, None) {
-        return or_null(&cast(values, &to.kind.arrow())?, [from, to], zone);
+        return convert(&cast(values, &to.kind.arrow()).ok()?, to, zone).ok();
     }
-    match convert(values, &Column { nullable: true, ..to.clone() }, zone) {
-        Ok(converted) => Ok(converted),
-        Err(_) if values.len() <= 1 => Ok(new_null_array(&to.kind.arrow(), values.len())),
-        Err(_) => {
-            let half = values.len() / 2;
-            let [first, second] = [(0, half), (half, values.len() - half)]
-                .map(|(start, length)| or_null(&values.slice(start, length), [from, to], zone));
-            concat(&[&*first?, &*second?])
-        }
-    }
+    convert(values, to, zone).ok()
 }
