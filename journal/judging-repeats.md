@@ -18,12 +18,29 @@ A label records the ids that it wrote. A table records its earlier ids, when SQL
 - **Time is a version, with its cluster.** The lineage had rejected versions, since commits share one. But those share no bucket, so none removes another's rows, and ids make renames harmless.
   A backup's labels keep their own cluster's versions, so nothing is renumbered. A history that the cluster has left counts as another cluster's.
 - **`RESUME` has one exception.** Each run repeats its whole list, so under the plain rule every `DELETE` in a table that was ever restored would stop the next run, for good.
-  A `DELETE` is therefore passed over for parts that were loaded after the last restore, while no restored table stood beside theirs.
+  A `DELETE` is therefore passed over for parts that were loaded after the last restore. At first that held while no restored table stood beside theirs, which was tracing again: a copy of a dropped one lost a load.
+  Refusing only if SQL has also added rows misses `DELETE ... NOT IN (restored)`, and dropping the exception stops nightly jobs after every restore in place. So a restore under another name ends it, until the owner's `ALLOW LABELS`.
+- **A table's labels are those of every name that it has had.** They were found by its earlier ids, which a `TRUNCATE` cleared and which labels from before feature version 8 lack, so a rename hid them from `BACKUP TABLE` and from `RESUME`.
+  Keeping the ids would have lasted 64 truncations. A name may also bring a later table's labels, which only causes refusals.
+- **The release before still traces rows,** and this build had stopped telling it of copies. Until the upgrade ends, each commit that fills a table from others names all that it has read, if any table was ever restored.
+  Marking the restored table as unknown was less code, but missed a copy that the old build then renames.
 - **A new, empty table truly lacks every load,** and I first meant to store repeats there. But a job that makes its table anew each day would then put yesterday's rows in place of today's on a late retry.
 - **Before feature version 8** nothing records removals or ids, and the release before would drop them from its checkpoints. So a repeat is never stored then. It is skipped only if its table is older than the load,
   was never renamed, and has had no delete. A restore is logged as wholly unknown, which that release refuses too.
 
 **Cost.** More refusals: staged loads, jobs that swap tables, and repeats after a mend. A new label gets past each.
+
+## A mended list
+
+A user mends a `RESUME` list by leaving rows without a time. Nothing said when that word was given, so any later write to the list, even another table's load, passed for it, and it outlasted restores and refills. An outside test lost or doubled files in four ways.
+
+| Option | Verdict |
+|---|---|
+| Note when SQL last wrote to the list | Not enough alone: a nightly `DELETE` of archived files' rows would renew every word. It is kept for the time until the next run |
+| Label the word by a digest of its rows, and leave them as they are | A user who checks again, and finds the same, could not say so |
+| **The next run gives those rows a time and a label** | Chosen. They are then a part like any other, but that no table is ever known to lack it |
+
+A run also judged its files once, and then found its table and its list by name for each part. A restore in between doubled files. Each part's commit now needs the same two tables, or other layouts of them.
 
 ## A day of labels
 
@@ -52,7 +69,8 @@ At first only the count was bounded. A cluster with a commit a second would then
 
 Labels stay each role's own, so that none can block another's. The record also has 48 bits of a digest of the rows, and another role is refused only if label, tables and rows all agree.
 The columns' summaries, which each commit has anyway, would have covered loads from files for free. But they take in defaults such as `now()`, and a short text has only about ten bits in them.
-So rows from a client are hashed as they are decoded, and files count by their addresses and versions.
+So rows are hashed: a client's as they are decoded, and those of files by the worker that encodes them, whose receipt has the sum. Only accepted attempts' receipts count, and only labelled loads pay.
+At first files counted by their addresses and versions, so the same rows by another route were stored again. To refuse whenever the routes differ would have let a role block a load by its label alone.
 
 ## After an accepted loss
 

@@ -26,5 +26,8 @@ though both rows were on disk, and the operator had given up only the second.
 
 ## What it does not do
 
-Buckets decide one by one, so a lost transaction may stay in part. A table that the lost changes dropped, truncated or gave another layout has nothing left under its id, but [its copy is found](lost-and-found.md).
+Buckets decide one by one, so a lost transaction may stay in part. No rule can avoid that: one bucket's replicas may all have merged it, while the only disk left of another never got it, so neither all nor none of it exists.
+What can be done is to show nobody that part unasked. A table that adopts a head is closed to all but admins, as a found one is. It is marked at the adoption, since judging by the list would close, at an upgrade, tables that were checked long ago.
+
+A table that the lost changes dropped, truncated or gave another layout has nothing left under its id, but [its copy is found](lost-and-found.md).
 Values that a lost change let pass a `VARCHAR`'s length are read as they are.

@@ -63,14 +63,20 @@ A table that is found after a loss gets the same mark, since its policies are un
 | Keep the table's id in the policy | Each `TRUNCATE` changes it |
 | A new field | Earlier builds, and their restores, would pass over it. They all refuse a policy whose key finds no table |
 
-A restore cannot follow ids to another cluster, or through more than 16 truncations. So it also takes a table that the admins or the object's own owner have, at that moment: neither gains a right by it.
-`UNDROP` at first took only the very table. That refused what 0.2.1 allowed and a restore still did, an admin making the table again, so both now ask the same.
+At first a table that the admins or the object's own owner had could stand in, since neither gains a right by it. But an owner says nothing of who filled a table: a reader made one, an admin took it over, and her rows became the policy.
+Now only the very table counts. So that tables can still be restored one by one, in any cluster, that includes a table whose holdings show that it was restored from that id under its own name. A copy under another name may have been anybody's since.
 Roles are still found by name, since only an admin makes one.
 
-**What it costs.** A policy whose table is restored after it needs an `ALTER POLICY`, where 0.2.1 bound it by name. So does each policy with a subquery that lay in the recycle bin during the upgrade, if it reads another role's table.
+**What it costs.** A policy whose table is restored after it needs an `ALTER POLICY`, where 0.2.1 bound it by name. So does each policy with a subquery that lay in the recycle bin during the upgrade, and one whose table an admin has made again.
 
 **What stays.** A column that has been dropped, or a view that has been replaced, is still for its owner alone in a snapshot. The first rule does not cover it: the reader has her grant at both times, and the column was dropped to hide it.
-A transaction reads its own writes, so a later right to write a policy's table lets it widen the policy of then. To refuse that, the check of a plan would have to know which tables the transaction has written.
-A restrictive policy without its role still binds everybody, which closes as much and needs no mark.
 
-The tests are `test_earlier_rights.py`, `test_unbound_rights.py` and `test_recipes.py`.
+## A transaction's own changes
+
+A transaction reads its own writes, so a later right to write a policy's table let it widen the policy of then. A view with a subquery had the same hole.
+
+| Option | Why not |
+|---|---|
+| Check the write by the rights of then | `COPY`, `TRUNCATE` and `ALTER` each take another path, and the write may be another role's, by `SET ROLE` |
+| Refuse the read if her rights on that table differ from those of then | A grant that has been revoked again leaves no difference |
+| **Refuse the read of an earlier form, if the transaction has changed a table that decides its rows and any right has changed** | Chosen. It is `40001`, since a new transaction passes |

@@ -7,7 +7,6 @@ import pytest
 import releases
 from cluster import BERTH, ask
 from doors import flight_as, log_in, over_flight, over_http
-from known_bugs import expect, known_bug
 
 OPEN = [(1,)]
 OLD = "BEGIN ISOLATION LEVEL REPEATABLE READ"
@@ -134,16 +133,23 @@ def test_a_later_owner_cannot_change_the_rights_of_then(cluster, giving):
             assert attempt(ann, "TABLE t") == OPEN, own
 
 
-@known_bug("an old transaction's own writes to a policy's table count under the policy of then")
-def test_a_later_right_to_write_a_policys_table_opens_no_deleted_row(cluster):
-    cluster.sql("CREATE TABLE allowed AS SELECT 1 AS n; GRANT SELECT ON allowed TO ann")
-    cluster.sql("ALTER POLICY first ON t USING (n IN (TABLE allowed))")
+@pytest.mark.parametrize("read", ["t", "v"])
+@pytest.mark.parametrize("change", ["INSERT INTO allowed VALUES (2)", "TRUNCATE barred"])
+def test_a_later_right_to_write_a_policys_table_opens_no_deleted_row(cluster, read, change):
+    condition = "n IN (TABLE allowed) OR n NOT IN (TABLE listed)"
+    cluster.sql(f"""CREATE TABLE allowed AS SELECT 1 AS n; CREATE TABLE barred AS SELECT 2 AS n;
+                    CREATE VIEW listed AS TABLE barred; CREATE VIEW v AS SELECT n FROM t WHERE {condition};
+                    GRANT SELECT ON allowed, listed, v TO ann; ALTER POLICY first ON t USING ({condition})""")
     with log_in(cluster, "ann") as ann:
         ann.execute(OLD)
-        assert ask(ann, "TABLE t") == OPEN
-        cluster.sql("DELETE FROM t WHERE n = 2; GRANT INSERT ON allowed TO ann")
-        ask(ann, "INSERT INTO allowed VALUES (2)")
-        expect(ask(ann, "TABLE t ORDER BY n") != [(1,), (2,)])
+        assert ask(ann, f"TABLE {read}") == OPEN
+        cluster.sql("DELETE FROM t WHERE n = 2; GRANT ALL ON allowed, barred TO ann")
+        ann.execute(change)
+        assert ask(ann, f"TABLE {read} ORDER BY n") == "40001"
+        ann.execute(f"ROLLBACK; {OLD}; TABLE {read}")
+        cluster.sql("INSERT INTO t VALUES (2)")
+        ann.execute("INSERT INTO allowed VALUES (3)")
+        assert ask(ann, f"TABLE {read}") == OPEN
 
 
 def test_an_owner_of_both_times_lifts_its_own_policy(cluster):

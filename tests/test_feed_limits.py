@@ -1,9 +1,9 @@
 """Labels of other roles, and of long ago."""
 
 import psycopg
+import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 
@@ -33,12 +33,34 @@ def test_another_role_repeats_a_label(db, connect, tmp_path):
     assert ask(db, "SELECT k FROM t ORDER BY k") == [(1,), (2,), (3,)]
 
 
-@known_bug("a load from files is compared by the files, and not by their rows")
 def test_another_role_sends_the_rows_of_a_file_itself(db, connect, tmp_path):
     db.execute("CREATE TABLE t (k INT); CREATE USER sender PASSWORD 'p'; GRANT INSERT ON t TO sender")
     (tmp_path / "rows.csv").write_text("k\n1\n")
     db.execute(f"COPY t (k) FROM '{tmp_path}/rows.csv' (FORMAT csv, HEADER, LABEL 'friday')")
-    expect((load(connect(user="sender", password="p"), "friday", [1]), ask(db, "TABLE t")) == ("42710", [(1,)]))
+    assert (load(connect(user="sender", password="p"), "friday", [1]), ask(db, "TABLE t")) == ("42710", [(1,)])
+
+
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+def test_another_roles_load_is_compared_by_its_rows_whatever_files_they_are_in(db, connect, tmp_path, site):
+    role, rows = f"porter_{site}", [f"{n},note {n % 7},{n}.50\n" for n in range(60_000)]
+    db.execute("CREATE TABLE t (k INT, note TEXT, due NUMERIC, at TIMESTAMPTZ DEFAULT now()) WITH (buckets = 4)")
+    db.execute(f"CREATE USER {role} PASSWORD 'p'; GRANT INSERT ON t TO {role}")
+    db.execute(f"GRANT SELECT ON PLACE '{tmp_path}' TO {role}; SET berth.writes = {site}")
+    porter = connect(user=role, password="p")
+
+    def from_files(loader, folder, *files):
+        (tmp_path / folder).mkdir()
+        for number, lines in enumerate(files):
+            (tmp_path / folder / f"{number}.csv").write_text("k,note,due\n" + "".join(lines))
+        return ask(loader, f"COPY t (k, note, due) FROM '{tmp_path / folder}' (FORMAT csv, HEADER, LABEL '{site}')")
+
+    assert from_files(db, "first", rows) is None
+    assert from_files(porter, "same", rows[5::-1], rows[6:]) == "42710"
+    with pytest.raises(psycopg.errors.DuplicateObject):
+        with porter.cursor().copy(f"COPY t (k, note, due) FROM STDIN (FORMAT csv, LABEL '{site}')") as stream:
+            stream.write("".join(rows))
+    assert from_files(porter, "other", rows[1:]) is None
+    assert ask(db, "SELECT count(*) FROM t") == [(2 * len(rows) - 1,)]
 
 
 def test_a_role_blocks_no_load_by_guessing_its_label(db, connect):

@@ -5,7 +5,6 @@ import random
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
@@ -327,10 +326,25 @@ def test_against_a_model(db, tmp_path, how, seed):
     [load(number) for number in range(1, loads + 1)]
 
 
-@known_bug("RESUME passes over the removal of a part that was loaded with no restored table in sight")
 def test_resume_in_a_table_that_is_refilled_from_the_copy_of_a_dropped_restored_one(db, tmp_path):
     t = Loads(db, tmp_path, "resume")
     t.load(1), t.save("snapshot", "a"), db.execute(aside(t, "snapshot", "a", "restored"))
     db.execute("CREATE TABLE kept AS TABLE restored; DROP TABLE restored")
     t.load(2), db.execute("DELETE FROM t; INSERT INTO t TABLE kept")
-    expect((t.load(2), t.rows()) == ("42710", [1]))
+    assert (t.load(2), t.rows()) == ("42710", [1])
+
+
+def test_deletes_stop_resume_after_a_restore_under_another_name_until_its_owner_allows_them(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a")
+    for number in 2, 4:
+        db.execute(aside(t, "snapshot", "a", "restored")), db.execute("DROP TABLE restored")
+        if number == 4:
+            db.execute("UPDATE done SET loaded_at = NULL")
+        assert t.load(number) is None
+        db.execute(f"DELETE FROM t WHERE n = {number}")
+        assert t.load(number + 1) == "42710"
+        db.execute("ALTER TABLE t ALLOW LABELS")
+        assert t.load(number + 1) is None
+    db.execute("DELETE FROM t WHERE n = 3")
+    assert (t.load(6), t.rows()) == (None, [1, 5, 6])

@@ -66,16 +66,25 @@ def test_a_replay_after_a_change_of_layout_inside_a_transaction(db, tmp_path):
     expect(outcome[0] is None)
 
 
-@known_bug("the backup of a table that was truncated and renamed lacks the labels from before")
-def test_a_refilled_and_renamed_table_brings_its_labels_to_another_cluster(start_cluster, tmp_path):
+@pytest.mark.parametrize("renames", [[RENAME], ["DROP TABLE t", "UNDROP TABLE t AS v", "ALTER TABLE v RENAME TO u"]])
+def test_a_refilled_and_renamed_table_brings_its_labels_to_another_cluster(start_cluster, tmp_path, renames):
     with start_cluster(workers=1).connect() as old, start_cluster(workers=1).connect() as new:
         t = Loads(old, tmp_path, "label")
         t.load(1)
-        for statement in "CREATE TABLE kept AS TABLE t", "TRUNCATE t", "INSERT INTO t TABLE kept", RENAME:
+        for statement in "CREATE TABLE kept AS TABLE t", "TRUNCATE t", "INSERT INTO t TABLE kept", *renames:
             old.execute(statement)
         old.execute(f"BACKUP TABLE u TO '{tmp_path}/a'")
         new.execute(f"RESTORE TABLE u AS t FROM '{tmp_path}/a'")
         t.db = new
         assert t.rows() == [1]
         t.load(1)
-        expect(t.rows() == [1], t.rows())
+        assert t.rows() == [1]
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("between", ["SELECT 1", "ALTER TABLE t SET (buckets = 3)"])
+def test_a_restore_concerns_the_name_that_its_table_had_when_it_was_loaded_and_dropped(db, tmp_path, source, between):
+    t = Loads(db, tmp_path, "label")
+    t.load(1), t.save(source, "a"), db.execute(between), db.execute(RENAME), t.load(2, "u")
+    db.execute("DROP TABLE u"), db.execute(aside(t, source, "a", "t")), db.execute("CREATE TABLE u AS TABLE t")
+    assert (t.load(2, "u"), ask(db, "TABLE u")) == ("42710", [(1,)])

@@ -61,11 +61,13 @@ def test_a_policy_that_comes_back_reads_no_other_column(db, ann, drop_orders, co
     assert ask(ann, "TABLE orders") == NORTH
 
 
-def test_it_reads_a_table_that_the_admins_have_put_in_the_place_of_its_own(db, ann, drop_orders):
+def test_it_reads_a_table_that_the_admins_have_put_in_the_place_of_its_own_once_they_bind_it(db, ann, drop_orders):
     bring_back = drop_orders()
     db.execute("DROP TABLE territories")
     db.execute(territories(IN_ORDER))
     db.execute(bring_back)
+    assert ask(ann, "TABLE orders") == "2BP01"
+    db.execute(BIND)
     assert ask(ann, "TABLE orders") == NORTH
 
 

@@ -6,7 +6,6 @@ import pytest
 import releases
 from cluster import BERTH, ask
 from doors import log_in, over_postgres
-from known_bugs import expect, known_bug
 from test_earlier_rights import OPEN, SETUP
 
 BIND = "ALTER POLICY first ON t USING (n IN (SELECT n FROM allowed))"
@@ -178,12 +177,31 @@ def test_nothing_is_bound_by_name_during_an_upgrade_or_after_it(start_cluster, m
         assert [ask(ann, f"TABLE {name}") for name in tables] == ["2BP01"] * 3
 
 
-@known_bug("a policy that comes back takes a namesake of the admins for its table, whoever has filled that")
-def test_nor_can_a_reader_supply_it_by_way_of_the_admins(db, ann):
-    db.execute(BIND)
+@pytest.mark.parametrize("way", ["UNDROP TABLE t", "RESTORE TABLE t FROM '{}'"])
+def test_nor_can_a_reader_supply_it_by_way_of_the_admins(db, ann, tmp_path, way):
+    db.execute(BIND), db.execute(f"BACKUP TO '{tmp_path}/b'")
     db.execute("DROP TABLE t, allowed")
     ann.execute(FORGED)
     db.execute("ALTER TABLE allowed OWNER TO admin; GRANT SELECT ON allowed TO PUBLIC")
-    db.execute("UNDROP TABLE t")
-    seen = ask(ann, "TABLE t")
-    expect(seen in ("2BP01", OPEN), seen)
+    db.execute(way.format(tmp_path / "b"))
+    assert ask(ann, "TABLE t") == "2BP01"
+
+
+def test_nor_the_table_of_a_restored_view(db, ann, tmp_path):
+    db.execute("CREATE VIEW v AS SELECT n FROM t WHERE n IN (TABLE allowed); GRANT SELECT ON v TO ann")
+    db.execute(f"BACKUP TABLE v TO '{tmp_path}/b'"), db.execute("DROP TABLE allowed CASCADE")
+    ann.execute(FORGED)
+    db.execute(f"ALTER TABLE allowed OWNER TO admin; RESTORE FROM '{tmp_path}/b'")
+    assert ask(ann, "TABLE v") == "42501"
+
+
+@pytest.mark.parametrize(("name", "seen"), [("allowed", OPEN), ("copied", "2BP01")])
+def test_a_policy_finds_a_restore_of_its_table_but_no_copy(start_cluster, db, tmp_path, name, seen):
+    db.execute(BIND), db.execute(f"BACKUP TO '{tmp_path}/b'")
+    other = start_cluster(workers=1)
+    other.sql("CREATE USER ann PASSWORD 'p'; CREATE ROLE bob")
+    other.sql(f"RESTORE TABLE allowed AS {name} FROM '{tmp_path}/b'")
+    other.sql("ALTER TABLE IF EXISTS copied RENAME TO allowed")
+    other.sql(f"RESTORE TABLE t FROM '{tmp_path}/b'")
+    with log_in(other, "ann") as ann:
+        assert ask(ann, "TABLE t") == seen

@@ -4,7 +4,7 @@ import pytest
 
 import upgrade
 from cluster import BERTH, ask
-from known_bugs import expect, known_bug
+from test_loads_and_renames import RENAME, resume_in_u
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
 from test_upgrade import earlier, half_upgraded  # noqa: F401
@@ -45,14 +45,15 @@ def test_a_later_backup_is_not_restored_without_its_labels(start_cluster, half_u
     assert [ask(db, aside(t, "backup", "a", "u")) for db in (old, new)] == ["0A000"] * 2
 
 
-@known_bug("the release before judges a repeat by copies, of which this build does not tell it")
 @pytest.mark.parametrize(
     "mend",
     [
         "RESTORE TABLE t AS u FROM SNAPSHOT public_a; TRUNCATE t; INSERT INTO t TABLE u",
         "CREATE TABLE u AS TABLE t; RESTORE TABLE t FROM SNAPSHOT public_a; INSERT INTO t SELECT * FROM u WHERE n = 2",
+        "RESTORE TABLE t AS u FROM SNAPSHOT public_a; CREATE TABLE v AS TABLE u; DROP TABLE t, u; ALTER TABLE v RENAME TO t",
+        "CREATE TEMP TABLE u AS TABLE t; RESTORE TABLE t FROM SNAPSHOT public_a; INSERT INTO t TABLE u EXCEPT TABLE t",
     ],
-    ids=["lost", "doubled"],
+    ids=["lost", "doubled", "replaced", "doubled from a temporary table"],
 )
 def test_the_release_before_gets_a_repeat_after_this_build_has_mended(half_upgraded, tmp_path_factory, mend):  # noqa: F811
     _, old, new = half_upgraded
@@ -62,4 +63,19 @@ def test_the_release_before_gets_a_repeat_after_this_build_has_mended(half_upgra
     # Only that build's own restore tells it what a table lacks.
     [(old if statement.startswith("RESTORE") else new).execute(statement) for statement in mend.split("; ")]
     before, outcome = t.rows(), (t.load(2), t.rows())
-    expect(outcome in [(None, [1, 2]), ("42710", before)], outcome)
+    assert outcome in [(None, [1, 2]), ("42710", before)]
+
+
+def test_resume_knows_the_parts_of_a_table_that_was_renamed_before_the_upgrade_ended(half_upgraded, tmp_path_factory):  # noqa: F811
+    cluster, old, new = half_upgraded
+    old.execute("DROP TABLE t")
+    t = Loads(old, tmp_path_factory.mktemp("loads"), "resume")
+    t.load(1), t.save("snapshot", "a"), t.load(2), old.execute(RENAME)
+    old.close()
+    for node in cluster.workers[1], cluster.coordinators[0], cluster.workers[2]:
+        upgrade.replace(cluster, node, BERTH)
+    for step in "FINISH UPGRADE", "ALTER TABLE u SET (buckets = 3)", "RESTORE TABLE done FROM SNAPSHOT public_a":
+        new.execute(step)
+    new.execute("UPDATE done SET table_name = 'u'")
+    t.db = new
+    assert resume_in_u(t) == ("42710", [1, 2])

@@ -34,7 +34,8 @@ pub(crate) async fn copies_by_version(repository: &Repository) -> Result<Vec<(St
 /// restore could choose from such a series, and no prune could shorten it.
 pub(crate) async fn check_continues(repository: &Repository, earlier: &[String]) -> Result<()> {
     for name in earlier.iter().rev() {
-        let is_finished = async { repository.holding(name).await?.has(&format!("backups/{name}/finished")).await };
+        let is_finished =
+            async { repository.holding(name).await?.has(&format!("backups/{name}/finished")).await };
         if is_finished.await.map_err(|error| error.at("a backup needs the settings of those before it"))? {
             break;
         }

@@ -21,7 +21,8 @@ const AS_WRITTEN_SINCE_FEATURE_VERSION: u32 = 8;
 const CLAIM: &str = "as-written";
 
 fn has_unclaimed_backups(folders: &[String]) -> bool {
-    folders.iter().any(|name| name == "backups" || name == "tables") && !folders.iter().any(|name| name == CLAIM)
+    folders.iter().any(|name| name == "backups" || name == "tables")
+        && !folders.iter().any(|name| name == CLAIM)
 }
 
 /// None if it is the same.

@@ -91,7 +91,7 @@ pub async fn restore(
             restored: tables.iter().map(|saved| by_key(&saved.definition)).collect(),
             present: &now,
             committed: &committed,
-            is_own: committed.cluster.0 == cluster,
+            cluster: berth_types::ClusterId(cluster),
         };
         for saved in &mut tables {
             meanings.narrow(saved, &mut report.notices);

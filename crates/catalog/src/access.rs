@@ -117,7 +117,7 @@ pub struct Acl {
     /// Of a table. It is here so that it goes wherever the grants do: through TRUNCATE, the recycle bin and backups.
     #[serde(default)]
     pub row_security: Option<Arc<RowSecurity>>,
-    /// It has come back without something that its rights rested on. Only admins read it, until its owner is set.
+    /// It has come back in part, or without something that its rights rested on. Only admins read it, until its owner is set.
     #[serde(default)]
     pub is_closed: bool,
 }
@@ -127,12 +127,12 @@ impl Acl {
 
     pub fn why_closed(table: &Table) -> String {
         let lack = match table.sources().next() {
-            Some(_) => "its owner or a table that it read",
-            None => "its owner and its policies",
+            Some(_) => "without its owner or a table that it read",
+            None => "from an accepted loss, maybe with part of a transaction or without its policies",
         };
         let (kind, name) = (table.kind().to_string(), &table.name);
         format!(
-            "{kind} \"{name}\" has come back without {lack}, so only admins read it until one runs ALTER {} ... OWNER TO",
+            "{kind} \"{name}\" has come back {lack}, so only admins read it until one runs ALTER {} ... OWNER TO",
             kind.to_uppercase()
         )
     }

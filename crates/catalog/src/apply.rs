@@ -155,6 +155,8 @@ impl Snapshot {
             heads.push((added.bucket, bucket.head));
         }
         retained.history.push(self.version, heads);
+        retained.written_before_loads =
+            commit.label.map(|_| retained.written_before_loads.unwrap_or(retained.written_at));
         retained.written_at = self.version;
         retained.deleted_since_s = retained.deleted_since_s.or(delta.deletes_at_s);
         if let Some(ranges) = &mut retained.ranges_after_purge {

@@ -153,8 +153,11 @@ impl Snapshot {
                 Ok(())
             }
             Edit::Alter { ref before, ref after } => {
-                if after.name != before.name && self.tables.contains_key(&after.name) {
-                    return Err(name_is_taken(&after.name));
+                if after.name != before.name {
+                    if self.tables.contains_key(&after.name) {
+                        return Err(name_is_taken(&after.name));
+                    }
+                    self.note_former_name(before.id);
                 }
                 self.alter(before, after)
             }
@@ -177,7 +180,10 @@ impl Snapshot {
                 Ok(())
             }
             Edit::Access(ref edit) => self.edit_access(edit),
-            Edit::Undrop(ref table) => self.undrop(table),
+            Edit::Undrop(ref table) => {
+                self.note_former_name(table.id);
+                self.undrop(table)
+            }
             Edit::Labels(ref labels) => {
                 self.restore_labels(labels);
                 Ok(())
@@ -323,6 +329,7 @@ impl Snapshot {
             name: table.name.clone(),
             since: self.version,
             written_at: self.version,
+            written_before_loads: None,
             replaces: Vec::new(),
             former_names: Vec::new(),
             deleted_since_s: None,

@@ -1,6 +1,6 @@
 //! How commits get their [labels](crate::labels), and which labels keep a commit from being made.
 
-mod losses;
+mod allowed;
 pub(crate) mod verdict;
 mod writes;
 
@@ -103,7 +103,6 @@ impl Snapshot {
 
     /// Notes all that a commit means for labels, after its edits are made. From feature version 7 on.
     pub(crate) fn note_for_labels(&mut self, commit: &Commit) {
-        self.note_renames(&commit.edits);
         if self.records_loads() {
             self.update_holdings(commit);
         }
@@ -126,25 +125,23 @@ impl Snapshot {
         let mut written = Vec::from_iter(lasting.map(|table| (digest_of(&table.name), table.id)));
         written.sort_unstable();
         written.dedup();
-        let is_beside_restored = self.living(target).is_some_and(|target| {
-            let mut restored = self.restores_of(target).into_iter().flat_map(|it| it.tables);
-            restored.any(|id| self.living(id).is_some_and(|it| it.id != target.id))
-        });
-        Kind { loaded, written, is_beside_restored }
+        Kind { loaded, written }
     }
 
-    /// An earlier label has only its table's name.
-    fn note_renames(&mut self, edits: &[Edit]) {
-        for edit in edits {
-            let table = match edit {
-                Edit::Alter { before, after } if before.name != after.name => before,
-                Edit::Undrop(table) => table,
-                _ => continue,
-            };
-            let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
-            lineages.note_renamed(table.id, &table.name);
-            lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
-        }
+    /// Before the table is renamed or brought back. Its labels have only the name that it had then.
+    pub(crate) fn note_former_name(&mut self, table: TableId) {
+        let Some(own) = self.retained.get(&table).filter(|_| self.count_of_labels().is_some()) else {
+            return;
+        };
+        let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
+        lineages.note_renamed(table, &own.name);
+        lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+    }
+
+    /// Whether the release before may yet judge a repeat after a restore. It does so by [`Edit::Fill`].
+    pub fn needs_fills(&self, edits: &[Edit]) -> bool {
+        let restores = |edit: &Edit| matches!(edit, Edit::Rewind { .. });
+        !self.records_loads() && (self.labels.lineages.has_any() || edits.iter().any(restores))
     }
 
     pub(crate) fn add_label(&mut self, label: Label) {

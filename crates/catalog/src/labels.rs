@@ -38,6 +38,7 @@ use self::loads::Loads;
 
 /// No role can have this name, so the parts of a RESUME meet no client's label, and push none out.
 const ROLE_OF_PARTS: &str = "\0resume";
+pub(crate) const PLACE_OF_WORDS: &str = "\0";
 pub(crate) static PARTS: LazyLock<RoleDigest> = LazyLock::new(|| strong(ROLE_OF_PARTS).0);
 
 /// A client's name for a commit. It is stored by position, and each feature version has added to its end.
@@ -123,6 +124,11 @@ impl Label {
     /// That of a part of a RESUME.
     pub fn of_part(loaded_at_us: i64, place: &str) -> Label {
         Label::new(Some(ROLE_OF_PARTS), &format!("{loaded_at_us} {place}"))
+    }
+
+    /// That of the rows which a user had left without a time in a list, and to which a RESUME has given this one.
+    pub fn of_word(loaded_at_us: i64) -> Label {
+        Label::of_part(loaded_at_us, PLACE_OF_WORDS)
     }
 
     pub fn is_of_a_part(self) -> bool {

@@ -48,17 +48,14 @@ pub struct TableLabels<'a> {
 }
 
 impl BackupLabels {
-    /// Leaves only those of the loads into these tables. Gives the places that the remaining earlier ones had.
+    /// Leaves only those of the loads under any name that these tables have had. Gives the places that the remaining earlier ones had.
     pub fn keep_those_of<'a>(
         &mut self,
         tables: impl Iterator<Item = (&'a Table, &'a Holdings)>,
     ) -> Vec<usize> {
-        let (names, holdings): (HashSet<u64>, Vec<_>) =
-            tables.map(|(table, holdings)| (digest_of(&table.name), holdings)).unzip();
-        self.loads = self.loads.only(|load| {
-            load.kind().written.iter().any(|(name, _)| names.contains(name))
-                || holdings.iter().any(|it| it.took(load))
-        });
+        let names = tables.flat_map(|(table, it)| it.names.iter().copied().chain([digest_of(&table.name)]));
+        let names = HashSet::<u64>::from_iter(names);
+        self.loads = self.loads.only(|load| load.kind().written.iter().any(|(name, _)| names.contains(name)));
         // Only a part's is known to have loaded no other table.
         self.keep_earlier(|label| label.is_of_a_part() && label.3.is_some_and(|name| names.contains(&name)))
     }
@@ -86,12 +83,20 @@ impl Snapshot {
         (if self.records_loads() { holdings } else { Holdings::default() }, gaps, cuts)
     }
 
-    /// They have its own id among the earlier ones.
+    /// They have its own id among the earlier ones, and all of its names.
     pub fn holdings_at(&self, table: &Table, version: Version) -> Holdings {
         let mut holdings =
             self.labels.holdings_of(table.id).as_of(table.id, Moment { cluster: self.cluster, version });
+        let names = self.labels.lineages.former_names(table.id).iter().chain([&table.name]);
+        holdings.names.extend(names.map(digest_of));
         holdings.restores = self.restores_of(table);
         holdings
+    }
+
+    /// Whether a restore is known to have made `table` from that one, of that cluster, and not as a copy under another name.
+    pub fn is_restore_of(&self, table: TableId, source: (ClusterId, TableId)) -> bool {
+        let holdings = self.labels.holdings_of(table);
+        holdings.has_had_id(source) && holdings.restores.as_ref().is_some_and(|it| it.aside_at.is_none())
     }
 
     /// That of a table which goes back to a snapshot of this `version`.
@@ -173,6 +178,10 @@ impl Snapshot {
     ) -> Origin {
         let RestoreTimes { taken_us, restored_us } = times;
         let (mut holdings, is_own) = (saved.holdings.clone(), source.cluster == self.cluster);
+        // A backup from before feature version 8 has no holdings.
+        if holdings.is_empty() {
+            holdings = holdings.as_of(saved.table.id, source);
+        }
         holdings.go_back_to(source);
         let earlier = holdings.restores.take();
         // Those that went before this one went further back, in whatever cluster's history.
@@ -187,6 +196,7 @@ impl Snapshot {
         let labels_later_parts = is_own
             && self.labels.parts_labelled_since.is_some_and(|since| since <= taken_at)
             && earlier.as_ref().map_or(saved.cuts.is_empty(), |it| it.labels_later_parts);
+        let aside_at = earlier.as_ref().and_then(|it| it.aside_at).filter(|_| is_own);
         let taken = saved.cuts.iter().map(|cut| cut.taken_us).chain(earlier.map(|it| it.oldest_taken_us));
         let oldest_taken_us = taken.fold(taken_us, i64::min);
         let (at, tables) = Default::default();
@@ -197,6 +207,7 @@ impl Snapshot {
             at,
             taken_us,
             restored_us,
+            aside_at,
             tables,
         });
 
@@ -230,8 +241,12 @@ impl Snapshot {
     }
 
     pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {
-        if self.labels.lineages.of(old).is_some() {
-            Arc::make_mut(&mut self.labels).lineages.pass_on(old, new, |id| self.retained.contains_key(id));
+        let lineages = &self.labels.lineages;
+        if lineages.of(old).is_some() || !lineages.former_names(old).is_empty() {
+            let (lineages, exists) =
+                (&mut Arc::make_mut(&mut self.labels).lineages, |id: &_| self.retained.contains_key(id));
+            lineages.pass_on(old, new, exists);
+            lineages.trim(self.retained.len(), exists);
         }
     }
 }

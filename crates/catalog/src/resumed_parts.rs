@@ -2,16 +2,19 @@
 //!
 //! A part's label tells. One without a label counts as it is listed, unless by the clock a restore may have changed that.
 //! Clocks only ever give a reason to refuse.
+//!
+//! A user mends a list by leaving rows without a time, as a *word* that the table has their files. The next run makes them a
+//! part, so that later restores and deletes count against them as against any. But nothing shows a table to lack them.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use berth_types::{Table, TableId};
+use berth_types::{Table, TableId, Version};
 
 use crate::labelled::verdict::Try;
-use crate::labels::holdings::{Holding, Restores};
+use crate::labels::holdings::{Holding, Holdings, Restores};
 use crate::labels::loads::{Name, name_of};
-use crate::labels::{PARTS, digest_of};
-use crate::{Label, Snapshot};
+use crate::labels::{PARTS, PLACE_OF_WORDS};
+use crate::{Label, Loss, Snapshot};
 
 /// How long after its time a part may have been committed. 0.2.0 gave it the time at which its load began.
 const COMMIT_LAG_MAX_US: i64 = 24 * 3600 * 1_000_000;
@@ -22,6 +25,18 @@ pub struct ListedPart<'a> {
     pub loaded_at_us: i64,
     pub place: &'a str,
     pub was_undone: bool,
+}
+
+/// By their labels' names.
+type Parts<'a> = HashMap<Name, (Try<'a>, Holding)>;
+
+/// With one for all the rows of a word, whatever their places.
+fn with_words<'a>(listed: &BTreeSet<ListedPart<'a>>, known: &Parts) -> BTreeSet<ListedPart<'a>> {
+    let as_word = |part: &ListedPart<'a>| ListedPart { place: PLACE_OF_WORDS, ..*part };
+    listed
+        .iter()
+        .map(|part| Some(as_word(part)).filter(|it| known.contains_key(&it.name())).unwrap_or(*part))
+        .collect()
 }
 
 impl ListedPart<'_> {
@@ -35,31 +50,27 @@ impl Snapshot {
         self.restores_of(table).is_some()
     }
 
-    /// The remembered parts that are `listed` for the table, or were loaded into it or under its name, each with whether the
-    /// table holds it. It may have been renamed since.
-    fn parts_of(&self, table: &Table, listed: &BTreeSet<ListedPart>) -> HashMap<Name, (Try<'_>, Holding)> {
-        let (restores, loaded) = (self.restores_of(table), Some(digest_of(&table.name)));
+    /// The remembered parts that are `listed` for the table, or were loaded under any name that it has had, each with whether
+    /// the table holds it.
+    fn parts_of(&self, table: &Table, listed: &BTreeSet<ListedPart>) -> Parts<'_> {
+        let Holdings { names, restores, .. } = self.holdings_at(table, self.version);
         let listed = HashSet::<Name>::from_iter(listed.iter().map(ListedPart::name));
-        let holdings = self.holdings_at(table, self.version);
         let is_own = |(name, commit): &(Name, Try)| {
-            commit.loaded() == loaded
-                || listed.contains(name)
-                || matches!(*commit, Try::Recorded(entry) if holdings.took(entry))
+            listed.contains(name) || commit.loaded().is_some_and(|it| names.contains(&it))
         };
+        let may_be_refilled = self.label_of_rows_aside(table).is_some();
         let earlier = self.labels.earlier_of(*PARTS).map(|it| (name_of(it.0), Try::Earlier(it)));
         let recorded = self.labels.loads.entries().filter(|it| it.role() == *PARTS);
         let all = earlier.chain(recorded.map(|it| (it.name(), Try::Recorded(it))));
         let mut parts = HashMap::new();
         for (name, commit) in all.filter(is_own) {
-            let holding = match (self.holding(restores.as_ref(), Some(table), commit), commit) {
-                // Every run repeats all of its list, so each later DELETE would stop it. With no restored table in sight,
-                // that DELETE is as any other, which RESUME does not make up for.
-                (Holding::Thinned, Try::Recorded(entry))
-                    if !entry.kind().is_beside_restored && self.follows(commit, restores.as_ref()) =>
-                {
+            let holding = match self.holding(restores.as_ref(), Some(table), commit) {
+                // Every run repeats all of its list, so each later DELETE would stop it. Unless restored rows may take the
+                // place of its own, that DELETE is as any other, which RESUME does not make up for.
+                Holding::Thinned if !may_be_refilled && self.follows(commit, restores.as_ref()) => {
                     Holding::Whole
                 }
-                (holding, _) => holding,
+                holding => holding,
             };
             // A backup may have brought a part a second time.
             if holding == Holding::Whole || !parts.contains_key(&name) {
@@ -80,6 +91,21 @@ impl Snapshot {
         })
     }
 
+    /// Whether SQL, and not just a load, has written to the list after that version.
+    fn is_edited_after(&self, list: TableId, version: Version) -> bool {
+        self.retained.get(&list).is_some_and(|it| it.written_before_loads.unwrap_or(it.written_at) > version)
+    }
+
+    /// Whether the part wrote a table of none of these names, such as that of its rejects, which may have its rows still.
+    fn is_held_elsewhere(&self, part: Try, names: &BTreeSet<u64>) -> bool {
+        let Try::Recorded(entry) = part else { return false };
+        entry.kind().written.iter().filter(|(name, _)| !names.contains(name)).any(|&(name, id)| {
+            self.table_of(name, id).is_some_and(|it| {
+                self.holding(self.restores_of(it).as_ref(), Some(it), part) != Holding::Lacked
+            })
+        })
+    }
+
     fn follows(&self, commit: Try, restores: Option<&Restores>) -> bool {
         let at = self.moment_of(commit);
         restores.is_none_or(|restores| at.cluster == self.cluster && at.version > restores.at)
@@ -95,30 +121,48 @@ impl Snapshot {
         has_timeless_row: bool,
     ) -> bool {
         let Some(restores) = self.restores_of(list) else { return false };
-        let is_written = self.retained.get(&list.id).is_some_and(|list| list.written_at > restores.at);
-        if has_timeless_row && is_written
+        if has_timeless_row && self.is_edited_after(list.id, restores.at)
             || parts.last().is_some_and(|part| part.loaded_at_us > restores.restored_us)
         {
             return false;
         }
         let mut unlisted = self.parts_of(table, parts);
-        parts.iter().for_each(|part| _ = unlisted.remove(&part.name()));
-        unlisted
-            .into_values()
-            .any(|(it, holding)| holding != Holding::Lacked && restores.concern(self.moment_of(it)))
+        with_words(parts, &unlisted).iter().for_each(|part| _ = unlisted.remove(&part.name()));
+        let names = self.holdings_at(list, self.version).names;
+        let is_its_own = |part| match part {
+            Try::Recorded(entry) => entry.kind().written.iter().any(|(name, _)| names.contains(name)),
+            Try::Earlier(_) => true,
+        };
+        unlisted.into_values().any(|(it, holding)| {
+            holding != Holding::Lacked && restores.concern(self.moment_of(it)) && is_its_own(it)
+        })
     }
 
     /// Whether `table` or its `list` has kept rows of commits that an operator gave up, so that either may have a part which
     /// the other lacks, and the user has neither made the list anew nor left a row without a time in it since.
     /// A list that the load itself is just making may stand for one that was lost.
-    pub fn is_list_unsure_after_loss(&self, table: TableId, list: TableId, has_timeless_row: bool) -> bool {
+    pub fn is_list_unsure_after_loss(&self, table: &Table, list: &Table, has_timeless_row: bool) -> bool {
+        let lacks_word = |loss: &Loss| self.label_of_mend(loss, table, list).is_some();
+        let (table, list) = (table.id, list.id);
         let Some(own) = self.retained.get(&list) else { return false };
         let earlier_ids = self.retained.get(&table).into_iter().flat_map(|it| &it.replaces);
         self.losses.iter().any(|loss| {
             let is_seen_to = own.since > loss.seen && !self.drafts.contains_key(&list)
-                || has_timeless_row && own.written_at > loss.seen;
-            !is_seen_to && earlier_ids.clone().chain([&table, &list]).any(|id| loss.adopted.contains_key(id))
+                || has_timeless_row && self.is_edited_after(list, loss.seen);
+            let has_adopted =
+                earlier_ids.clone().chain([&table, &list]).any(|id| loss.adopted.contains_key(id));
+            has_adopted && !is_seen_to && lacks_word(loss)
         })
+    }
+
+    /// What to commit with a word, so that it goes on counting for the losses so far. None until words can be parts.
+    pub fn labels_of_word(&self, table: &Table, list: &Table) -> Option<Vec<Label>> {
+        self.records_loads()
+            .then(|| self.losses.iter().filter_map(|it| self.label_of_mend(it, table, list)).collect())
+    }
+
+    fn label_of_mend(&self, loss: &Loss, table: &Table, list: &Table) -> Option<Label> {
+        self.word_on(&format!("{} list {:?} of {:?}", loss.table_ids.end.0, list.name, table.name))
     }
 
     /// The times of those `parts` of the `list` whose rows a restore has taken from `table`. None if nothing tells.
@@ -138,7 +182,10 @@ impl Snapshot {
         let (mut last_held, mut last_unsure) = (None, None);
         // The restores have left all parts up to this time alone.
         let mut settled_us = restores.oldest_taken_us - COMMIT_LAG_MAX_US;
-        for part in parts {
+        let names =
+            [table, list].into_iter().flat_map(|it| self.holdings_at(it, self.version).names).collect();
+        let parts = with_words(parts, &unlisted);
+        for part in &parts {
             let time = part.loaded_at_us;
             match unlisted.remove(&part.name()) {
                 Some((commit, Holding::Whole)) => {
@@ -149,7 +196,12 @@ impl Snapshot {
                     }
                     continue;
                 }
-                Some((_, Holding::Lacked)) => is_newly_undone |= !part.was_undone,
+                Some((commit, Holding::Lacked))
+                    if part.place != PLACE_OF_WORDS
+                        && (part.was_undone || !self.is_held_elsewhere(commit, &names)) =>
+                {
+                    is_newly_undone |= !part.was_undone
+                }
                 Some(_) => last_unsure = Some(part.was_undone.then_some(time)?),
                 None => {
                     forgotten.push(part);
@@ -175,12 +227,10 @@ impl Snapshot {
         let moments = |it: &Restores| (it.oldest_taken_us, it.taken_us);
         let same = own(list)
             .filter(|it| own(table).is_some_and(|own| own.at == restores.at && moments(&own) == moments(it)));
-        // Rows without a time are the user's word on the table as it was then. The list's other parts came later.
-        let is_restored =
-            restores.tables.iter().any(|id| self.living(*id).is_some_and(|it| it.id == table.id));
-        let is_word_outdated = self.retained.get(&list.id).is_some_and(|it| it.written_at < restores.at)
-            && parts.first().is_none_or(|part| part.loaded_at_us > restores.taken_us);
-        if has_timeless_row && is_restored && same.is_none() && is_word_outdated {
+        // A word is on the table and the list as they were then.
+        let last_restore = self.restores_of(list).map_or(restores.at, |it| it.at.max(restores.at));
+        let went_back_with_it = same.as_ref().is_some_and(|it| !self.is_edited_after(list.id, it.at));
+        if has_timeless_row && !went_back_with_it && !self.is_edited_after(list.id, last_restore) {
             return None;
         }
         let is_in_doubt = |part: &&ListedPart| {

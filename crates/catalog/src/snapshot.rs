@@ -134,6 +134,9 @@ pub(crate) struct Retained {
     /// The last version that changed its rows.
     #[serde(default)]
     pub written_at: Version,
+    /// What that was before the labelled commits that have come last, if any have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub written_before_loads: Option<Version>,
     /// The last few ids that it had before a TRUNCATE, the newest first.
     #[serde(default)]
     pub replaces: Vec<TableId>,

@@ -9,7 +9,7 @@ use berth_types::{Bucket, Code, Column, CommitId, Head, Result, Survivor, Table,
 
 use crate::change::{conflict, require};
 use crate::snapshot::{AsKept, KeptTable};
-use crate::{Edit, SealState, Snapshot};
+use crate::{Acl, Edit, SealState, Snapshot};
 
 impl Snapshot {
     pub(crate) fn as_kept(&self) -> AsKept {
@@ -87,6 +87,10 @@ impl Snapshot {
             .history
             .push(self.version, survivors.iter().map(|(bucket, it)| (*bucket, it.state.head)).collect());
         (retained.written_at, retained.ranges_after_purge) = (self.version, None);
+        // Other buckets may have gone back, and so lack their parts of the same transactions.
+        if self.feature_version >= Acl::CLOSED_SINCE_FEATURE_VERSION && !before.is_system() {
+            self.set_acl(table, Acl { is_closed: true, ..self.access.table(table).clone() });
+        }
         if after != *before {
             self.edit(&Edit::Alter { before, after: Arc::new(after) })?;
             self.settle_views()?;

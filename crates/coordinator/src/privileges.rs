@@ -7,6 +7,7 @@ use berth_catalog::{Access, Edit, Pinned, Privileges, Rights, Snapshot};
 use berth_planner::Options;
 use berth_sql::change::Change;
 use berth_types::{Code, ColumnsRead, Error, Result};
+use berth_writer::Transaction;
 
 use crate::planners::Job;
 use crate::plans::Planned;
@@ -117,6 +118,41 @@ impl Coordinator {
             self.catalog.cached().check_views(&request.edits)?;
         }
         Ok(true)
+    }
+
+    /// Fails if an old transaction has changed a table that says which rows of an earlier form it sees. It may have done so
+    /// by a right that it has only got since, and that must not open the rows of then. `read` has its edits.
+    pub(crate) fn check_own_changes_open_nothing(
+        &self,
+        request: &Request,
+        (planned, read): (&Planned, &Snapshot),
+        writes: &Transaction,
+    ) -> Result<()> {
+        let Some((caller, base)) = request.caller.as_ref().zip(request.version.as_ref()) else {
+            return Ok(());
+        };
+        let is_joining =
+            |id: &_| planned.reads.opaque_join.is_some() && planned.rules.opaque_views.contains(id);
+        let views = planned.tables().filter(|it| is_joining(&it.id)).flat_map(|view| view.sources());
+        let (mut open, mut seen) = (Vec::from_iter(planned.rules.sources().chain(views)), BTreeSet::new());
+        while let Some(key) = open.pop() {
+            let Some(table) = read.tables.get(key).map(|it| &it.table).filter(|_| seen.insert(key)) else {
+                continue;
+            };
+            open.extend(table.sources());
+            if base.has_unchanged(table) && writes.written().all(|it| it.id != table.id) {
+                continue;
+            }
+            let newest = self.catalog.cached().as_edited(&request.edits)?.with_grants_for(read);
+            if newest.has_earlier_form(&caller.principal, planned.tables().map(|it| &**it)) {
+                return Err(Code::Conflict.error(format!(
+                    "this transaction has changed \"{key}\", which says what rows it may see, and others have meanwhile \
+                     changed rights and rows: try again"
+                )));
+            }
+            break;
+        }
+        Ok(())
     }
 
     /// Passes on the outcome of planning `source`, unless it is an error that may speak of a table that `caller` does not

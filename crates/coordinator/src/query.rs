@@ -430,6 +430,9 @@ impl Coordinator {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
             planned = self.authorised(request, planned, &snapshot).await?;
+            if let Some(writes) = &writes {
+                self.check_own_changes_open_nothing(request, (&planned, &snapshot), writes)?;
+            }
             if planned.rules.hides_rows() {
                 live.conceal_plan();
             }

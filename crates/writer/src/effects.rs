@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use berth_protocol::data::StagedSegment;
-use berth_types::{Bucket, ChangeKind, Changes, Error, ReplicaKey, Result, Table};
+use berth_types::{Bucket, ChangeKind, Changes, Error, ReplicaKey, Result, Table, hash};
 
 use crate::receipt::{Receipt, SegmentName, merge_summaries};
 use crate::rows::{Rows, Write, filled_columns};
@@ -51,6 +51,7 @@ impl Effects {
     pub async fn encode(
         &self,
         changes: Vec<Changes>,
+        digested: Option<&[usize]>,
         mut next_ordinal: impl FnMut() -> u64,
     ) -> Result<(Vec<StagedSegment>, Receipt)> {
         let (table, mut rows, mut receipt) = (&self.table, Rows::default(), Receipt::default());
@@ -60,6 +61,9 @@ impl Effects {
             }
             let Some(new_rows) = changes.new_rows else { continue };
             receipt.filled.extend(filled_columns(&new_rows));
+            if let Some(columns) = digested {
+                receipt.digest = receipt.digest.wrapping_add(digest_of_rows(&new_rows, columns)?);
+            }
             rows.extend(match self.is_blind() {
                 true => Rows::fed(table, 0, &new_rows, no_deletes(&new_rows))?,
                 false => Rows::appended(table, 0, &new_rows)?,
@@ -76,6 +80,12 @@ impl Effects {
         }
         Ok((staged, receipt))
     }
+}
+
+/// By these `columns`. Those of all batches add up to the same in any order, and wherever the rows were read.
+pub fn digest_of_rows(rows: &RecordBatch, columns: &[usize]) -> Result<u64> {
+    let columns = Vec::from_iter(columns.iter().map(|at| rows.column(*at).clone()));
+    Ok(hash::rows(&columns, rows.num_rows())?.into_iter().map(hash::mix).fold(0, u64::wrapping_add))
 }
 
 pub(crate) fn no_deletes(rows: &RecordBatch) -> BooleanArray {

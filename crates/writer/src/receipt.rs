@@ -15,6 +15,8 @@ pub struct Receipt {
     pub(crate) columns: Vec<ColumnSummary>,
     /// The columns in which some new row has a value.
     pub(crate) filled: BTreeSet<usize>,
+    /// Of the new rows, if that was asked for.
+    pub(crate) digest: u64,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -34,6 +36,7 @@ impl Receipt {
         self.segments.extend(other.segments);
         merge_summaries(&mut self.columns, &other.columns);
         self.filled.extend(other.filled);
+        self.digest = self.digest.wrapping_add(other.digest);
     }
 
     /// The counts of rows and the statistics that a table would have with only these.

@@ -1,14 +1,14 @@
 //! What restored views and policies read, and with whose rights.
 //!
 //! They name their tables by key, and whoever may create tables can take a key that is free. So they are bound only to
-//! the table that they read in the backup, or to one that the admins or their own owner have put in its place. Otherwise
-//! a view is [closed](Acl::is_closed), and a policy [unbound](PlainSource::unbound_key).
+//! the table that they read in the backup, or to a restore of that. Otherwise a view is
+//! [closed](Acl::is_closed), and a policy [unbound](PlainSource::unbound_key).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{Access, AccessEdit, Acl, EVERYONE, Grants, Object, Premise, Privileges, Snapshot};
-use berth_types::{Code, Column, PlainSource, RelationKind, Result, Table, TableId};
+use berth_types::{ClusterId, Code, Column, PlainSource, RelationKind, Result, Table, TableId};
 
 use crate::format::SavedTable;
 
@@ -21,8 +21,8 @@ pub struct Sources<'a> {
     /// With the transaction's edits, and without.
     pub present: &'a Snapshot,
     pub committed: &'a Snapshot,
-    /// Whether the backup is of this cluster, so that ids can be compared.
-    pub is_own: bool,
+    /// That of the backup, whose ids `then` has.
+    pub cluster: ClusterId,
 }
 
 impl Sources<'_> {
@@ -32,13 +32,12 @@ impl Sources<'_> {
         for source in table.plain_view.iter().flat_map(|view| &view.sources) {
             self.check_columns(&table.name, source)?;
         }
-        let owner = acl.owner.clone();
         if table.kind() != RelationKind::Table {
             // Its grants were on what that owner could read.
-            if owner.as_ref().is_some_and(|owner| !self.present.access.roles.contains_key(owner)) {
+            if acl.owner.as_ref().is_some_and(|owner| !self.present.access.roles.contains_key(owner)) {
                 *acl = Acl { is_closed: true, ..Acl::default() };
             }
-            acl.is_closed |= !table.sources().all(|key| self.is_meant(key, &owner));
+            acl.is_closed |= !table.sources().all(|key| self.is_meant(key));
         }
         if acl.is_closed {
             self.present.check_feature_version(Acl::CLOSED_SINCE_FEATURE_VERSION).map_err(|error| {
@@ -52,7 +51,7 @@ impl Sources<'_> {
         if let Some(security) = acl.row_security.as_mut().map(Arc::make_mut) {
             let is_lost = |source: &PlainSource| {
                 let key = &source.binding.key;
-                !self.is_meant(key, &owner)
+                !self.is_meant(key)
                     || source.check("", self.find(key)).and_then(|()| self.check_columns("", source)).is_err()
             };
             security.repoint(|source| is_lost(source).then(|| source.unbound_key(None)));
@@ -70,7 +69,7 @@ impl Sources<'_> {
         let SavedTable { definition: table, acl, .. } = saved;
         let key = self.then.values().find(|it| it.id == table.id).map_or(&table.name, |it| &it.name);
         let by_id = self.present.visible_table(self.newest_id(table.id));
-        let Some(original) = by_id.or(self.present.tables.get(key)).filter(|_| self.is_own) else { return };
+        let Some(original) = by_id.or(self.present.tables.get(key)).filter(|_| self.is_own()) else { return };
         let both = common_rights(acl, self.present.access.table(original.table.id), table.kind());
         if both != *acl {
             *acl = both;
@@ -83,6 +82,10 @@ impl Sources<'_> {
         }
     }
 
+    fn is_own(&self) -> bool {
+        self.cluster == self.present.cluster
+    }
+
     fn newest_id(&self, id: TableId) -> TableId {
         self.present.successor_of(id).map_or(id, |table| table.id)
     }
@@ -91,16 +94,17 @@ impl Sources<'_> {
         self.restored.get(key).or_else(|| Some(&*self.present.tables.get(key)?.table))
     }
 
-    /// For a view or a policy of `owner`.
-    fn is_meant(&self, key: &str, owner: &Option<String>) -> bool {
+    fn is_meant(&self, key: &str) -> bool {
         let (Some(found), then) = (self.find(key), self.then.get(key).map(|table| table.id)) else {
             return false;
         };
         if self.restored.contains_key(key) {
             return then == Some(found.id);
         }
-        let newest = then.map(|id| self.newest_id(id));
-        self.is_own && newest == Some(found.id) || self.present.may_stand_in(found.id, owner)
+        then.is_some_and(|id| {
+            self.is_own() && self.newest_id(id) == found.id
+                || self.present.is_restore_of(found.id, (self.cluster, id))
+        })
     }
 
     /// Views and policies read by position. So the table that they find must have the same columns in the same places.

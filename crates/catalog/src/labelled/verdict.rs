@@ -112,7 +112,7 @@ impl Snapshot {
     }
 
     /// The table whose name has this digest. It is likely to be `id`.
-    fn table_of(&self, name: u64, id: TableId) -> Option<&Table> {
+    pub(crate) fn table_of(&self, name: u64, id: TableId) -> Option<&Table> {
         let mut tables = self.living(id).into_iter().chain(self.tables.values().map(|state| &state.table));
         tables.find(|table| digest_of(&table.name) == name).map(|table| &**table)
     }
@@ -134,6 +134,7 @@ impl Snapshot {
                 at: it.restored_at,
                 taken_us: it.cuts.last().map_or(0, |cut| cut.taken_us),
                 restored_us: it.cuts.last().map_or(i64::MAX, |cut| cut.restored_us),
+                aside_at: it.is_aside().then_some(it.restored_at),
                 tables: vec![table],
             }
         });
@@ -173,7 +174,7 @@ impl Snapshot {
             recorded.or_else(|| Some(lineages.of(table)?.restored_at))
         };
         retained.since <= version
-            && !lineages.was_renamed(table)
+            && lineages.former_names(table).is_empty()
             && !lineages.of(table).is_some_and(|it| it.may_lack(position))
             && (!lineages.is_brought(position) || restored_at() == Some(version))
             && (retained.written_at <= version || retained.deleted_since_s.is_none() && retained.purges == 0)

@@ -1,5 +1,6 @@
 //! Keeps the tables' [holdings](crate::labels::holdings) right, commit by commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_types::TableId;
@@ -67,13 +68,20 @@ impl Snapshot {
     fn note_restore(&mut self, table: TableId, origin: &Origin) {
         let Some(Restored { holdings, source, brought }) = origin.restored.as_deref() else { return };
         let Some(restores) = holdings.restores.clone() else { return };
-        let restores = Restores { at: self.version, tables: vec![table], ..restores };
+        let is_aside = self.retained.get(&table).is_some_and(|it| it.name != origin.name);
+        let aside_at = is_aside.then_some(self.version).or(restores.aside_at);
+        let restores = Restores { at: self.version, aside_at, tables: vec![table], ..restores };
         let with = |known: Option<Restores>| known.into_iter().fold(restores.clone(), Restores::and);
+        let later = self.retained.iter().filter(|(_, it)| source.is_some_and(|id| it.replaces.contains(&id)));
+        let ids = BTreeSet::from_iter(
+            later.flat_map(|(id, it)| it.replaces.iter().chain([id])).chain(source).copied(),
+        );
         let source = source.and_then(|id| self.living(id).or(self.present_of(id))).map(|it| it.id);
         let names = source.iter().chain([&table]).filter_map(|id| Some(&self.retained.get(id)?.name));
-        let names = Vec::from_iter(names.chain([&origin.name]).map(digest_of));
+        let names = names.chain([&origin.name]).map(digest_of);
+        let names = BTreeSet::from_iter(names.chain(self.labels.loads.names_of(&ids)));
         // A table that has the name here knows nothing of another cluster's commits.
-        let is_apart = source.is_none() && self.retained.get(&table).is_some_and(|it| it.name != origin.name);
+        let is_apart = source.is_none() && is_aside;
         let is_foreign = restores.oldest_source.is_some_and(|it| it.cluster != self.cluster);
         let labels = Arc::make_mut(&mut self.labels);
         labels.loads.extend(brought, restores.restored_us as u64 / 1_000_000);

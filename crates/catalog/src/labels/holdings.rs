@@ -3,12 +3,13 @@
 //! Invariant: any write that is no labelled load's only takes knowledge away. One that may add rows ends what the table is
 //! known to lack, and one that may remove rows ends what it is known to hold.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_types::{ClusterId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::loads::{Entry, Loads, Moment};
+use super::loads::{Loads, Moment};
 use super::{Labels, Writes};
 
 /// Of one table. The oldest go, which only causes refusals.
@@ -22,6 +23,9 @@ pub struct Holdings {
     /// The ids that it had before a change of layout, a TRUNCATE or a restore. Oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<EarlierId>,
+    /// The digests of the names that it had up to its last restore. A load under any of them may be among its rows.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) names: BTreeSet<u64>,
     /// When SQL may have removed rows: the last time, and the last before each snapshot.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     removals: Vec<Version>,
@@ -56,6 +60,9 @@ pub(crate) struct Restores {
     pub at: Version,
     pub taken_us: i64,
     pub restored_us: i64,
+    /// That of the last which left its table under another name, from where its rows may have gone anywhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub aside_at: Option<Version>,
     /// Those that the last few have made.
     pub tables: Vec<TableId>,
 }
@@ -92,6 +99,7 @@ impl Restores {
         later.oldest_source = sources.map(|(a, b)| Moment { version: a.version.min(b.version), ..a });
         later.oldest_taken_us = later.oldest_taken_us.min(earlier.oldest_taken_us);
         later.labels_later_parts &= earlier.labels_later_parts;
+        later.aside_at = later.aside_at.max(earlier.aside_at);
         later.tables.extend(earlier.tables);
         later.tables.sort_unstable_by(|a, b| b.cmp(a));
         later.tables.dedup();
@@ -135,10 +143,8 @@ impl Holdings {
         }
     }
 
-    /// Whether the commit wrote to one of its earlier ids, under whatever name.
-    pub(crate) fn took(&self, commit: Entry) -> bool {
-        let wrote = |id| commit.kind().written.iter().any(|it| it.1 == id);
-        self.earlier.iter().any(|it| it.until.cluster == commit.moment().cluster && wrote(it.table))
+    pub(crate) fn has_had_id(&self, id: (ClusterId, TableId)) -> bool {
+        self.earlier.iter().any(|it| (it.until.cluster, it.table) == id)
     }
 
     /// Those of a new table that has the rows which this one, with the id `table`, had then.
@@ -154,7 +160,8 @@ impl Holdings {
             sources.clear();
         }
         earlier.drain(..earlier.len().saturating_sub(EARLIER_IDS_MAX));
-        Holdings { earlier, sources, restores: self.restores.clone(), ..Holdings::default() }
+        let (names, restores) = (self.names.clone(), self.restores.clone());
+        Holdings { earlier, names, sources, restores, ..Holdings::default() }
     }
 
     /// It lacks all that came after `source`.

@@ -14,6 +14,9 @@ use super::holdings::Restored;
 use super::loads::name_of;
 use super::{Label, Writes};
 
+/// Of one table. The oldest go.
+const FORMER_NAMES_MAX: usize = 64;
+
 /// The [positions](super::earlier) of labels whose commits a table may lack.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
@@ -91,7 +94,7 @@ pub(crate) struct Lineages {
     by_table: Arc<BTreeMap<TableId, Lineage>>,
     /// Labels that restores have added. Their versions do not tell when they were committed.
     brought: Vec<Gap>,
-    /// Of the tables that have been renamed or brought back.
+    /// Of the tables that have been renamed or brought back. Latest first.
     #[serde(default)]
     former_names: OrdMap<TableId, Vec<String>>,
 }
@@ -129,6 +132,10 @@ impl Gap {
 }
 
 impl Lineage {
+    pub fn is_aside(&self) -> bool {
+        self.aside.is_some()
+    }
+
     pub fn first_gap(&self) -> Option<usize> {
         self.gaps.iter().filter(|gap| gap.is_open()).map(|gap| gap.positions.start).min()
     }
@@ -141,6 +148,10 @@ impl Lineage {
 impl Lineages {
     pub fn is_empty(&self) -> bool {
         self.by_table.is_empty() && self.brought.is_empty() && self.former_names.is_empty()
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.by_table.is_empty()
     }
 
     pub fn of(&self, table: TableId) -> Option<&Lineage> {
@@ -156,12 +167,15 @@ impl Lineages {
         self.by_table.iter().map(|(id, it)| (*id, it)).filter(is_about).collect()
     }
 
-    pub fn was_renamed(&self, table: TableId) -> bool {
-        self.former_names.contains_key(&table)
+    pub fn former_names(&self, table: TableId) -> &[String] {
+        self.former_names.get(&table).map_or(&[], Vec::as_slice)
     }
 
     pub fn note_renamed(&mut self, table: TableId, former_name: &str) {
-        self.former_names.insert(table, vec![former_name.to_owned()]);
+        let names = self.former_names.entry(table).or_default();
+        names.retain(|other| other != former_name);
+        names.insert(0, former_name.to_owned());
+        names.truncate(FORMER_NAMES_MAX);
     }
 
     pub fn is_brought(&self, position: usize) -> bool {
@@ -199,6 +213,7 @@ impl Lineages {
 
     /// `old` lives on as `new`. It keeps its own only while `is_needed`.
     pub fn pass_on(&mut self, old: TableId, new: TableId, is_needed: impl Fn(&TableId) -> bool) {
+        self.former_names.extend(self.former_names.get(&old).cloned().map(|names| (new, names)));
         let Some(lineage) = self.of(old).cloned() else { return };
         let by_table = Arc::make_mut(&mut self.by_table);
         by_table.retain(|table, other| *other != lineage || is_needed(table));

@@ -7,7 +7,7 @@
 //! a record, 22 bytes:   name's digest (10) │ rows' digest (6) │ version, after the chunk's first (4) │ kind (2)
 //! ```
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use base64::Engine;
@@ -48,8 +48,6 @@ pub(crate) struct Kind {
     pub loaded: Option<u64>,
     /// The lasting tables that it wrote, each with the digest of the name that it left them under.
     pub written: Vec<(u64, TableId)>,
-    /// A table that was restored beside the loaded one was still there.
-    pub is_beside_restored: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +158,12 @@ impl Loads {
 
     pub(crate) fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         self.chunks.iter().flat_map(|chunk| chunk.entries())
+    }
+
+    /// The names that these tables had when they were loaded.
+    pub(crate) fn names_of<'a>(&'a self, ids: &'a BTreeSet<TableId>) -> impl Iterator<Item = u64> {
+        let written = self.chunks.iter().flat_map(|chunk| &chunk.kinds).flat_map(|kind| &kind.written);
+        written.filter(|(_, id)| ids.contains(id)).map(|(name, _)| *name)
     }
 
     pub(crate) fn push(&mut self, (role, digest): (RoleDigest, Digest), at: Moment, kind: Kind, load: Load) {
@@ -274,7 +278,7 @@ mod tests {
             let (now_s, digest) = (version.0 / 1000, strong(&format!("{role} {number}")));
             let (table, by_sql) = (TableId(1), Writes::default());
             let load = Load { table, digest_of_rows: digest.1, by_sql, earliest_s: now_s, latest_s: now_s };
-            let kind = Kind { loaded: Some(7), written: vec![(7, table)], is_beside_restored: false };
+            let kind = Kind { loaded: Some(7), written: vec![(7, table)] };
             loads.push((role, digest), Moment { cluster: ClusterId(1), version }, kind, load);
         }
     }

@@ -1,8 +1,8 @@
 //! Which tables a policy reads once it has been in the recycle bin.
 //!
 //! Nothing keeps those from being dropped meanwhile, and whoever made a namesake would decide which rows it shows. So a
-//! policy is [unbound](PlainSource::unbound_key) from a table that is dropped, until that very table is brought back, or its own
-//! comes back and finds one that [may stand in](Snapshot::may_stand_in).
+//! policy is [unbound](PlainSource::unbound_key) from a table that is dropped, until that very table is brought back. No owner
+//! vouches for a namesake: another role may have filled it.
 
 use std::sync::Arc;
 
@@ -21,11 +21,6 @@ impl Snapshot {
         for table in Vec::from_iter(readers.map(|(id, _)| *id)) {
             self.change_row_security(table, |it| it.repoint(&new_key));
         }
-    }
-
-    /// Whether a view or a policy of `owner` may read this table in the place of its own: no other role has chosen it.
-    pub fn may_stand_in(&self, table: TableId, owner: &Option<String>) -> bool {
-        [&None, owner].contains(&&self.access.table(table).owner)
     }
 
     pub(crate) fn unbind_policies_from(&mut self, dropped: &Table) {
@@ -65,22 +60,10 @@ impl Snapshot {
     /// What must follow the `UNDROP` that has just brought back this table. While nothing notes which tables its policies
     /// have lost, each may be a namesake.
     pub fn edits_after_undrop(&self, table: TableId) -> Vec<Edit> {
-        let acl = self.access.table(table);
-        let Some(before) = &acl.row_security else { return Vec::new() };
+        let untracked = self.access.table(table).row_security.as_ref().filter(|_| !self.tracks_sources());
+        let Some(before) = untracked else { return Vec::new() };
         let mut after = Arc::unwrap_or_clone(before.clone());
-        after.repoint(|source| {
-            let key = source.lost_key().or((!self.tracks_sources()).then_some(&*source.binding.key))?;
-            let fits = |found: &&Table| {
-                let mut read = source.columns.iter().filter(|seen| seen.may_be_read(found));
-                self.may_stand_in(found.id, &acl.owner)
-                    && source.check("", Some(found)).is_ok()
-                    && read.all(|seen| self.is_or_was_called(found, seen.position, &seen.name))
-            };
-            match self.tables.get(key).map(|state| &*state.table).filter(fits) {
-                Some(found) => Some(found.name.clone()),
-                None => source.lost_key().is_none().then(|| source.unbound_key(None)),
-            }
-        });
+        after.repoint(|source| source.lost_key().is_none().then(|| source.unbound_key(None)));
         let changed = after.policies.into_iter().filter(|(name, policy)| before.policies[name] != *policy);
         changed.map(|(name, it)| Edit::Access(AccessEdit::Policy { table, name, policy: Some(it) })).collect()
     }

@@ -174,6 +174,16 @@ impl Snapshot {
         }
     }
 
+    /// Whether one of these is an earlier form, which the role reads under the rights of then too.
+    pub fn has_earlier_form<'a>(
+        &self,
+        principal: &Principal,
+        mut tables: impl Iterator<Item = &'a Table>,
+    ) -> bool {
+        self.earlier_for(principal)
+            .is_some_and(|earlier| tables.any(|table| earlier.forms.contains(&table.id)))
+    }
+
     /// Whether the policies of then or of today hide rows of the table from the role.
     pub(crate) fn is_or_was_restricted(&self, principal: &Principal, table: TableId) -> bool {
         let then = self.earlier_for(principal).filter(|it| it.forms.contains(&table)).map(|it| &it.access);

@@ -160,6 +160,7 @@ impl Session {
         returns: bool,
     ) -> Result<Option<Written>> {
         let target = Target { form, zone: self.settings.time_zone().clone() };
+        self.writes().note_fill(table.id, &answer.tables);
         let (view, writing) = (answer.view.take(), std::mem::take(&mut answer.writing));
         let effects = Effects { table: table.clone(), kind: target.kind(), is_checked: view.is_some() };
         let Writing::OnWorkers(delegation) = writing else {

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use berth_catalog::Label;
 use berth_coordinator::Charge;
 use berth_sql::values::Form;
-use berth_types::{Code, Column, Constant, Error, Name, Result, Table, hash};
+use berth_types::{Code, Column, Constant, Error, Name, Result, Table};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Session;
@@ -150,10 +150,7 @@ impl CopyIn {
         self.rows += batch.num_rows() as u64;
         let writes = session.writes();
         if let Some(positions) = self.digested.as_ref().filter(|_| !self.is_repeat) {
-            let given = Vec::from_iter(positions.iter().map(|at| batch.column(*at).clone()));
-            hash::rows(&given, batch.num_rows())?
-                .into_iter()
-                .for_each(|row| writes.add_to_digest(hash::mix(row)));
+            writes.add_to_digest(berth_writer::digest_of_rows(&batch, positions)?);
         }
         let deletes = self.mode.deletes(&mut batch)?;
         writes.set_loading(self.digested.is_some());

@@ -5,6 +5,7 @@
 
 mod ledger;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_catalog::{Label, Privileges};
@@ -24,6 +25,8 @@ const PART_BYTES: u64 = 256 << 20;
 struct Loading<'a> {
     load: &'a FileLoad,
     table: Arc<Table>,
+    /// Its ledger, once that has been read.
+    list: Option<Arc<Table>>,
     /// As an INSERT lists them.
     columns: String,
     interrupt: &'a Interrupt,
@@ -52,6 +55,8 @@ impl Session {
             }
         }
         let names = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
+        let given = BTreeSet::from_iter(columns.iter().filter_map(|column| table.position(&column.name)));
+        let digested = load.label.as_ref().map(|_| (table.id, Vec::from_iter(given)));
         let all = table.visible_columns().map(|(_, column)| column.name.clone());
         let unlisted = all.filter(|name| !load.columns.contains(name)).collect();
         let (columns, zone) =
@@ -59,14 +64,17 @@ impl Session {
         let mut files =
             Files::to_load(place, load.from.format, options, columns, zone, self.memory_of_looks()).await?;
         self.notices.extend_from_slice(files.notices());
-        // Only the workers see the rows, so the files stand for them.
-        for file in files.files().filter(|_| load.label.is_some()) {
-            let file = format!("{} {} {}", file.address, file.bytes, file.version);
-            self.writes().add_to_digest(berth_types::hash::bytes(file.as_bytes()));
-        }
         let _charge = self.quota.wait_for(files.memory_bytes()).await?;
-        let mut loading =
-            Loading { load, table, columns: names, interrupt, shown: String::new(), rows: 0, rejected: 0 };
+        let mut loading = Loading {
+            load,
+            table,
+            list: None,
+            columns: names,
+            interrupt,
+            shown: String::new(),
+            rows: 0,
+            rejected: 0,
+        };
         let (all_files, all_bytes) = (files.files().len(), files.bytes());
         if let Some((rejects, _)) = &load.rejects {
             let columns =
@@ -74,7 +82,7 @@ impl Session {
             self.create_unless_there(rejects, &columns.join(", "), interrupt).await?;
         }
         if let Some(ledger) = &load.ledger {
-            files = self.not_yet_loaded(files, ledger, &loading).await?;
+            files = self.not_yet_loaded(files, ledger, &mut loading).await?;
         }
         let workers = self.frontend.coordinator.catalog().cached().workers.clone();
         let part_bytes = load.part_bytes.unwrap_or(PART_BYTES * workers.len() as u64);
@@ -95,9 +103,11 @@ impl Session {
             );
             let rows_before = loading.rows;
             self.writes().set_loading(load.label.is_some() || load.ledger.is_some());
+            self.writes().set_digested(digested.clone());
             self.load_part(&part, &mut loading).await?;
+            self.writes().set_digested(None);
             if let Some(ledger) = &load.ledger {
-                self.commit_part(&part, loading.rows - rows_before, ledger, &loading).await?;
+                self.commit_part(&part, loading.rows - rows_before, ledger, &mut loading).await?;
             }
             self.transaction.writes.iter_mut().for_each(|writes| writes.set_loading(false));
             (done_files, done_bytes) = (done_files + part.files().len(), done_bytes + part.bytes());

@@ -176,8 +176,8 @@ pub(crate) fn read_all(pack: &Pack) -> io::Result<Reading> {
                 if let Flaw::ForeignListing = flaw {
                     reading.foreign = Some(Foreign::Listing);
                 }
-                let next =
-                    if_intact(find(pack, magic(pack.version), offset + 1))?.unwrap_or(offset + SEARCH_BYTES as u64);
+                let next = if_intact(find(pack, magic(pack.version), offset + 1))?
+                    .unwrap_or(offset + SEARCH_BYTES as u64);
                 reading.gaps.push(offset..next);
                 next
             }

@@ -176,7 +176,8 @@ impl Sink {
         let next_ordinal = || {
             u64::from(orders.series) << 32 | u64::from(self.attempt.written.segments.fetch_add(1, Relaxed))
         };
-        let (segments, receipt) = self.effects.encode(changes, next_ordinal).await?;
+        let (segments, receipt) =
+            self.effects.encode(changes, orders.digested.as_deref(), next_ordinal).await?;
         if segments.is_empty() {
             return Ok(());
         }

@@ -130,6 +130,7 @@ impl Transaction {
         }
         let id_now = |id: TableId| self.written.get(&id).map_or(id, |(table, _)| as_now(table).id);
         again.by_sql = self.by_sql.iter().map(|&(id, writes)| (id_now(id), writes)).collect();
+        again.fills = self.fills.with_ids(id_now);
         Ok(Some(again))
     }
 }

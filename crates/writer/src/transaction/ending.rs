@@ -26,6 +26,7 @@ impl Transaction {
             return Ok(Committed { version, is_repeat: true, notices: Vec::new() });
         }
         self.settle_drafts();
+        self.tell_of_fills();
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
         let terms = Terms {
             edits: take(&mut self.edits),

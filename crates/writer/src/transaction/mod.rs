@@ -9,6 +9,7 @@
 
 mod blind;
 mod ending;
+mod fills;
 mod labels;
 mod own_keys;
 mod partitions;
@@ -43,6 +44,7 @@ pub struct Transaction {
     is_loading: bool,
     /// What it has done to lasting tables, other than while it `is_loading`.
     by_sql: Vec<(TableId, Writes)>,
+    fills: fills::Fills,
     /// The commit that had its label.
     repeats: Option<Version>,
     /// Counts its views: the deletes that are computed from one come before all rows that are added after it.
@@ -87,6 +89,7 @@ impl Transaction {
             labelled: Default::default(),
             is_loading: false,
             by_sql: Vec::new(),
+            fills: Default::default(),
             repeats: None,
             statement: 0,
             owner: None,

@@ -7,12 +7,13 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use arrow::temporal_conversions::timestamp_us_to_datetime;
-use berth_catalog::{Label, ListedPart, Snapshot};
+use berth_catalog::{Edit, Label, ListedPart, Premise, Snapshot};
 use berth_coordinator::{Charge, Mode, Request, Site};
 use berth_lake::{File, Files, would_list};
 use berth_types::{Code, Error, FileFormat, Name, Result, Table, batch_bytes};
@@ -46,10 +47,12 @@ impl Session {
         &mut self,
         files: Files,
         ledger: &Name,
-        loading: &Loading<'_>,
+        loading: &mut Loading<'_>,
     ) -> Result<Files> {
-        let (mut listed, _charge) = self.read_ledger(ledger, loading).await?;
-        let (name, snapshot) = (&loading.table.name, self.snapshot().await?);
+        let list = self.create_unless_there(ledger, COLUMNS, loading.interrupt).await?;
+        loading.list = Some(list.clone());
+        let (mut listed, _charge) = self.read_ledger((ledger, &list), loading).await?;
+        let (name, snapshot) = (&loading.table.name.clone(), self.snapshot().await?);
         let lacks_rows = |table: &str| {
             Code::InvalidStatement.error(format!(
                 "{ledger} lists files as loaded into {table}, which is empty or has gone: update their table_name \
@@ -60,7 +63,6 @@ impl Session {
             return Err(lacks_rows(&row.table));
         }
         listed.retain(|row| row.table == *name);
-        let list = self.table_named(&snapshot, ledger)?;
         let is_asked = !listed.is_empty() || snapshot.was_restored(&list) || !snapshot.losses.is_empty();
         let has_rows = is_asked && self.has_rows(loading).await?;
         let undone = undone_parts(&listed, (&loading.table, has_rows), &list, &snapshot)?;
@@ -88,6 +90,11 @@ impl Session {
         if listed.iter().any(|row| !row.version.ends_with(EMPTY)) && !has_rows {
             return Err(lacks_rows(name));
         }
+        if listed.iter().any(|row| row.loaded_at_us.is_none() && !row.was_undone)
+            && let Some(labels) = snapshot.labels_of_word(&loading.table, &list)
+        {
+            self.commit_word(labels, ledger, loading).await?;
+        }
         let (place, ledger) = (loading.place().to_owned(), ledger.clone());
         // Each snapshot has a place of its own.
         let is_whole_table = loading.load.from.format == FileFormat::Iceberg;
@@ -95,8 +102,11 @@ impl Session {
     }
 
     /// Its rows for this load's table or place.
-    async fn read_ledger(&mut self, ledger: &Name, loading: &Loading<'_>) -> Result<(Vec<Listed>, Charge)> {
-        let table = self.create_unless_there(ledger, COLUMNS, loading.interrupt).await?;
+    async fn read_ledger(
+        &mut self,
+        (ledger, table): (&Name, &Table),
+        loading: &Loading<'_>,
+    ) -> Result<(Vec<Listed>, Charge)> {
         if !table.primary_key.iter().map(|at| &table.columns[*at].name).eq(["table_name", "file"])
             || table.position("loaded_at").is_none()
             || table.is_temporary()
@@ -162,9 +172,9 @@ impl Session {
         part: &Files,
         rows: u64,
         ledger: &Name,
-        loading: &Loading<'_>,
+        loading: &mut Loading<'_>,
     ) -> Result<()> {
-        let time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        let time_us = now_us();
         let row = |file: &File| {
             let version = version_of(file) + if rows == 0 { EMPTY } else { "" };
             let values = [&loading.table.name, &file.address, &version, loading.place()];
@@ -175,9 +185,52 @@ impl Session {
             "INSERT INTO {} (table_name, file, version, place, loaded_at) VALUES {rows}",
             quote_table(ledger)
         );
+        self.commit_to_ledger(&sql, Label::of_part(time_us, loading.place()), ledger, loading).await
+    }
+
+    /// Makes a part of the rows that the user has left without a time.
+    async fn commit_word(
+        &mut self,
+        labels: Vec<Label>,
+        ledger: &Name,
+        loading: &mut Loading<'_>,
+    ) -> Result<()> {
+        let (time_us, Table { id, name, .. }) = (now_us(), &*loading.table);
+        let sql = format!(
+            "UPDATE {} SET loaded_at = {} WHERE table_name = {} AND loaded_at IS NULL AND strpos(file, '{UNDONE}') = 0",
+            quote_table(ledger),
+            time_literal(time_us),
+            literal(name)
+        );
+        let writes = self.writes();
+        writes.rely_on([Premise::Visible(*id), Premise::Named(*id, name.clone())]);
+        (!labels.is_empty()).then(|| writes.edit(Edit::Labels(labels)));
+        writes.set_loading(true);
+        self.commit_to_ledger(&sql, Label::of_word(time_us), ledger, loading).await
+    }
+
+    /// Runs `sql`, and commits. Fails if another table has taken the place of either that the files were chosen by.
+    async fn commit_to_ledger(
+        &mut self,
+        sql: &str,
+        label: Label,
+        ledger: &Name,
+        loading: &mut Loading<'_>,
+    ) -> Result<()> {
         let listed = std::mem::take(&mut self.transaction.listed_writes);
-        self.run_own(&sql, &Parameters::default(), loading.interrupt).await?;
-        if self.writes().set_label(Label::of_part(time_us, loading.place()), &loading.table)? {
+        self.run_own(sql, &Parameters::default(), loading.interrupt).await?;
+        // After the writes, whose own premises cover the time until the commit.
+        let now = self.snapshot().await?;
+        let list = loading.list.as_mut().expect("it has been read");
+        for (name, known) in [(&loading.load.table, &mut loading.table), (ledger, list)] {
+            let is_same =
+                |it: &Arc<Table>| it.id == known.id || now.relaid(known).is_some_and(|new| new.id == it.id);
+            *known = self.table_named(&now, name).ok().filter(is_same).ok_or_else(|| {
+                Code::Conflict
+                    .error(format!("{name} has been restored or replaced during this load: run it again"))
+            })?;
+        }
+        if self.writes().set_label(label, &loading.table)? {
             return Err(Code::Conflict.error("another load of this place is running"));
         }
         let writes = self.take_writes();
@@ -201,7 +254,7 @@ fn undone_parts(
     });
     let parts = parts.collect();
     let has_timeless_row = listed.iter().any(|row| row.loaded_at_us.is_none());
-    if has_rows && now.is_list_unsure_after_loss(table.id, ledger.id, has_timeless_row) {
+    if has_rows && now.is_list_unsure_after_loss(table, ledger, has_timeless_row) {
         return Err(Code::DuplicateObject.error(format!(
             "after an accepted loss, RESUME cannot tell which files \"{}\" has: leave a row in the list for each, with the \
              version '{ANY_VERSION}' in new rows and a NULL for loaded_at in all. If the list is gone, or is to be empty, \
@@ -219,7 +272,8 @@ fn undone_parts(
     now.undone_parts(table, ledger, &parts, has_timeless_row).ok_or_else(|| {
         Code::DuplicateObject.error(format!(
             "\"{}\" has been restored, and RESUME cannot tell which files it has: in the list, delete the rows of those \
-             that it lacks, and set loaded_at to NULL in the others",
+             that it lacks, and set loaded_at to NULL in the others. Or, if no restored rows have taken the place of \
+             loaded ones, run ALTER TABLE ... ALLOW LABELS, so that later deletes do not count",
             table.name
         ))
     })
@@ -337,6 +391,10 @@ fn version_of(file: &File) -> String {
 /// The size and the time of the last write, without the time that a new link changes.
 fn content_of(version: &str) -> &str {
     version.match_indices(' ').nth(1).map_or(version, |(end, _)| &version[..end])
+}
+
+fn now_us() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
 fn time_literal(unix_us: i64) -> String {
