@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use berth_types::{FairQueue, Fairness, ReadFailure, Share, ShareId};
+use berth_types::{FairQueue, Fairness, Share, ShareId};
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -293,19 +293,6 @@ impl Queue {
 
     fn may_begin(&self) -> bool {
         !self.requests.is_empty() && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX
-    }
-}
-
-/// A disk can fail with any error, and one that is not repaired is a copy less. So only those are spared that tell of
-/// the process's limits, or of the way to the disk.
-pub(crate) fn failure_of(error: &io::Error) -> ReadFailure {
-    use io::ErrorKind::*;
-    match (error.kind(), Errno::from_io_error(error)) {
-        (NotFound, _) => ReadFailure::Absent,
-        (_, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS))
-        | (Interrupted | WouldBlock | TimedOut | NotConnected, _)
-        | (NetworkDown | NetworkUnreachable | HostUnreachable, _) => ReadFailure::Unreachable,
-        _ => ReadFailure::Damaged,
     }
 }
 

@@ -23,8 +23,9 @@ use berth_types::{Bucket, ReadFailure, SegmentId, TableId, fingerprint, text_has
 use serde::{Deserialize, Serialize};
 
 use super::page::{LOW_BITS, PAGE_BYTES, Page, PageWriter};
-use crate::disk::{Disk, failure_of};
+use crate::disk::Disk;
 use crate::log::Place;
+use crate::log::failure_of;
 use crate::log::files::OwnFile;
 use crate::segment::Extent;
 use crate::stored::Segment;

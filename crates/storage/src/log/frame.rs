@@ -17,8 +17,7 @@ use berth_types::{CommitId, Link, ReadFailure, ReplicaKey, SegmentId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Pack, first};
-use crate::disk::failure_of;
+use super::{Pack, failure_of, first};
 
 /// Of everything that a worker stores. Raise it with any change to the bytes of a [`Listing`], a [`Link`], a
 /// segment or a file in the data folder.

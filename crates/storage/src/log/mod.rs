@@ -16,11 +16,12 @@ use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
-use berth_types::{Code, Error, TableId};
+use berth_types::{Code, Error, ReadFailure, TableId};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
 
 use self::files::{Files, OwnFile, Temporary};
 use self::frame::{FORMAT_VERSION, Label, Listing};
@@ -102,6 +103,19 @@ pub fn disk_error(error: io::Error) -> Error {
             Code::DiskFull.error("a worker's disk is full: free some space, drop a table or add workers")
         }
         _ => Code::Unavailable.error(format!("a worker's disk failed: {error}")),
+    }
+}
+
+/// A disk can fail with any error, and one that is not repaired is a copy less. So only those are spared that tell of
+/// the process's limits, or of the way to the disk.
+pub(crate) fn failure_of(error: &io::Error) -> ReadFailure {
+    use io::ErrorKind::*;
+    match (error.kind(), Errno::from_io_error(error)) {
+        (NotFound, _) => ReadFailure::Absent,
+        (_, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS))
+        | (Interrupted | WouldBlock | TimedOut | NotConnected, _)
+        | (NetworkDown | NetworkUnreachable | HostUnreachable, _) => ReadFailure::Unreachable,
+        _ => ReadFailure::Damaged,
     }
 }
 
