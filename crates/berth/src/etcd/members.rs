@@ -52,6 +52,8 @@ pub struct Members {
     is_relayed: bool,
     /// See [`Members::set_narrow`].
     narrow: Mutex<Option<String>>,
+    /// While it answers. A TLS handshake costs many times what the question does.
+    own_client: Mutex<Option<Client>>,
 }
 
 impl Members {
@@ -77,6 +79,7 @@ impl Members {
             security,
             is_relayed: args.relay,
             narrow: Mutex::default(),
+            own_client: Mutex::default(),
         })
     }
 
@@ -169,6 +172,18 @@ impl Members {
 
     pub async fn status(&self, member: &Member) -> Result<etcd_client::StatusResponse> {
         in_time(self.connect(member).await?.status()).await
+    }
+
+    pub async fn own_status(&self) -> Result<etcd_client::StatusResponse> {
+        let kept = || self.own_client.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = kept().clone();
+        let mut client = match known {
+            Some(client) => client,
+            None => self.connect(&self.own).await?,
+        };
+        let status = in_time(client.status()).await;
+        *kept() = status.is_ok().then_some(client);
+        status
     }
 
     pub async fn connect(&self, member: &Member) -> Result<Client> {

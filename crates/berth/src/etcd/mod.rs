@@ -60,6 +60,10 @@ const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);
 /// Members that start together wait for each other this long before they log a warning.
 const FIRST_REMINDER: Duration = Duration::from_secs(2);
 const REMINDER: Duration = Duration::from_secs(10);
+/// Heartbeats are most of an idle member's work. etcd wants five at least.
+const HEARTBEATS_IN_A_TIMEOUT: u128 = 6;
+/// With one for each core, Go wakes several for every message. Coordinators batch their changes, so two are plenty.
+const THREADS: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -224,7 +228,7 @@ fn command(
     let cluster: Vec<_> =
         args.members.iter().map(|member| format!("{}={}", member.name, members.peer_url(member))).collect();
     let mut etcd = Command::new(binary);
-    etcd.env_clear().args([
+    etcd.env_clear().env("GOMAXPROCS", THREADS.to_string()).args([
         format!("--name={}", node.name),
         data_dir_argument(&node.data_dir),
         format!("--listen-client-urls={}", listen(client_port)),
@@ -236,7 +240,7 @@ fn command(
         format!("--quota-backend-bytes={}", args.quota.as_u64()),
         format!("--snapshot-count={}", args.entries_between_snapshots),
         format!("--election-timeout={}", args.election_timeout.as_millis()),
-        format!("--heartbeat-interval={}", args.election_timeout.as_millis() / 10),
+        format!("--heartbeat-interval={}", args.election_timeout.as_millis() / HEARTBEATS_IN_A_TIMEOUT),
     ]);
     etcd.args([
         // A member that was cut off does not depose the leader when it returns.

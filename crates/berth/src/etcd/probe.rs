@@ -107,7 +107,7 @@ async fn end_if_given_up(members: Arc<Members>, disk: Disk, waiting: watch::Rece
         if waiting.borrow().is_some() {
             continue;
         }
-        let commit = members.status(members.own()).await.ok().map(|status| status.raft_index());
+        let commit = members.own_status().await.ok().map(|status| status.raft_index());
         if std::mem::replace(&mut last_commit, commit) == commit
             && members.in_quorum(members.own()).await.is_err()
             && histories::is_own_given_up(&members, &disk).await.unwrap_or(false)

@@ -43,7 +43,7 @@ pub async fn keep_compacting(members: Arc<Members>) {
 
 /// With its revision. None if this member does not lead.
 async fn own_status_as_leader(members: &Members) -> Option<(i64, StatusResponse)> {
-    let status = members.status(members.own()).await.ok()?;
+    let status = members.own_status().await.ok()?;
     let revision = status.header().filter(|header| header.member_id() == status.leader())?.revision();
     Some((revision, status))
 }
