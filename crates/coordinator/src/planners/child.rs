@@ -5,6 +5,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{process, thread};
 
@@ -21,6 +22,9 @@ const STACK_BYTES: usize = 64 << 20;
 pub const SHAPES_BYTES: usize = 16 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
+/// An idle planner takes no more memory, and to look at that costs as much as a statement each second.
+static IS_BUSY: AtomicBool = AtomicBool::new(false);
+
 /// Ends with its coordinator, or once it holds `bytes_max`.
 pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
     // When the machine runs out of memory, the kernel should take a planner first.
@@ -34,10 +38,10 @@ pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
             process::exit(0)
         })?;
     while parent_id() == coordinator && !planning.is_finished() {
-        if ResourceUse::of(process::id()).is_some_and(|usage| usage.bytes > bytes_max) {
+        thread::sleep(CHECK_EVERY);
+        if IS_BUSY.load(Relaxed) && ResourceUse::of(process::id()).is_some_and(|usage| usage.bytes > bytes_max) {
             process::abort();
         }
-        thread::sleep(CHECK_EVERY);
     }
     Ok(())
 }
@@ -51,10 +55,12 @@ fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> 
         requests.read_exact(&mut length)?;
         let mut request = vec![0; u64::from_le_bytes(length) as usize];
         requests.read_exact(&mut request)?;
+        IS_BUSY.store(true, Relaxed);
         let answer =
             catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &shapes, &runtime, introspector)));
         let answer = answer.unwrap_or_else(|panic| Err(Error::from_panic(panic)));
         let answer = answer.or_else(|error| reply(&Err::<(), _>(error))).map_err(io::Error::other)?;
+        IS_BUSY.store(false, Relaxed);
         (&socket).write_all(&answer)?;
     }
 }

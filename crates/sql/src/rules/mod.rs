@@ -21,6 +21,7 @@ pub mod optimiser;
 pub mod session_zone;
 mod short_circuit;
 mod simplify;
+mod subjects;
 mod volatile;
 pub mod zoned_frames;
 

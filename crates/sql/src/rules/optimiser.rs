@@ -6,11 +6,13 @@
 //! Upstream bug: each guard below says what its rule gets wrong.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use datafusion::common::cse::NormalizeEq;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{can_hash, split_conjunction};
@@ -19,10 +21,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{self as upstream, ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
-use super::audit::{self, Audit, Joins};
+use super::audit::{self, Audit, HASHER, Joins};
 use super::constant_rows::InlineConstantRows;
 use super::dependencies::DropDependencies;
 use super::simplify::Simplify;
+use super::subjects::{Subject, Subjects};
 use super::{filters, volatile};
 use crate::functions::datetime::time::CompareAsDates;
 use crate::once::{has_call, is_volatile};
@@ -47,10 +50,10 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
     let all = [
         rule(upstream::rewrite_set_comparison::RewriteSetComparison::new()).of(Subquery),
         rule(upstream::optimize_unions::OptimizeUnions::new()).of(Union),
-        rule(Simplify).required().with_joins(Joins::Rewritten),
-        rule(DropDependencies).required(),
-        rule(upstream::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()).required(),
-        rule(DropDependencies).of(Join),
+        rule(Simplify).required().of_expressions().with_joins(Joins::Rewritten),
+        rule(DropDependencies).of(Dependency).required(),
+        rule(upstream::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()).of(Distinct).required(),
+        rule(DropDependencies).of(Dependency),
         rule(upstream::eliminate_join::EliminateJoin::new())
             .of(Join)
             .with_joins(Joins::Fewer)
@@ -59,23 +62,23 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
         rule(upstream::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()).of(Subquery),
         rule(upstream::scalar_subquery_to_join::ScalarSubqueryToJoin::new()).of(Subquery),
         rule(upstream::extract_equijoin_predicate::ExtractEquijoinPredicate::new())
-            .of(Join)
+            .of(JoinFilter)
             .guarded(keep_null_safe_keys_out),
-        rule(DropDependencies),
-        rule(upstream::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
-        rule(upstream::eliminate_filter::EliminateFilter::new()).with_joins(Joins::Fewer),
-        rule(InlineConstantRows).of(Join).with_joins(Joins::Fewer),
+        rule(DropDependencies).of(Dependency),
+        rule(upstream::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()).of(SeveralKeys),
+        rule(upstream::eliminate_filter::EliminateFilter::new()).of(ConstantFilter).with_joins(Joins::Fewer),
+        rule(InlineConstantRows).of(ConstantRows).with_joins(Joins::Fewer),
         rule(upstream::eliminate_cross_join::EliminateCrossJoin::new())
-            .of(Join)
+            .of(InnerJoin)
             .guarded(where_keys_fit_any_order),
-        rule(upstream::eliminate_limit::EliminateLimit::new()).with_joins(Joins::Fewer),
-        rule(upstream::propagate_empty_relation::PropagateEmptyRelation::new()).with_joins(Joins::Fewer),
-        rule(upstream::eliminate_outer_join::EliminateOuterJoin::new()).of(Join),
-        rule(upstream::push_down_limit::PushDownLimit::new()).guarded(where_counts_fit),
-        rule(CompareAsDates).with_joins(Joins::Rewritten),
-        rule(upstream::push_down_filter::PushDownFilter::new()).guarded(filters::push_down),
-        rule(upstream::single_distinct_to_groupby::SingleDistinctToGroupBy::new()).guarded(keep_types),
-        rule(upstream::eliminate_group_by_constant::EliminateGroupByConstant::new())
+        rule(upstream::eliminate_limit::EliminateLimit::new()).of(Limit).with_joins(Joins::Fewer),
+        rule(upstream::propagate_empty_relation::PropagateEmptyRelation::new()).of(ConstantRows).with_joins(Joins::Fewer),
+        rule(upstream::eliminate_outer_join::EliminateOuterJoin::new()).of(OuterJoin),
+        rule(upstream::push_down_limit::PushDownLimit::new()).of(Limit).guarded(where_counts_fit),
+        rule(CompareAsDates).of(Condition).with_joins(Joins::Rewritten),
+        rule(upstream::push_down_filter::PushDownFilter::new()).of(Condition).guarded(filters::push_down),
+        rule(upstream::single_distinct_to_groupby::SingleDistinctToGroupBy::new()).of(DistinctCall).guarded(keep_types),
+        rule(upstream::eliminate_group_by_constant::EliminateGroupByConstant::new()).of(ComputedKey)
             .guarded(keep_keys_of_floats),
         rule(upstream::common_subexpr_eliminate::CommonSubexprEliminate::new()).guarded(|plan, rewrite| {
             match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {
@@ -83,7 +86,7 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
                 false => keep_zones_apart(plan, rewrite),
             }
         }),
-        rule(DropDependencies),
+        rule(DropDependencies).of(Dependency),
         rule(upstream::optimize_projections::OptimizeProjections::new()).with_joins(Joins::Fewer),
     ];
     all.into_iter().map(Arc::new).collect()
@@ -93,30 +96,32 @@ pub fn rules() -> Vec<Shared> {
     RULES.iter().map(|rule| rule.clone() as Shared).collect()
 }
 
-/// Leaves out the rules that can find nothing to do. Most copy each node of the plan to learn that.
+/// Leaves out the rules that can find nothing to do.
 pub fn run(plan: LogicalPlan, set: RuleSet, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
-    let mut present = [false; 3];
-    any_operator(&plan, |operator| {
-        let subjects: &[Subject] = match operator {
-            LogicalPlan::Subquery(_) => &[Subject::Subquery, Subject::Join],
-            LogicalPlan::Join(_) => &[Subject::Join],
-            LogicalPlan::Union(_) => &[Subject::Union],
-            _ => &[],
-        };
-        subjects.iter().for_each(|subject| present[*subject as usize] = true);
-        Ok(false)
-    })?;
-    let chosen = Vec::from_iter(RULES.iter().filter(|rule| {
-        (rule.is_required || set == RuleSet::All) && rule.subject.is_none_or(|it| present[it as usize])
-    }));
-    let optimiser = Optimizer::with_rules(chosen.iter().map(|rule| Arc::clone(rule) as Shared).collect());
-    let (mut audit, mut in_turn, mut verdict) = (Audit::of(&plan)?, chosen.iter().cycle(), Ok(()));
+    let (mut audit, present) = Audit::of(&plan)?;
+    let present = Arc::new(AtomicU32::new(present.0));
+    let chosen = RULES.iter().filter(|rule| rule.is_required || set == RuleSet::All);
+    let turn = |rule: &Arc<Rule>| Turn { rule: rule.clone(), present: present.clone(), settled: Mutex::default() };
+    let turns = Vec::from_iter(chosen.map(turn).map(Arc::new));
+    let optimiser = Optimizer::with_rules(turns.iter().map(|turn| turn.clone() as Shared).collect());
+    let (mut in_turn, mut verdict) = (turns.iter().cycle(), Ok(()));
     let optimised = optimiser.optimize(plan, config, |plan, _| {
-        if let (Some(rule), Ok(()), true) = (in_turn.next(), &verdict, present[Subject::Join as usize]) {
-            verdict = audit.after(rule.name(), rule.joins, plan);
+        if let (Some(turn), Ok(())) = (in_turn.next().filter(|turn| turn.has_subject()), &verdict) {
+            let now = audit.after(turn.name(), turn.rule.joins, plan);
+            verdict = now.map(|now| present.store(now.0, Relaxed));
         }
     });
     verdict.and(optimised)
+}
+
+/// A rule in one run.
+#[derive(Debug)]
+struct Turn {
+    rule: Arc<Rule>,
+    /// The [`Subjects`] of the plan as the last rule left it.
+    present: Arc<AtomicU32>,
+    /// The digests of the expressions of operators that it has left as they were.
+    settled: Mutex<HashSet<u64>>,
 }
 
 #[derive(Debug)]
@@ -126,19 +131,14 @@ struct Rule {
     /// It finds nothing to do in a plan without one.
     subject: Option<Subject>,
     is_required: bool,
+    /// It goes by one operator's expressions alone.
+    is_of_expressions: bool,
     joins: Joins,
-}
-
-#[derive(Debug, Clone, Copy)]
-enum Subject {
-    Subquery,
-    Join,
-    Union,
 }
 
 fn rule(inner: impl OptimizerRule + Send + Sync + 'static) -> Rule {
     let guard: Guard = |plan, rewrite| rewrite(plan);
-    Rule { inner: Arc::new(inner), guard, subject: None, is_required: false, joins: Joins::Kept }
+    Rule { inner: Arc::new(inner), guard, subject: None, is_required: false, is_of_expressions: false, joins: Joins::Kept }
 }
 
 impl Rule {
@@ -152,6 +152,10 @@ impl Rule {
 
     fn required(self) -> Rule {
         Rule { is_required: true, ..self }
+    }
+
+    fn of_expressions(self) -> Rule {
+        Rule { is_of_expressions: true, ..self }
     }
 
     fn with_joins(self, joins: Joins) -> Rule {
@@ -174,6 +178,62 @@ impl OptimizerRule for Rule {
         audit::outputs(self.name(), &before, rewritten.data.schema())?;
         Ok(rewritten)
     }
+}
+
+impl Turn {
+    fn has_subject(&self) -> bool {
+        self.rule.subject.is_none_or(|subject| Subjects(self.present.load(Relaxed)).has(subject))
+    }
+}
+
+impl OptimizerRule for Turn {
+    fn name(&self) -> &str {
+        self.rule.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.rule.apply_order().filter(|_| self.has_subject())
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if !self.has_subject() {
+            return Ok(Transformed::no(plan));
+        }
+        if !self.rule.is_of_expressions {
+            return self.rule.rewrite(plan, config);
+        }
+        let settled = || self.settled.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(before) = digest_of_computed(&plan)?.filter(|digest| !settled().contains(digest)) else {
+            return Ok(Transformed::no(plan));
+        };
+        let rewritten = self.rule.rewrite(plan, config)?;
+        if digest_of_computed(&rewritten.data)? == Some(before) {
+            settled().insert(before);
+        }
+        Ok(rewritten)
+    }
+}
+
+/// Of an operator's expressions, and of what is known of their columns. None if all only pass a column on.
+fn digest_of_computed(operator: &LogicalPlan) -> Result<Option<u64>> {
+    let (mut digest, mut computes) = (HASHER.build_hasher(), false);
+    let inputs = operator.inputs();
+    std::mem::discriminant(operator).hash(&mut digest);
+    operator.apply_expressions(|expr| {
+        let value = if let Expr::Alias(alias) = expr { &alias.expr } else { expr };
+        if !matches!(value, Expr::Column(_)) {
+            computes = true;
+            expr.hash(&mut digest);
+            for column in expr.column_refs().into_iter().collect::<BTreeSet<_>>() {
+                let field = |input: &&LogicalPlan| {
+                    input.schema().maybe_index_of_column(column).map(|at| input.schema().field(at).is_nullable())
+                };
+                inputs.iter().find_map(field).hash(&mut digest);
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(computes.then(|| digest.finish()))
 }
 
 /// Whether NULLs match is one flag for all the keys of a join, and later rules add keys and merge joins
