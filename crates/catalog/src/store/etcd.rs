@@ -33,6 +33,7 @@ const WAIT_MAX: Duration = Duration::from_secs(4);
 /// The whole wait, while they have.
 const WAIT_WITH_LEADER_MAX: Duration = Duration::from_secs(18);
 const ASK_FOR_LEADER_EVERY: Duration = Duration::from_millis(500);
+const SEEK_LEADER_EVERY: Duration = Duration::from_secs(5);
 /// A full etcd often makes room within this.
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 const REPEAT_AFTER_FIRST: Duration = Duration::from_millis(100);
@@ -66,8 +67,9 @@ pub(crate) struct Etcd {
     members: Vec<String>,
     /// One for each.
     clients: Derived<Arc<[Client]>>,
-    /// The member that answered last.
-    preferred: AtomicUsize,
+    /// The member that answered last, or the leader.
+    preferred: Arc<AtomicUsize>,
+    leader_sought_at: parking_lot::Mutex<Instant>,
     highest_revision: AtomicI64,
     continuity: parking_lot::Mutex<Continuity>,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
@@ -106,7 +108,8 @@ impl Etcd {
             });
         let clients = clients.map_err(|error| Code::InvalidDefinition.error(error.to_string()))?;
         Ok(Etcd {
-            preferred: AtomicUsize::new(rand::random_range(0..members.len())),
+            preferred: Arc::new(rand::random_range(0..members.len()).into()),
+            leader_sought_at: Instant::now().into(),
             members,
             clients,
             highest_revision: AtomicI64::new(0),
@@ -156,6 +159,26 @@ impl Etcd {
         }
     }
 
+    /// Now and then. A follower only passes each request on to the leader.
+    fn prefer_leader(&self) {
+        let mut sought_at = self.leader_sought_at.lock();
+        if sought_at.elapsed() < SEEK_LEADER_EVERY {
+            return;
+        }
+        *sought_at = Instant::now();
+        let (preferred, clients) = (self.preferred.clone(), self.clients.get().to_vec());
+        tokio::spawn(timeout(SILENCE_MAX, async move {
+            let first = preferred.load(Relaxed);
+            for member in (first..clients.len()).chain(0..first) {
+                if let Ok(status) = clients[member].clone().status().await
+                    && status.header().is_some_and(|header| header.member_id() == status.leader())
+                {
+                    return preferred.store(member, Relaxed);
+                }
+            }
+        }));
+    }
+
     fn is_most(&self, members: usize) -> bool {
         2 * members > self.members.len()
     }
@@ -172,7 +195,8 @@ impl Etcd {
         let (has_put, slowness) = (put_bytes.is_some(), 1 + (put_bytes.unwrap_or(0) / BYTES_PER_WAIT) as u32);
         let mut failures = vec!["no answer".to_owned(); self.members.len()];
         let (mut asked, mut unanswered) = (FuturesUnordered::new(), vec![0; self.members.len()]);
-        let mut member = self.preferred.load(Relaxed);
+        let first = self.preferred.load(Relaxed);
+        let mut member = first;
         let (mut repeat_at, mut repeat_after) = (Instant::now(), REPEAT_AFTER_FIRST * slowness);
         // Added up from the waits and not read off the clock, so that a paused process does not blame etcd.
         let (mut waited, mut wait_max) = (Duration::ZERO, WAIT_MAX);
@@ -186,7 +210,9 @@ impl Etcd {
                 biased;
                 Some((member, response)) = asked.next() => match response {
                     Ok(reply) => {
-                        self.preferred.store(member, Relaxed);
+                        if member != first {
+                            self.preferred.store(member, Relaxed);
+                        }
                         if has_put {
                             self.is_full.send_replace(false);
                         }
@@ -238,6 +264,7 @@ impl Store for Etcd {
     }
 
     async fn glance(&self, reads: Vec<Read>) -> Result<Reply> {
+        self.prefer_leader();
         self.send(Txn::new().and_then(Vec::from_iter(reads.into_iter().map(get))), None).await
     }
 
