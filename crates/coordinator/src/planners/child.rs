@@ -39,7 +39,9 @@ pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
         })?;
     while parent_id() == coordinator && !planning.is_finished() {
         thread::sleep(CHECK_EVERY);
-        if IS_BUSY.load(Relaxed) && ResourceUse::of(process::id()).is_some_and(|usage| usage.bytes > bytes_max) {
+        if IS_BUSY.load(Relaxed)
+            && ResourceUse::of(process::id()).is_some_and(|usage| usage.bytes > bytes_max)
+        {
             process::abort();
         }
     }

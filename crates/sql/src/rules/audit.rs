@@ -61,7 +61,11 @@ impl Audit {
             Joins::Rewritten => true,
         };
         *self = now;
-        if is_kept { Ok(self.subjects) } else { internal_err!("the rule {rule} has lost a condition of a join") }
+        if is_kept {
+            Ok(self.subjects)
+        } else {
+            internal_err!("the rule {rule} has lost a condition of a join")
+        }
     }
 
     fn survey(plan: &LogicalPlan, with_subqueries: bool, had_joins: bool) -> Result<Audit> {
@@ -101,25 +105,25 @@ impl Audit {
     }
 }
 
-    fn of_term(term: &Expr) -> u64 {
-        match term {
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => of_key(left, right),
-            other => of_value(other),
-        }
+fn of_term(term: &Expr) -> u64 {
+    match term {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => of_key(left, right),
+        other => of_value(other),
     }
+}
 
-    /// Its sides may change places.
-    fn of_key(left: &Expr, right: &Expr) -> u64 {
-        of_value(left).wrapping_add(of_value(right))
-    }
+/// Its sides may change places.
+fn of_key(left: &Expr, right: &Expr) -> u64 {
+    of_value(left).wrapping_add(of_value(right))
+}
 
-    /// One with a subquery goes by its columns, since that plan may be large, and rules work inside it.
-    fn of_value(value: &Expr) -> u64 {
-        match has_call(value) {
-            true => value.column_refs().iter().map(|column| HASHER.hash_one(column)).fold(0, u64::wrapping_add),
-            false => HASHER.hash_one(value),
-        }
+/// One with a subquery goes by its columns, since that plan may be large, and rules work inside it.
+fn of_value(value: &Expr) -> u64 {
+    match has_call(value) {
+        true => value.column_refs().iter().map(|column| HASHER.hash_one(column)).fold(0, u64::wrapping_add),
+        false => HASHER.hash_one(value),
     }
+}
 
 #[cfg(test)]
 mod tests {

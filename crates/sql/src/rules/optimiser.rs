@@ -52,7 +52,9 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
         rule(upstream::optimize_unions::OptimizeUnions::new()).of(Union),
         rule(Simplify).required().of_expressions().with_joins(Joins::Rewritten),
         rule(DropDependencies).of(Dependency).required(),
-        rule(upstream::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()).of(Distinct).required(),
+        rule(upstream::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new())
+            .of(Distinct)
+            .required(),
         rule(DropDependencies).of(Dependency),
         rule(upstream::eliminate_join::EliminateJoin::new())
             .of(Join)
@@ -72,13 +74,18 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
             .of(InnerJoin)
             .guarded(where_keys_fit_any_order),
         rule(upstream::eliminate_limit::EliminateLimit::new()).of(Limit).with_joins(Joins::Fewer),
-        rule(upstream::propagate_empty_relation::PropagateEmptyRelation::new()).of(ConstantRows).with_joins(Joins::Fewer),
+        rule(upstream::propagate_empty_relation::PropagateEmptyRelation::new())
+            .of(ConstantRows)
+            .with_joins(Joins::Fewer),
         rule(upstream::eliminate_outer_join::EliminateOuterJoin::new()).of(OuterJoin),
         rule(upstream::push_down_limit::PushDownLimit::new()).of(Limit).guarded(where_counts_fit),
         rule(CompareAsDates).of(Condition).with_joins(Joins::Rewritten),
         rule(upstream::push_down_filter::PushDownFilter::new()).of(Condition).guarded(filters::push_down),
-        rule(upstream::single_distinct_to_groupby::SingleDistinctToGroupBy::new()).of(DistinctCall).guarded(keep_types),
-        rule(upstream::eliminate_group_by_constant::EliminateGroupByConstant::new()).of(ComputedKey)
+        rule(upstream::single_distinct_to_groupby::SingleDistinctToGroupBy::new())
+            .of(DistinctCall)
+            .guarded(keep_types),
+        rule(upstream::eliminate_group_by_constant::EliminateGroupByConstant::new())
+            .of(ComputedKey)
             .guarded(keep_keys_of_floats),
         rule(upstream::common_subexpr_eliminate::CommonSubexprEliminate::new()).guarded(|plan, rewrite| {
             match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {
@@ -101,7 +108,8 @@ pub fn run(plan: LogicalPlan, set: RuleSet, config: &dyn OptimizerConfig) -> Res
     let (mut audit, present) = Audit::of(&plan)?;
     let present = Arc::new(AtomicU32::new(present.0));
     let chosen = RULES.iter().filter(|rule| rule.is_required || set == RuleSet::All);
-    let turn = |rule: &Arc<Rule>| Turn { rule: rule.clone(), present: present.clone(), settled: Mutex::default() };
+    let turn =
+        |rule: &Arc<Rule>| Turn { rule: rule.clone(), present: present.clone(), settled: Mutex::default() };
     let turns = Vec::from_iter(chosen.map(turn).map(Arc::new));
     let optimiser = Optimizer::with_rules(turns.iter().map(|turn| turn.clone() as Shared).collect());
     let (mut in_turn, mut verdict) = (turns.iter().cycle(), Ok(()));
@@ -138,7 +146,14 @@ struct Rule {
 
 fn rule(inner: impl OptimizerRule + Send + Sync + 'static) -> Rule {
     let guard: Guard = |plan, rewrite| rewrite(plan);
-    Rule { inner: Arc::new(inner), guard, subject: None, is_required: false, is_of_expressions: false, joins: Joins::Kept }
+    Rule {
+        inner: Arc::new(inner),
+        guard,
+        subject: None,
+        is_required: false,
+        is_of_expressions: false,
+        joins: Joins::Kept,
+    }
 }
 
 impl Rule {
@@ -226,7 +241,10 @@ fn digest_of_computed(operator: &LogicalPlan) -> Result<Option<u64>> {
             expr.hash(&mut digest);
             for column in expr.column_refs().into_iter().collect::<BTreeSet<_>>() {
                 let field = |input: &&LogicalPlan| {
-                    input.schema().maybe_index_of_column(column).map(|at| input.schema().field(at).is_nullable())
+                    input
+                        .schema()
+                        .maybe_index_of_column(column)
+                        .map(|at| input.schema().field(at).is_nullable())
                 };
                 inputs.iter().find_map(field).hash(&mut digest);
             }

@@ -56,7 +56,8 @@ impl Subjects {
             LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => add(ConstantRows, true),
             LogicalPlan::Sort(sort) => add(SeveralKeys, sort.expr.len() > 1),
             LogicalPlan::Aggregate(aggregate) => {
-                let is_plain = |call: &Expr| matches!(call, Expr::AggregateFunction(call) if !call.params.distinct);
+                let is_plain =
+                    |call: &Expr| matches!(call, Expr::AggregateFunction(call) if !call.params.distinct);
                 add(SeveralKeys, aggregate.group_expr.len() > 1);
                 add(ComputedKey, aggregate.group_expr.iter().any(|key| !matches!(key, Expr::Column(_))));
                 add(DistinctCall, !aggregate.aggr_expr.iter().all(is_plain));
