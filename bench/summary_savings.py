@@ -90,7 +90,7 @@ def main() -> None:
     )
     parser.add_argument("--one-in", type=int, default=1, help="of the dashboards' tiles, so that a long run is quick")
     own, sys.argv[1:] = parser.parse_known_args()
-    options = command.arguments()
+    options = command.arguments(command.parser(__doc__))
     setup = command.setup_of(options)
     with command.mart_of(options, setup) as oracle, command.engine_of(options, setup, oracle) as engine:
         assert isinstance(engine, Berth)

@@ -18,6 +18,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Mechanisms](mechanisms.md): the scheduler with each of its parts switched off in turn.
 - [Exchanges](exchanges.md): why a fragment waits for its inputs and pulls them, and how 600 workers avoid 360,000 streams.
 - [Queueing](queueing.md): admission, and where queries wait and in what order.
+- [Overload](overload.md): letting in or refusing whole pages, and telling an overload from a crowd that waits.
 - [Priorities](priorities.md): who gets the core when there are too few.
 - [Short queries beside long ones](short-beside-long.md): why small tiles waited behind jobs and trends.
 - [Shares](shares.md): a fair part for each role, resource groups, and estimates for admission.

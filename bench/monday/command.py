@@ -42,11 +42,11 @@ Report = dict[str, Any]
 Result = TypeVar("Result")
 
 
-def arguments() -> argparse.Namespace:
+def parser(description: str | None) -> argparse.ArgumentParser:
     def names(text: str) -> list[str]:
         return text.split(",")
 
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     add = parser.add_argument
     add("setup", nargs="?", choices=SETUPS, default="quick")
     add("--engine", choices=["berth", *PEERS], default="berth", help="a peer gets the pages alone")
@@ -87,6 +87,10 @@ def arguments() -> argparse.Namespace:
     add("--dump", action="store_true", help="only print the tiles that --singly would time, one to a line")
     add("--json", type=Path, help="write the report here, with every sample")
     add("--no-build", action="store_true", help="use the binary that is in target/release")
+    return parser
+
+
+def arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     options = parser.parse_args()
     if unknown := set(options.parts or []) - {*PARTS, "nothing"}:
         parser.error(f"--with does not know {', '.join(unknown)}")
@@ -172,7 +176,7 @@ def _loaded_version(urls: list[str], setup: Setup, oracle: Oracle) -> int:
     return version or 0
 
 
-def _run(engine: Engine, work: Awaitable[Result]) -> Result:
+def run_on(engine: Engine, work: Awaitable[Result]) -> Result:
     async def closing() -> Result:
         async with contextlib.aclosing(engine) if isinstance(engine, berth.Berth) else contextlib.nullcontext():
             return await work
@@ -185,7 +189,7 @@ def _extend(oracle: Oracle, seconds: float) -> None:
     oracle.extend(math.ceil(seconds) + 1)
 
 
-def _checked(options: argparse.Namespace, oracle: Oracle, driver: Driver) -> Checked:
+def checked_answers(options: argparse.Namespace, oracle: Oracle, driver: Driver) -> Checked:
     print(*driver.record.errors.values(), sep="\n")
     checked = check(oracle, driver.answers, options.check)
     print(*checked.problems[:10], sep="\n", flush=True)
@@ -209,9 +213,9 @@ def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Rep
     _extend(oracle, setup.version + 1.5 * options.pages / setup.rate)
     with engine_of(options, setup, oracle) as engine:
         stored_bytes = engine.stored_bytes()
-        driver, costs = _run(engine, singly.run(engine, oracle, setup, options.pages, options.only))
+        driver, costs = run_on(engine, singly.run(engine, oracle, setup, options.pages, options.only))
     print(f"\nOne tile at a time, over {oracle.mart.years} years:\n{singly.describe(costs)}")
-    checked, commits_ms = _checked(options, oracle, driver), costs.others.get("commit", [])
+    checked, commits_ms = checked_answers(options, oracle, driver), costs.others.get("commit", [])
     figures: Report = {"failed_tiles": sum(not tile.is_answered for tile in costs.tiles)}
     if commits_ms:
         figures["cpu_ms_a_commit"] = round(sum(commits_ms) / len(commits_ms), 1)
@@ -228,13 +232,13 @@ def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Repo
     _extend(oracle, setup.version + setup.warm_up_s + setup.end_s)
     with engine_of(options, setup, oracle) as engine:
         stored_bytes = engine.stored_bytes()
-        driver = _run(engine, timed.run(engine, oracle, setup))
+        driver = run_on(engine, timed.run(engine, oracle, setup))
         growth = engine.stored_bytes() / stored_bytes
     record, by_years = driver.record, []
     print(score.describe(record, setup), flush=True)
     if record.timelines:
         print(timeline.describe(record.timelines), flush=True)
-    checked = _checked(options, oracle, driver)
+    checked = checked_answers(options, oracle, driver)
     if "years" in setup.parts:
         fed = replace(setup, parts=("feed",))
         with mart_of(options, setup, years=10) as longer:
@@ -299,7 +303,7 @@ def stay_up(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> None:
         print(f"The nodes are listed in {engine.cluster.dir}/cluster.json", file=sys.stderr)
         if "feed" in (options.parts or []):
             _extend(oracle, setup.version + setup.duration_s)
-            _run(engine, Driver(engine, oracle.mart, replace(setup, parts=("feed",))).feed(oracle))
+            run_on(engine, Driver(engine, oracle.mart, replace(setup, parts=("feed",))).feed(oracle))
             print("The feed has ended", file=sys.stderr)
         signal.pause()
 
@@ -316,17 +320,21 @@ def _last_line(report: Report) -> str:
     return " ".join(f"{name}={value}" for name, value in report["figures"].items())
 
 
-def main() -> None:
-    options = arguments()
-    setup = setup_of(options)
-    if options.dump:
-        return dump(options, setup)
+def prepare(options: argparse.Namespace) -> None:
     # So that the cluster is stopped, and no node stays cut off.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # Every tile that waits has a connection.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if not (options.no_build or options.url or options.engine in PEERS or "BERTH_BINARY" in os.environ):
         programs.build(with_server=True)
+
+
+def main() -> None:
+    options = arguments(parser(__doc__))
+    setup = setup_of(options)
+    if options.dump:
+        return dump(options, setup)
+    prepare(options)
     with mart_of(options, setup) as oracle:
         if options.url:
             setup = replace(setup, version=_loaded_version(options.url, setup, oracle))

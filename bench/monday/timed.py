@@ -27,15 +27,23 @@ HANDOVER_S = 120
 Work = Callable[[Driver], Awaitable[None]]
 
 
-async def run(engine: Engine, oracle: Oracle, setup: Setup) -> Driver:
-    """The oracle must have the whole run's commits."""
-    mart, pages = oracle.mart, traffic.Traffic(oracle.mart, setup.mix)
+def at_their_times(visits: list[tuple[float, traffic.Visit]], setup: Setup) -> list[Work]:
+    count = setup.page_processes
+    return [functools.partial(Driver.pages, visits=visits[first::count]) for first in range(count)]
+
+
+def _usual_pages(mart: Mart, setup: Setup) -> list[Work]:
+    pages = traffic.Traffic(mart, setup.mix)
     arrivals = traffic.arrivals(mart.seed, setup.rate, -setup.warm_up_s, setup.end_s, setup.duration_s)
-    visits = [(due_s, pages.visit(is_warm_up=due_s < 0)) for due_s in arrivals]
-    driver = Driver(engine, mart, setup)
+    return at_their_times([(due_s, pages.visit(is_warm_up=due_s < 0)) for due_s in arrivals], setup)
+
+
+async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: list[Work] | None = None) -> Driver:
+    """The oracle must have the whole run's commits. Each of `pages` is one process's."""
+    driver, pages = Driver(engine, oracle.mart, setup), pages or _usual_pages(oracle.mart, setup)
     if not isinstance(engine, Berth):
         driver.begin(time.monotonic())
-        await asyncio.gather(driver.pages(visits), driver.meter(), driver.watch_itself("pages"))
+        await asyncio.gather(*(work(driver) for work in pages), driver.meter(), driver.watch_itself("pages"))
         return driver
 
     beside: dict[str, Work] = {
@@ -45,8 +53,7 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup) -> Driver:
     }
     parts = [(name, work) for name, work in beside.items() if name in setup.parts]
     parts += [("timeline", Driver.follow_tiles)] * setup.timeline
-    count = setup.page_processes
-    parts += [("pages", functools.partial(Driver.pages, visits=visits[first::count])) for first in range(count)]
+    parts += [("pages", work) for work in pages]
     with contextlib.ExitStack() as stack:
         pipes = [_start(stack, name, work, driver) for name, work in parts]
         for pipe in pipes:

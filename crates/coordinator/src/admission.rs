@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
 use berth_scheduler::admission::{
-    AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Priority, Ticket, Verdict, wait_ran_out,
+    AdmissionLimits, AdmissionQueue, Cohort, End, Estimate, Occupancy, Priority, Ticket, Verdict,
+    wait_ran_out,
 };
 use berth_types::{Code, Error, Incarnation, Result, Share, ShareId, ShareLimits};
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use crate::group_metrics::{GroupMeter, GroupMetrics};
 
 const TRIVIAL_US_MAX: u64 = 500_000;
 const NOT_TRIVIAL: &str = "the query must wait for its resource group after all";
+/// How admission begins each refusal.
+const BUSY: &str = "busy: ";
 const OUT_OF_TIME: &str =
     "busy: the wait for admission took nearly all of the statement's timeout; try again in 5 s";
 
@@ -43,6 +46,16 @@ pub struct Permit {
     resumption: Option<oneshot::Receiver<Result<()>>>,
 }
 
+/// A place at a share's gate and then behind it, which is given up on drop.
+pub struct Pass {
+    admission: Arc<Admission>,
+    ticket: Ticket,
+    share: ShareId,
+    /// It counts toward the longest wait.
+    pub held_for: Duration,
+    end: End,
+}
+
 /// Ends a query that has passed its group, once it has used too much CPU time for that.
 pub fn check_trivial(cpu_us: u64) -> Result<()> {
     if cpu_us > TRIVIAL_US_MAX { Err(Code::Busy.error(NOT_TRIVIAL)) } else { Ok(()) }
@@ -66,13 +79,43 @@ impl Admission {
         Arc::new(Admission { metrics: GroupMetrics::new(), began: Instant::now(), state: Mutex::new(state) })
     }
 
+    /// Returns at once, unless the share is overloaded.
+    pub async fn approach(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        (group, share): (&str, Share),
+        cohort: Cohort,
+        refused_at: tokio::time::Instant,
+    ) -> Result<Pass> {
+        let (waiter, verdict) = oneshot::channel();
+        let mut pass = Pass {
+            admission: self.clone(),
+            ticket,
+            share: share.id,
+            held_for: Duration::ZERO,
+            end: End::Other,
+        };
+        self.step(|state, now| {
+            state.waiters.insert(ticket, waiter);
+            state.queue.approach(now, ticket, share, cohort)
+        });
+        let (began, _waiting) = (Instant::now(), verdict.is_empty().then(|| self.metrics.hold(group)));
+        let verdict = match tokio::time::timeout_at(refused_at, verdict).await {
+            Ok(verdict) => verdict.expect("a waiter is kept until its verdict"),
+            Err(_) => Err(out_of_time()),
+        };
+        verdict.inspect_err(|_| self.metrics.refuse(group))?;
+        pass.held_for = began.elapsed();
+        Ok(pass)
+    }
+
     /// `group` is the name under which it is counted.
     pub async fn enter(
         self: &Arc<Self>,
         ticket: Ticket,
         (group, share): (&str, Share),
         estimate: Estimate,
-        wait_max: Duration,
+        (wait_max, waited): (Duration, Duration),
         refused_at: tokio::time::Instant,
     ) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
@@ -93,9 +136,10 @@ impl Admission {
             }
         };
         let time_max = refused_at.duration_since(tokio::time::Instant::now());
-        let verdict = match tokio::time::timeout(wait_max.min(time_max), verdict).await {
+        let wait_left = wait_max.saturating_sub(waited);
+        let verdict = match tokio::time::timeout(wait_left.min(time_max), verdict).await {
             Ok(verdict) => verdict.expect("a waiter is kept until its verdict"),
-            Err(_) if time_max < wait_max => Err(out_of_time()),
+            Err(_) if time_max < wait_left => Err(out_of_time()),
             Err(_) => Err(wait_ran_out(wait_max)),
         };
         verdict.inspect_err(|_| permit.meter.refuse())?;
@@ -105,7 +149,7 @@ impl Admission {
     }
 
     pub fn observe(&self, report: InFlight) {
-        self.state.lock().queue.observe(self.began.elapsed(), report);
+        self.step(|state, now| state.queue.observe(now, report));
     }
 
     pub fn report(&self, coordinator: Incarnation) -> InFlight {
@@ -184,6 +228,28 @@ impl Permit {
         self.admission.step(|state, now| {
             state.queue.charge(self.ticket, cpu_us, &mut self.priority);
             state.queue.progress(now, self.ticket, cost_us)
+        });
+    }
+}
+
+impl Pass {
+    pub fn end<T>(mut self, outcome: &Result<T>) {
+        self.end = match outcome {
+            Ok(_) => End::Answered,
+            Err(error) if error.code == Code::Busy && error.message.starts_with(BUSY) => End::Refused,
+            Err(_) => End::Other,
+        };
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.admission.step(|state, now| {
+            // A waiter that is still there may be its permit's.
+            if state.waiters.get(&self.ticket).is_some_and(oneshot::Sender::is_closed) {
+                state.waiters.remove(&self.ticket);
+            }
+            state.queue.depart(now, self.ticket, self.share, self.end)
         });
     }
 }

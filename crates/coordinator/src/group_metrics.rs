@@ -34,6 +34,9 @@ pub struct GroupMeter {
     seconds: Histogram,
 }
 
+/// Counts a query that is held at its gate as waiting, until it is dropped.
+pub struct Held(Gauge);
+
 impl GroupMetrics {
     pub fn new() -> GroupMetrics {
         let (waiting, running, refused, cpu_seconds) = Default::default();
@@ -49,6 +52,16 @@ impl GroupMetrics {
         registry.register("cpu_seconds", "CPU time of finished attempts", self.cpu_seconds.clone());
         registry.register("queued_seconds", "The wait for admission", self.queued_seconds.clone());
         registry.register("query_seconds", "From the start of that wait to the end", self.seconds.clone());
+    }
+
+    pub fn hold(&self, group: &str) -> Held {
+        let waiting = self.waiting.get_or_create(&[("group", group.to_owned())]).clone();
+        waiting.inc();
+        Held(waiting)
+    }
+
+    pub fn refuse(&self, group: &str) {
+        self.refused.get_or_create(&[("group", group.to_owned())]).inc();
     }
 
     pub fn arrive(&self, group: &str) -> GroupMeter {
@@ -80,6 +93,12 @@ impl GroupMeter {
 
     pub fn charge(&self, cpu_us: u64) {
         self.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.0.dec();
     }
 }
 

@@ -2,6 +2,7 @@
 //! supervisor with real clocks, sockets and load. It keeps nothing that another coordinator would miss.
 
 mod admission;
+mod admitted;
 mod advice;
 mod as_of;
 mod callers;

@@ -1,12 +1,10 @@
 //! One query from its text to its rows: plan, admit, pin a version, run.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
 use berth_catalog::{Edit, Pinned, Snapshot};
-use berth_exec::{Batches, MEMORY_WAIT_MAX};
+use berth_exec::MEMORY_WAIT_MAX;
 use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
@@ -18,12 +16,10 @@ use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
-use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep, sleep_until};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep};
 
 use crate::admission::{has_run_out_of_time, was_not_trivial};
+use crate::admitted::{Admitted, Bounds, Pin, pass_on};
 use crate::client_memory::is_crowded_out;
 use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
@@ -33,43 +29,13 @@ use crate::records::{Live, Sender, WriteRecord};
 use crate::results::Shared;
 use crate::workers::Workers;
 use crate::writing::WriteRun;
-use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Site, Source, Writing, explain, siting};
+use crate::{Answer, Coordinator, Mode, Request, Settings, Site, Source, Writing, explain, siting};
 
 /// A query that is expected to take this much CPU is profiled unasked, for the console. A dashboard takes less.
 const PROFILED_COST_US_MIN: u64 = 500_000;
 
-/// How long a client may leave a large result unread while a worker holds the rest of it.
-const UNREAD_MAX: Duration = Duration::from_secs(60);
-
-/// How long it may do so before a result that is wholly made is spooled, so that it stops holding back its version.
-const UNREAD_WHILE_PINNED_MAX: Duration = Duration::from_secs(10);
-
 /// A query that others have crowded out of this coordinator's memory pauses for up to half as long as it has waited, or this.
 const CROWDED_PAUSE_MIN: Duration = Duration::from_millis(100);
-
-/// What ends a query from outside.
-struct Bounds {
-    cancel: CancellationToken,
-    timeout: Duration,
-    deadline: Instant,
-}
-
-/// An admitted query, and what it holds until its last row has been read.
-struct Admitted {
-    execution: QueryExecution,
-    /// Lets lost rows be made again. It is given up once the last row has left the workers.
-    pinned: Option<Pin>,
-    _plan_charge: Charge,
-}
-
-/// Keeps what a query reads on the workers.
-enum Pin {
-    Committed {
-        _version: Arc<Pinned>,
-    },
-    /// With its transaction's own changes.
-    View(berth_writer::View),
-}
 
 impl Coordinator {
     /// Returns once the first rows are ready. A small result is complete by then, and a large one is
@@ -121,6 +87,7 @@ impl Coordinator {
             bounds.cancel.clone(),
             request.write.is_some(),
         ));
+        let mut pass = None;
         let answering = async {
             if !pause.is_zero() {
                 sleep(pause).await;
@@ -128,6 +95,11 @@ impl Coordinator {
             if matches!(request.mode, Mode::Explain | Mode::Export) {
                 return Ok((self.explain(request).await?, None));
             }
+            // A write's transaction may have done much already.
+            if writes.is_none() && request.write.is_none() {
+                pass = self.approach(&live, request, bounds.refused_at()).await?;
+            }
+            let held_for = pass.as_ref().map_or(Duration::ZERO, |pass| pass.held_for);
             let planned = self.plan(request, &live).await?;
             if planned.0.tables().any(|table| table.is_system()) {
                 self.catch_up_query_history().await;
@@ -146,7 +118,14 @@ impl Coordinator {
                 Role::Served(_) | Role::Alone => None,
             };
             let mut admitted = self
-                .admit(request, writes, &live, planned, flight.as_ref(), (runs_long, bounds.refused_at()))
+                .admit(
+                    request,
+                    writes,
+                    &live,
+                    planned,
+                    flight.as_ref(),
+                    (runs_long, held_for, bounds.refused_at()),
+                )
                 .await?;
             let (first, charge) = admitted.execution.run().await?;
             let view = match &admitted.pinned {
@@ -201,7 +180,11 @@ impl Coordinator {
             Ok((answer, (!admitted.execution.outbox.is_drained()).then_some(admitted)))
         };
         let record = request.write.is_some().then(|| WriteRecord(live.clone()));
-        match bounds.enforce(answering).await {
+        let outcome = bounds.enforce(answering).await;
+        if let Some(pass) = pass {
+            pass.end(&outcome);
+        }
+        match outcome {
             Ok((mut answer, Some(admitted))) => {
                 let first_charge = answer.charge.take();
                 let first = answer.batches.inspect(move |_| _ = &first_charge);
@@ -352,7 +335,7 @@ impl Coordinator {
         };
         let mut record = live.record();
         record.shape = planned.0.shape;
-        (record.state, record.planned_us) = (QueryState::Queued, live.elapsed_us());
+        (record.state, record.planned_us) = (QueryState::Queued, live.elapsed_us() - record.queued_us);
         Ok(planned)
     }
 
@@ -391,7 +374,7 @@ impl Coordinator {
         live: &Arc<Live>,
         (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
         flight: Option<&Flight<'_>>,
-        (runs_long, refused_at): (bool, Instant),
+        (runs_long, held_for, refused_at): (bool, Duration, Instant),
     ) -> Result<Admitted> {
         let Request { settings, user, edits, version, .. } = request;
         let _plan_charge = self.quota(user).charge(planned.bytes())?;
@@ -409,7 +392,7 @@ impl Coordinator {
         };
         let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;
         let planned_us = live.record().planned_us;
-        let permit = self.enter(live.id.sequence, request, estimate, refused_at).await;
+        let permit = self.enter(live.id.sequence, request, estimate, (held_for, refused_at)).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         // Those who wait for its rows may have more time.
         let is_own_refusal = permit.as_ref().is_err_and(has_run_out_of_time);
@@ -518,81 +501,4 @@ fn needs_view(planned: &Planned, writes: &Transaction, request: &Request, base: 
 /// A table that another has put in its place counts too. It lacks this transaction's rows, so its view fails.
 fn reads(planned: &Planned, base: &Snapshot, table: TableId) -> bool {
     planned.scans(table) || base.successor_of(table).is_some_and(|table| planned.scans(table.id))
-}
-
-/// A task of its own runs the rest of the query, so that the bounds hold even if the client stops reading.
-fn pass_on(mut admitted: Admitted, bounds: Bounds, client: Arc<Notify>) -> Batches {
-    let (batches, received) = mpsc::channel(1);
-    let reading = AbortOnDropHandle::new(tokio::spawn(async move {
-        let outcome = bounds.enforce(admitted.feed(batches, &client)).await;
-        admitted.execution.live.end(&outcome);
-        outcome.map(|()| admitted.execution.outbox.last_charge())
-    }));
-    // The channel also closes on an error, so its end alone is no success.
-    let failure =
-        stream::once(reading).filter_map(|ended| async { ended.map_err(Error::internal).flatten().err() });
-    // A batch is charged until the next is asked for.
-    let rows = stream::unfold((received, None), async |(mut received, last_charge)| {
-        drop(last_charge);
-        let (batch, charge) = received.recv().await?;
-        Some((Ok(batch), (received, Some(charge))))
-    });
-    rows.chain(failure.map(Err)).boxed()
-}
-
-impl Admitted {
-    async fn feed(&mut self, batches: mpsc::Sender<(RecordBatch, Charge)>, client: &Notify) -> Result<()> {
-        let execution = &mut self.execution;
-        let mut unread_since = Instant::now();
-        let mut has_read = pin!(client.notified());
-        while !execution.outbox.is_drained() {
-            let (has_rows, is_finished) = (execution.outbox.has_rows(), execution.outbox.is_finished());
-            if !has_rows {
-                unread_since = Instant::now();
-            }
-            if is_finished {
-                self.pinned = None;
-            } else if unread_since.elapsed() > UNREAD_WHILE_PINNED_MAX && execution.is_result_made() {
-                // Without room on the disk, the rest stays on the workers.
-                execution.outbox.spool();
-            }
-            tokio::select! {
-                biased;
-                Ok(room) = batches.reserve(), if has_rows => {
-                    let (batch, mut charge) = execution.outbox.pop()?.expect("it has rows");
-                    charge.settle().await?;
-                    execution.live.record().totals.rows += batch.num_rows() as u64;
-                    room.send((batch, charge));
-                    unread_since = Instant::now();
-                }
-                () = &mut has_read => {
-                    has_read.set(client.notified());
-                    unread_since = Instant::now();
-                }
-                () = sleep_until(unread_since + UNREAD_MAX), if has_rows => {
-                    return Err(Code::Cancelled.error(format!("the client read none of the result for {UNREAD_MAX:?}")));
-                }
-                stepped = execution.step(), if !is_finished => stepped?,
-            }
-        }
-        Ok(())
-    }
-}
-
-impl Bounds {
-    /// If it is still queued then. Its timeout would not tell the client that the cluster is busy.
-    fn refused_at(&self) -> Instant {
-        self.deadline - self.timeout / 10
-    }
-
-    async fn enforce<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            outcome = work => outcome,
-            () = self.cancel.cancelled() => Err(Code::Cancelled.error("canceling statement due to user request")),
-            () = sleep_until(self.deadline) => Err(Code::Cancelled.error(format!(
-                "canceling statement due to statement timeout ({:?}); SET statement_timeout changes it",
-                self.timeout
-            ))),
-        }
-    }
 }

@@ -1,4 +1,4 @@
-//! What a session can set. All but the timeout, the resource group, the snapshot, the limits of memory and of withheld rows, and the cache's switch are baselines and overrides for tests.
+//! What a session can set. All but the timeout, the resource group, the page, the snapshot, the limits of memory and of withheld rows, and the cache's switch are baselines and overrides for tests.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -20,6 +20,8 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     /// None means that of the session's role.
     pub resource_group: Option<Arc<str>>,
+    /// In an overload, queries that name one page are let in or refused together.
+    pub(crate) page: Option<Arc<str>>,
     /// The snapshot that the session reads.
     pub as_of: Option<AsOf>,
     pub(crate) planner: berth_planner::Options,
@@ -33,6 +35,7 @@ pub struct Settings {
     pub(crate) withheld_bytes: Option<u64>,
 }
 
+const PAGE: &str = "berth.page";
 const TIME_UNITS_US: &[(&str, f64)] =
     &[("", 1e3), ("us", 1.0), ("ms", 1e3), ("s", 1e6), ("min", 6e7), ("h", 3.6e9), ("d", 8.64e10)];
 const SIZE_UNITS: &[(&str, f64)] =
@@ -70,6 +73,14 @@ const ALL: &[Setting] = &[
             berth_catalog::check_name_size(value).map(|()| all.resource_group = Some(value.into()))
         },
         show: |all| all.resource_group.as_deref().unwrap_or(DEFAULT_GROUP).into(),
+    },
+    Setting {
+        name: PAGE,
+        set: |all, value| {
+            berth_catalog::check_name_size(value)
+                .map(|()| all.page = (!value.is_empty()).then(|| value.into()))
+        },
+        show: |all| all.page.as_deref().unwrap_or_default().into(),
     },
     Setting {
         name: AS_OF,
@@ -249,8 +260,15 @@ impl Settings {
 
     /// An override can make a query cost forty times as much, so only admins may set one.
     pub fn is_override(name: &str) -> bool {
-        ![AS_OF, "berth.query_memory", "berth.query_cache", "berth.view_rewrite", "berth.withheld_bytes"]
-            .contains(&name)
+        ![
+            AS_OF,
+            PAGE,
+            "berth.query_memory",
+            "berth.query_cache",
+            "berth.view_rewrite",
+            "berth.withheld_bytes",
+        ]
+        .contains(&name)
             && name.starts_with("berth.")
     }
 
@@ -260,6 +278,7 @@ impl Settings {
         let Settings {
             statement_timeout: _,
             resource_group: _,
+            page: _,
             as_of: _,
             withheld_bytes: _,
             planner: _,

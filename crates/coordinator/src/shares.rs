@@ -1,16 +1,22 @@
 //! Which share a query counts against: that of its resource group, or else its role's own.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::Poll;
+use std::time::{Duration, UNIX_EPOCH};
 
+use berth_binder::parse::skim;
 use berth_catalog::{Access, Edit};
-use berth_scheduler::admission::{Estimate, ResourceGroup, Ticket};
+use berth_protocol::coordinators::QueryState;
+use berth_scheduler::admission::{Cohort, Estimate, ResourceGroup, Ticket};
 use berth_sql::functions::text::quoting::identifier;
 use berth_types::{DEFAULT_GROUP, Result, Share, ShareLimits};
+use futures::poll;
 use tokio::time::Instant;
 
-use crate::admission::Permit;
-use crate::{Coordinator, Request};
+use crate::admission::{Pass, Permit};
+use crate::records::Live;
+use crate::{Coordinator, Request, Source};
 
 /// A row of `system.resource_groups`.
 pub(crate) struct GroupRow {
@@ -33,13 +39,41 @@ impl Coordinator {
         }
     }
 
-    /// Waits for admission.
+    /// Waits at its share's gate, before it is planned. None for a query that is no page's.
+    pub(crate) async fn approach(
+        &self,
+        live: &Live,
+        request: &Request,
+        refused_at: Instant,
+    ) -> Result<Option<Pass>> {
+        let access = self.catalog.cached().access.clone();
+        let (group, share) = self
+            .group_for(&access, request)
+            .unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
+        // A pool's `SELECT 1` must not fail, and a group with a limit has one line over all coordinators.
+        if !may_read_tables(&request.source) || share.limits.concurrency.is_some() {
+            return Ok(None);
+        }
+        let by_time = || Cohort::at(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let cohort = request.settings.page.as_deref().map_or_else(by_time, Cohort::named);
+        let mut passing = pin!(self.admission.approach(live.id.sequence, (group, share), cohort, refused_at));
+        if let Poll::Ready(pass) = poll!(&mut passing) {
+            return pass.map(Some);
+        }
+        live.record().state = QueryState::Queued;
+        let pass = passing.await;
+        let mut record = live.record();
+        (record.state, record.queued_us) = (QueryState::Planning, live.elapsed_us());
+        pass.map(Some)
+    }
+
+    /// Waits for admission. It has been `held_for` so long already.
     pub(crate) async fn enter(
         &self,
         ticket: Ticket,
         request: &Request,
         estimate: Estimate,
-        refused_at: Instant,
+        (held_for, refused_at): (Duration, Instant),
     ) -> Result<Permit> {
         let access = self.catalog.cached().access.clone();
         let group = self.group_for(&access, request);
@@ -50,8 +84,9 @@ impl Coordinator {
             group.filter(|_| !passes).unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
         // The queue lets a costly write wait on. It must be refused while it could still finish in time.
         let wait = share.1.limits.wait.unwrap_or(self.limits.admission.wait_max);
-        let wait_max = (self.timeout(request) / 2).max(wait);
-        let mut permit = self.admission.enter(ticket, share, estimate, wait_max, refused_at).await?;
+        let wait_max = if estimate.writes { (self.timeout(request) / 2).max(wait) } else { wait };
+        let mut permit =
+            self.admission.enter(ticket, share, estimate, (wait_max, held_for), refused_at).await?;
         permit.has_passed_its_group = passes;
         Ok(permit)
     }
@@ -100,6 +135,11 @@ impl Coordinator {
         let of_settings = || self.limits.admission.groups.iter().find(|group| group.name == name);
         access.group_share(name).or_else(|missing| of_settings().map(share_of).ok_or(missing))
     }
+}
+
+fn may_read_tables(source: &Source) -> bool {
+    let is_from = |(word, _): (skim::Lexeme, _)| word.is_word("from") || word.is_word("table");
+    matches!(source, Source::Plan(_)) || skim::lexemes(source.text()).any(is_from)
 }
 
 fn share_of(group: &ResourceGroup) -> Share {

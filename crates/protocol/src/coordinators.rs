@@ -29,6 +29,18 @@ pub struct ShareInFlight {
     pub waiting: usize,
     /// If it limits its concurrency, the places in its line of the first few that wait, and of the last.
     pub turns: Vec<u64>,
+    #[serde(default)]
+    pub gate: GateReport,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct GateReport {
+    /// Held or inside.
+    pub queue: usize,
+    pub answers_a_second: f64,
+    /// Those that it has just let in, if it is holding any back.
+    pub cohorts: Vec<u64>,
+    pub is_refusing: bool,
 }
 
 /// The reply has the coordinator's build, and the highest feature version that this knows.

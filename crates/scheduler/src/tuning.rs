@@ -40,6 +40,53 @@ pub mod shares {
     pub(crate) const HEARD_OF_AFTER: Duration = Duration::from_millis(250);
 }
 
+/// journal/overload.md
+pub(crate) mod gate {
+    use super::Duration;
+
+    /// Longer than a page's tiles take to arrive, and short enough that at ten times the capacity one is a second's work.
+    pub const COHORT: Duration = Duration::from_millis(100);
+    /// A queue stands if it has this many queries, which is a few pages, and would take this part of the latency goal.
+    pub const QUEUE_MIN: usize = 48;
+    pub const QUEUE_OF_GOAL: f64 = 1.0 / 3.0;
+    /// It keeps growing once it has passed its peak by this factor so often. A burst does so once.
+    pub const GROWTH_MIN: f64 = 1.05;
+    pub const RISES_MIN: u32 = 4;
+    /// The gate opens when what is inside would take the first part of the goal, and shuts at the second.
+    pub const LOW_OF_GOAL: f64 = 0.12;
+    pub const HIGH_OF_GOAL: f64 = 0.3;
+    /// It is always open with fewer than these inside, or for each core.
+    pub const INSIDE_MIN: usize = 8;
+    pub const INSIDE_FOR_EACH_CORE: f64 = 2.0;
+    /// Running queries that would keep the cores busy for less than this part of the goal are not short of them.
+    pub const LIGHT_OF_GOAL: f64 = 0.02;
+    /// One query fills at most this part of the goal, and for so many goals. It may be stuck, or no tile.
+    pub const ONE_OF_GOAL_MAX: f64 = 0.04;
+    pub const COUNTS_FOR_GOALS: u32 = 2;
+    /// Workers postpone a query's deadline by a multiple of what it has used. This makes up for about half of that.
+    pub const HEAD_START_TIMES: f64 = 15.0;
+    /// Newer cohorts pass one for this part of the longest wait. By then an overload has shown itself.
+    pub const PASSED_OF_WAIT: f64 = 0.35;
+    /// With so many refusals behind the gate for each answer, it sheds at once.
+    pub const REFUSALS_OF_ANSWERS: f64 = 0.1;
+    /// A queue is the same if in so many goals it has changed by less than this part of what was answered.
+    pub const CALM_AFTER_GOALS: u32 = 2;
+    pub const SAME_WITHIN: f64 = 0.08;
+    /// Nothing is shed until the queue has grown for a goal, and by this part of the longest wait. Less is gone within
+    /// seconds of a peak's end.
+    pub const GROWTH_OF_WAIT: f64 = 0.2;
+    /// Then a cohort that has waited for this part of the goal is refused.
+    pub const TOO_OLD_OF_GOAL: f64 = 0.4;
+    /// The times over which the rate of answers, and its best, are forgotten.
+    pub const RATE_OVER: Duration = Duration::from_secs(2);
+    pub const BEST_RATE_OVER: Duration = Duration::from_secs(60);
+    /// A rate under this part of the best is a fault's.
+    pub const STALLED_BELOW: f64 = 1.0 / 3.0;
+    /// A cohort that is let in is in a few reports, since one may be lost.
+    pub const TOLD_FOR: Duration = Duration::from_millis(350);
+    pub const COHORTS_MAX: usize = 1024;
+}
+
 /// journal/queueing.md
 pub(crate) mod admission {
     use super::Duration;

@@ -86,7 +86,9 @@ impl Coordinator {
             Message::Cancel(id) => self.end(id, Outcome::Abandoned, network),
             Message::Tick => self.tick(network),
             Message::Renewed(worker, load) => self.fleet.renewed(worker, load, network),
-            Message::InFlight(report) => self.admission.observe(network.now, report),
+            Message::InFlight(report) => {
+                assert!(self.admission.observe(network.now, report).is_empty(), "no query waits at a gate")
+            }
             // A report after its call has failed goes to the supervisor all the same.
             Message::Report { query: id, attempt, outcome, load } => {
                 let Some(query) = self.queries.get_mut(&id) else { return };

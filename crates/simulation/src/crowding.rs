@@ -115,7 +115,7 @@ impl Crowd<'_> {
         self.verdicts.extend(self.coordinators[at].tick(self.now, WORKERS as f64, WORKERS));
         let report = self.coordinators[at].report(Incarnation(at as u64));
         for (_, other) in self.coordinators.iter_mut().enumerate().filter(|(other, _)| *other != at) {
-            other.observe(self.now, report.clone());
+            self.verdicts.extend(other.observe(self.now, report.clone()));
         }
     }
 

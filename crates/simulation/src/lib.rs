@@ -10,6 +10,7 @@ mod data;
 mod fleet;
 pub mod keeping;
 mod network;
+pub mod overload;
 mod queries;
 mod rows;
 mod scenario;

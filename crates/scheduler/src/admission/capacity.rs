@@ -30,7 +30,7 @@ pub enum Class {
     Heavy,
 }
 
-const CLASSES: usize = Class::Heavy as usize + 1;
+pub const CLASSES: usize = Class::Heavy as usize + 1;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Claim {
@@ -151,7 +151,13 @@ impl CapacityQueue {
             running: account.running,
             waiting: account.waiting(),
             turns,
+            gate: Default::default(),
         }
+    }
+
+    /// How many of a share's queries run, and their work.
+    pub fn work_of(&self, share: ShareId) -> (usize, u64) {
+        self.shares.get(&share).map_or((0, 0), |it| (it.running + it.resting, it.in_flight_us.iter().sum()))
     }
 
     /// Makes a share active, with these limits.

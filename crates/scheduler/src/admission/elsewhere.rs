@@ -26,6 +26,10 @@ pub struct ShareElsewhere {
     pub running: usize,
     pub waiting: usize,
     pub turns: Vec<Turn>,
+    /// At their gates.
+    pub queue: usize,
+    pub answers_a_second: f64,
+    pub is_refusing: bool,
 }
 
 impl Elsewhere {
@@ -41,6 +45,9 @@ impl Elsewhere {
                 share.coordinators += 1;
                 share.running += reported.running;
                 share.waiting += reported.waiting;
+                share.queue += reported.gate.queue;
+                share.answers_a_second += reported.gate.answers_a_second;
+                share.is_refusing |= reported.gate.is_refusing;
                 share.turns.extend(reported.turns.iter().map(|turn| (*turn, report.coordinator)));
             }
         }
@@ -48,8 +55,16 @@ impl Elsewhere {
     }
 
     pub fn share(&self, id: ShareId) -> &ShareElsewhere {
-        static ABSENT: ShareElsewhere =
-            ShareElsewhere { weight: 0, coordinators: 0, running: 0, waiting: 0, turns: Vec::new() };
+        static ABSENT: ShareElsewhere = ShareElsewhere {
+            weight: 0,
+            coordinators: 0,
+            running: 0,
+            waiting: 0,
+            turns: Vec::new(),
+            queue: 0,
+            answers_a_second: 0.0,
+            is_refusing: false,
+        };
         self.shares.get(&id).unwrap_or(&ABSENT)
     }
 

@@ -10,14 +10,19 @@
 //! arrives gets exactly one verdict within `wait_max`, unless it leaves first or is a *job*: a costly write,
 //! whose caller bounds the wait by the statement's timeout. One that has rested gets another verdict each time it resumes.
 //!
+//! Before all that, and before it is planned, a query that reads [approaches](AdmissionQueue::approach) a [gate], which
+//! acts only in an overload.
+//!
 //! Every role or resource group has a [share](Share), with a pacer and queues of its own. Admission sees to it that
 //! each has work on the workers, and they divide their time by weight.
 
 mod capacity;
 mod deadlines;
 mod elsewhere;
+mod gate;
 mod habits;
 mod pacing;
+mod surge;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -28,9 +33,11 @@ use berth_protocol::query::Urgency;
 use berth_types::{Incarnation, Result, Share, ShareId};
 
 pub use self::capacity::wait_ran_out;
-use self::capacity::{CapacityQueue, Claim, Class, Rules};
+use self::capacity::{CLASSES, CapacityQueue, Claim, Class, Rules};
 use self::deadlines::{Concurrency, Deadlines};
 use self::elsewhere::Elsewhere;
+use self::gate::{Behind, Gate};
+pub use self::gate::{Cohort, End};
 use self::habits::Habits;
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
@@ -38,6 +45,7 @@ use crate::tuning::admission::{
     COSTLY_CLUSTER_US, GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN,
     LIGHT_COST_US_MAX, OWN_PART_MIN, REPORT_LIFE,
 };
+use crate::tuning::gate::{HEAD_START_TIMES, INSIDE_FOR_EACH_CORE, LIGHT_OF_GOAL};
 use crate::tuning::shares::OVERDUE_WINDOWS;
 
 /// The caller's name for a query.
@@ -104,6 +112,8 @@ pub struct AdmissionQueue {
     deadlines: Deadlines,
     /// One for each share that is active.
     pacers: BTreeMap<ShareId, Pacer>,
+    /// Likewise, for those whose queries have come by one.
+    gates: BTreeMap<ShareId, Gate>,
     habits: Habits,
     /// All that have arrived and not left.
     queries: BTreeMap<Ticket, Query>,
@@ -156,6 +166,7 @@ impl AdmissionQueue {
         AdmissionQueue {
             deadlines: Deadlines::new(latency_goal, wait_max / 2),
             pacers: BTreeMap::new(),
+            gates: BTreeMap::new(),
             habits: Habits::default(),
             queries: BTreeMap::new(),
             paced: BTreeMap::new(),
@@ -167,6 +178,21 @@ impl AdmissionQueue {
         }
     }
 
+    /// Its verdict says whether the query may be planned, and then [arrive](Self::arrive).
+    pub fn approach(&mut self, now: Duration, ticket: Ticket, share: Share, cohort: Cohort) -> Vec<Verdict> {
+        self.activate(now, share);
+        let (rules, behind) = (self.gate_rules(self.wait_max(share)), self.behind(share.id));
+        let gate = self.gates.entry(share.id).or_insert_with(|| Gate::new(now, rules));
+        gate.rules = rules;
+        gate.approach(now, ticket, cohort, behind)
+    }
+
+    /// Must be called for every query that has approached, once it has its first rows or has ended.
+    pub fn depart(&mut self, now: Duration, ticket: Ticket, share: ShareId, end: End) -> Vec<Verdict> {
+        let behind = self.behind(share);
+        self.gates.get_mut(&share).map(|gate| gate.leave(now, ticket, end, behind)).unwrap_or_default()
+    }
+
     pub fn arrive(
         &mut self,
         now: Duration,
@@ -176,6 +202,7 @@ impl AdmissionQueue {
     ) -> (Priority, Vec<Verdict>) {
         let Estimate { least_us, likely_us, scans, writes } = estimate;
         self.activate(now, share);
+        self.gates.entry(share.id).and_modify(|gate| gate.note_cost(ticket, likely_us));
         // A guess alone sends no query to the background, but it must not fill the room of those that are surely cheaper.
         let class = self.class_of(least_us).max(self.class_of(likely_us).min(Class::Costly));
         let is_job = writes && class >= Class::Costly;
@@ -186,6 +213,12 @@ impl AdmissionQueue {
         let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
         let deadline = match class {
             Class::Heavy => now + slack,
+            // A page waits for its longest tile, and newer tiles would pass that for as long as the overload lasts.
+            _ if self.gates.get(&share.id).is_some_and(Gate::is_holding) => {
+                let head_start =
+                    Duration::from_micros((likely_us as f64 / self.cores * HEAD_START_TIMES) as u64);
+                now.saturating_sub(head_start.min(self.limits.latency_goal / 2))
+            }
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
         let is_background = class == Class::Heavy;
@@ -258,9 +291,13 @@ impl AdmissionQueue {
     }
 
     /// Takes another coordinator's [`report`](Self::report).
-    pub fn observe(&mut self, now: Duration, report: InFlight) {
+    pub fn observe(&mut self, now: Duration, report: InFlight) -> Vec<Verdict> {
+        let follow =
+            |share: &ShareInFlight| Some(self.gates.get_mut(&share.id)?.follow(now, &share.gate.cohorts));
+        let verdicts = report.shares.iter().filter_map(follow).flatten().collect();
         self.others.insert(report.coordinator, (now, report));
         self.add_up_reports();
+        verdicts
     }
 
     fn add_up_reports(&mut self) {
@@ -269,14 +306,21 @@ impl AdmissionQueue {
 
     pub fn report(&self, coordinator: Incarnation) -> InFlight {
         let Occupancy { running, waiting, in_flight_us } = self.occupancy();
-        let shares = self.pacers.keys().map(|share| self.here(*share)).collect();
-        InFlight { coordinator, cost_us: in_flight_us, queries: running + waiting, shares }
+        let of_share = |share: &ShareId| ShareInFlight {
+            gate: self.gates.get(share).map(Gate::report).unwrap_or_default(),
+            ..self.here(*share)
+        };
+        let (shares, held) = (self.pacers.keys().map(of_share).collect(), self.held());
+        InFlight { coordinator, cost_us: in_flight_us, queries: running + waiting - held, shares }
     }
 
     pub fn tick(&mut self, now: Duration, effective_cores: f64, workers: usize) -> Vec<Verdict> {
         (self.cores, self.workers) = (effective_cores.max(1.0), workers);
         self.others.retain(|_, (heard, _)| now.saturating_sub(*heard) < REPORT_LIFE);
         for (share, _) in self.pacers.iter().filter(|(_, pacer)| pacer.waiting() > 0) {
+            self.capacity.keep_active(now, *share);
+        }
+        for (share, _) in self.gates.iter().filter(|(_, gate)| gate.queries() > 0) {
             self.capacity.keep_active(now, *share);
         }
         let total_us = (self.limits.work_in_flight.as_micros() as f64 * self.cores) as u64;
@@ -288,6 +332,11 @@ impl AdmissionQueue {
         let pacers = self.pacers.values_mut().zip(windows);
         let released = pacers.flat_map(|(pacer, window)| pacer.tick(now, window)).collect();
         verdicts.extend(self.pass_on(released));
+        self.gates.retain(|share, _| self.capacity.is_active(*share));
+        let behind = Vec::from_iter(self.gates.keys().map(|share| self.behind(*share)));
+        for ((share, gate), behind) in self.gates.iter_mut().zip(behind) {
+            verdicts.extend(gate.tick(now, behind, self.capacity.elsewhere().share(*share)));
+        }
         verdicts
     }
 
@@ -304,7 +353,7 @@ impl AdmissionQueue {
     pub fn occupancy(&self) -> Occupancy {
         Occupancy {
             running: self.capacity.running(),
-            waiting: self.paced.len() + self.capacity.waiting(),
+            waiting: self.held() + self.paced.len() + self.capacity.waiting(),
             in_flight_us: self.capacity.in_flight_us(),
         }
     }
@@ -327,6 +376,29 @@ impl AdmissionQueue {
 
     fn wait_max(&self, share: Share) -> Duration {
         share.limits.wait.unwrap_or(self.limits.wait_max)
+    }
+
+    fn held(&self) -> usize {
+        self.gates.values().map(Gate::held).sum()
+    }
+
+    fn own_cores(&self) -> f64 {
+        self.cores / (self.capacity.elsewhere().coordinators + 1) as f64
+    }
+
+    fn gate_rules(&self, wait_max: Duration) -> gate::Rules {
+        gate::Rules {
+            goal: self.limits.latency_goal,
+            wait_max,
+            held_max: self.limits.waiting_max.saturating_mul(CLASSES),
+            inside_min: (self.own_cores() * INSIDE_FOR_EACH_CORE) as usize,
+        }
+    }
+
+    fn behind(&self, share: ShareId) -> Behind {
+        let (running, work_us) = self.capacity.work_of(share);
+        let light_us = self.limits.latency_goal.as_micros() as f64 * LIGHT_OF_GOAL * self.own_cores();
+        Behind { running, is_light: (work_us as f64) < light_us }
     }
 
     fn pacer_of(&mut self, ticket: Ticket) -> Option<&mut Pacer> {
@@ -389,169 +461,4 @@ impl AdmissionQueue {
 }
 
 #[cfg(test)]
-mod tests {
-    use berth_types::{FairQueue, ShareLimits};
-
-    use super::*;
-    use crate::tuning::shares::of_cores;
-
-    #[test]
-    fn a_dashboard_that_costs_far_more_than_the_rest_can_still_meet_the_goal() {
-        let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
-        queue.tick(Duration::ZERO, 8.0, 4);
-        let mut slack_ms = |ticket, cost_us| {
-            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true, writes: false };
-            queue.arrive(Duration::ZERO, ticket, Share::of_role(""), estimate).0.deadline.as_millis()
-        };
-        (0..150).for_each(|ticket| _ = slack_ms(ticket, 10_000));
-        assert_eq!([slack_ms(150, 400_000), slack_ms(151, 4_000_000)], [500, 10_000]);
-    }
-
-    #[test]
-    fn usual_queries_wait_for_each_other_and_not_for_far_costlier_ones() {
-        let (mut queue, now) =
-            (AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0)), Duration::ZERO);
-        queue.tick(now, 3.0, 3);
-        let goes = |queue: &mut AdmissionQueue, ticket, cost_us| {
-            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true, writes: false };
-            !queue.arrive(now, ticket, Share::of_role(""), estimate).1.is_empty()
-        };
-        for ticket in 0..200 {
-            assert!(goes(&mut queue, ticket, 10_000));
-            queue.leave(now, ticket);
-        }
-        assert!((200..207).all(|ticket| goes(&mut queue, ticket, 300_000)));
-        assert_eq!((207..250).filter(|ticket| goes(&mut queue, *ticket, 10_000)).count(), 10);
-    }
-
-    #[test]
-    fn queries_that_may_be_costly_leave_room_for_cheaper_ones() {
-        let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
-        let mut goes = |ticket, least_us, likely_us| {
-            let now = Duration::from_millis(100 * ticket);
-            queue.tick(now, 3.0, 3);
-            !queue
-                .arrive(
-                    now,
-                    ticket,
-                    Share::of_role(""),
-                    Estimate { least_us, likely_us, scans: false, writes: false },
-                )
-                .1
-                .is_empty()
-        };
-        let costly =
-            (0..100).filter(|ticket| goes(*ticket, [20_000, 200_000][*ticket as usize % 2], 800_000));
-        assert!(costly.count() < 50);
-        assert!(goes(100, 5_000, 5_000) && goes(101, 50_000, 50_000));
-    }
-
-    #[test]
-    fn jobs_wait_past_the_limit_at_which_queries_are_refused() {
-        let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
-        queue.tick(Duration::ZERO, 3.0, 3);
-        let mut verdicts = Vec::new();
-        for ticket in 0..40 {
-            let estimate =
-                Estimate { least_us: 5_000_000, likely_us: 5_000_000, writes: ticket % 2 == 0, scans: true };
-            verdicts.extend(queue.arrive(Duration::ZERO, ticket, Share::of_role(""), estimate).1);
-        }
-        let (now, admitted_at_once, mut refused) = (Duration::from_secs(200), verdicts.len(), Vec::new());
-        verdicts.extend(queue.tick(now, 3.0, 3));
-        while let Some((ticket, verdict)) = verdicts.pop() {
-            refused.extend(verdict.is_err().then_some(ticket));
-            verdicts.extend(queue.leave(now, ticket));
-        }
-        refused.sort_unstable();
-        assert_eq!(refused, Vec::from_iter((admitted_at_once as u64..40).filter(|ticket| ticket % 2 == 1)));
-        assert_eq!(queue.occupancy(), Occupancy { running: 0, waiting: 0, in_flight_us: 0 });
-    }
-
-    #[test]
-    fn a_query_that_outruns_its_estimate_is_demoted() {
-        let (mut queue, now) =
-            (AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0)), Duration::ZERO);
-        queue.tick(now, 8.0, 4);
-        let estimate = Estimate { least_us: 5_000, likely_us: 5_000, scans: true, writes: false };
-        let (mut priority, _) = queue.arrive(now, 0, Share::of_role(""), estimate);
-        let after = [4_000, 96_000, 5_000_000].map(|cpu_us| {
-            queue.charge(0, cpu_us, &mut priority);
-            (queue.occupancy().in_flight_us, priority.is_background)
-        });
-        assert_eq!(after, [(5_000, false), (100_000, false), (1_000_000, true)]);
-    }
-
-    /// The answers of 60 clients of a group of weight 4 and of 60 others, each on the coordinator that `home` names.
-    /// Three cores take queries as a worker does. `error_us` is that of a client's estimate at some step.
-    fn shares(
-        cost: Duration,
-        work_in_flight: Duration,
-        home: fn(Ticket) -> usize,
-        error_us: fn(Ticket, u32) -> u64,
-    ) -> f64 {
-        let shares =
-            [Share::of_group("a", ShareLimits { weight: 4, ..ShareLimits::DEFAULT }), Share::of_role("b")];
-        let limits = AdmissionLimits { work_in_flight, ..AdmissionLimits::default() };
-        let mut queues = [0, 1].map(|at| AdmissionQueue::new(limits.clone(), Incarnation(at)));
-        let (mut idle, mut answers) = (Vec::from_iter(0..120), [0.0; 2]);
-        let (mut priorities, mut on_workers, mut verdicts) =
-            (BTreeMap::new(), FairQueue::new(of_cores(3)), Vec::new());
-        for step in 0..3000 {
-            let now = cost / 3 * step;
-            for at in 0..2 {
-                let report = queues[1 - at].report(Incarnation(1));
-                queues[at].observe(now, report);
-                verdicts.extend(queues[at].tick(now, 3.0, 3));
-            }
-            for client in idle.drain(..) {
-                let cost_us = cost.as_micros() as u64 + error_us(client, step);
-                let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true, writes: false };
-                let (priority, more) =
-                    queues[home(client)].arrive(now, client, shares[client as usize % 2], estimate);
-                priorities.insert(client, priority);
-                verdicts.extend(more);
-            }
-            for (client, verdict) in verdicts.drain(..) {
-                verdict.unwrap();
-                let Priority { deadline, share, .. } =
-                    queues[home(client)].admitted(now, priorities[&client]);
-                on_workers.push(share, (deadline, client), client);
-            }
-            if let Some((share, client)) = on_workers.pop() {
-                on_workers.charge(share, cost.as_micros() as u64);
-                verdicts.extend(queues[home(client)].leave(now, client));
-                answers[client as usize % 2] += 1.0;
-                idle.push(client);
-            }
-        }
-        answers[0] / answers[1]
-    }
-
-    #[test]
-    fn resource_groups_get_answers_by_their_weights_on_whichever_coordinators() {
-        let homes: [fn(Ticket) -> usize; 4] =
-            [|_| 0, |it| it as usize / 2 % 2, |it| it as usize % 2, |it| usize::from(it % 4 == 0)];
-        let ratios =
-            homes.map(|home| shares(Duration::from_millis(135), Duration::from_secs(2), home, |_, _| 0));
-        assert!(ratios.iter().all(|ratio| (3.0..5.0).contains(ratio)), "{ratios:?}");
-    }
-
-    #[test]
-    fn weights_count_though_the_pacer_could_hold_the_whole_backlog() {
-        let ratio = shares(Duration::from_millis(20), Duration::from_millis(200), |_| 0, |_, _| 0);
-        assert!((3.0..5.0).contains(&ratio), "{ratio}");
-    }
-
-    #[test]
-    fn weights_count_though_costs_lie_on_both_sides_of_a_class_limit() {
-        let errors_us: [fn(Ticket, u32) -> u64; 4] = [
-            |client, _| client % 2,
-            |client, _| 1 - client % 2,
-            |_, step| u64::from(step / 20 % 2),
-            |_, step| u64::from(step / 100 % 2),
-        ];
-        let (cost, work_in_flight) = (Duration::from_micros(LIGHT_COST_US_MAX), Duration::from_millis(200));
-        let ratios = errors_us.map(|error_us| shares(cost, work_in_flight, |_| 0, error_us));
-        assert!(ratios.iter().all(|ratio| (3.4..5.0).contains(ratio)), "{ratios:?}");
-    }
-}
+mod tests;

@@ -1,0 +1,343 @@
+//! Keeps whole pages coming when more are asked for than the cluster can answer.
+//!
+//! Served in order, every query of a lasting overload is late. Refused one by one, nearly every page lacks a tile. So each
+//! share has a *gate*, before planning, which lets in or refuses a [`Cohort`] at a time. It is idle
+//! until a [`Surge`] has it hold queries back. The newest cohort then goes first, since it can still be in time.
+//!
+//! What is inside is measured against what has lately been answered in a second. So an error that all estimates share
+//! cancels out, and it does not matter whether workers, planners or disks are the limit. Once the gate has room it stays open until much more is in,
+//! since a page that straddles a cohort's end is lost unless the next goes too. Coordinators tell each other which cohorts
+//! they have let in, and follow.
+//!
+//! Invariant: whatever the others say, a gate holds nothing while it has room, and they can have it let in only so much more.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use berth_protocol::coordinators::GateReport;
+use berth_types::{Code, hash};
+
+use crate::admission::elsewhere::ShareElsewhere;
+use crate::admission::surge::Surge;
+use crate::admission::{Ticket, Verdict, wait_ran_out};
+use crate::tuning::gate::{
+    BEST_RATE_OVER, COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, HIGH_OF_GOAL, INSIDE_MIN, LOW_OF_GOAL,
+    ONE_OF_GOAL_MAX, PASSED_OF_WAIT, QUEUE_MIN, RATE_OVER, REFUSALS_OF_ANSWERS, STALLED_BELOW, TOLD_FOR,
+    TOO_OLD_OF_GOAL,
+};
+
+/// Queries that are let in or refused together, on all coordinators.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Cohort(pub u64);
+
+#[derive(Debug, Clone, Copy)]
+pub enum End {
+    Answered,
+    /// As busy.
+    Refused,
+    Other,
+}
+
+/// What the gate goes by, as of the last tick.
+#[derive(Debug, Clone, Copy)]
+pub struct Rules {
+    pub goal: Duration,
+    pub wait_max: Duration,
+    pub held_max: usize,
+    /// So many queries are needed to keep this coordinator's part of the cores busy, however slow they are.
+    pub inside_min: usize,
+}
+
+/// What lies behind the gate.
+#[derive(Debug, Clone, Copy)]
+pub struct Behind {
+    pub running: usize,
+    /// Those that run ask little of the cores, so they are waiting for something else.
+    pub is_light: bool,
+}
+
+pub struct Gate {
+    pub rules: Rules,
+    /// Those that have passed lately.
+    inside: BTreeMap<Ticket, Inside>,
+    /// The others. They take no room, or a few that are stuck would shut out the rest.
+    lingering: BTreeMap<Ticket, Inside>,
+    /// Oldest first.
+    held: VecDeque<Held>,
+    /// The cohorts whose later queries pass at once, oldest first.
+    begun: VecDeque<(Cohort, Duration)>,
+    is_open: bool,
+    /// Of queries, and of their estimated costs.
+    answers: Rate,
+    work: Rate,
+    /// Behind the gate.
+    refusals: Rate,
+    /// On all coordinators.
+    best_answers: f64,
+    surge: Surge,
+    /// As of the last tick.
+    queue: usize,
+    last_tick: Duration,
+    last_shed: Option<Duration>,
+}
+
+struct Inside {
+    since: Duration,
+    /// None until it has been planned.
+    cost_us: Option<u64>,
+}
+
+struct Held {
+    cohort: Cohort,
+    since: Duration,
+    tickets: Vec<Ticket>,
+}
+
+/// So much a second.
+#[derive(Default)]
+struct Rate {
+    /// These two fade alike.
+    sum: f64,
+    seconds: f64,
+    since_tick: f64,
+}
+
+impl Cohort {
+    /// A page's tiles come within moments. Clocks that differ cost some pages of an overload, and nothing else.
+    pub fn at(since_1970: Duration) -> Cohort {
+        Cohort((since_1970.as_micros() / COHORT.as_micros()) as u64)
+    }
+
+    pub fn named(page: &str) -> Cohort {
+        Cohort(page.bytes().fold(0, |digest, byte| hash::mix(digest ^ u64::from(byte))))
+    }
+}
+
+impl Gate {
+    pub fn new(now: Duration, rules: Rules) -> Gate {
+        let (inside, lingering, held, begun, answers, work, refusals, surge) = Default::default();
+        Gate {
+            rules,
+            inside,
+            lingering,
+            held,
+            begun,
+            is_open: false,
+            answers,
+            work,
+            refusals,
+            best_answers: 0.0,
+            surge,
+            queue: 0,
+            last_tick: now,
+            last_shed: None,
+        }
+    }
+
+    pub fn held(&self) -> usize {
+        self.held.iter().map(|held| held.tickets.len()).sum()
+    }
+
+    pub fn queries(&self) -> usize {
+        self.inside.len() + self.lingering.len() + self.held()
+    }
+
+    /// For the other coordinators.
+    pub fn report(&self) -> GateReport {
+        let lately = self.begun.iter().filter(|(_, at)| self.last_tick < *at + TOLD_FOR);
+        let cohorts = lately.map(|(cohort, _)| cohort.0).collect();
+        let is_refusing = self.last_shed.is_some_and(|at| self.last_tick < at + TOLD_FOR);
+        GateReport { queue: self.queue, answers_a_second: self.answers.recent(), cohorts, is_refusing }
+    }
+
+    pub fn approach(
+        &mut self,
+        now: Duration,
+        ticket: Ticket,
+        cohort: Cohort,
+        behind: Behind,
+    ) -> Vec<Verdict> {
+        if !self.is_holding() || self.has_begun(cohort) && !self.is_overrun() {
+            self.inside.insert(ticket, Inside { since: now, cost_us: None });
+            return vec![(ticket, Ok(()))];
+        }
+        match self.held.iter_mut().rev().find(|held| held.cohort == cohort) {
+            Some(held) => held.tickets.push(ticket),
+            None => self.held.push_back(Held { cohort, since: now, tickets: vec![ticket] }),
+        }
+        self.is_open &= self.fullness() < HIGH_OF_GOAL;
+        let mut verdicts = if self.is_open && self.overdue(now).is_none() {
+            self.begin(now, cohort)
+        } else {
+            self.fill(now, behind)
+        };
+        if self.held() > self.rules.held_max {
+            let full =
+                format!("busy: the queue is full, with {} queries waiting; try again in 1 s", self.held());
+            verdicts.extend(self.refuse_oldest(now, Code::Busy.error(full)));
+        }
+        verdicts
+    }
+
+    pub fn note_cost(&mut self, ticket: Ticket, cost_us: u64) {
+        self.inside.entry(ticket).and_modify(|inside| inside.cost_us = Some(cost_us));
+    }
+
+    /// Whether it was held, inside or refused.
+    pub fn leave(&mut self, now: Duration, ticket: Ticket, end: End, behind: Behind) -> Vec<Verdict> {
+        if let Some(inside) = self.inside.remove(&ticket).or_else(|| self.lingering.remove(&ticket)) {
+            match end {
+                End::Answered => {
+                    self.answers.add(1.0);
+                    self.work.add(inside.cost_us.unwrap_or(1) as f64);
+                }
+                End::Refused => self.refusals.add(1.0),
+                End::Other => {}
+            }
+        } else {
+            self.held.iter_mut().for_each(|held| held.tickets.retain(|other| *other != ticket));
+            self.held.retain(|held| !held.tickets.is_empty());
+        }
+        self.fill(now, behind)
+    }
+
+    /// Another coordinator has let these in.
+    pub fn follow(&mut self, now: Duration, cohorts: &[u64]) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        for cohort in cohorts.iter().copied().map(Cohort) {
+            if self.is_holding() && !self.has_begun(cohort) && !self.is_overrun() {
+                verdicts.extend(self.begin(now, cohort));
+            }
+        }
+        verdicts
+    }
+
+    pub fn tick(&mut self, now: Duration, behind: Behind, others: &ShareElsewhere) -> Vec<Verdict> {
+        let Rules { goal, wait_max, .. } = self.rules;
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick, now));
+        [&mut self.answers, &mut self.work, &mut self.refusals]
+            .into_iter()
+            .for_each(|rate| rate.tick(elapsed));
+        self.lingering.extend(self.inside.extract_if(.., |_, it| now >= it.since + goal * COUNTS_FOR_GOALS));
+        self.begun.retain(|(_, at)| now < *at + goal);
+        self.queue = if self.is_underused(behind) { 0 } else { self.queries() };
+        // One gate that held queries back alone would only leave the cores to the others' queries.
+        let answers = self.answers.recent() + others.answers_a_second;
+        self.best_answers = answers.max(self.best_answers * left_of(BEST_RATE_OVER, elapsed));
+        // A queue also grows while a fault stalls the cluster, and is then best waited out.
+        let is_stalled = answers < self.best_answers * STALLED_BELOW;
+        let queue = if is_stalled { 0 } else { self.queue + others.queue };
+        self.surge.watch(now, queue, answers, (goal, wait_max));
+        // A queue does not grow while it overflows, or while another gate sheds.
+        let overflows =
+            queue > QUEUE_MIN && self.refusals.recent() > self.answers.recent() * REFUSALS_OF_ANSWERS;
+        if overflows || others.is_refusing && !is_stalled {
+            self.surge = Surge::Shedding { last_refusal: now };
+        }
+        let (mut verdicts, is_shedding) = (Vec::new(), self.surge.is_shedding());
+        while let Some(waited) = self.held.front().map(|oldest| now.saturating_sub(oldest.since)) {
+            verdicts.extend(if waited >= wait_max {
+                self.refuse_oldest(now, wait_ran_out(wait_max))
+            } else if !self.is_holding() {
+                self.let_in(now, 0)
+            } else if is_shedding && waited >= goal.mul_f64(TOO_OLD_OF_GOAL) {
+                let more = "busy: more queries arrive than the cluster can answer; try again in 5 s";
+                self.refuse_oldest(now, Code::Busy.error(more))
+            } else {
+                break;
+            });
+        }
+        verdicts.extend(self.fill(now, behind));
+        verdicts
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.surge.is_holding()
+    }
+
+    fn has_begun(&self, cohort: Cohort) -> bool {
+        self.begun.iter().any(|(begun, _)| *begun == cohort)
+    }
+
+    /// The part of the goal that those inside would take, and none while they are too few to keep the cores busy.
+    fn fullness(&self) -> f64 {
+        let (usual_us, a_goal_us) =
+            (self.work.recent() / self.answers.recent(), self.work.recent() * self.rules.goal.as_secs_f64());
+        let part = |inside: &Inside| {
+            (inside.cost_us.map_or(usual_us, |it| it as f64) / a_goal_us).min(ONE_OF_GOAL_MAX)
+        };
+        match self.inside.len() < self.rules.inside_min.max(INSIDE_MIN) {
+            true => 0.0,
+            false => self.inside.values().map(part).sum(),
+        }
+    }
+
+    /// As by a client that gives all of its queries one name.
+    fn is_overrun(&self) -> bool {
+        self.fullness() > 1.0
+    }
+
+    /// Fewer of such queries at once would only give fewer answers.
+    fn is_underused(&self, behind: Behind) -> bool {
+        behind.is_light && self.inside.len() + self.lingering.len() < behind.running + INSIDE_MIN
+    }
+
+    fn fill(&mut self, now: Duration, behind: Behind) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        while self.is_holding() && (self.fullness() < LOW_OF_GOAL || self.is_underused(behind)) {
+            self.is_open = true;
+            let Some(newest) = self.held.back() else { break };
+            verdicts.extend(self.begin(now, self.overdue(now).unwrap_or(newest.cohort)));
+        }
+        verdicts
+    }
+
+    /// The oldest cohort, if newer ones have passed it for long enough.
+    fn overdue(&self, now: Duration) -> Option<Cohort> {
+        let passed_for = self.rules.wait_max.mul_f64(PASSED_OF_WAIT).max(self.rules.goal);
+        self.held.front().filter(|oldest| now >= oldest.since + passed_for).map(|oldest| oldest.cohort)
+    }
+
+    fn begin(&mut self, now: Duration, cohort: Cohort) -> Vec<Verdict> {
+        if self.begun.len() == COHORTS_MAX {
+            self.begun.pop_front();
+        }
+        self.begun.push_back((cohort, now));
+        let at = self.held.iter().rposition(|held| held.cohort == cohort);
+        at.map(|at| self.let_in(now, at)).unwrap_or_default()
+    }
+
+    fn let_in(&mut self, now: Duration, at: usize) -> Vec<Verdict> {
+        let tickets = self.held.remove(at).expect("it is held").tickets;
+        self.inside.extend(tickets.iter().map(|ticket| (*ticket, Inside { since: now, cost_us: None })));
+        tickets.into_iter().map(|ticket| (ticket, Ok(()))).collect()
+    }
+
+    fn refuse_oldest(&mut self, now: Duration, error: berth_types::Error) -> Vec<Verdict> {
+        self.surge.note_refusal(now);
+        self.last_shed = self.surge.is_shedding().then_some(now);
+        let tickets = self.held.pop_front().expect("one is held").tickets;
+        tickets.into_iter().map(|ticket| (ticket, Err(error.clone()))).collect()
+    }
+}
+
+impl Rate {
+    fn add(&mut self, amount: f64) {
+        self.since_tick += amount;
+    }
+
+    fn tick(&mut self, elapsed: Duration) {
+        self.sum = self.sum * left_of(RATE_OVER, elapsed) + std::mem::take(&mut self.since_tick);
+        self.seconds = self.seconds * left_of(RATE_OVER, elapsed) + elapsed.as_secs_f64();
+    }
+
+    /// Never zero.
+    fn recent(&self) -> f64 {
+        self.sum.max(f64::EPSILON) / self.seconds.max(RATE_OVER.as_secs_f64() / 4.0)
+    }
+}
+
+/// The part that is left of what fades `over` some time.
+fn left_of(over: Duration, elapsed: Duration) -> f64 {
+    (-elapsed.div_duration_f64(over)).exp()
+}

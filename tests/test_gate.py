@@ -1,0 +1,67 @@
+"""The gate before planning, on a real cluster. How many pages it saves is for the simulation, and `bench/run overload`."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from cluster import Cluster, ask, settings, wait_until
+
+TILE = "SELECT count(*) FROM t a, t b WHERE md5((a.x + b.x)::text) <> ''"
+SHED = "more queries arrive than the cluster can answer"
+CLIENTS = 120
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    flags = settings("threads=1", "running-max=2 waiting-max=32")
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=1, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT generate_series(1, 400) AS x")
+        cluster.sql("CREATE USER ann PASSWORD 'ann'; GRANT SELECT ON t TO ann")
+        cluster.sql("ALTER ROLE ann SET berth.query_cache TO off")
+        yield cluster
+    assert not cluster.panics()
+
+
+def test_an_overload_is_shed_and_answers_stay_right(cluster):
+    stop, shed, answered = threading.Event(), threading.Event(), threading.Event()
+
+    def client(number):
+        with cluster.connect(user="ann", password="ann") as db:
+            turn = 0
+            while not stop.is_set():
+                turn += 1
+                db.execute(f"SET berth.page = 'page {number} {turn}'")
+                try:
+                    assert db.execute(TILE).fetchall() == [(160_000,)]
+                    if shed.is_set():
+                        answered.set()
+                except psycopg.errors.InsufficientResources as error:
+                    if SHED in str(error):
+                        shed.set()
+                    stop.wait(0.1)
+
+    with ThreadPoolExecutor(CLIENTS) as pool:
+        clients = [pool.submit(client, number) for number in range(CLIENTS)]
+        try:
+            wait_until(answered.is_set, "an answer beside refusals at the gate", timeout=180)
+            # Another role has a gate of its own.
+            assert cluster.sql("SELECT count(*) FROM system.workers") == [(1,)]
+        finally:
+            stop.set()
+        for each in clients:
+            each.result()
+    [coordinator] = cluster.coordinators
+    wait_until(lambda: not coordinator.metric("berth_group_queries_waiting"), "no query to wait")
+    with cluster.connect(user="ann", password="ann") as db:
+        assert ask(db, TILE) == [(160_000,)]
+
+
+def test_anybody_may_name_a_page(cluster):
+    with cluster.connect(user="ann", password="ann") as db:
+        db.execute("SET berth.page = 'sales 7'")
+        assert ask(db, "SHOW berth.page") == [("sales 7",)]
+        assert ask(db, f"SET berth.page = '{'x' * 5000}'") == ask(db, "SET berth.query_cache = 'perhaps'")
+        db.execute("RESET berth.page")
+        assert ask(db, "SHOW berth.page") == [("",)]
