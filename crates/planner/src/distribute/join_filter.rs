@@ -6,11 +6,12 @@
 use std::rc::Rc;
 
 use datafusion::common::JoinType;
+use datafusion::logical_expr::Expr;
 
 use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::tree::{Aggregate, Col, Distribution, Join, Node, Op, Route, Side, Tree};
+use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Route, Side, Tree};
 
 /// A filter adds a stage that the large side must wait for, and its estimate may be wrong.
 const RETURN_MIN: f64 = 2.0;
@@ -20,6 +21,18 @@ struct Filter {
     allowed: Tree,
     /// Each of those, and the large side's column that must equal it.
     keys: Vec<(Col, Col)>,
+    /// The large side's one key, if the filter computes it, and the part of the rows that pass.
+    computed: Option<((Col, Expr), f64)>,
+}
+
+impl Filter {
+    /// Of the large side.
+    fn reads(&self) -> ColSet {
+        match &self.computed {
+            Some(((_, value), _)) => Col::used_by([value]),
+            None => self.keys.iter().map(|(_, own)| *own).collect(),
+        }
+    }
 }
 
 /// A tree with the filter somewhere in it.
@@ -55,7 +68,7 @@ impl Distributor<'_> {
                 + self.costs.bring(distinct.volume(), Some(&Route::Broadcast), &large.distribution);
             allowed = self.send(distinct, &Route::Broadcast);
         }
-        let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect() };
+        let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect(), computed: None };
         match self.below(&large.tree, &filter, None) {
             Some(Filtered { tree, gain, .. }) if is_forced || gain > RETURN_MIN * cost => {
                 Placed { tree, ..large }
@@ -64,10 +77,20 @@ impl Distributor<'_> {
         }
     }
 
+    /// `rows`, but perhaps without those whose `value` is not in a column of a broadcast. About this `part` of them have one.
+    pub(super) fn filtered_early(&mut self, rows: Placed, (sent, key): (&Tree, Col), value: Expr, part: f64) -> Placed {
+        let (allowed, own) = (sent.clone().keep(&[key].into()), self.add_for(&value));
+        let filter = Filter { allowed, keys: vec![(key, own)], computed: Some(((own, value), part)) };
+        rows.each(|arm| match self.below(&arm.tree, &filter, Some(&arm.distribution)) {
+            Some(Filtered { tree, .. }) => Placed { tree, ..arm },
+            None => arm,
+        })
+    }
+
     /// The best place at or below `tree`. Once past an exchange, `fragment` is the distribution of the one it is in.
     fn below(&self, tree: &Tree, filter: &Filter, fragment: Option<&Distribution>) -> Option<Filtered> {
         let here = fragment
-            .filter(|_| !tree.has_states())
+            .filter(|_| !tree.has_states() && tree.has(&filter.reads()))
             .map(|distribution| self.on_top(tree, filter, distribution));
         let deeper = self.in_inputs(tree, filter, fragment);
         here.into_iter().chain(deeper).max_by(|a, b| a.gain.total_cmp(&b.gain))
@@ -82,7 +105,12 @@ impl Distributor<'_> {
             conditions: vec![],
             strategy: Some(JoinStrategy::Broadcast),
         };
-        let semi = Node::new(Op::Join(join), vec![filter.allowed.clone(), tree.clone()]);
+        let with_key = Node::compute(tree.clone(), filter.computed.iter().map(|(key, _)| key.clone()).collect());
+        let mut semi = Node::new(Op::Join(join), vec![filter.allowed.clone(), with_key]);
+        if let Some((_, part)) = filter.computed {
+            let node = Rc::make_mut(&mut semi);
+            (node.output, node.estimate) = (tree.output.clone(), tree.estimate.clone().with_rows(part * tree.rows()));
+        }
         let cost = self
             .costs
             .filter(filter.allowed.rows(), Volume { distribution, rows: tree.rows(), row_bytes: 0.0 });
@@ -90,13 +118,13 @@ impl Distributor<'_> {
     }
 
     fn in_inputs(&self, tree: &Tree, filter: &Filter, fragment: Option<&Distribution>) -> Option<Filtered> {
-        let keys = filter.keys.iter().map(|(_, own)| *own).collect();
-        let are_among = |columns: &[Col]| filter.keys.iter().all(|(_, own)| columns.contains(own));
+        let keys = filter.reads();
+        let are_among = |columns: &[Col]| keys.iter().all(|own| columns.contains(own));
         let (inputs, fragment) = match &tree.op {
             // The ranges' totals are read from the same exchange.
             Op::Exchange { route: Route::Ranges { .. }, .. } => return None,
             Op::Exchange { from, .. } if !self.is_shared(tree) => (0..1, Some(from)),
-            Op::Filter(_) | Op::Compute(_) if tree.inputs[0].has(&keys) => (0..1, fragment),
+            Op::Filter(_) | Op::Compute(_) if tree.inputs[0].has(&keys) || !tree.has(&keys) => (0..1, fragment),
             Op::Aggregate(aggregate) if aggregate.sets.is_none() && are_among(&aggregate.groups) => {
                 (0..1, fragment)
             }

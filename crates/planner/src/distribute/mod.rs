@@ -20,6 +20,7 @@
 //! distributions alone (`tree/distribution.rs`).
 
 mod aggregate;
+mod bins;
 mod borrow;
 mod coarser;
 mod cost;

@@ -17,7 +17,6 @@ use arrow::datatypes::DataType;
 use berth_sql::functions::aggregate::counts_by_value::{COUNTS_BY_VALUE, INTERPOLATE, PERCENTILE, can_count};
 use berth_sql::functions::datetime::intervals::{INTERVAL, SPAN};
 use berth_sql::functions::keys::{CANONICAL, ORDER_KEY, has_order_key, has_parts, is_told_apart};
-use berth_sql::functions::number::casts::CAST;
 use berth_sql::functions::text::print::AS_TEXT;
 use berth_sql::session::SESSION;
 use berth_types::Textual;
@@ -26,14 +25,22 @@ use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cast, lit};
 
+use super::bins::{Histograms, in_order, uncast};
 use super::positions::{Positioned, Selection};
 use super::ranges::{choose, key_has_ranges};
 use super::{Distributor, Placed};
 use crate::long_runs::is_long_series;
+use crate::options::Summaries;
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
 
 /// However large a group is, so many different values are merged in less time than reading its rows again takes.
 const COUNTED_VALUES_MAX: f64 = 20_000.0;
+
+/// From so many rows in all, and in a group, a second pass and its further stages take less than sorting the values.
+const BINNED_ROWS_MIN: f64 = 200_000.0;
+const BINNED_GROUP_ROWS_MIN: f64 = 10_000.0;
+/// And from one in so many of the rows that are read.
+const READ_FOR_EACH_BINNED_MAX: f64 = 12.0;
 
 /// One call of a percentile function on a list.
 #[derive(Clone, Copy)]
@@ -153,15 +160,11 @@ impl Distributor<'_> {
         let mut list = AggregateFunction { func: COUNTS_BY_VALUE.clone(), ..list.clone() };
         let mut kind = self.columns.kind_of(&list.params.args[0]).filter(can_count)?;
         // Integers and decimals are counted faster than the floats that `percentile_cont` makes of them.
-        let uncast = match &list.params.args[0] {
-            Expr::Cast(cast) => Some(&*cast.expr),
-            Expr::ScalarFunction(call) if call.name() == CAST.name => call.args.first(),
-            _ => None,
-        };
+        let exact = uncast(&list.params.args[0]);
         let picks = |part: &Expr| {
             Ok(matches!(part, Expr::ScalarFunction(call) if call.name() == "array_percentile_disc"))
         };
-        if let Some(exact) = uncast.filter(|_| kind == DataType::Float64)
+        if kind == DataType::Float64
             && let Some(own) = self.columns.kind_of(exact).filter(|own| own.is_numeric() && can_count(own))
             && !values.iter().any(|(_, value)| value.exists(picks).unwrap_or(true))
         {
@@ -208,7 +211,8 @@ impl Distributor<'_> {
         // No estimate knows the length of a series.
         let (series, others): (Vec<_>, Vec<_>) = rows.nodes().into_iter().partition(|it| is_long_series(it));
         let count = if series.is_empty() { rows.rows() } else { f64::INFINITY };
-        if !self.has_large_groups(count, input.rows())
+        let is_large = self.has_large_groups(count, input.rows());
+        if !(is_large || self.may_pay_to_bin(count, input.rows()))
             || !groups.iter().all(|group| key_has_ranges(self.columns.kind(*group)))
             || !(rows.is_repeatable(self.columns)
                 || others.iter().all(|it| it.op.is_repeatable(self.columns)))
@@ -222,14 +226,40 @@ impl Distributor<'_> {
         if percentiles.is_empty() || !used.is_disjoint(&lists) {
             return None;
         }
-        // This also has the groups whose values are all NULL.
-        let mut all = self.place(input, &(&used | &groups.iter().copied().collect()), &[]);
         let source =
             |percentile: &Percentile| (percentile.list, percentile.is_descending, percentile.is_mode);
         percentiles.sort_by_key(source);
+        let (mut first_pass, mut each) = (aggregate.clone(), Vec::new());
         for same in percentiles.chunk_by(|a, b| source(a) == source(b)) {
-            let (_, list) = aggregate.calls.iter().find(|(column, _)| *column == same[0].list)?;
-            let picked = self.picked(same, self.listed(list)?, groups, rows);
+            let list = self.listed(&aggregate.calls.iter().find(|(column, _)| *column == same[0].list)?.1)?;
+            let argument = &list.params.args[0];
+            let options = SortOptions { descending: same[0].is_descending, nulls_first: false };
+            let bins = self.bins_for(argument, rows).filter(|_| !same[0].is_mode && series.is_empty());
+            let bins = bins.map(|bin| move |value| in_order(bin(value), None, options)).map(|bin| {
+                let (column, mut call) = self.histogram(bin(argument.clone()));
+                if let Expr::AggregateFunction(call) = &mut call {
+                    call.params.filter = list.params.filter.clone();
+                }
+                first_pass.calls.push((column, call));
+                (column, bin)
+            });
+            (is_large || bins.is_some()).then(|| each.push((same, list, bins)))?;
+        }
+        // This also has the groups whose values are all NULL.
+        let histograms = each.iter().filter_map(|(.., bins)| Some(bins.as_ref()?.0));
+        let first_pass = Node::new(Op::Aggregate(first_pass), vec![rows.clone()]);
+        let used = &used | &groups.iter().copied().collect();
+        let first_pass = self.place(&first_pass, &(&used | &histograms.collect()), &[]);
+        if !is_large && !self.passes_often_enough(&first_pass.tree, count) {
+            return None;
+        }
+        let mut all = first_pass.clone().keep(&used);
+        for (same, list, bins) in each {
+            let histograms = |value: Col| {
+                let ((column, bin), argument) = (bins?, &list.params.args[0]);
+                Some((first_pass.clone(), column, [bin(value.expr()), bin(argument.clone())]))
+            };
+            let picked = self.picked(same, list, groups, rows, histograms);
             let copies: Vec<_> =
                 groups.iter().map(|group| (self.columns.add_copy(*group), group.expr())).collect();
             let is_same = |(copy, group): &(Col, Expr)| {
@@ -249,6 +279,22 @@ impl Distributor<'_> {
             all = self.join(join, [all, picked], &kept);
         }
         Some(self.compute(all, &values))
+    }
+
+    fn may_pay_to_bin(&self, rows: f64, groups: f64) -> bool {
+        let are_many = rows >= BINNED_ROWS_MIN.max(groups * BINNED_GROUP_ROWS_MIN);
+        !self.options.for_export && !self.in_place && (are_many || self.options.summaries() == Summaries::Always)
+    }
+
+    /// Whether so many `rows` are enough of those that a placed tree reads.
+    fn passes_often_enough(&self, tree: &Node, rows: f64) -> bool {
+        let read = |node: &Node| match &node.op {
+            Op::Scan(scan) => scan.rows_read(),
+            Op::Files(_) => f64::INFINITY,
+            _ => 0.0,
+        };
+        tree.nodes().into_iter().map(read).sum::<f64>() <= READ_FOR_EACH_BINNED_MAX * rows
+            || self.options.summaries() == Summaries::Always
     }
 
     /// A call that collects numbers or the like, in no order.
@@ -299,6 +345,7 @@ impl Distributor<'_> {
         list: &AggregateFunction,
         groups: &[Col],
         rows: &Tree,
+        histograms: impl FnOnce(Col) -> Option<(Placed, Col, [Expr; 2])>,
     ) -> Placed {
         let (argument, filter) = (&list.params.args[0], list.params.filter.as_deref());
         let value = self.add_for(argument);
@@ -317,7 +364,16 @@ impl Distributor<'_> {
         let spans = &|size: Expr| percentiles.iter().map(|percentile| percentile.span(&size)).collect();
         let estimated_rows = 2.0 * percentiles.len() as f64 * rows.estimate.groups(groups);
         let wanted = Selection { groups, order: &[SortKey { column: key, options }], spans, estimated_rows };
-        let Positioned { rows: items, position, size } = self.at_positions(&values, placed, &wanted);
+        // It is computed for rows that filters and joins will drop.
+        let is_plain = Col::of(uncast(argument)).is_some_and(|it| self.columns.kind(it).is_numeric());
+        let never_fails = is_plain && (Col::of(argument).is_some() || *self.columns.kind(value) == DataType::Float64);
+        let histograms = histograms(value).map(|(rows, column, [bin, early])| Histograms {
+            rows,
+            column,
+            early_bin: if never_fails { early } else { bin.clone() },
+            bin,
+        });
+        let Positioned { rows: items, position, size } = self.at_positions(&values, placed, histograms, &wanted);
 
         let calls = percentiles.iter().flat_map(|percentile| {
             let ((first, end), place) = (percentile.span(&size.expr()), percentile.place(&size.expr()));

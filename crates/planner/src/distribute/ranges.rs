@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
 
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, SortKey, Tree, Window};
+use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Route, SortKey, Tree, Window};
 
 /// One core sorts this many in about the time that the further stages take.
 pub const SORTED_IN_ONE_RUN_ROWS_MAX: f64 = 250_000.0;
@@ -150,7 +150,7 @@ impl Distributor<'_> {
     }
 
     /// `totals` are the rows of `ranged`, grouped by its keys.
-    pub(super) fn gathered_totals(&mut self, ranged: &Ranged, totals: Placed) -> Totals {
+    fn gathered_totals(&mut self, ranged: &Ranged, totals: Placed) -> Totals {
         let keys = ranged.keys();
         let copies: Vec<_> = keys.iter().map(|key| (self.columns.add_copy(*key), key.expr())).collect();
         let totals = self.compute(totals, &copies);
@@ -195,7 +195,8 @@ impl Distributor<'_> {
     ) -> Placed {
         let Totals { rows: totals, keys } = totals;
         let totals = totals.keep(&(wanted | &keys.iter().copied().collect()));
-        let totals = self.send(totals, &Route::Broadcast).tree;
+        let is_sent = totals.distribution == Distribution::Replicated;
+        let totals = if is_sent { totals } else { self.send(totals, &Route::Broadcast) }.tree;
         let equality = if ranged.groups.is_empty() { Operator::Eq } else { Operator::IsNotDistinctFrom };
         let same = |(copy, key): (&Col, Col)| binary_expr(copy.expr(), equality, key.expr());
         let conditions = keys.iter().zip(ranged.keys()).map(same).collect();

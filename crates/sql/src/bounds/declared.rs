@@ -20,7 +20,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
          time_mi_time time_of_fields overlaps justify_days justify_hours justify_interval
-         as_difference interval_blocks_as_days sample_share sample_lot",
+         as_difference interval_blocks_as_days sample_share sample_lot histogram_bin",
     ),
     (
         CostBound::Linear,
@@ -40,7 +40,8 @@ const SCALARS: &[(CostBound, &str)] = &[
     ),
     (CostBound::Expands, "ask_catalog tell_catalog items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable format_literal jsonpath_in normalize parse_instant
-         format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
+         format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar
+         histogram_bins histogram_starts histogram_ends"),
     (
         CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except

@@ -61,6 +61,10 @@ const LEFT_OUT: [&str; 6] =
 const OWN_SCALARS: &[scalar::Scalar] = &[
     aggregate::counts_by_value::INTERPOLATE,
     aggregate::counts_by_value::PERCENTILE,
+    aggregate::histogram::BIN,
+    aggregate::histogram::BINS,
+    aggregate::histogram::ENDS,
+    aggregate::histogram::STARTS,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,

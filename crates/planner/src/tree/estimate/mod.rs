@@ -8,6 +8,7 @@ use std::ops::Bound;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
+use berth_sql::functions::aggregate::histogram::BIN;
 use berth_sql::functions::number::bits::SHIFT_RIGHT;
 use berth_sql::rules::compares;
 use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Spread, Value};
@@ -23,6 +24,8 @@ use crate::tree::{Aggregate, Col, Op, Scan, Tree, Window};
 
 /// For table functions and recursive queries, of which nothing is known.
 const UNKNOWN_ROWS: f64 = 1000.0;
+/// The bins that a histogram usually fills.
+const USUAL_BINS: f64 = 700.0;
 const MICROSECONDS_IN_DAY: f64 = 86_400e6;
 
 #[derive(Debug, Clone)]
@@ -150,6 +153,9 @@ impl Estimate {
                     && let Some(bits @ 0.0..32.0) = call.args[1].as_literal().and_then(filter::number) =>
             {
                 Values { range: None, origin: None, ..self.value(&call.args[0]).in_steps(bits.exp2()) }
+            }
+            Expr::ScalarFunction(call) if call.name() == BIN.name => {
+                Values::unknown(self.combinations(expr).min(USUAL_BINS))
             }
             Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
                 let otherwise = case.else_expr.as_ref().map_or(1.0, |value| self.value(value).distinct);

@@ -197,7 +197,7 @@ fn lengths_of(first: u8) -> (usize, usize) {
     (usize::from(first & 15), usize::from(first >> 4).saturating_sub(7))
 }
 
-fn pairs_in(mut bytes: &[u8]) -> impl Iterator<Item = (i64, u64)> {
+pub(super) fn pairs_in(mut bytes: &[u8]) -> impl Iterator<Item = (i64, u64)> {
     let mut value = 0i64;
     let take = |bytes: &mut &[u8], length: usize| {
         let short = || bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
