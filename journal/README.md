@@ -42,6 +42,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Grouping before dimensions](grouping-before-dimensions.md): when that beats a lookup for each row.
 - [Uneven values](uneven-values.md): common values and histograms, and broadcasts that turn out large.
 - [Range joins](range-joins.md): one sorted lookup for them and for `ASOF JOIN`.
+- [Percentiles](percentiles.md): a histogram first, and then only the bins that decide.
 - [Ranges](ranges.md): sorts, windows, offsets and percentiles that no one core could hold, and the heavy queries beside DuckDB.
 - [Subqueries](subqueries.md): which ones are hidden from DataFusion, and joined by us.
 - [Names](names.md): scopes that DataFusion lacks, and how a refusal knows whose fault it is.
@@ -64,6 +65,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [What a tile costs apart from its rows](cost-of-a-tile.md): etcd and the planner, more than the workers.
 - [Costly scalars](costly-scalars.md): long numerics, digests and JSON without an allocation for each row.
 - [One executor](one-executor.md): no second engine to fall back on, what our operators gain over DataFusion's, and what was tuned since.
+- [Little memory](little-memory.md): where Monday's time went at its real size, and joins that go in parts.
 - [Spilling](spilling.md): states of ten times the memory limit, also with one hot key.
 - [Other schemas](other-schemas.md): fifty dashboards that the operators had not been fitted to, and what was slow.
 - [Text keys](text-keys.md): fingerprints in the cache, for tenants' names and UUIDs, and a schema that was held out.

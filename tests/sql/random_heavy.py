@@ -8,7 +8,7 @@ from random_queries import Query, select
 #: What EXPLAIN ANALYZE says when each of those plans has run.
 MARKS = {
     "ranges": "range shuffle",
-    "bins": "isnan(",
+    "bins": "histogram_bin(",
     "swapped join": "sides are swapped",
     "spread join": "hot key is spread",
     "skew splits": "skew splits",

@@ -158,8 +158,7 @@ impl Builder {
         let (run, bytes) = self.latest.pop_front().expect("there is a run");
         self.latest_bytes -= bytes;
         self.granted_bytes -= bytes;
-        for start in (0..run.num_rows()).step_by(BLOCK_ROWS) {
-            let batch = run.slice(start, BLOCK_ROWS.min(run.num_rows() - start));
+        for batch in blocks_of(&run) {
             self.add_block(&batch, Location::Memory(batch.clone()));
         }
     }
@@ -172,7 +171,7 @@ impl Builder {
         let mut runs: Vec<RecordBatch> = self.latest.drain(..).map(|(run, _)| run).collect();
         let bytes = std::mem::take(&mut self.latest_bytes);
         if !self.is_routed {
-            return runs.iter().try_for_each(|run| self.write(run));
+            return self.write(&runs);
         }
         let count: usize = runs.iter().map(RecordBatch::num_rows).sum();
         let rows_in = |some_bytes: usize| (count * some_bytes / bytes.max(1)).max(1);
@@ -190,28 +189,29 @@ impl Builder {
             }
             runs.retain(|run| run.num_rows() > 0);
             let stripe = sort_by_partition(rows::concat(&stripe)?)?;
-            let (mut start, mut end) = (0, 0);
+            let (mut start, mut end, mut pieces) = (0, 0, Vec::new());
             for same in rows::partitions(&stripe).chunk_by(|a, b| a == b) {
                 end += same.len();
                 if end - start >= rows_in(SPILLED_BLOCK_BYTES_MIN) || end == stripe.num_rows() {
-                    self.write(&stripe.slice(start, end - start))?;
+                    pieces.push(stripe.slice(start, end - start));
                     start = end;
                 }
             }
+            self.write(&pieces)?;
         }
         Ok(())
     }
 
-    fn write(&mut self, rows: &RecordBatch) -> Result<()> {
-        for start in (0..rows.num_rows()).step_by(BLOCK_ROWS) {
-            let batch = rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start));
-            let disk = &self.storage.as_ref().expect("only a buffer with storage spills").disk;
-            let file = match &mut self.buffer.spill {
-                Some(file) => file,
-                none => none.insert(SpillFile::create(disk.clone())?),
-            };
-            let location = Location::Disk(file.append(&batch)?);
-            self.add_block(&batch, location);
+    /// No block has rows of two of the `pieces`.
+    fn write(&mut self, pieces: &[RecordBatch]) -> Result<()> {
+        let blocks = Vec::from_iter(pieces.iter().flat_map(blocks_of));
+        let disk = &self.storage.as_ref().expect("only a buffer with storage spills").disk;
+        let file = match &mut self.buffer.spill {
+            Some(file) => file,
+            none => none.insert(SpillFile::create(disk.clone())?),
+        };
+        for (block, extent) in blocks.iter().zip(file.append_all(blocks.iter().cloned().map(Ok))?) {
+            self.add_block(block, Location::Disk(extent));
         }
         Ok(())
     }
@@ -247,6 +247,10 @@ impl Builder {
             }
         }
     }
+}
+
+fn blocks_of(rows: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    (0..rows.num_rows()).step_by(BLOCK_ROWS).map(|start| rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start)))
 }
 
 fn sort_by_partition(run: RecordBatch) -> Result<RecordBatch> {

@@ -17,6 +17,9 @@ use crate::wire;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
 
+/// No budget counts it.
+const WRITE_BYTES: usize = 256 << 10;
+
 /// The disk is asked how much it can spare once for each so many bytes.
 const CHECKED_EVERY_BYTES: u64 = 256 << 10;
 
@@ -127,20 +130,41 @@ impl SpillFile {
     }
 
     pub fn append(&mut self, batch: &RecordBatch) -> Result<Extent> {
+        Ok(self.append_all([Ok(batch.clone())])?[0])
+    }
+
+    /// Each is a block of its own. Small ones share a write, which takes two switches between threads.
+    pub fn append_all(&mut self, batches: impl IntoIterator<Item = Result<RecordBatch>>) -> Result<Vec<Extent>> {
+        let (mut extents, mut bytes) = (Vec::new(), Vec::new());
+        for batch in batches {
+            let start = bytes.len();
+            bytes = wire::encode_onto(&batch?, bytes)?;
+            let (offset, block) = (self.open().length + start as u64, &bytes[start..]);
+            extents.push(Extent { offset, length: block.len(), checksum: crc32fast::hash(block) });
+            if bytes.len() >= WRITE_BYTES {
+                bytes = self.write(bytes)?;
+                bytes.clear();
+            }
+        }
+        if !bytes.is_empty() {
+            self.write(bytes)?;
+        }
+        Ok(extents)
+    }
+
+    /// The bytes come back, to be freed by the thread that made them.
+    fn write(&mut self, bytes: Vec<u8>) -> Result<Vec<u8>> {
         let Open { file, disk, length } = self.open.as_mut().expect("it has not been dropped");
         if *length > FILE_BYTES_MAX {
             return Err(Code::OutOfMemory.error("one instance's rows pass 256 GiB: filter or aggregate more"));
         }
-        let bytes = wire::encode(batch)?;
-        let extent = Extent { offset: *length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
+        let (file, offset, count) = (file.clone(), *length, bytes.len() as u64);
         disk.calls.wait_while_hung().map_err(cannot_spill)?;
-        disk.take(extent.bytes())?;
-        let file = file.clone();
-        // The block comes back, to be freed by the thread that made it.
-        let written = disk.calls.make(move || file.write_all_at(&bytes, extent.offset).map(|()| bytes));
-        written.inspect_err(|_| disk.give_back(extent.bytes())).map_err(cannot_spill)?;
-        *length += extent.bytes();
-        Ok(extent)
+        disk.take(count)?;
+        let written = disk.calls.make(move || file.write_all_at(&bytes, offset).map(|()| bytes));
+        let bytes = written.inspect_err(|_| disk.give_back(count)).map_err(cannot_spill)?;
+        *length += count;
+        Ok(bytes)
     }
 
     pub fn written_and_read_bytes(&self) -> (u64, u64) {

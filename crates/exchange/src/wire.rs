@@ -33,15 +33,19 @@ enum Kind {
 }
 
 pub fn encode(batch: &RecordBatch) -> Result<Bytes> {
+    encode_onto(batch, Vec::new()).map(Bytes::from)
+}
+
+pub(crate) fn encode_onto(batch: &RecordBatch, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
     let describe = |column: &ArrayRef| Kind::of(column.data_type());
-    let Some(columns) = batch.columns().iter().map(describe).collect() else { return encode_ipc(batch) };
+    let Some(columns) = batch.columns().iter().map(describe).collect() else { return encode_ipc(batch, bytes) };
     let header = Header { format: PACKED, rows: batch.num_rows(), columns };
-    let bytes = Vec::with_capacity(batch_bytes(batch) + 256);
+    bytes.reserve(batch_bytes(batch) + 256);
     let mut bytes = postcard::to_extend(&header, bytes).map_err(Error::internal)?;
     for column in batch.columns() {
         berth_packing::write(column, &mut bytes);
     }
-    Ok(bytes.into())
+    Ok(bytes)
 }
 
 pub fn decode(bytes: Bytes) -> Result<RecordBatch> {
@@ -72,15 +76,15 @@ impl Kind {
     }
 }
 
-fn encode_ipc(batch: &RecordBatch) -> Result<Bytes> {
+fn encode_ipc(batch: &RecordBatch, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
     let batch = Compaction::ToSend.batch(batch);
     let write = || {
         // The default pads every buffer to 64 bytes, which doubles a typical partial aggregate.
         let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
-        let bytes = Vec::with_capacity(batch_bytes(&batch) + 1024);
+        bytes.reserve(batch_bytes(&batch) + 1024);
         let mut writer = StreamWriter::try_new_with_options(bytes, batch.schema_ref(), options)?;
         writer.write(&batch)?;
         writer.into_inner()
     };
-    write().map(Bytes::from).map_err(Error::internal)
+    write().map_err(Error::internal)
 }

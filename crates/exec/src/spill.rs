@@ -53,12 +53,6 @@ impl SpillFile {
         Ok(transit)
     }
 
-    fn append(&self, rows: &RecordBatch) -> Result<Extent> {
-        let extent = self.file.lock().append(rows).map_err(wrap)?;
-        self.line.iter().for_each(|line| line.count(|counts| counts.stats.spilled_bytes += extent.bytes()));
-        Ok(extent)
-    }
-
     fn read(&self, extent: Extent) -> Result<RecordBatch> {
         self.line.iter().for_each(|line| line.count(|counts| counts.stats.read_back_bytes += extent.bytes()));
         let (_, columns, rows) = self.file.lock().read(extent).map_err(wrap)?.into_parts();
@@ -73,12 +67,28 @@ impl Spilled {
     }
 
     pub fn push(&mut self, block: &RecordBatch) -> Result<()> {
-        let bytes = batch_bytes(block);
-        let _encoded = self.file.room_for(1, bytes)?;
-        self.blocks.push(self.file.append(block)?);
-        self.rows += block.num_rows();
-        self.bytes += bytes;
-        self.largest_block_bytes = self.largest_block_bytes.max(bytes);
+        Spilled::push_each(vec![self], [Ok(block.clone())])
+    }
+
+    /// Gives each of `all`, which share a file, one of `blocks`.
+    pub fn push_each(mut all: Vec<&mut Spilled>, blocks: impl IntoIterator<Item = Result<RecordBatch>>) -> Result<()> {
+        let Some(file) = all.first().map(|first| first.file.clone()) else { return Ok(()) };
+        let mut encoded = None;
+        let counted = all.iter_mut().zip(blocks).map(|(own, block)| {
+            let block = block?;
+            let bytes = batch_bytes(&block);
+            drop(encoded.take());
+            encoded = Some(file.room_for(1, bytes)?);
+            own.rows += block.num_rows();
+            own.bytes += bytes;
+            own.largest_block_bytes = own.largest_block_bytes.max(bytes);
+            Ok(block)
+        });
+        let extents = file.file.lock().append_all(counted.map(|block| block.map_err(berth_sql::error))).map_err(wrap)?;
+        for (own, extent) in all.into_iter().zip(extents) {
+            file.line.iter().for_each(|line| line.count(|counts| counts.stats.spilled_bytes += extent.bytes()));
+            own.blocks.push(extent);
+        }
         Ok(())
     }
 

@@ -81,6 +81,7 @@ pub(crate) struct Join {
     pub condition: Option<(EncodedExpr, Vec<JoinColumn>)>,
     pub emits_pairs: bool,
     pub preserves: [Option<Preserved>; 2],
+    pub may_reread: [bool; 2],
     pub output: Vec<JoinColumn>,
 }
 

@@ -7,6 +7,7 @@
 //! Small files span months, so a window's end cuts several slabs. Where rows are costly, units are therefore
 //! [periods](crate::periods) instead: a part is in each that it overlaps, with just its rows of that time.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
@@ -58,9 +59,10 @@ pub struct Rest {
     states: Vec<RecordBatch>,
 }
 
-struct Member {
+struct Member<'a> {
     bucket: Bucket,
-    part: Part,
+    /// Most lie outside the window, and to count a reference to each would miss the processor's cache.
+    part: Cow<'a, Part>,
     span: Span,
     is_lasting: bool,
     is_scattered: bool,
@@ -127,10 +129,16 @@ impl Division {
             self.add_periods(summary, team, window, &mut members);
         }
         let shift = slab_shift(&members, SLAB_OVER_UNIT * rows_min);
+        let slab_of = |member: &Member| (!member.is_scattered).then_some(member.span.greatest >> shift);
+        let wanted = window.map_or(Span::ALL, Span::around);
+        let slabs = members.iter().filter(|member| window.is_none() || member.span.overlaps(&wanted)).filter_map(slab_of);
+        let (first, last) = slabs.fold((i128::MAX, i128::MIN), |(first, last), slab| (first.min(slab), last.max(slab)));
         let mut classes = BTreeMap::<_, Vec<_>>::new();
-        for Member { bucket, part, span, is_lasting, is_scattered } in members {
-            let slab = (!is_scattered).then_some(span.greatest >> shift);
-            classes.entry((slab, is_lasting)).or_default().push((bucket, part));
+        for member in members {
+            let slab = slab_of(&member);
+            if slab.is_none_or(|slab| (first..=last).contains(&slab)) {
+                classes.entry((slab, member.is_lasting)).or_default().push((member.bucket, member.part.into_owned()));
+            }
         }
         for (class, mut all) in classes {
             if all.iter().all(|(_, part)| cuts(window, part).is_none()) {
@@ -183,7 +191,7 @@ impl Division {
         members.retain(|Member { bucket, part, span, is_lasting, is_scattered }| {
             let Some(own) = periods.of(*span).filter(|_| !is_scattered) else { return true };
             for period in own.into_iter().filter(|period| !periods.range(*period, wanted).is_empty()) {
-                classes.entry((period, *is_lasting)).or_default().push((*bucket, part.clone()));
+                classes.entry((period, *is_lasting)).or_default().push((*bucket, Part::clone(part)));
             }
             false
         });
@@ -238,11 +246,11 @@ pub fn rows_and_least_that_pay(summary: &Summary) -> (u64, u64) {
 }
 
 /// With the parts of the tail.
-async fn members(
-    summary: &Summary,
+async fn members<'a>(
+    summary: &'a Summary,
     team: &Team,
     window: Option<&ColumnRange>,
-) -> Result<(Vec<Member>, Vec<(Bucket, Part)>)> {
+) -> Result<(Vec<Member<'a>>, Vec<(Bucket, Part)>)> {
     let (mut members, mut tail) = (Vec::new(), Vec::new());
     let span_of = |part: &Part| part.known_span(window.map(|window| window.column));
     for &bucket in team.iter() {
@@ -258,12 +266,16 @@ async fn members(
                 tail.push((bucket, part.clone()));
                 continue;
             }
-            if part.section_count(SECTION_ROWS_MIN) > 1 && !part.is_listed() && cuts(window, part).is_some() {
+            let member = |part| Member { bucket, part, span, is_lasting, is_scattered };
+            if part.section_count(SECTION_ROWS_MIN) == 1 {
+                members.push(member(Cow::Borrowed(part)));
+                continue;
+            }
+            if !part.is_listed() && cuts(window, part).is_some() {
                 let part = part.clone();
                 summary.store.blocking(move |_| part.list()).await?;
             }
-            let member = |part| Member { bucket, part, span, is_lasting, is_scattered };
-            members.extend(part.sections(SECTION_ROWS_MIN).map(member));
+            members.extend(part.sections(SECTION_ROWS_MIN).map(Cow::Owned).map(member));
         }
     }
     Ok((members, tail))

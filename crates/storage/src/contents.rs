@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use smallvec::SmallVec;
 
+use crate::SealLimits;
 use crate::budget::{Budget, Charge};
 use crate::deleted::Deleted;
 use crate::prefetch::{prefetch, prefetch_line};
@@ -79,8 +80,9 @@ pub struct Part {
     pub(crate) sort_zone: Zone,
     pub(crate) rows: u32,
     pub(crate) groups: u32,
-    /// The column whose zone that is.
-    pub(crate) sorted_by: Option<u16>,
+    /// The column whose zone that is, or else the greatest number.
+    pub(crate) sorted_by: u16,
+    pub(crate) is_large: bool,
     /// Whole in a bucket's own contents. See [`Part::sections`].
     pub(crate) section: Section,
     pub(crate) segment: Arc<Segment>,
@@ -104,7 +106,8 @@ impl Part {
             sort_zone: segment.sort_zone(),
             rows: segment.rows as u32,
             groups: segment.group_count,
-            sorted_by: segment.shape.sort_by.first().and_then(|column| u16::try_from(*column).ok()),
+            sorted_by: segment.shape.sort_by.first().and_then(|column| u16::try_from(*column).ok()).unwrap_or(u16::MAX),
+            is_large: segment.arrow_bytes >= SealLimits::within(0).shared_bytes,
             section: Section::WHOLE,
             segment,
             deleted: deleted.map(Arc::new),
@@ -124,6 +127,7 @@ impl Part {
         if count == 1 { 0..groups } else { start(index)..start(index + 1) }
     }
 
+    #[inline]
     pub fn row_range(&self) -> Range<u32> {
         if self.section == Section::WHOLE {
             return 0..self.rows;

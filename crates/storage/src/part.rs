@@ -18,7 +18,7 @@ use serde::Serialize;
 use crate::contents::Section;
 use crate::deleted::Deleted;
 use crate::zone::Zone;
-use crate::{Part, SealLimits};
+use crate::Part;
 
 /// What is derived from a part's sections grows with their number, and so does the time to read it. Manifests count
 /// deleted rows between the [edges](Part::section_edges) of sections, so other edges would be a new format.
@@ -67,11 +67,12 @@ impl Part {
 
     pub fn stored_name(&self) -> StoredName {
         // Every field is listed, so that whoever adds one has to say whether it changes the rows.
-        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, deleted: _, segment, section } = self;
+        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, is_large: _, deleted: _, segment, section } = self;
         StoredName { segment: segment.label.id, checksum: segment.digest, section: *section }
     }
 
     /// With those that have been deleted.
+    #[inline]
     pub fn stored_rows(&self) -> u64 {
         self.row_range().len() as u64
     }
@@ -111,7 +112,7 @@ impl Part {
 
     /// Seals keep replacing a smaller one, to take newer rows in.
     pub fn is_large(&self) -> bool {
-        self.segment.arrow_bytes >= SealLimits::within(0).shared_bytes
+        self.is_large
     }
 
     /// Whether its list of row groups is in memory.
@@ -166,7 +167,7 @@ impl Part {
 
     #[inline]
     pub(crate) fn is_sorted_by(&self, column: usize) -> bool {
-        self.sorted_by.is_some_and(|own| usize::from(own) == column)
+        usize::from(self.sorted_by) == column
     }
 
     pub(crate) fn known_zone(&self, column: usize) -> Zone {

@@ -84,11 +84,13 @@ impl Partitioner {
         }
         let (positions, sizes) = rows_by_group(&numbers, PARTITIONS);
         let (positions, mut start) = (UInt32Array::from(positions), 0);
-        for (partition, size) in self.partitions.iter_mut().zip(sizes).filter(|(_, size)| *size > 0) {
+        let (filled, sizes): (Vec<_>, Vec<_>) = self.partitions.iter_mut().zip(sizes).filter(|(_, size)| *size > 0).unzip();
+        let block = |size: usize| {
             let columns = take_arrays(rows.columns(), &positions.slice(start, size), None)?;
-            partition.push(&batch(&self.schema, columns, size)?)?;
             start += size;
-        }
+            batch(&self.schema, columns, size)
+        };
+        Spilled::push_each(filled, sizes.into_iter().map(block))?;
         self.buffer_bytes = 0;
         Ok(())
     }

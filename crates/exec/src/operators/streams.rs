@@ -1,6 +1,7 @@
 //! How an operator reads its input and gives its output, so that its work can be written as one `async` function.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
@@ -20,7 +21,8 @@ pub(crate) type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 /// Likewise. A chunk has at most [`BATCH_ROWS`], and is a [portion](crate::bounds::expansion), as a batch is.
 pub(crate) type ChunkStream = BoxStream<'static, Result<Chunk>>;
 
-pub(super) struct Output<R = RecordBatch>(Arc<Mutex<Option<R>>>);
+/// The batch that is being given, and the rows so far.
+pub(super) struct Output<R = RecordBatch>(Arc<Mutex<Option<R>>>, AtomicU64);
 
 /// An input, to which a batch can be given back.
 pub(super) struct Reader<R = RecordBatch> {
@@ -35,7 +37,7 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     let given = Arc::new(Mutex::new(None));
-    let mut work = Some(Box::pin(work(Output(given.clone()))));
+    let mut work = Some(Box::pin(work(Output(given.clone(), AtomicU64::new(0)))));
     let batches =
         stream::poll_fn(move |context| match work.as_mut().map(|work| work.as_mut().poll(context)) {
             Some(Poll::Pending) => {
@@ -60,8 +62,13 @@ pub(super) fn slices<R: Rows>(rows: R, rows_max: usize) -> impl Iterator<Item = 
 }
 
 impl<R: Rows> Output<R> {
+    pub fn given_rows(&self) -> u64 {
+        self.1.load(Relaxed)
+    }
+
     /// Gives any number of rows, in batches, and yields if the quantum is over.
     pub async fn give(&self, rows: R) {
+        self.1.fetch_add(rows.count() as u64, Relaxed);
         for rows in slices(rows, BATCH_ROWS) {
             *self.0.lock() = Some(rows);
             futures::pending!();

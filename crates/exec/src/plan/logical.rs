@@ -167,7 +167,7 @@ impl Builder<'_> {
             let output =
                 (0..scope.plan.width()).map(JoinColumn::Probe).chain([JoinColumn::Build(0)]).collect();
             let on =
-                JoinOn { kind: JoinType::Inner, keys: vec![], nulls_match: false, condition: None, output };
+                JoinOn { kind: JoinType::Inner, keys: vec![], nulls_match: false, may_reread: [false; 2], condition: None, output };
             let rows = std::mem::replace(&mut scope.plan, Plan::input(0, &Schema::empty())?);
             *scope = Scope {
                 plan: Plan::join(self.build(&one_row)?, rows, on)?,
@@ -200,6 +200,7 @@ impl Builder<'_> {
             _ => of_left.chain(of_right).collect(),
         };
         let on = JoinOn {
+            may_reread: [false; 2],
             kind: join.join_type,
             keys: build_keys.into_iter().zip(probe_keys).map(Into::into).collect(),
             nulls_match: join.null_equality == NullEquality::NullEqualsNull,

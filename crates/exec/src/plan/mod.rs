@@ -42,6 +42,8 @@ pub struct JoinOn<'a> {
     pub nulls_match: bool,
     pub condition: Option<(Expr, [&'a DFSchema; 2])>,
     pub output: Vec<JoinColumn>,
+    /// Of each side: whether it gives the same rows each time, and a range of a key spares reading most of them.
+    pub may_reread: [bool; 2],
 }
 
 impl Plan {
@@ -74,9 +76,9 @@ impl Plan {
             JoinType::LeftMark => (false, [Some(AllMarked), None]),
             JoinType::RightMark => (false, [None, Some(AllMarked)]),
         };
-        let JoinOn { keys, nulls_match, condition, output, .. } = on;
+        let JoinOn { keys, nulls_match, condition, output, may_reread, .. } = on;
         let condition = condition.map(|(condition, sides)| over_pairs(&condition, sides)).transpose()?;
-        let join = steps::Join { keys, nulls_match, condition, emits_pairs, preserves, output };
+        let join = steps::Join { keys, nulls_match, condition, emits_pairs, preserves, may_reread, output };
         Plan::new(Step::Join(join), vec![build, probe])
     }
 

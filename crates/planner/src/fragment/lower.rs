@@ -40,6 +40,7 @@ pub struct Lowering<'a> {
     named: HashMap<Col, usize>,
     /// The recursive queries whose second term is being lowered.
     recursing: Vec<String>,
+    pub joins_in_parts: bool,
     pub is_volatile: bool,
     pub decomposable: Vec<Decomposable>,
     pub unsummarised: Reason,
@@ -65,6 +66,7 @@ impl<'a> Lowering<'a> {
             form: None,
             named: HashMap::new(),
             recursing: Vec::new(),
+            joins_in_parts: false,
             is_volatile: false,
             decomposable: Vec::new(),
         }
@@ -208,8 +210,22 @@ impl<'a> Lowering<'a> {
             nulls_match: join.nulls_match,
             condition: condition.map(|condition| (condition, names.each_ref())),
             output: node.output.iter().map(source).collect(),
+            may_reread: [0, 1].map(|side| self.may_reread(&node.inputs[side], join, side)),
         };
         Plan::join(build.plan, probe.plan, on)
+    }
+
+    fn may_reread(&self, rows: &Node, join: &Join, side: usize) -> bool {
+        let keys = Vec::from_iter(join.key_columns().into_iter().map(|(left, right)| [left, right][side]));
+        let has_key = |leaf: &&Node| matches!(leaf.op, Op::Scan(_)) && leaf.output.iter().any(|it| keys.contains(it));
+        let holds_little = |node: &&Node| match &node.op {
+            Op::Exchange { route, .. } => !route.is_partitioned(),
+            op => matches!(op, Op::Scan(_) | Op::Filter(_) | Op::Compute(_) | Op::Join(_)),
+        };
+        self.joins_in_parts
+            && rows.leaves().iter().any(has_key)
+            && rows.operators().iter().all(holds_little)
+            && rows.is_repeatable(self.columns)
     }
 
     fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {

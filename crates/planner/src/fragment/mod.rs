@@ -72,15 +72,18 @@ pub struct Blueprint<'a> {
     /// A client wrote it, so any of its operators may need all the rows of a run together.
     pub is_submitted: bool,
     pub summaries: Summaries,
+    /// Whether a join that is short of memory may go in parts.
+    pub joins_in_parts: bool,
 }
 
 impl Blueprint<'_> {
     /// The fragment, and whether it calls anything like `random()`.
     pub fn build(self, earlier: &[Fragment], columns: &Columns) -> Result<(Fragment, bool)> {
-        let Blueprint { name, root, named, inputs, output, split, partitioning, is_submitted, summaries } =
+        let Blueprint { name, root, named, inputs, output, split, partitioning, is_submitted, summaries, joins_in_parts } =
             self;
         let operators = root.operators();
         let mut lowering = Lowering::new(columns, &inputs, earlier, is_submitted, summaries);
+        lowering.joins_in_parts = joins_in_parts;
         let plan = match named {
             Some(named) => lowering.exactly(root, &Vec::from_iter(named.iter().map(|(column, _)| *column))),
             None => lowering.output(root),
@@ -203,6 +206,7 @@ impl Fragmenter<'_> {
             partitioning,
             is_submitted: false,
             summaries: self.options.summaries(),
+            joins_in_parts: self.options.optional_rules,
         };
         Ok(blueprint.build(&self.fragments, self.columns)?.0)
     }
@@ -302,6 +306,7 @@ pub fn over_one_scan(tree: &Tree, result: &[Col], columns: &mut Columns) -> Resu
         partitioning,
         is_submitted: false,
         summaries: Summaries::Never,
+        joins_in_parts: false,
     };
     Ok(Arc::unwrap_or_clone(blueprint.build(&[], columns)?.0.program))
 }

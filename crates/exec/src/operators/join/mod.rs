@@ -3,7 +3,7 @@
 //! # Terms
 //!
 //! - The **build side** is the left input. All its rows are materialized, and indexed in a [`JoinTable`].
-//!   If they do not fit in memory, the join [spills](spilled).
+//!   If they do not fit in memory, the join goes [in parts](parts) or [spills](spilled).
 //! - The **probe side** is the right input. It streams, and each batch is looked up in that table.
 //! - A **pair** is a build row and a probe row that have equal keys and pass the join's further condition, if any.
 //! - A side is **preserved** if some of its rows are emitted without a partner, depending on whether they are in
@@ -48,6 +48,7 @@ mod columns;
 mod held;
 mod keys;
 mod packing;
+mod parts;
 mod probe;
 mod sorted;
 mod spilled;
@@ -103,6 +104,7 @@ struct Side {
     input: Arc<dyn Operator>,
     keys: Vec<usize>,
     preserves: Option<Preserved>,
+    may_reread: bool,
 }
 
 /// Rows of the build side, ready to be probed.
@@ -136,6 +138,7 @@ pub(super) fn compile(
         input: inputs[side].clone(),
         keys: step.keys.iter().map(|keys| keys[side]).collect(),
         preserves: step.preserves[side],
+        may_reread: step.may_reread[side],
     });
     Ok(Arc::new(Join {
         sides,
@@ -223,7 +226,8 @@ impl Join {
                 let rows = self.buffer(&mut input, &mut share, None).await?;
                 if input.has_more().await? {
                     drop(shared);
-                    return Box::pin(self.spill((rows, input), (run, for_probe), share, output)).await;
+                    let filters = [for_build, for_probe];
+                    return Box::pin(self.beyond_memory((rows, input, share), (run, filters), grains, output)).await;
                 }
                 let mut filters_share = run.share();
                 let runtime_filters = self.runtime_filters(&rows, &mut filters_share);
@@ -336,10 +340,23 @@ impl Join {
         share: &mut Share,
         within: Option<[usize; 2]>,
     ) -> Result<Held> {
+        self.buffer_up_to(usize::MAX, input, share, within).await
+    }
+
+    /// The same, but it ends with the chunk that makes them `enough` rows.
+    async fn buffer_up_to(
+        &self,
+        enough: usize,
+        input: &mut Reader<Chunk>,
+        share: &mut Share,
+        within: Option<[usize; 2]>,
+    ) -> Result<Held> {
         let (mut held, Side { input: side, keys, .. }) = (Held::default(), &self.sides[BUILD]);
         let schema = side.schema();
         let copies_whole = schema.fields().iter().any(|field| sizes::is_copied_whole(field.data_type()));
-        while let Some(whole) = input.next().await? {
+        while held.rows < enough
+            && let Some(whole) = input.next().await?
+        {
             // A hot key's rows may be read back from a spill as one batch.
             let count = whole.rows.min(BATCH_ROWS);
             if within.is_some_and(|[rows, bytes]| held.rows + count > rows || held.bytes > bytes) {

@@ -1,0 +1,46 @@
+# Monday at its real size: 24 workers with little memory
+
+## The problem
+
+One tile at a time, a page of `monday` took 2,507 ms of CPU, where the peak allows about 850. A row cost twice what it does in `quick`.
+Workers have 160 MB of `memory` and 105 MB of `cache`, so we blamed the cache.
+
+## Where the time went
+
+069de347 with later fixes, seed 902, 38 pages after 30, with the feed. The host had five times as much work as cores, which about doubles every figure, so only shares are given.
+They are from `EXPLAIN ANALYZE` of each tile and a profile of the workers, and are rounded.
+
+| Cause | Share of the workers' CPU |
+|---|---|
+| Exchanges: routing, sorting by partition, spilling, packing, sending and reading back | 30% |
+| Scans | 14% |
+| Aggregates | 12% |
+| Joins that spill. All are of the giant account's bucket | 10% |
+| Hedges of that bucket's attempts, whose loser's work is lost | about 10% |
+| Other joins, and expressions | 7% |
+| Upkeep and the scrub, which go by the clock | 8% |
+| Other: switching between threads, and the allocator's thread | 9% |
+
+- **Misses were the wrong guess.** A scan takes about 2 ns for each value that it reads from the kernel's cache. Reading, checking and decoding are about 5% of all.
+- Trends of the whole network are 80%, and 13 tiles of 330 are three quarters. Each of those shuffles or spills millions of rows, which in `quick` fit in memory.
+- **A tile that only hits its summary took 22 ms.** A worker has 1,300 files of a table, and each was cloned and classified, whatever the window. Nine such tiles are half of what a page may cost.
+
+## Joins in parts
+
+The giant has 5.4 million bookings, and a query may hold 80 MB. So its joins spilled both sides, at about 190 ns a row, on one core. That attempt was then ten times later than its siblings, and was hedged twice.
+
+| Option | |
+|---|---|
+| A narrower spill | It would still write and read every row. Not built |
+| One run for each range of the key, chosen beforehand | It needs the keys' spread, and an exact filter on both sides. Not built |
+| **Stream one side in parts, and read the other again for each,** through the part's runtime filters | The filters and the zones were there already. Any side that is not preserved can be read again |
+
+A join goes this way only when it would have spilled, and when the chunks of its build side each span a small part of the keys. That says nothing of the other side, so the time of reading it is
+counted, and the rest is spilled once that passes what spilling would have taken. Parts have 96,000 rows, so that their tables stay in a core's cache. That size was not tuned.
+
+Four years of lines with their bookings, without summaries: the join itself went from 6,450 ms to 610, the tile from 9,300 to 3,500, and its busiest worker from 3,700 to 440. The host's load was 150 before and 85 after.
+
+## Spills
+
+Each spilled block was written by a call to another thread, so that a hung disk can be abandoned. A shuffle's blocks have about 6 kB once packed, so that was two switches for 460 rows, and 7% of the profile.
+Blocks now share writes of 256 kB.
