@@ -250,7 +250,9 @@ impl Builder {
 }
 
 fn blocks_of(rows: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    (0..rows.num_rows()).step_by(BLOCK_ROWS).map(|start| rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start)))
+    (0..rows.num_rows())
+        .step_by(BLOCK_ROWS)
+        .map(|start| rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start)))
 }
 
 fn sort_by_partition(run: RecordBatch) -> Result<RecordBatch> {

@@ -134,7 +134,10 @@ impl SpillFile {
     }
 
     /// Each is a block of its own. Small ones share a write, which takes two switches between threads.
-    pub fn append_all(&mut self, batches: impl IntoIterator<Item = Result<RecordBatch>>) -> Result<Vec<Extent>> {
+    pub fn append_all(
+        &mut self,
+        batches: impl IntoIterator<Item = Result<RecordBatch>>,
+    ) -> Result<Vec<Extent>> {
         let (mut extents, mut bytes) = (Vec::new(), Vec::new());
         for batch in batches {
             let start = bytes.len();

@@ -38,7 +38,9 @@ pub fn encode(batch: &RecordBatch) -> Result<Bytes> {
 
 pub(crate) fn encode_onto(batch: &RecordBatch, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
     let describe = |column: &ArrayRef| Kind::of(column.data_type());
-    let Some(columns) = batch.columns().iter().map(describe).collect() else { return encode_ipc(batch, bytes) };
+    let Some(columns) = batch.columns().iter().map(describe).collect() else {
+        return encode_ipc(batch, bytes);
+    };
     let header = Header { format: PACKED, rows: batch.num_rows(), columns };
     bytes.reserve(batch_bytes(batch) + 256);
     let mut bytes = postcard::to_extend(&header, bytes).map_err(Error::internal)?;

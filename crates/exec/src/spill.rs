@@ -71,7 +71,10 @@ impl Spilled {
     }
 
     /// Gives each of `all`, which share a file, one of `blocks`.
-    pub fn push_each(mut all: Vec<&mut Spilled>, blocks: impl IntoIterator<Item = Result<RecordBatch>>) -> Result<()> {
+    pub fn push_each(
+        mut all: Vec<&mut Spilled>,
+        blocks: impl IntoIterator<Item = Result<RecordBatch>>,
+    ) -> Result<()> {
         let Some(file) = all.first().map(|first| first.file.clone()) else { return Ok(()) };
         let mut encoded = None;
         let counted = all.iter_mut().zip(blocks).map(|(own, block)| {
@@ -84,9 +87,15 @@ impl Spilled {
             own.largest_block_bytes = own.largest_block_bytes.max(bytes);
             Ok(block)
         });
-        let extents = file.file.lock().append_all(counted.map(|block| block.map_err(berth_sql::error))).map_err(wrap)?;
+        let extents = file
+            .file
+            .lock()
+            .append_all(counted.map(|block| block.map_err(berth_sql::error)))
+            .map_err(wrap)?;
         for (own, extent) in all.into_iter().zip(extents) {
-            file.line.iter().for_each(|line| line.count(|counts| counts.stats.spilled_bytes += extent.bytes()));
+            file.line
+                .iter()
+                .for_each(|line| line.count(|counts| counts.stats.spilled_bytes += extent.bytes()));
             own.blocks.push(extent);
         }
         Ok(())

@@ -131,13 +131,20 @@ impl Division {
         let shift = slab_shift(&members, SLAB_OVER_UNIT * rows_min);
         let slab_of = |member: &Member| (!member.is_scattered).then_some(member.span.greatest >> shift);
         let wanted = window.map_or(Span::ALL, Span::around);
-        let slabs = members.iter().filter(|member| window.is_none() || member.span.overlaps(&wanted)).filter_map(slab_of);
-        let (first, last) = slabs.fold((i128::MAX, i128::MIN), |(first, last), slab| (first.min(slab), last.max(slab)));
+        let slabs = members
+            .iter()
+            .filter(|member| window.is_none() || member.span.overlaps(&wanted))
+            .filter_map(slab_of);
+        let (first, last) =
+            slabs.fold((i128::MAX, i128::MIN), |(first, last), slab| (first.min(slab), last.max(slab)));
         let mut classes = BTreeMap::<_, Vec<_>>::new();
         for member in members {
             let slab = slab_of(&member);
             if slab.is_none_or(|slab| (first..=last).contains(&slab)) {
-                classes.entry((slab, member.is_lasting)).or_default().push((member.bucket, member.part.into_owned()));
+                classes
+                    .entry((slab, member.is_lasting))
+                    .or_default()
+                    .push((member.bucket, member.part.into_owned()));
             }
         }
         for (class, mut all) in classes {

@@ -106,7 +106,12 @@ impl Part {
             sort_zone: segment.sort_zone(),
             rows: segment.rows as u32,
             groups: segment.group_count,
-            sorted_by: segment.shape.sort_by.first().and_then(|column| u16::try_from(*column).ok()).unwrap_or(u16::MAX),
+            sorted_by: segment
+                .shape
+                .sort_by
+                .first()
+                .and_then(|column| u16::try_from(*column).ok())
+                .unwrap_or(u16::MAX),
             is_large: segment.arrow_bytes >= SealLimits::within(0).shared_bytes,
             section: Section::WHOLE,
             segment,

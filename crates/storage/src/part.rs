@@ -15,10 +15,10 @@ use berth_types::{ColumnRange, ReplicaKey, Scan, SegmentId};
 use roaring::RoaringBitmap;
 use serde::Serialize;
 
+use crate::Part;
 use crate::contents::Section;
 use crate::deleted::Deleted;
 use crate::zone::Zone;
-use crate::Part;
 
 /// What is derived from a part's sections grows with their number, and so does the time to read it. Manifests count
 /// deleted rows between the [edges](Part::section_edges) of sections, so other edges would be a new format.
@@ -67,7 +67,16 @@ impl Part {
 
     pub fn stored_name(&self) -> StoredName {
         // Every field is listed, so that whoever adds one has to say whether it changes the rows.
-        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, is_large: _, deleted: _, segment, section } = self;
+        let Part {
+            sort_zone: _,
+            rows: _,
+            groups: _,
+            sorted_by: _,
+            is_large: _,
+            deleted: _,
+            segment,
+            section,
+        } = self;
         StoredName { segment: segment.label.id, checksum: segment.digest, section: *section }
     }
 

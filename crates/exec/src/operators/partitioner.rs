@@ -84,7 +84,8 @@ impl Partitioner {
         }
         let (positions, sizes) = rows_by_group(&numbers, PARTITIONS);
         let (positions, mut start) = (UInt32Array::from(positions), 0);
-        let (filled, sizes): (Vec<_>, Vec<_>) = self.partitions.iter_mut().zip(sizes).filter(|(_, size)| *size > 0).unzip();
+        let (filled, sizes): (Vec<_>, Vec<_>) =
+            self.partitions.iter_mut().zip(sizes).filter(|(_, size)| *size > 0).unzip();
         let block = |size: usize| {
             let columns = take_arrays(rows.columns(), &positions.slice(start, size), None)?;
             start += size;

@@ -166,8 +166,14 @@ impl Builder<'_> {
                 .build()?;
             let output =
                 (0..scope.plan.width()).map(JoinColumn::Probe).chain([JoinColumn::Build(0)]).collect();
-            let on =
-                JoinOn { kind: JoinType::Inner, keys: vec![], nulls_match: false, may_reread: [false; 2], condition: None, output };
+            let on = JoinOn {
+                kind: JoinType::Inner,
+                keys: vec![],
+                nulls_match: false,
+                may_reread: [false; 2],
+                condition: None,
+                output,
+            };
             let rows = std::mem::replace(&mut scope.plan, Plan::input(0, &Schema::empty())?);
             *scope = Scope {
                 plan: Plan::join(self.build(&one_row)?, rows, on)?,

@@ -66,7 +66,9 @@ impl Distributor<'_> {
         let range = rows.estimate.value(uncast(key)).range.filter(|_| !self.options.rules.hides_rows());
         let (origin, scale) = match range.filter(|(low, high)| (high - low).is_normal() && low < high) {
             // A summary of the histogram lasts for as long as these two stay the same.
-            Some((low, high)) => (0f64.clamp(low, high), (SPAN_MIN / (high - low)).log2().ceil().clamp(0.0, 999.0).exp2()),
+            Some((low, high)) => {
+                (0f64.clamp(low, high), (SPAN_MIN / (high - low)).log2().ceil().clamp(0.0, 999.0).exp2())
+            }
             None => (0.0, SCALE_WITHOUT_STATISTICS),
         };
         // Each step may round, but none reverses an order.
@@ -111,7 +113,8 @@ impl Distributor<'_> {
         let kept: ColSet = input.tree.output.iter().copied().chain([before, size]).collect();
         let input = self.filtered_early(input, (&bins.tree, keys[0]), first.early_bin, part);
         let rows = self.compute(input, &[(bin, first.bin)]).each(|rows| {
-            let ranged = Ranged { rows: rows.clone(), range: bin, groups: groups.to_vec(), order: Vec::new() };
+            let ranged =
+                Ranged { rows: rows.clone(), range: bin, groups: groups.to_vec(), order: Vec::new() };
             let totals = Totals { rows: bins.clone(), keys: keys.clone() };
             self.with_totals(&ranged, rows, totals, &[before, size].into()).keep(&kept)
         });
@@ -120,11 +123,14 @@ impl Distributor<'_> {
 
     /// Takes the first of `from` apart side by side, into `items`, and repeats the others.
     fn unnest(&self, from: &[Col], items: &[Col]) -> Op {
-        let field = |(at, column): (usize, &Col)| Field::new(at.to_string(), self.columns.kind(*column).clone(), true);
+        let field = |(at, column): (usize, &Col)| {
+            Field::new(at.to_string(), self.columns.kind(*column).clone(), true)
+        };
         let schema = Schema::new(Vec::from_iter(from.iter().enumerate().map(field)));
         let schema = DFSchema::try_from(schema).expect("the names differ");
         let lists = schema.columns()[..items.len()].to_vec();
-        let input = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.into() });
+        let input =
+            LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.into() });
         let plan = Unnest::try_new(Arc::new(input), lists, UnnestOptions::new()).expect("they are lists");
         Op::Unnest { plan, from: from.to_vec(), to: [items, &from[items.len()..]].concat() }
     }

@@ -68,7 +68,8 @@ impl Distributor<'_> {
                 + self.costs.bring(distinct.volume(), Some(&Route::Broadcast), &large.distribution);
             allowed = self.send(distinct, &Route::Broadcast);
         }
-        let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect(), computed: None };
+        let filter =
+            Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect(), computed: None };
         match self.below(&large.tree, &filter, None) {
             Some(Filtered { tree, gain, .. }) if is_forced || gain > RETURN_MIN * cost => {
                 Placed { tree, ..large }
@@ -78,7 +79,13 @@ impl Distributor<'_> {
     }
 
     /// `rows`, but perhaps without those whose `value` is not in a column of a broadcast. About this `part` of them have one.
-    pub(super) fn filtered_early(&mut self, rows: Placed, (sent, key): (&Tree, Col), value: Expr, part: f64) -> Placed {
+    pub(super) fn filtered_early(
+        &mut self,
+        rows: Placed,
+        (sent, key): (&Tree, Col),
+        value: Expr,
+        part: f64,
+    ) -> Placed {
         let (allowed, own) = (sent.clone().keep(&[key].into()), self.add_for(&value));
         let filter = Filter { allowed, keys: vec![(key, own)], computed: Some(((own, value), part)) };
         rows.each(|arm| match self.below(&arm.tree, &filter, Some(&arm.distribution)) {
@@ -105,11 +112,13 @@ impl Distributor<'_> {
             conditions: vec![],
             strategy: Some(JoinStrategy::Broadcast),
         };
-        let with_key = Node::compute(tree.clone(), filter.computed.iter().map(|(key, _)| key.clone()).collect());
+        let with_key =
+            Node::compute(tree.clone(), filter.computed.iter().map(|(key, _)| key.clone()).collect());
         let mut semi = Node::new(Op::Join(join), vec![filter.allowed.clone(), with_key]);
         if let Some((_, part)) = filter.computed {
             let node = Rc::make_mut(&mut semi);
-            (node.output, node.estimate) = (tree.output.clone(), tree.estimate.clone().with_rows(part * tree.rows()));
+            (node.output, node.estimate) =
+                (tree.output.clone(), tree.estimate.clone().with_rows(part * tree.rows()));
         }
         let cost = self
             .costs
@@ -124,7 +133,9 @@ impl Distributor<'_> {
             // The ranges' totals are read from the same exchange.
             Op::Exchange { route: Route::Ranges { .. }, .. } => return None,
             Op::Exchange { from, .. } if !self.is_shared(tree) => (0..1, Some(from)),
-            Op::Filter(_) | Op::Compute(_) if tree.inputs[0].has(&keys) || !tree.has(&keys) => (0..1, fragment),
+            Op::Filter(_) | Op::Compute(_) if tree.inputs[0].has(&keys) || !tree.has(&keys) => {
+                (0..1, fragment)
+            }
             Op::Aggregate(aggregate) if aggregate.sets.is_none() && are_among(&aggregate.groups) => {
                 (0..1, fragment)
             }

@@ -283,7 +283,9 @@ impl Distributor<'_> {
 
     fn may_pay_to_bin(&self, rows: f64, groups: f64) -> bool {
         let are_many = rows >= BINNED_ROWS_MIN.max(groups * BINNED_GROUP_ROWS_MIN);
-        !self.options.for_export && !self.in_place && (are_many || self.options.summaries() == Summaries::Always)
+        !self.options.for_export
+            && !self.in_place
+            && (are_many || self.options.summaries() == Summaries::Always)
     }
 
     /// Whether so many `rows` are enough of those that a placed tree reads.
@@ -366,14 +368,16 @@ impl Distributor<'_> {
         let wanted = Selection { groups, order: &[SortKey { column: key, options }], spans, estimated_rows };
         // It is computed for rows that filters and joins will drop.
         let is_plain = Col::of(uncast(argument)).is_some_and(|it| self.columns.kind(it).is_numeric());
-        let never_fails = is_plain && (Col::of(argument).is_some() || *self.columns.kind(value) == DataType::Float64);
+        let never_fails =
+            is_plain && (Col::of(argument).is_some() || *self.columns.kind(value) == DataType::Float64);
         let histograms = histograms(value).map(|(rows, column, [bin, early])| Histograms {
             rows,
             column,
             early_bin: if never_fails { early } else { bin.clone() },
             bin,
         });
-        let Positioned { rows: items, position, size } = self.at_positions(&values, placed, histograms, &wanted);
+        let Positioned { rows: items, position, size } =
+            self.at_positions(&values, placed, histograms, &wanted);
 
         let calls = percentiles.iter().flat_map(|percentile| {
             let ((first, end), place) = (percentile.span(&size.expr()), percentile.place(&size.expr()));

@@ -133,7 +133,13 @@ impl Distributor<'_> {
     }
 
     /// The wanted ones of `rows`. Those that agree in `partition` are together, and have so many rows `before` them.
-    fn numbered(&mut self, rows: Placed, partition: Vec<Col>, [before, size]: [Col; 2], wanted: &Selection) -> Positioned {
+    fn numbered(
+        &mut self,
+        rows: Placed,
+        partition: Vec<Col>,
+        [before, size]: [Col; 2],
+        wanted: &Selection,
+    ) -> Positioned {
         let row_number = ranking("row_number");
         let (number, position) = (self.add_for(&row_number), self.columns.add("position", &DataType::Int64));
         let window = Window { partition, order: wanted.order.to_vec(), calls: vec![(number, row_number)] };
@@ -151,7 +157,8 @@ impl Distributor<'_> {
         [before, count, size]: [Col; 3],
         spans: Spans,
     ) -> Placed {
-        totals.rows = totals.rows.then(meets(&spans(size.expr()), before.expr(), before.expr() + count.expr()));
+        totals.rows =
+            totals.rows.then(meets(&spans(size.expr()), before.expr(), before.expr() + count.expr()));
         self.with_totals(ranged, ranged.rows.clone(), totals, &ColSet::from([before, size]))
     }
 
@@ -165,8 +172,14 @@ impl Distributor<'_> {
         let (key, options) = (wanted.order[0].column.expr(), wanted.order[0].options);
         let bin = in_order(self.bins_for(&key, tree)?(key.clone()), Some(key), options);
         let (column, call) = self.histogram(bin.clone());
-        let counts = Node::new(Op::Aggregate(Aggregate::new(Vec::new(), vec![(column, call)])), vec![tree.clone()]);
-        Some(Histograms { rows: self.place(&counts, &[column].into(), &[]), column, early_bin: bin.clone(), bin })
+        let counts =
+            Node::new(Op::Aggregate(Aggregate::new(Vec::new(), vec![(column, call)])), vec![tree.clone()]);
+        Some(Histograms {
+            rows: self.place(&counts, &[column].into(), &[]),
+            column,
+            early_bin: bin.clone(),
+            bin,
+        })
     }
 }
 

@@ -217,12 +217,15 @@ impl<'a> Lowering<'a> {
 
     fn may_reread(&self, rows: &Node, join: &Join, side: usize) -> bool {
         let keys = Vec::from_iter(join.key_columns().into_iter().map(|(left, right)| [left, right][side]));
-        let has_key = |leaf: &&Node| matches!(leaf.op, Op::Scan(_)) && leaf.output.iter().any(|it| keys.contains(it));
+        let has_key =
+            |leaf: &&Node| matches!(leaf.op, Op::Scan(_)) && leaf.output.iter().any(|it| keys.contains(it));
         let holds_little = |node: &&Node| match &node.op {
             Op::Exchange { route, .. } => !route.is_partitioned(),
             op => matches!(op, Op::Scan(_) | Op::Filter(_) | Op::Compute(_) | Op::Join(_)),
         };
+        // A row group that is lent to at one reading may be left to the plain plan at the next, and would count twice.
         self.joins_in_parts
+            && self.form != Some(Pass::Wide)
             && rows.leaves().iter().any(has_key)
             && rows.operators().iter().all(holds_little)
             && rows.is_repeatable(self.columns)

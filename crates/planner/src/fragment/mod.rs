@@ -79,8 +79,18 @@ pub struct Blueprint<'a> {
 impl Blueprint<'_> {
     /// The fragment, and whether it calls anything like `random()`.
     pub fn build(self, earlier: &[Fragment], columns: &Columns) -> Result<(Fragment, bool)> {
-        let Blueprint { name, root, named, inputs, output, split, partitioning, is_submitted, summaries, joins_in_parts } =
-            self;
+        let Blueprint {
+            name,
+            root,
+            named,
+            inputs,
+            output,
+            split,
+            partitioning,
+            is_submitted,
+            summaries,
+            joins_in_parts,
+        } = self;
         let operators = root.operators();
         let mut lowering = Lowering::new(columns, &inputs, earlier, is_submitted, summaries);
         lowering.joins_in_parts = joins_in_parts;

@@ -224,7 +224,7 @@ fn assemble(
         partitioning,
         is_submitted: true,
         summaries: context.options.summaries(),
-            joins_in_parts: context.options.optional_rules,
+        joins_in_parts: context.options.optional_rules,
     };
     let (fragment, _) = blueprint.build(&context.fragments, &columns)?;
     let built = Built {

@@ -227,7 +227,13 @@ impl Join {
                 if input.has_more().await? {
                     drop(shared);
                     let filters = [for_build, for_probe];
-                    return Box::pin(self.beyond_memory((rows, input, share), (run, filters), grains, output)).await;
+                    return Box::pin(self.beyond_memory(
+                        (rows, input, share),
+                        (run, filters),
+                        grains,
+                        output,
+                    ))
+                    .await;
                 }
                 let mut filters_share = run.share();
                 let runtime_filters = self.runtime_filters(&rows, &mut filters_share);

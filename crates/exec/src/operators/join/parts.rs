@@ -77,17 +77,25 @@ impl Join {
     /// The side to stream, if the `first` rows of the build side make that promising.
     fn streamed_side(&self, first: &Held) -> Option<usize> {
         let is_in_order = |key: &usize| {
+            // A slice states the range of the column that it was cut from.
             let ends = first.chunks.iter().map(|chunk| match &chunk.columns[*key] {
-                Column::Numbers(numbers) => Some((numbers.least, numbers.greatest)),
+                Column::Numbers(numbers) => {
+                    let values = numbers.values();
+                    values.iter().copied().min().zip(values.iter().copied().max())
+                }
                 _ => None,
             });
             let ends = Vec::from_iter(ends.flatten());
             let all = ends.iter().copied().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
             let narrow = all.map_or(0, |(least, greatest)| greatest.abs_diff(least) / CHUNKS_IN_SPAN_MIN);
-            2 * ends.iter().filter(|(least, greatest)| greatest.abs_diff(*least) < narrow).count() > first.chunks.len()
+            2 * ends.iter().filter(|(least, greatest)| greatest.abs_diff(*least) < narrow).count()
+                > first.chunks.len()
         };
-        let may_stream = |side: &usize| self.sides[1 - side].may_reread && self.sides[1 - side].preserves.is_none();
-        let is_promising = first.rows >= PART_ROWS / 2 && !self.nulls_match && self.sides[BUILD].keys.iter().any(is_in_order);
+        let may_stream =
+            |side: &usize| self.sides[1 - side].may_reread && self.sides[1 - side].preserves.is_none();
+        let is_promising = first.rows >= PART_ROWS / 2
+            && !self.nulls_match
+            && self.sides[BUILD].keys.iter().any(is_in_order);
         [BUILD, PROBE].into_iter().find(may_stream).filter(|_| is_promising)
     }
 
@@ -108,10 +116,12 @@ impl Join {
             }
             let (rows, spent, mut filters_share) = (part.rows as u64, Arc::<Spent>::default(), run.share());
             let of_part = [filters.clone(), self.runtime_filters(&part, &mut filters_share)].concat();
-            let (other, given) = (spent.counting(self.read(PROBE, run, of_part, grains)), output.given_rows());
+            let (other, given) =
+                (spent.counting(self.read(PROBE, run, of_part, grains)), output.given_rows());
             Box::pin(self.on_smaller_side((part, other), run, grains.is_some(), output)).await?;
             let partners = spent.rows.load(Relaxed).min(output.given_rows() - given);
-            credit_ns = (credit_ns + (rows + partners) * SPILLED_ROW_NS).saturating_sub(spent.ns.load(Relaxed));
+            credit_ns =
+                (credit_ns + (rows + partners) * SPILLED_ROW_NS).saturating_sub(spent.ns.load(Relaxed));
         }
         Ok(())
     }

@@ -79,7 +79,8 @@ mod tests {
 
     #[test]
     fn bins_are_in_the_order_of_their_numbers() {
-        let sizes = (-1080..1024).flat_map(|power| [1.0, 1.3, 2f64.next_down()].map(|it| it * 2f64.powi(power)));
+        let sizes =
+            (-1080..1024).flat_map(|power| [1.0, 1.3, 2f64.next_down()].map(|it| it * 2f64.powi(power)));
         let mut numbers = Vec::from_iter(sizes.chain([f64::INFINITY]).flat_map(|size| [size, -size]));
         numbers.sort_by(f64::total_cmp);
         assert!(numbers.iter().map(|number| bin_of(*number)).is_sorted());
