@@ -10,12 +10,14 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::SealLimits;
 use crate::budget::{Budget, Charge};
 use crate::deleted::Deleted;
 use crate::prefetch::{prefetch, prefetch_line};
 use crate::stored::Segment;
 use crate::zone::Zone;
+
+/// See [`Part::is_large`].
+pub(crate) const LARGE_BYTES: u64 = 1 << 20;
 
 /// The rows of one bucket at one head. It exists only if every link down to the empty head does, with all
 /// their segments, so having one proves that it is complete. The segments stay readable while it lives,
@@ -112,7 +114,7 @@ impl Part {
                 .first()
                 .and_then(|column| u16::try_from(*column).ok())
                 .unwrap_or(u16::MAX),
-            is_large: segment.arrow_bytes >= SealLimits::within(0).shared_bytes,
+            is_large: segment.arrow_bytes >= LARGE_BYTES,
             section: Section::WHOLE,
             segment,
             deleted: deleted.map(Arc::new),

@@ -26,8 +26,8 @@ use berth_sql::session::SESSION;
 use datafusion::common::{DFSchema, UnnestOptions};
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Unnest, cast, lit};
 
-use super::positions::{Selection, meets};
 use super::ranges::{Ranged, Totals, choose};
+use super::selection::{Selection, meets};
 use super::{Distributor, Placed};
 use crate::tree::{Col, ColSet, Node, Op, Route};
 

@@ -45,6 +45,7 @@ mod recursion;
 mod result;
 mod running;
 mod scan;
+mod selection;
 mod shifted_sums;
 mod star;
 mod window;

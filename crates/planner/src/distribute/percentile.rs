@@ -26,8 +26,9 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cast, lit};
 
 use super::bins::{Histograms, in_order, uncast};
-use super::positions::{Positioned, Selection};
+use super::positions::Positioned;
 use super::ranges::{choose, key_has_ranges};
+use super::selection::Selection;
 use super::{Distributor, Placed};
 use crate::long_runs::is_long_series;
 use crate::options::Summaries;

@@ -6,26 +6,16 @@
 //! If few rows are wanted, the others need not even be shuffled: see [bins](super::bins).
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::{Expr, cast, lit};
+use datafusion::logical_expr::{cast, lit};
 
 use super::bins::{Binned, Histograms, in_order};
 use super::ranges::{Over, Ranged, SORTED_IN_ONE_RUN_ROWS_MAX, Totals, count_rows, ranking};
+use super::selection::{Selection, Spans, meets};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op, Route, SortKey, Space, Tree, Window};
 
 /// If more of the rows are wanted, the further scan saves too little.
 const BINNED_PART_MAX: f64 = 0.125;
-
-/// Half-open spans of positions, given the size of the group.
-pub type Spans<'a> = &'a dyn Fn(Expr) -> Vec<(Expr, Expr)>;
-
-/// Which rows are wanted.
-pub struct Selection<'a> {
-    pub groups: &'a [Col],
-    pub order: &'a [SortKey],
-    pub spans: Spans<'a>,
-    pub estimated_rows: f64,
-}
 
 /// Rows in ranges, with two more columns.
 pub struct Positioned {
@@ -181,10 +171,4 @@ impl Distributor<'_> {
             bin,
         })
     }
-}
-
-/// Keeps the rows that stand for the positions from `first` up to `end`, if any of those is in one of the `spans`.
-pub fn meets(spans: &[(Expr, Expr)], first: Expr, end: Expr) -> Op {
-    let each = spans.iter().map(|span| first.clone().lt(span.1.clone()).and(end.clone().gt(span.0.clone())));
-    Op::Filter(vec![each.reduce(Expr::or).expect("there is a span")])
 }

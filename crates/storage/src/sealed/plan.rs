@@ -14,6 +14,8 @@
 
 use std::ops::RangeInclusive;
 
+use crate::contents::LARGE_BYTES;
+
 /// journal/merge-policy.md compares other factors.
 const GROWTH: u64 = 16;
 const SMALL_GROWTH_DIVISOR: u64 = 3;
@@ -56,7 +58,7 @@ impl SealLimits {
             (memory_bytes as u64 / SealLimits::COPIES).clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
         SealLimits {
             chunk_bytes,
-            shared_bytes: 1 << 20,
+            shared_bytes: LARGE_BYTES,
             file_bytes_max: 3 << 29,
             listed_bitmap_bytes: 8 << 10,
         }
