@@ -34,7 +34,7 @@ I did not build the changes of a row apart. What each part was and is comes from
 The optimiser already shared the common subexpressions, which I had guessed it did not.
 
 Reading the idiom as "sum each key's value once" would be several times quicker again. It is right only if no two digests collide, and it helps only one tool's
-spelling, so it is not done.
+spelling, so it was not done then. [Proven keys](proven-keys.md) now do it.
 
 ## 128 bits from the digest to the sum
 

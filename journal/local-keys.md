@@ -10,6 +10,8 @@ this seed's: such tiles are one in a hundred of all dashboards'. Then came joins
 
 ## Local keys
 
+[Proven keys](proven-keys.md) have since taken the place of the test in each query.
+
 A booking's rows are all in one bucket, but no constraint says so, and so nearly every row was shuffled.
 
 | Option | Outcome |

@@ -21,16 +21,28 @@ BY_CHANNEL = nested("channel", "max(units)", "lines l LEFT JOIN orders o USING (
 DISTINCT = "SELECT units / 4, count(DISTINCT id), sum(units) FROM lines WHERE day >= '2019-03-01' GROUP BY 1"
 
 
+class ProvenMart(Mart):
+    """Its ids are proved local before anything is counted, since a proof has a summary of its own."""
+
+    def check(self, sql):
+        self.db.execute("SET berth.proven_keys = off; SET berth.query_cache = off")
+        plain = Counter(self.db.execute(sql).fetchall())
+        self.db.execute("SET berth.proven_keys = always")
+        assert Counter(self.db.execute(sql).fetchall()) == plain, sql
+        self.db.execute("SET berth.query_cache = on")
+        return super().check(sql)
+
+
 @pytest.fixture
 def mart(start_cluster):
-    with contextlib.closing(Mart(start_cluster(workers=1), "mart")) as mart:
+    with contextlib.closing(ProvenMart(start_cluster(workers=1), "mart")) as mart:
+        mart.db.execute("SET berth.proven_keys = always")
         yield mart
 
 
 def shuffled_rows(mart, sql):
     plan = "\n".join(line for (line,) in mart.db.execute(f"EXPLAIN ANALYZE {sql}"))
-    [rows] = re.findall(r"output: hash shuffle.*?, rows (\d+), bytes", plan, re.DOTALL)
-    return int(rows)
+    return sum(map(int, re.findall(r"output: hash shuffle.*?, rows (\d+), bytes", plan, re.DOTALL)))
 
 
 def test_groups_are_shuffled_only_while_an_id_is_in_two_buckets(mart):

@@ -33,6 +33,7 @@ use crate::history_queue::Queue;
 use crate::metrics::Metrics;
 use crate::planners::Planners;
 use crate::plans::Plans;
+use crate::proofs::Proofs;
 use crate::records::Records;
 use crate::repeats::Repeats;
 use crate::sessions::Sessions;
@@ -100,6 +101,7 @@ pub struct Coordinator {
     pub(crate) descriptions: Descriptions,
     pub(crate) compilations: Arc<Compilations>,
     pub(crate) repeats: Repeats,
+    pub(crate) proofs: Proofs,
     pub(crate) flights: Flights,
     pub(crate) dashboards: Dashboards,
     health_check: Arc<HealthCheck>,
@@ -183,6 +185,7 @@ impl Coordinator {
             history_queue,
             uncommitted_history: Default::default(),
             repeats: Repeats::new(),
+            proofs: Proofs::new(&mut registry),
             flights,
             dashboards: Dashboards::default(),
             descriptions: Descriptions::new(plans_bytes / PLANS_OVER_DESCRIPTIONS),

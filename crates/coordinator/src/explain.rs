@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_catalog::Snapshot;
+use berth_planner::Assumed;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
@@ -81,7 +82,10 @@ fn notes(planned: &Planned, snapshot: &Snapshot, caller: Option<&Caller>) -> Vec
         _ => false,
     };
     let shown = planned.notes.iter().filter(|note| note.is_used || is_seen(&note.view));
-    shown.map(|note| note.text.clone()).collect()
+    let claims = planned.assumed.iter().filter_map(|Assumed { claim, .. }| {
+        Some(format!("Relies on a proof that {}", claim.in_words(&snapshot.table(claim.table)?.table)))
+    });
+    shown.map(|note| note.text.clone()).chain(claims).collect()
 }
 
 pub fn analysis(

@@ -32,6 +32,8 @@ mod peers;
 mod planners;
 mod plans;
 mod privileges;
+mod proofs;
+mod proving;
 mod proxy_fetches;
 mod query;
 mod read_replicas;

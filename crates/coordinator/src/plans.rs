@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::{Snapshot, Subject};
 use berth_exec::FragmentPlan;
 use berth_planner::views::Note;
-use berth_planner::{Change, Options, Plan, Reads};
+use berth_planner::{Assumed, Change, Options, Plan, Reads};
 use berth_scheduler::supervisor::Sizes;
 use berth_sql::times::Times;
 use berth_types::{
@@ -71,6 +71,8 @@ pub struct Planned {
     pub shape: u64,
     /// For EXPLAIN.
     pub notes: Vec<Note>,
+    /// It may run only where these have been [proved](crate::proving).
+    pub assumed: Vec<Assumed>,
     /// See [`Plan::may_run_long`].
     pub may_run_long: bool,
     is_reusable: bool,
@@ -223,6 +225,7 @@ impl Plans {
             period: None,
             is_from_shape: false,
             may_run_long: false,
+            assumed: Vec::new(),
             notes,
         };
         Planned::new(plan, text, snapshot, &self.shapes)
@@ -243,6 +246,7 @@ impl Plans {
             named: query.named.clone(),
             reads: query.reads.clone(),
             rules: query.rules.clone(),
+            assumed: query.assumed.clone(),
             passed_over: query.passed_over.clone(),
             ..self.of_graph(graph, query.tables().cloned().collect(), text, snapshot)?
         })
@@ -313,6 +317,7 @@ impl Planned {
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             awaited: Vec::new(),
             notes: plan.notes,
+            assumed: plan.assumed,
             may_run_long: plan.may_run_long,
             named: plan.named,
             reads: plan.reads,

@@ -412,7 +412,8 @@ impl Coordinator {
             if !planned.is_valid(&snapshot) {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
-            planned = self.authorised(request, planned, &snapshot).await?;
+            let written = Vec::from_iter(writes.iter().flat_map(|it| it.written()).map(|table| table.id));
+            planned = self.proven(request, planned, (&base, &snapshot), &written).await?;
             if let Some(writes) = &writes {
                 self.check_own_changes_open_nothing(request, (&planned, &snapshot), writes)?;
             }
@@ -472,7 +473,7 @@ impl Coordinator {
         Ok(Admitted { execution, pinned, _plan_charge })
     }
 
-    fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
+    pub(crate) fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
         self.fleet.follow(&snapshot);
         Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_split: Vec::new() }
     }

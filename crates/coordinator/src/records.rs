@@ -287,6 +287,11 @@ impl Live {
         self.record().totals.is_concealed = true;
     }
 
+    /// It will leave no trace once it has ended.
+    pub fn withdraw(&self) {
+        self.is_withdrawn.store(true, Relaxed);
+    }
+
     pub fn elapsed_us(&self) -> u64 {
         self.entry.began.elapsed().as_micros() as u64
     }
@@ -322,7 +327,7 @@ impl WriteRecord {
 
     /// Its statement is run again, under another record. So this one will leave no trace.
     pub fn withdraw(self) {
-        self.0.is_withdrawn.store(true, Relaxed);
+        self.0.withdraw();
     }
 
     pub fn fail(self, error: &Error) {

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::records::{Sender, WriteRecord};
 use crate::{Charge, Settings, Site, Writing};
 
+#[derive(Clone)]
 pub struct Request {
     pub source: Source,
     pub mode: Mode,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use berth_binder::SessionValues;
 use berth_catalog::RESOURCE_GROUP;
+use berth_planner::KeyUse;
 use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
 use berth_sql::literals::Zone;
@@ -46,6 +47,8 @@ const ROUTING: &[(&str, Routing)] =
 /// Each is the pair (never hedge, always hedge).
 const HEDGING: &[(&str, (bool, bool))] =
     &[("auto", (false, false)), ("off", (true, false)), ("always", (false, true))];
+const KEYS: &[(&str, KeyUse)] =
+    &[("auto", KeyUse::WhereTheyPay), ("off", KeyUse::Never), ("always", KeyUse::Always)];
 
 const WRITES: &[(&str, Option<bool>)] =
     &[("auto", None), ("workers", Some(true)), ("coordinator", Some(false))];
@@ -110,6 +113,13 @@ const ALL: &[Setting] = &[
         name: "berth.plan_shapes",
         set: |all, value| switch(value).map(|on| all.planner.uses_shapes = on),
         show: |all| word_for(all.planner.uses_shapes, SWITCH),
+    },
+    // `always` lets a test's small tables meet the plans that rest on keys, and proves those whatever it costs. `off`
+    // only makes plans slower. Use it to check an answer. See journal/proven-keys.md.
+    Setting {
+        name: "berth.proven_keys",
+        set: |all, value| one_of(value, KEYS).map(|keys| all.planner.keys = keys),
+        show: |all| word_for(all.planner.keys, KEYS),
     },
     // `off` only makes plans slower. Use it to check an answer. See journal/sound-rules.md.
     Setting {

@@ -60,7 +60,6 @@ pub(crate) enum Step {
     },
     /// Its input runs once over all of the run's partitions, and never in morsels.
     Undivided,
-    Locality,
     /// No operator: the steps since the last of these are profiled as this line of the fragment's outline.
     Line(usize),
 }

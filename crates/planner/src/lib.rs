@@ -1,9 +1,11 @@
 //! SQL and submitted plans to a fragment graph. `README.md` beside this crate has the goals and the rules.
 
 pub mod advice;
+mod claims;
 mod distribute;
 mod fragment;
 mod import;
+mod levels;
 pub mod local;
 mod long_runs;
 mod options;
@@ -44,6 +46,7 @@ use reruns::Reruns;
 use tree::{Col, Columns};
 use views::{Candidate, Note};
 
+pub use claims::{Assumed, Claim, KeyUse, Scope};
 pub use options::{JoinStrategy, Options, ResultReader};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub struct Plan {
     pub may_run_long: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
     pub notes: Vec<Note>,
+    /// It is right only at a version of which all these hold.
+    pub assumed: Vec<Assumed>,
 }
 
 /// Plans a query, or the query of a statement that changes rows.
@@ -86,7 +91,7 @@ pub fn plan_with_views(
     options: &Options,
 ) -> Result<Plan> {
     berth_binder::parse::with_statement(sql, |statement| {
-        let Distributed { bound, outputs, columns, root, assembly, result, hidden, reruns, notes } =
+        let Distributed { bound, outputs, columns, root, assembly, result, hidden, reruns, notes, assumed } =
             distributed(statement, parameters, (tables, views), shapes, options)?;
         let graph = reruns
             .noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
@@ -105,6 +110,7 @@ pub fn plan_with_views(
             is_from_shape,
             may_run_long: may_run_long(&root.tree),
             notes,
+            assumed,
         })
     })
 }
@@ -160,6 +166,7 @@ struct Distributed {
     hidden: usize,
     reruns: Reruns,
     notes: Vec<Note>,
+    assumed: Vec<Assumed>,
 }
 
 fn distributed(
@@ -194,7 +201,7 @@ fn distributed(
         result.push(id);
     }
     let reruns = Reruns::of(&tree, &result, &columns);
-    let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
+    let (root, assembly, assumed) = distribute::distribute(&tree, &result, &mut columns, options);
     let names = bound
         .plan
         .schema()
@@ -211,5 +218,6 @@ fn distributed(
         assembly,
         reruns,
         notes,
+        assumed,
     })
 }

@@ -14,6 +14,8 @@ use berth_sql::times::Times;
 use berth_types::{Actor, Code, Error, RowRules, SearchPath};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::{Claim, KeyUse};
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Options {
     /// How many copies a broadcast makes.
@@ -33,6 +35,10 @@ pub struct Options {
     /// Whether workers may keep summaries of its aggregates, and whether even of those that would save nothing.
     pub query_cache: bool,
     pub always_cache: bool,
+    /// Unless it is `Never`, the caller must prove what a plan has [assumed](crate::Plan::assumed).
+    pub keys: KeyUse,
+    /// What a plan must not assume.
+    pub doubted: Vec<Claim>,
     /// Whether it may use the plan that is kept for its [shape](berth_sql::shapes).
     pub uses_shapes: bool,
     /// Whether the optimiser runs the rules that a plan could do without.
@@ -72,6 +78,8 @@ impl Default for Options {
             view_rewrite: true,
             query_cache: true,
             always_cache: false,
+            keys: KeyUse::WhereTheyPay,
+            doubted: Vec::new(),
             uses_shapes: true,
             optional_rules: true,
             stored_text: false,

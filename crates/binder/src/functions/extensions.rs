@@ -38,6 +38,8 @@ const GENERAL: &[Function] = &extensions([
     same("struct", &[ANY], RECORD).variadic(),
     same("substr_index", &[TEXT, TEXT, INT8], TEXT),
     same("uuid", &[], TEXT).volatile(),
+    same("xxh3", &[INT8, INT8], INT8),
+    same("xxh3", &[TEXT, INT8], INT8),
 ]);
 
 const TIMES: &[Function] = &extensions([

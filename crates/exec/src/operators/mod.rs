@@ -28,7 +28,6 @@ mod join;
 mod key_table;
 mod leaves;
 mod like;
-mod locality;
 mod memoize;
 mod morsels;
 mod narrow;
@@ -119,7 +118,6 @@ pub(crate) fn compile(
             again: input(),
         }),
         Step::Undivided => Arc::new(morsels::Undivided(input())),
-        Step::Locality => locality::compile(input()),
         Step::Line(line) => Arc::new(profiled::Profiled { operator: input(), line: *line }),
     })
 }

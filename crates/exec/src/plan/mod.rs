@@ -157,12 +157,6 @@ impl Plan {
         self.then(Step::Undivided)
     }
 
-    /// Over one column of integers, it gives a bitmap of them. Over all runs' bitmaps, it gives one boolean, which is true
-    /// only if no value was in two partitions.
-    pub fn test_locality(self) -> Result<Plan> {
-        self.then(Step::Locality)
-    }
-
     /// Says which line of the fragment's outline its newest operators are profiled as.
     pub fn on_line(self, line: usize) -> Result<Plan> {
         self.then(Step::Line(line))

@@ -40,6 +40,7 @@ impl Distributor<'_> {
             Self::shifted_sums_once,
             Self::by_each_order,
             Self::distinct_ids_first,
+            Self::distinct_in_slices,
             Self::without_distinct,
             Self::sets_as_arrays,
             Self::before_outer_join,
@@ -77,7 +78,10 @@ impl Distributor<'_> {
         let has_phases =
             aggregate.calls.iter().all(|(_, call)| self.gains_by_phases(call, &aggregate, &input));
 
-        if aggregate.sets.is_none() && input.distribution.groups_by(&aggregate.groups) {
+        if aggregate.sets.is_none()
+            && (input.distribution.groups_by(&aggregate.groups)
+                || self.has_local_id(&aggregate.groups, &input))
+        {
             let local = input.clone().then(whole.clone());
             if !(has_phases && self.blocks_skew_splitting(&input, &local.tree)) {
                 return local;
@@ -99,10 +103,7 @@ impl Distributor<'_> {
         if input.distribution.as_single().is_some() || !has_phases {
             return self.bring_together(input, by).then(whole);
         }
-        let local = self.by_local_key(&aggregate, &input, |own, rows| {
-            own.in_two_phases(aggregate.clone(), rows, by.clone())
-        });
-        local.unwrap_or_else(|| self.in_two_phases(aggregate, loose, by))
+        self.in_two_phases(aggregate, loose, by)
     }
 
     /// Grouping sets take each row once for each set, so they had better take the groups of all their columns.

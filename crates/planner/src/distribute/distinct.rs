@@ -4,29 +4,28 @@
 //! Otherwise, where too many would meet in a few places, each argument is made distinct by a grouping of its
 //! own, and the results are joined on the groups.
 
+use berth_sql::functions::number::bits::SHIFT_RIGHT;
 use berth_sql::session::SESSION;
-use datafusion::common::JoinType;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, when};
+use datafusion::logical_expr::{Case, Expr, when};
 
 use super::levels::Levels;
 use super::{Distributor, Placed};
-use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
+use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// Fewer are merged sooner than the input is read again.
 const MERGED_VALUES_MAX: f64 = 1_000_000.0;
 /// The same for counts of integers, if no one set can be much longer than that. A set travels as one row.
 const MERGED_INTEGERS_MAX: f64 = 8_000_000.0;
 const QUICK_SET_VALUES_MAX: f64 = 1_250_000.0;
+/// So few take less time to merge than the input does to be read again.
+const FEW_VALUES_MAX: f64 = 100_000.0;
 
 /// What a value may take in a set, which cannot spill: with its copies in transit, and room for the set to double.
 const SET_VALUE_BYTES: u64 = 256;
 
 /// A set of values for each of more groups costs more than sending all their rows.
 const SETS_MAX: f64 = 1000.0;
-
-/// An argument, the column for its distinct values, and the calls on that column.
-type SharedArgument = (Expr, Col, Vec<(Col, Expr)>);
 
 impl Distributor<'_> {
     /// The aggregate with each run counting its own values, if those counts add up.
@@ -78,6 +77,33 @@ impl Distributor<'_> {
         }
     }
 
+    /// An aggregate with one count of distinct integers, as the sum of their counts in each [slice](Node::slice_of).
+    pub(super) fn distinct_in_slices(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        let mut arguments =
+            aggregate.calls.iter().filter(|(_, call)| is_distinct(call)).map(|(_, call)| counted(call));
+        let value = arguments.next()??;
+        if aggregate.sets.is_some()
+            || !self.assumptions.are_on()
+            || !arguments.all(|other| other == Some(value))
+            || is_sliced(aggregate, input)
+        {
+            return None;
+        }
+        let slice = input.slice_of(value, &aggregate.groups, self.columns, self.options.always_split)?;
+        let (mut levels, mut computed) = (Levels::default(), Vec::new());
+        for (column, call) in &aggregate.calls {
+            levels.add(*column, call, None, self.columns)?;
+        }
+        let finer = [&aggregate.groups[..], &[self.columns.holding(slice, &mut computed)]].concat();
+        let slices = Node::new(
+            Op::Aggregate(Aggregate::new(finer, levels.below)),
+            vec![Node::compute(input.clone(), computed)],
+        );
+        let sums =
+            Node::new(Op::Aggregate(Aggregate::new(aggregate.groups.clone(), levels.above)), vec![slices]);
+        Some(Node::compute(sums, levels.results))
+    }
+
     /// The same aggregate without DISTINCT calls, if that is worth it.
     pub(super) fn without_distinct(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let groups = input.estimate.groups(&aggregate.groups);
@@ -98,35 +124,58 @@ impl Distributor<'_> {
         if distinct_values(aggregate, input) <= merged_max.min(fitting)
             || !are_sets_slow
             || aggregate.sets.is_some()
+            || is_sliced(aggregate, input)
             || !input.is_repeatable(self.columns)
         {
             return None;
         }
+        // Few values are counted in the pass that the other calls need anyway.
+        let values = |argument: &Expr| groups * input.estimate.value(argument).distinct;
+        let is_few = |argument: &Expr| values(argument) <= FEW_VALUES_MAX.min(fitting) && !has_text;
+        let has_many =
+            aggregate.calls.iter().filter_map(|(_, call)| distinct_argument(call)).any(|it| !is_few(&it));
+        let stays = |argument: &Expr| has_many && is_few(argument);
         let mut plain = Vec::new();
-        let mut by_argument: Vec<SharedArgument> = Vec::new();
-        for (column, call) in &aggregate.calls {
-            let Some(argument) = distinct_argument(call) else {
-                plain.push((*column, call.clone()));
-                continue;
-            };
-            if by_argument.iter().all(|(other, ..)| *other != argument) {
-                by_argument.push((argument.clone(), self.columns.add_for(&argument).ok()?, vec![]));
+        let mut by_argument: Vec<(Expr, Vec<(Col, Expr)>)> = Vec::new();
+        for call in aggregate.calls.iter().cloned() {
+            match distinct_argument(&call.1).filter(|argument| !stays(argument)) {
+                None => plain.push(call),
+                Some(argument) => match by_argument.iter_mut().find(|(other, _)| *other == argument) {
+                    Some((_, calls)) => calls.push(call),
+                    None => by_argument.push((argument, vec![call])),
+                },
             }
-            let (_, value, calls) = by_argument.iter_mut().find(|(other, ..)| *other == argument)?;
-            let Expr::AggregateFunction(call) = call else { return None };
-            calls.push((*column, call.func.call(vec![value.expr()])));
         }
         let grouped =
             |groups, calls, input| Node::new(Op::Aggregate(Aggregate::new(groups, calls)), vec![input]);
-        let mut parts = Vec::from_iter(
-            (!plain.is_empty()).then(|| grouped(aggregate.groups.clone(), plain, input.clone())),
-        );
-        for (argument, value, calls) in by_argument {
+        let mut parts = Vec::new();
+        for (argument, calls) in by_argument {
+            let mut in_one_pass = |others: &[(Col, Expr)]| {
+                let part = Aggregate::new(aggregate.groups.clone(), [&calls[..], others].concat());
+                self.distinct_ids_first(&part, input).or_else(|| self.distinct_in_slices(&part, input))
+            };
+            if let Some(part) = in_one_pass(&plain).inspect(|_| plain.clear()).or_else(|| in_one_pass(&[])) {
+                parts.push(part);
+                continue;
+            }
+            let value = self.columns.add_for(&argument).ok()?;
+            let of_value = |(column, call): (Col, Expr)| match call {
+                Expr::AggregateFunction(call) => Some((column, call.func.call(vec![value.expr()]))),
+                _ => None,
+            };
             let values = Node::compute(input.clone(), vec![(value, argument)]);
             let values = grouped([&aggregate.groups[..], &[value]].concat(), vec![], values);
-            parts.push(grouped(aggregate.groups.clone(), calls, values));
+            parts.push(grouped(
+                aggregate.groups.clone(),
+                calls.into_iter().map(of_value).collect::<Option<_>>()?,
+                values,
+            ));
         }
-        parts.into_iter().reduce(|all, part| self.side_by_side(all, part, &aggregate.groups))
+        parts.splice(
+            ..0,
+            (!plain.is_empty()).then(|| grouped(aggregate.groups.clone(), plain, input.clone())),
+        );
+        parts.into_iter().reduce(|all, part| Node::side_by_side(all, part, &aggregate.groups, self.columns))
     }
 
     /// For many groups, `array_agg` keeps every value and the copies are dropped afterwards.
@@ -150,20 +199,6 @@ impl Distributor<'_> {
         (!sets.is_empty())
             .then(|| Node::compute(Node::new(Op::Aggregate(aggregate), vec![input.clone()]), sets))
     }
-
-    /// Joins two aggregates that have the same groups.
-    pub(super) fn side_by_side(&mut self, left: Tree, right: Tree, groups: &[Col]) -> Tree {
-        let copies: Vec<_> =
-            groups.iter().map(|group| (self.columns.add_copy(*group), group.expr())).collect();
-        let same = |(copy, group): &(Col, Expr)| {
-            binary_expr(group.clone(), Operator::IsNotDistinctFrom, copy.expr())
-        };
-        let conditions = copies.iter().map(same).collect();
-        let right = Node::compute(right, copies);
-        let own = right.output.iter().copied().filter(|column| !groups.contains(column)).collect();
-        let right = right.keep(&own);
-        Node::new(Op::Join(Join::new(JoinType::Inner, None, conditions, &left, &right)), vec![left, right])
-    }
 }
 
 /// How many values the states of its DISTINCT calls hold, over all groups.
@@ -171,6 +206,22 @@ pub fn distinct_values(aggregate: &Aggregate, input: &Node) -> f64 {
     let groups = input.estimate.groups(&aggregate.groups);
     let arguments = aggregate.calls.iter().filter_map(|(_, call)| distinct_argument(call));
     arguments.map(|argument| (groups * input.estimate.value(&argument).distinct).min(input.rows())).sum()
+}
+
+/// The column, if `call` counts its values.
+fn counted(call: &Expr) -> Option<Col> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    let ("count", [argument]) = (call.func.name(), &call.params.args[..]) else { return None };
+    Col::of(argument)
+}
+
+fn is_sliced(aggregate: &Aggregate, input: &Node) -> bool {
+    let is_slice = |(column, value): &(Col, Expr)| {
+        aggregate.groups.contains(column)
+            && matches!(value, Expr::ScalarFunction(shift) if shift.name() == SHIFT_RIGHT.name
+                && aggregate.calls.iter().any(|(_, call)| counted(call).is_some_and(|it| it.expr() == shift.args[0])))
+    };
+    matches!(&input.op, Op::Compute(values) if values.iter().any(is_slice))
 }
 
 pub fn is_distinct(call: &Expr) -> bool {

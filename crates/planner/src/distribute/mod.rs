@@ -35,7 +35,6 @@ mod join_graph;
 mod join_order;
 mod key_bitmaps;
 mod large_buckets;
-mod levels;
 mod local_keys;
 mod ordered;
 mod percentile;
@@ -63,8 +62,9 @@ use cost::Volume;
 use positions::Page;
 pub use ranges::has_ranges;
 
-use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree};
-use crate::{Options, rewrite};
+use crate::claims::{Assumed, KeyUse};
+use crate::tree::{Assumptions, Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree, is_exact};
+use crate::{Options, levels, rewrite};
 
 /// Larger literal tables are not sent to every instance inside the fragment plan.
 const LITERAL_ROWS_REPLICATED_MAX: f64 = 1000.0;
@@ -79,37 +79,41 @@ pub struct Placed {
     pub distribution: Distribution,
 }
 
-/// The tree with its exchanges, and how the runs of its last fragment add up to `result`.
+/// The tree with its exchanges, how the runs of its last fragment add up to `result`, and what it rests on.
 pub fn distribute(
     tree: &Tree,
     result: &[Col],
     columns: &mut Columns,
     options: &Options,
-) -> (Placed, Assembly) {
+) -> (Placed, Assembly, Vec<Assumed>) {
     let costs = Costs { workers: options.workers.max(1) as f64 };
     let result = result.iter().copied().collect();
-    let tree = &rewrite::rewritten(tree, &result, columns, options);
+    let mut assumptions = Assumptions::new(options);
+    let tree = &rewrite::rewritten(tree, &result, columns, options, &mut assumptions);
     let tree = &coarser::from_finer(tree, columns, options);
     let mut distributor = Distributor {
         columns,
         options,
         costs,
+        assumptions,
         in_place: false,
         shared: HashMap::new(),
         hidden: ColSet::new(),
     };
     let (placed, assembly) = distributor.result(tree, &result);
-    (Placed { tree: borrow::borrowed(&placed.tree, columns, options), ..placed }, assembly)
+    let assumed = distributor.assumptions.made;
+    (Placed { tree: borrow::borrowed(&placed.tree, columns, options), ..placed }, assembly, assumed)
 }
 
 /// The tree for one run that is given all its inputs, which needs no more exchanges than it has.
 pub fn in_place(tree: &Tree, result: &[Col], columns: &mut Columns) -> Tree {
-    let options = &Options { join_filters: Some(false), ..Options::default() };
+    let options = &Options { join_filters: Some(false), keys: KeyUse::Never, ..Options::default() };
     let costs = Costs { workers: 1.0 };
     let mut distributor = Distributor {
         columns,
         options,
         costs,
+        assumptions: Assumptions::new(options),
         in_place: true,
         shared: HashMap::new(),
         hidden: ColSet::new(),
@@ -121,6 +125,7 @@ struct Distributor<'a> {
     columns: &'a mut Columns,
     options: &'a Options,
     costs: Costs,
+    assumptions: Assumptions,
     /// Tables are taken to be wholly in the one run, whatever their layout.
     in_place: bool,
     shared: HashMap<*const Node, Placed>,
@@ -410,12 +415,6 @@ fn needed_values(values: &[(Col, Expr)], needed: &ColSet) -> (Vec<(Col, Expr)>, 
     let values: Vec<_> = values.iter().filter(|(column, _)| needed.contains(column)).cloned().collect();
     let used = needed | &Col::used_by(values.iter().map(|value| &value.1));
     (values, used)
-}
-
-/// Whether equal values of this type cannot be told apart, as 1.0 and 1.00 can.
-fn is_exact(kind: &DataType) -> bool {
-    use DataType::*;
-    kind.is_integer() || matches!(kind, Boolean | Utf8View | Decimal128(..) | Date32 | Timestamp(..))
 }
 
 /// Which of `keys` to hash by: those that are `wanted` if they have enough values, else all.

@@ -23,7 +23,7 @@ impl Distributor<'_> {
         let grouped = |calls| {
             Node::new(Op::Aggregate(Aggregate::new(aggregate.groups.clone(), calls)), vec![input.clone()])
         };
-        Some(self.side_by_side(grouped(own), grouped(others), &aggregate.groups))
+        Some(Node::side_by_side(grouped(own), grouped(others), &aggregate.groups, self.columns))
     }
 }
 

@@ -126,7 +126,7 @@ impl Distributor<'_> {
         groups.sort_unstable();
         groups.dedup();
         let totals = Node::new(Op::Aggregate(Aggregate::new(groups.clone(), calls)), vec![input.clone()]);
-        Some(self.side_by_side(input.clone(), totals, &groups))
+        Some(Node::side_by_side(input.clone(), totals, &groups, self.columns))
     }
 }
 

@@ -232,9 +232,6 @@ impl<'a> Lowering<'a> {
     }
 
     fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {
-        if aggregate.tests_locality() {
-            return self.output(input)?.test_locality();
-        }
         // Each bucket's result would be made from only that bucket of the other inputs.
         let joins_buckets = || {
             let read = self.inputs.iter().skip(self.next_input).take(input.leaves().len());

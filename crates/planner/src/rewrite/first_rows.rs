@@ -19,7 +19,8 @@ impl Rewriter<'_> {
 
     /// Each row of an outer join's preserved side gives at least one, so the first of the join come from its first.
     pub(super) fn top_before_join(&mut self, order: &[SortKey], fetch: usize, input: &Tree) -> Option<Tree> {
-        let fewer = self.joined_to_first(order, fetch, input)?;
+        let fewer =
+            self.joined_to_first(order, fetch, input).or_else(|| self.likely_first(order, fetch, input))?;
         Some(Node::new(Op::Sort { order: order.to_vec(), fetch: Some(fetch), early: false }, vec![fewer]))
     }
 
@@ -47,7 +48,8 @@ impl Rewriter<'_> {
             return None;
         }
         inputs[side] = self.joined_to_first(order, fetch, &preserved).unwrap_or_else(|| {
-            Node::new(Op::Sort { order: order.to_vec(), fetch: Some(fetch), early: false }, vec![preserved])
+            let rows = self.likely_first(order, fetch, &preserved).unwrap_or(preserved.clone());
+            Node::new(Op::Sort { order: order.to_vec(), fetch: Some(fetch), early: false }, vec![rows])
         });
         Some(
             Node::compute(Node::new(joined.op.clone(), inputs), others)

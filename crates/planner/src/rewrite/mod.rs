@@ -8,15 +8,22 @@
 //! | `totals` | calls that all pass over the same rows; an aggregate of an aggregate | a filter; one aggregate |
 //! | `numerics` | a sum of numerics of varying scale | sums of decimals |
 //! | `first_rows` | a top N of an outer join; a filter on a rank | a top N, or a join, further down |
+//! | `likely_first` | a top N of inner joins to large tables | the joins of a few more rows, or else of all |
+//! | `symmetric` | `sum(DISTINCT value + digest) - sum(DISTINCT digest)` | a sum that takes each id once |
+//! | `single_rows` | groups or distinct values of a unique id; an outer join that only repeats rows for a set | none |
 //! | here | an outer join to a unique key whose columns nobody reads | its preserved side |
 //!
 //! Invariant: a rewrite gives the same rows, and computes nothing that may fail for a row that did not reach it before.
 
 mod conditions;
+mod digests;
 mod evaluate;
 mod filters;
 mod first_rows;
+mod likely_first;
 mod numerics;
+mod single_rows;
+mod symmetric;
 mod time;
 mod totals;
 
@@ -28,15 +35,26 @@ use datafusion::logical_expr::Expr;
 
 pub use self::totals::plain_call;
 use crate::Options;
-use crate::tree::{Col, ColSet, Columns, Node, Op, Tree};
+use crate::tree::{Assumptions, Col, ColSet, Columns, Node, Op, Tree};
+
+/// For each row of either side.
+const JOINED_ROW_NS: f64 = 5.0;
 
 /// A tree that gives the same `result`.
-pub fn rewritten(tree: &Tree, result: &ColSet, columns: &mut Columns, options: &Options) -> Tree {
-    Rewriter { columns, is_forced: options.always_split, shared: HashMap::new() }.tree(tree, result)
+pub fn rewritten(
+    tree: &Tree,
+    result: &ColSet,
+    columns: &mut Columns,
+    options: &Options,
+    assumptions: &mut Assumptions,
+) -> Tree {
+    Rewriter { columns, assumptions, is_forced: options.always_split, shared: HashMap::new() }
+        .tree(tree, result)
 }
 
 struct Rewriter<'a> {
     columns: &'a mut Columns,
+    assumptions: &'a mut Assumptions,
     /// Whatever is right is done, however few the rows are.
     is_forced: bool,
     /// A tree that is shared must stay so.
@@ -51,6 +69,9 @@ impl Rewriter<'_> {
         if let Some(side) = self.without_unread_side(tree, &needed) {
             return self.tree(side, &needed).keep(&output);
         }
+        if let Some(plain) = self.without_digests(tree, &needed).or_else(|| self.without_finer_groups(tree)) {
+            return self.tree(&plain, &needed).keep(&output);
+        }
         let mut op = tree.op.clone();
         let used = &needed | &without_unread_values(&mut op, &needed);
         let input = |input: &Tree| match &op {
@@ -60,6 +81,11 @@ impl Rewriter<'_> {
                 self.shared.entry(Rc::as_ptr(input)).or_insert(whole).clone()
             }
             Op::Union => self.tree(input, &needed).keep(&needed),
+            Op::Aggregate(aggregate)
+                if self.assumptions.are_on() && single_rows::ignores_repeats(aggregate) =>
+            {
+                self.tree(&single_rows::without_repeats(input, &used, self.columns), &used)
+            }
             _ => self.tree(input, &used),
         };
         let inputs = tree.inputs.iter().map(input).collect::<Vec<_>>();
@@ -78,16 +104,24 @@ impl Rewriter<'_> {
     }
 
     /// The side of a join that gives each of its rows exactly once, if nothing is `needed` of the other.
-    fn without_unread_side<'t>(&self, tree: &'t Node, needed: &ColSet) -> Option<&'t Tree> {
+    fn without_unread_side<'t>(&mut self, tree: &'t Node, needed: &ColSet) -> Option<&'t Tree> {
         let Op::Join(join) = &tree.op else { return None };
         let kept = match join.kind {
             JoinType::Left | JoinType::LeftMark => 0,
             JoinType::Right | JoinType::RightMark => 1,
             _ => return None,
         };
-        let is_idle = tree.inputs[kept].has(needed)
-            && (join.mark.is_some() || join.matches_once(1 - kept, &tree.inputs[1 - kept], self.columns));
-        is_idle.then(|| &tree.inputs[kept])
+        let (kept, other, keys) =
+            (&tree.inputs[kept], &tree.inputs[1 - kept], join.keys_of(1 - kept, self.columns));
+        let saved_ns = JOINED_ROW_NS * (kept.rows() + other.rows());
+        (kept.has(needed) && (join.mark.is_some() || self.is_unique_by(other, &keys, saved_ns)))
+            .then_some(kept)
+    }
+
+    /// Like [`Node::is_unique_by`], but by claims too if they would save so much.
+    fn is_unique_by(&mut self, rows: &Node, known: &ColSet, saved_ns: f64) -> bool {
+        let claims = rows.unique_if(known, self.columns, Some(self.assumptions));
+        claims.is_some_and(|claims| self.assumptions.accept(claims, saved_ns))
     }
 }
 

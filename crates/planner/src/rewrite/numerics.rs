@@ -4,12 +4,13 @@
 //! does. But a sum has the greatest scale of its terms. So each branch is added up as a decimal, and then the branches.
 
 use berth_sql::functions::number::arithmetic::Arithmetic;
-use berth_sql::functions::number::casts::{TO_NUMERIC, under_to_numeric};
+use berth_sql::functions::number::casts::{self, TO_NUMERIC, under_to_numeric};
 use berth_sql::numeric::{Numeric, forms};
 use berth_types::NUMERIC;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Case, Expr, lit, when};
 
+use super::digests::{arguments, integer};
 use super::totals::plain_call;
 use super::{Rewriter, computed, written_out};
 use crate::rollups::rollup::Function;
@@ -58,15 +59,14 @@ impl Rewriter<'_> {
     fn sum_of_decimals(&mut self, call: &Expr, input: &Node, calls: &mut Vec<(Col, Expr)>) -> Option<Expr> {
         let sum = plain_call(call).filter(|call| call.func.name() == "sum")?;
         let (argument, filter) = (&sum.params.args[0], sum.params.filter.as_deref());
-        let of_one_scale = |value| Fixed::of(value, self.columns).filter(|it| it.places == it.places_min);
-        if let Some(fixed) = of_one_scale(argument) {
-            return Some(self.sum_where(fixed.value, filter.cloned(), calls));
+        if let Some(decimal) = self.as_decimal(argument) {
+            return Some(self.sum_where(decimal, filter.cloned(), calls));
         }
         let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(otherwise) }) = argument else {
             return None;
         };
         let ([(test, then)], None) = (&when_then_expr[..], filter) else { return None };
-        let (then, otherwise) = (of_one_scale(then)?.value, of_one_scale(otherwise)?.value);
+        let (then, otherwise) = (self.as_decimal(then)?, self.as_decimal(otherwise)?);
         if !self.is_total(&then, input) || !self.is_total(&otherwise, input) {
             return None;
         }
@@ -83,6 +83,11 @@ impl Rewriter<'_> {
         };
         let both = Arithmetic::Add.call(vec![first.clone(), second.clone()]);
         when(first.clone().is_null(), second.clone()).when(second.is_null(), first).otherwise(both).ok()
+    }
+
+    /// If all its values have one scale.
+    pub(super) fn as_decimal(&self, numeric: &Expr) -> Option<Expr> {
+        Fixed::of(numeric, self.columns).filter(|it| it.places == it.places_min).map(|it| it.value)
     }
 
     fn sum_where(&mut self, decimal: Expr, filter: Option<Expr>, calls: &mut Vec<(Col, Expr)>) -> Expr {
@@ -134,6 +139,19 @@ impl Fixed {
                     a.places_min.max(b.places_min)
                 };
                 new(call.func.call(vec![a.value, b.value]), Some(least))
+            }
+            _ if let Some([value, digits, places, _]) = arguments(numeric, "numeric_fit") => {
+                let (digits, places) = (integer(digits)?, integer(places)?);
+                let fits =
+                    |it: &Fixed| i128::from(it.places) == places && i128::from(it.whole) <= digits - places;
+                new(Fixed::of(value, columns).filter(fits)?.value, None)
+            }
+            _ if let Some([value, places]) = arguments(numeric, "numeric_floor") => {
+                let fixed = Fixed::of(value, columns).filter(|_| integer(places) == Some(0))?;
+                let Expr::ScalarFunction(floor) = numeric else { return None };
+                let (floor, form) =
+                    (floor.func.call(vec![fixed.value, places.clone()]), forms::fixed(fixed.whole + 1, 0)?);
+                new(casts::call(floor, &NUMERIC, &form).ok()?, None)
             }
             Expr::Case(choice) => {
                 let mut choice = choice.clone();

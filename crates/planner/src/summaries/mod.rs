@@ -64,15 +64,6 @@ impl<'a> Path<'a> {
         let paths =
             linear_paths(below, columns).into_iter().filter(|path| path.can_regroup(aggregate, columns));
         let path = paths.max_by(|a, b| a.merit().total_cmp(&b.merit())).ok_or(None)?;
-        // It is the plan for ids that are not local, and is not expected to run.
-        let is_verdict = |leaf: &&Node| {
-            leaf.inputs
-                .iter()
-                .any(|source| matches!(&source.op, Op::Aggregate(test) if test.tests_locality()))
-        };
-        if path.key.is_none() && leaves.iter().any(is_verdict) {
-            return Err(None);
-        }
         require(aggregate.sets.is_none(), "it has grouping sets")?;
         require(aggregate.calls.iter().all(|(_, call)| has_small_states(call)), "it lists or orders values")?;
         let is_volatile = aggregate.calls.iter().any(|(_, call)| call.is_volatile());

@@ -69,6 +69,12 @@ pub fn substitute(expr: &Expr, mut with: impl FnMut(Col) -> Expr) -> Expr {
     replaced.data().expect("the rewriter cannot fail")
 }
 
+/// Whether equal values of this type cannot be told apart, as 1.0 and 1.00 can.
+pub fn is_exact(kind: &DataType) -> bool {
+    use DataType::*;
+    kind.is_integer() || matches!(kind, Boolean | Utf8View | Decimal128(..) | Date32 | Timestamp(..))
+}
+
 impl Columns {
     /// Each is [numbered](Col::numbered) by its position.
     pub fn of_table(table: &berth_types::Table) -> Columns {

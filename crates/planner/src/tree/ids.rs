@@ -1,64 +1,58 @@
 //! *Ids*: a bucketed table's columns of integers, never NULL, of which each value has only a few rows.
 
-use std::sync::{Arc, LazyLock};
-
-use arrow::datatypes::DataType;
+use berth_sql::functions::number::bits::SHIFT_RIGHT;
 use berth_types::Layout;
-use datafusion::common::internal_err;
-use datafusion::logical_expr::{AggregateUDF, Expr, Volatility, create_udaf};
+use datafusion::logical_expr::{Expr, lit};
 
-use super::{Aggregate, Col, Columns, Node, Op, Scan, Side};
+use super::{Col, Columns, Node, Op, Scan, Side};
 
 const ROWS_FOR_EACH_ID_MAX: u64 = 32;
-
-/// Only a name. The test must know where each partition ends, and so has an operator of its own.
-static LOCALITY: LazyLock<AggregateUDF> = LazyLock::new(|| {
-    let accumulator = Arc::new(|_: datafusion::logical_expr::function::AccumulatorArgs| {
-        internal_err!("the test of locality has no accumulator")
-    });
-    create_udaf(
-        "locality",
-        vec![],
-        DataType::Boolean.into(),
-        Volatility::Immutable,
-        accumulator,
-        Arc::default(),
-    )
-});
+/// Groups of fewer values shrink the rows well, and their summary can be corrected.
+const SLICED_VALUES_MIN: f64 = 100_000.0;
+const SLICE_SPAN: f64 = 65_536.0;
+/// With fewer, a set costs more than their groups do.
+const SLICE_VALUES_MIN: f64 = 128.0;
 
 impl Node {
-    /// If `column` has the values of an id: the scan that they come from, and their position in its batches.
+    /// If `column` has only values of a bucketed table's: the scan that they come from, and their position in its batches.
+    pub fn source_of(&self, column: Col, columns: &Columns) -> Option<(&Scan, usize)> {
+        let lineage = self.lineage(column, columns);
+        let adds_nulls = |(node, column): &(&Node, Col)| matches!(&node.op, Op::Join(join) if node.side_passing(*column).is_none_or(|side| Side::of(join.kind)[side].null_extended));
+        let (Node { op: Op::Scan(scan), .. }, own) = *lineage.last()? else { return None };
+        let at = scan.columns.iter().position(|(column, _)| *column == own)?;
+        (scan.view.is_none()
+            && scan.state.table.layout != Layout::Replicated
+            && !lineage.iter().any(adds_nulls))
+        .then_some((scan, at))
+    }
+
+    /// The same, if those are an id's.
     pub fn source_of_id(&self, column: Col, columns: &Columns) -> Option<(&Scan, usize)> {
-        let side = self.inputs.iter().position(|input| input.output.contains(&column));
-        match &self.op {
-            Op::Scan(scan) if scan.view.is_none() && scan.state.table.layout != Layout::Replicated => {
-                let at = scan.columns.iter().position(|(own, _)| *own == column)?;
-                let (position, state) = (scan.columns[at].1, &scan.state);
-                let distinct = state.columns.get(position)?.distinct;
-                (columns.kind(column).is_integer()
-                    && !state.table.columns[position].nullable
-                    && distinct.saturating_mul(ROWS_FOR_EACH_ID_MAX) > state.rows)
-                    .then_some((scan, at))
-            }
-            Op::Compute(values) if let Some((_, value)) = values.iter().find(|(own, _)| *own == column) => {
-                self.inputs[0].source_of_id(columns.unchanged(value)?, columns)
-            }
-            Op::Filter(_) | Op::Compute(_) => self.inputs[side?].source_of_id(column, columns),
-            Op::Join(join) if join.gives_side(side?) && !Side::of(join.kind)[side?].null_extended => {
-                self.inputs[side?].source_of_id(column, columns)
-            }
-            _ => None,
-        }
-    }
-}
-
-impl Aggregate {
-    /// Either stage of [`berth_exec::Plan::test_locality`].
-    pub fn test_of_locality(tested: Col, result: Col) -> Aggregate {
-        Aggregate::new(vec![], vec![(result, LOCALITY.call(vec![tested.expr()]))])
+        self.source_of(column, columns).filter(|(Scan { columns: read, state, .. }, at)| {
+            let (own, position) = read[*at];
+            columns.kind(own).is_integer()
+                && !state.table.columns[position].nullable
+                && state
+                    .columns
+                    .get(position)
+                    .is_some_and(|it| it.distinct.saturating_mul(ROWS_FOR_EACH_ID_MAX) > state.rows)
+        })
     }
 
-    pub fn tests_locality(&self) -> bool {
-        matches!(&self.calls[..], [(_, Expr::AggregateFunction(call))] if call.func.name() == LOCALITY.name())
+    /// If `groups` have many distinct values of `column`, which lie close together: their upper bits, by which sets of them
+    /// are divided into *slices*. Those stay small, and spread evenly over a shuffle.
+    pub fn slice_of(&self, column: Col, groups: &[Col], columns: &Columns, is_forced: bool) -> Option<Expr> {
+        let (source, own) = self.lineage(column, columns).pop()?;
+        let (values, groups) = (self.estimate.column(column), self.estimate.groups(groups));
+        let (span, all) =
+            (values.range.map(|(low, high)| high - low)?, (groups * values.distinct).min(self.rows()));
+        let pays = values.distinct >= SLICED_VALUES_MIN
+            && all >= SLICE_VALUES_MIN * groups * (span / SLICE_SPAN).ceil();
+        let bits = if is_forced { 2 } else { SLICE_SPAN.log2() as i32 };
+        // Values of the bucket key need not travel at all.
+        (columns.kind(column).is_signed_integer()
+            && matches!(&source.op, Op::Scan(scan) if !scan.is_bucketed_within(&[own]))
+            && (pays || is_forced))
+            .then(|| SHIFT_RIGHT.call(vec![column.expr(), lit(bits)]))
     }
 }

@@ -3,6 +3,7 @@
 //! It holds DataFusion's expressions, but none of its names: there are no aliases and no projections,
 //! only columns that an operator adds and the list of those that it passes on.
 
+mod assumptions;
 pub mod barrier;
 mod bucket_sets;
 mod columns;
@@ -13,6 +14,7 @@ mod files;
 mod ids;
 mod inexact;
 pub mod key_bitmaps;
+mod lineage;
 pub mod loans;
 mod order;
 mod ties;
@@ -27,14 +29,15 @@ use arrow::datatypes::DataType;
 use berth_sql::search::{any_expression, ignores_order, round_read_by};
 use berth_types::{BucketSet, ColumnRange, Layout, RollupId, TableState};
 use datafusion::common::{JoinType, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest, binary_expr};
 
 use crate::JoinStrategy;
 use estimate::Estimate;
 
+pub use assumptions::Assumptions;
 pub use berth_exec::Phase;
 pub use bucket_sets::{intersect, unite};
-pub use columns::{Col, ColSet, Columns, substitute};
+pub use columns::{Col, ColSet, Columns, is_exact, substitute};
 pub use distribution::{Distribution, Route, Space};
 pub use files::Files;
 
@@ -197,6 +200,19 @@ impl Node {
 
     pub fn compute(input: Tree, values: Vec<(Col, Expr)>) -> Tree {
         if values.is_empty() { input } else { Node::new(Op::Compute(values), vec![input]) }
+    }
+
+    /// Joins two aggregates that have the same groups.
+    pub fn side_by_side(left: Tree, right: Tree, groups: &[Col], columns: &mut Columns) -> Tree {
+        let copies: Vec<_> = groups.iter().map(|group| (columns.add_copy(*group), group.expr())).collect();
+        let same = |(copy, group): &(Col, Expr)| {
+            binary_expr(group.clone(), Operator::IsNotDistinctFrom, copy.expr())
+        };
+        let conditions = copies.iter().map(same).collect();
+        let right = Node::compute(right, copies);
+        let own = right.output.iter().copied().filter(|column| !groups.contains(column)).collect();
+        let right = right.keep(&own);
+        Node::new(Op::Join(Join::new(JoinType::Inner, None, conditions, &left, &right)), vec![left, right])
     }
 
     /// Passes on only those columns that are `needed`.

@@ -1,20 +1,34 @@
-//! What keys and constraints prove of an operator's rows. Each test may say no where it could say yes.
+//! What keys, constraints and claims prove of an operator's rows. Each test may say no where it could say yes.
 
 use datafusion::logical_expr::Operator;
 
 use super::conditions::comparison;
-use super::{Col, ColSet, Columns, Join, Node, Op, Phase, Side};
+use super::{Assumptions, Col, ColSet, Columns, Join, Node, Op, Phase, Side};
+use crate::claims::Claim;
 
 impl Node {
     /// Whether no two rows agree in all of `known`, even with NULLs taken for equal.
     pub fn is_unique_by(&self, known: &ColSet, columns: &Columns) -> bool {
-        let below = |more: ColSet| self.inputs[0].is_unique_by(&(known | &more), columns);
+        self.unique_if(known, columns, None).is_some()
+    }
+
+    /// The claims that would make it so, of those which `guesses` finds likely.
+    pub fn unique_if(
+        &self,
+        known: &ColSet,
+        columns: &Columns,
+        guesses: Option<&Assumptions>,
+    ) -> Option<Vec<Claim>> {
+        let below = |more: ColSet| self.inputs[0].unique_if(&(known | &more), columns, guesses);
         match &self.op {
-            Op::Scan(scan) => {
+            Op::Scan(scan) if scan.view.is_none() => {
                 let key = &scan.state.table.primary_key;
-                let is_known =
-                    |part: &usize| scan.columns.iter().any(|(own, at)| at == part && known.contains(own));
-                scan.view.is_none() && !key.is_empty() && key.iter().all(is_known)
+                let known =
+                    Vec::from_iter(scan.columns.iter().filter(|it| known.contains(&it.0)).map(|it| it.1));
+                match !key.is_empty() && key.iter().all(|part| known.contains(part)) {
+                    true => Some(Vec::new()),
+                    false => Some(vec![guesses?.of_uniqueness(scan, &known)?]),
+                }
             }
             Op::Filter(conditions) => {
                 let fixed = conditions.iter().filter_map(comparison).filter(|test| test.1 == Operator::Eq);
@@ -26,26 +40,33 @@ impl Node {
             }
             Op::Aggregate(aggregate) => {
                 let is_known = |key: &Col| known.contains(key) && !columns.kind(*key).is_floating();
-                aggregate.phase == Phase::Whole
+                (aggregate.phase == Phase::Whole
                     && !aggregate.is_early
                     && aggregate.sets.is_none()
-                    && aggregate.groups.iter().all(is_known)
+                    && aggregate.groups.iter().all(is_known))
+                .then(Vec::new)
             }
             Op::Barrier | Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } => below(ColSet::new()),
             Op::Shared(pairs) => {
                 let there = pairs.iter().filter(|(here, _)| known.contains(here)).map(|(_, there)| *there);
-                self.inputs[0].is_unique_by(&there.collect(), columns)
+                self.inputs[0].unique_if(&there.collect(), columns, guesses)
             }
-            Op::Join(join) => {
-                let own = |side: usize| known & &self.inputs[side].output.iter().copied().collect();
-                (0..2).find(|side| join.gives_side(*side) && !own(*side).is_empty()).is_some_and(|side| {
-                    !Side::of(join.kind)[side].null_extended
-                        && self.inputs[side].is_unique_by(&own(side), columns)
-                        && (!join.gives_side(1 - side)
-                            || join.matches_once(1 - side, &self.inputs[1 - side], columns))
-                })
-            }
-            _ => false,
+            Op::Join(join) => (0..2).filter(|side| join.gives_side(*side)).find_map(|side| {
+                let own = known & &self.inputs[side].output.iter().copied().collect();
+                if own.is_empty() || Side::of(join.kind)[side].null_extended {
+                    return None;
+                }
+                let mut claims = self.inputs[side].unique_if(&own, columns, guesses)?;
+                if join.gives_side(1 - side) {
+                    claims.extend(self.inputs[1 - side].unique_if(
+                        &join.keys_of(1 - side, columns),
+                        columns,
+                        guesses,
+                    )?);
+                }
+                Some(claims)
+            }),
+            _ => None,
         }
     }
 
@@ -64,7 +85,11 @@ impl Node {
 impl Join {
     /// Whether no row of the other side matches two of `input`, which is side number `side`.
     pub fn matches_once(&self, side: usize, input: &Node, columns: &Columns) -> bool {
-        let keys = self.keys.iter().filter_map(|(left, right)| columns.unchanged([left, right][side]));
-        input.is_unique_by(&keys.collect(), columns)
+        input.is_unique_by(&self.keys_of(side, columns), columns)
+    }
+
+    /// The columns of side number `side` that a row of the other side fixes.
+    pub fn keys_of(&self, side: usize, columns: &Columns) -> ColSet {
+        self.keys.iter().filter_map(|(left, right)| columns.unchanged([left, right][side])).collect()
     }
 }

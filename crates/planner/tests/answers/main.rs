@@ -118,6 +118,8 @@ async fn check_query(
                 .unwrap(),
             always_split: rng.random_bool(0.3),
             join_filters: *[None, Some(true)].choose(rng).unwrap(),
+            // Its statistics are random, and nothing here proves a claim.
+            keys: berth_planner::KeyUse::Never,
             ..Options::default()
         };
         let mut outlines = String::new();

@@ -27,7 +27,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         "coalesce nullif nvl nvl2 only_row limit_count offset_count arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape add_in_zone
-         make_date make_time interval_trunc bits_as_integer units_between sample_identity row_serial
+         make_date make_time interval_trunc bits_as_integer units_between sample_identity row_serial xxh3
          date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims

@@ -32,6 +32,7 @@ pub mod subscripts;
 pub mod text;
 mod time_series;
 pub mod windows;
+mod xxh3;
 
 use std::sync::Arc;
 
@@ -120,6 +121,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     text::unicode::NORMALIZE,
     time::FROM_EPOCH,
     time::ROUND,
+    xxh3::XXH3,
     zone::ADD,
     zone::AT_ZONE,
     zone::ITEMS_AT_ZONE,
