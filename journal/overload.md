@@ -35,3 +35,18 @@ A gate in the client, which let in each 100 ms of tiles together and newest firs
 - **Newest first turns a level queue into a growing one,** since waiting clients collect at its back. Among 100 clients the slowest page went from 9 s to 23. So a cohort is passed for 7 s at most. Their p95 is now 6.4 to 9.1 s, where it is 5.8 to 7.3 without a gate: that is the price.
 
 At ten times the capacity a cohort is a second's work, and the goodput is 0.73 to 0.86. Named pages whose tiles are spread over 500 ms keep 0.87 to 1.00 at 4 times.
+
+## On a real cluster
+
+`bench/run overload --rows 8e6 --workers 1 --no-pin --duration 25`, with the feed and two coordinators. **These runs do not show that 70% of the capacity is kept.** Other work overloaded the host five times,
+and the worker's part of a core swung between 0.4 and 0.7, so the capacity was not known. No checked answer was wrong, and commits had a p95 of 0.34 s at most.
+
+| Run | Offered, a second | Within 3 s | Refused | Trends | p95 from 10 s after it |
+|---|---|---|---|---|---|
+| First | 3.8, 7.2, 9.6 | 4.4, 6.0, 8.7 | none | 1.0, 0.88, 0.77 | 0.3 to 0.4 s |
+| | 19 | 12.3 | 29% | 0.75 | 0.7 s |
+| Second, on a busier host | 18, 24, 48 | 8.0, 5.4, 2.5 | 53%, 76%, 93% | 0.98, 0.55, 0.59 | 1.2, 3.2, 8.3 s |
+| Third, at a higher priority | 24, 48 | 10.2, 6.1 | 56%, 86% | 0.59, 0.60 | 1.7, 0.6 s |
+
+In the second, even the calm 6 a second seem to have been past the capacity. In the third the worker ran or waited for a core all the time, and about 80% and 74% of the answered tiles were those of pages in time (*arithmetic*, from the metrics).
+Nearly every whole page was in time, so what is lost is torn pages. The driver sent tiles up to 73 ms late, which is most of a cohort. A later shutting of the gate should mend some of that, and has not been tried.

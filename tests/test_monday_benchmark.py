@@ -19,7 +19,7 @@ from cluster import ROOT, ask
 
 sys.path.append(str(ROOT / "bench"))
 import programs
-from monday import background, driver, host, score, setup, traffic
+from monday import background, driver, host, overload, score, setup, traffic
 from monday.berth import Berth
 from monday.check import Answer, check, utc
 from monday.dashboards import LOOKER_KINDS
@@ -148,6 +148,19 @@ def test_an_answer_with_now_must_be_that_of_an_instant_while_it_ran(oracle):
 
     assert is_right(range(after, after + 1)) and is_right(range(before - 1, after + 1))
     assert not is_right(range(before - 1, after))
+
+
+def test_an_overload_counts_only_whole_pages_in_time():
+    pages = [Sample("trend", 0, 1), Sample("account", 1, 2), Sample("trend", 2, 4), Sample("account", 3, math.inf)]
+    tiles = [*pages, Sample("total", 3, 1)]
+    figures = overload.figures(Record(pages=[*pages, Sample("account", 15, 0.5)], tiles=tiles), (0, 4, 1), capacity=1)
+    assert figures == {
+        "in_time_of_capacity": 0.5,
+        "useful_of_answered_tiles": 0.5,
+        "trends_of_their_share": 1,
+        "failed_of_offered": 0.25,
+        "p95_s_after": 0.5,
+    }
 
 
 def test_the_check_ends_though_an_answer_takes_for_ever(oracle, monkeypatch):

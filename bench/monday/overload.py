@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from monday import command, score, timed
-from monday.driver import Driver, Sample
+from monday.driver import Driver, Record, Sample
 from monday.oracle import Oracle
 from monday.setup import SETUPS, Setup
 from monday.traffic import Traffic, Visit
@@ -60,16 +60,23 @@ def _arrivals(seed: int, phases: list[Phase], capacity: float) -> Iterator[float
             yield at_s
 
 
-def _figures(pages: list[Sample], phase: Phase, capacity: float) -> dict[str, float]:
-    start_s, end_s, _ = phase
+def figures(record: Record, phase: Phase, capacity: float) -> dict[str, float]:
+    (start_s, end_s, _), pages = phase, record.pages
+    tiles = score.between(record.tiles, start_s, end_s)
     offered, after = score.between(pages, start_s, end_s), score.between(pages, end_s + RECOVERY_S, end_s + CALM_S)
     in_time = [page for page in offered if page.took_s <= GOAL_S]
+    # A page's tiles are all due at its own time.
+    timely = {page.due_s for page in in_time}
 
     def trends(some: list[Sample]) -> float:
         return sum(page.name == "trend" for page in some) / max(len(some), 1)
 
     return {
         "in_time_of_capacity": round(len(in_time) / (end_s - start_s) / capacity, 2),
+        # It does not depend on what other work has left of the host.
+        "useful_of_answered_tiles": round(
+            sum(tile.due_s in timely for tile in tiles) / max(len(tiles) - score.failures(tiles), 1), 2
+        ),
         "trends_of_their_share": round(trends(in_time) / (trends(offered) or 1), 2),
         "failed_of_offered": round(score.failures(offered) / max(len(offered), 1), 2),
         "p95_s_after": round(score.percentile(after, 0.95), 2),
@@ -95,9 +102,7 @@ def main() -> None:
         driver = _run(options, setup, oracle, timed.at_their_times(visits, setup))
         checked = command.checked_answers(options, oracle, driver)
     for phase in overloads:
-        print(
-            f"times={phase[2]:g}", *map("{0[0]}={0[1]}".format, _figures(driver.record.pages, phase, capacity).items())
-        )
+        print(f"times={phase[2]:g}", *map("{0[0]}={0[1]}".format, figures(driver.record, phase, capacity).items()))
     last = {"capacity": round(capacity, 1), "commits_p95_s": round(score.percentile(driver.record.commits, 0.95), 2)}
     last |= {"checked": checked.checked, "wrong": len(checked.problems)} | score.own_figures(driver.record)
     print(*map("{0[0]}={0[1]}".format, last.items()))
