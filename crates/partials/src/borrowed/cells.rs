@@ -54,17 +54,12 @@ impl Cells {
     }
 }
 
-/// The rows that have none of these `keys` NULL.
-pub fn with_keys(keys: &[Cells]) -> Option<NullBuffer> {
-    keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.nulls.as_ref()))
-}
-
 impl Dictionary {
     pub fn find(&self, text: &str) -> Option<i64> {
         self.positions.get(text.as_bytes()).copied()
     }
 
-    fn add(&mut self, text: &str) -> i64 {
+    pub fn add(&mut self, text: &str) -> i64 {
         self.find(text).unwrap_or_else(|| {
             let (text, position) = (Bytes::copy_from_slice(text.as_bytes()), self.texts.len() as i64);
             self.bytes += TEXT_BYTES + text.len();

@@ -25,7 +25,7 @@ use crate::summary::{decode, encode};
 
 /// About the most rows that a hull may have: for each row of the row group's file, and in all.
 const HULL_ROWS_FOR_EACH_MAX: u64 = 8;
-const HULL_ROWS_MAX: u64 = 1 << 17;
+const HULL_ROWS_MAX: u64 = 1 << 18;
 /// So few are put in a table in microseconds.
 const HULL_ROWS_ALWAYS: u64 = 2048;
 /// What changes with every commit is written to disk no more often. An older record is only found to be stale.
@@ -33,7 +33,9 @@ const REWRITTEN_AFTER_S: u64 = 30;
 /// A smaller part is soon merged, and its tally soon made again.
 const WRITTEN_TALLY_ROWS_MIN: u64 = 2048;
 const HELD_BYTES_MAX: usize = 2 << 20;
-const ROWS_MADE_IN_A_US: usize = 100;
+const ROWS_MADE_IN_A_US: usize = 50;
+/// A table reaches this part of a row group's keys beyond them. If keys are in no order, it then serves the next ones too.
+const MARGIN: u128 = 32;
 
 type Hull = RangeInclusive<i64>;
 
@@ -50,7 +52,7 @@ pub struct Lender {
     buckets: FxHashMap<Bucket, Vec<LenderPart>>,
     /// Of those.
     held_bytes: usize,
-    last_table: Option<(Bucket, Hull, Table)>,
+    last_table: Option<(Bucket, Span, Table)>,
 }
 
 struct Lent {
@@ -198,11 +200,11 @@ impl Lender {
         if stale.is_empty() {
             return Ok(found);
         }
-        self.load_table(bucket, &hull).await?;
         let fact_keys = match fact_keys {
             Some(keys) => keys,
             None => self.read_keys(bucket, &alone).await?,
         };
+        self.load_table(bucket, self.span_of(&fact_keys)).await?;
         let Some((.., table)) = &self.last_table else { return Ok(none()) };
         let partners = table.partners(&fact_keys);
         for (column, digest) in stale {
@@ -246,14 +248,17 @@ impl Lender {
         self.read(&self.fact_keys, bucket, vec![group.clone()], Vec::new()).try_collect().await
     }
 
-    /// It may be wider than it need be.
-    fn hull_of(&self, keys: &[Chunk]) -> Hull {
-        let Some(Blocks { key, shift }) = self.loan.blocks else { return 0..=0 };
+    /// Of the key that makes the blocks. It may be wider than it need be.
+    fn span_of(&self, keys: &[Chunk]) -> Span {
+        let Some(Blocks { key, .. }) = self.loan.blocks else { return Span::ALL };
         let each = keys.iter().map(|chunk| chunk.columns[key].to_numbers().expect("blocks are of integers"));
-        let (least, greatest) = each.fold((i64::MAX, i64::MIN), |(least, greatest), own| {
-            (least.min(own.least), greatest.max(own.greatest))
-        });
-        least >> shift..=greatest >> shift
+        each.map(|own| Span { least: own.least.into(), greatest: own.greatest.into() })
+            .fold(Span::NONE, Span::join)
+    }
+
+    fn hull_of(&self, keys: &[Chunk]) -> Hull {
+        let (least, greatest) = self.span_of(keys).integers().into_inner();
+        self.loan.blocks.map_or(0..=0, |Blocks { shift, .. }| least >> shift..=greatest >> shift)
     }
 
     /// Of the keys in `hull`.
@@ -347,15 +352,15 @@ impl Lender {
         Ok(new)
     }
 
-    /// Makes the last table one that has all the rows in `hull`, or none if they do not fit.
-    async fn load_table(&mut self, bucket: Bucket, hull: &Hull) -> Result<()> {
-        self.last_table.take_if(|(own, known, _)| {
-            *own != bucket || hull.start() < known.start() || known.end() < hull.end()
-        });
+    /// Makes the last table one that has all the rows in `span`, or none if they do not fit.
+    async fn load_table(&mut self, bucket: Bucket, span: Span) -> Result<()> {
+        self.last_table.take_if(|(own, known, _)| *own != bucket || known.join(span) != *known);
         if self.last_table.is_some() {
             return Ok(());
         }
-        let span = self.span(hull);
+        let margin = (span.width() / MARGIN) as i128;
+        let span =
+            Span { least: span.least.saturating_sub(margin), greatest: span.greatest.saturating_add(margin) };
         let parts =
             self.buckets[&bucket].iter().filter(|own| own.span.overlaps(&span)).map(|own| own.part.clone());
         let within = |Blocks { key, .. }| RuntimeFilter { column: key, test: Test::Between(span.integers()) };
@@ -363,7 +368,7 @@ impl Lender {
             self.read(&self.rows, bucket, parts.collect(), Vec::from_iter(self.loan.blocks.map(within)));
         let shape = (self.loan.keys.len(), self.rows.columns.len());
         let table = Table::of(chunks, shape, 2 * HULL_ROWS_MAX as usize, self.driver.reserve()).await?;
-        self.last_table = table.map(|table| (bucket, hull.clone(), table));
+        self.last_table = table.map(|table| (bucket, span, table));
         Ok(())
     }
 }

@@ -19,6 +19,7 @@ mod cells;
 mod lender;
 mod lookup;
 mod tally;
+mod words;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -110,7 +111,9 @@ impl Borrower {
         ranges: Key,
         borrowing: Arc<Borrowing>,
     ) -> Result<Vec<(RowGroup, Beside)>> {
-        let mut rest = Vec::from_iter(groups.extract_if(.., |it| it.rows() < borrowing.loans.group_rows_min));
+        let mut rest = Vec::from_iter(
+            groups.extract_if(.., |it| it.part().segment_rows() < borrowing.loans.group_rows_min as u64),
+        );
         let mut wide = Vec::from_iter(groups.into_iter().map(|group| (group, Beside::default())));
         if !wide.is_empty() {
             for lender in self.lenders.lock().await.iter_mut() {

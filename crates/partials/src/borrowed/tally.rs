@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::cells::{Cells, Dictionary, with_keys};
+use super::cells::{Cells, Dictionary};
 use crate::rows::Digest;
 
 const ENTRY_BYTES: usize = size_of::<i64>() + size_of::<u128>();
@@ -93,24 +93,22 @@ impl Sums {
         while let Some(chunk) = chunks.try_next().await? {
             let mut dictionaries = Vec::from_iter(chunk.columns.iter().map(|_| Dictionary::default()));
             let all = Cells::all(&chunk, &mut dictionaries);
-            let [low, high] = [seed, mix(seed)].map(|seed| hashes(&all, &dictionaries, seed));
-            let (has_keys, mut run) = (with_keys(&all[..keys]), None::<(i64, Digest)>);
-            for row in (0..chunk.rows).filter(|row| has_keys.as_ref().is_none_or(|it| it.is_valid(*row))) {
-                let block = blocks.map_or(0, |Blocks { key, shift }| all[key].values[row] >> shift);
-                self.add(run.take_if(|(own, _)| *own != block), adds);
-                run.get_or_insert((block, Digest::default())).1 +=
-                    u128::from(high[row]) << 64 | u128::from(low[row]);
+            let [mut low, mut high] = [seed, mix(seed)].map(|seed| hashes(&all, &dictionaries, seed));
+            // A row with a NULL key joins nothing.
+            for nulls in all[..keys].iter().flat_map(|key| &key.nulls) {
+                (!nulls.inner()).set_indices().for_each(|row| (low[row], high[row]) = (0, 0));
             }
-            self.add(run, adds);
+            let (values, shift) =
+                blocks.map_or((&all[0].values, u64::BITS), |it| (&all[it.key].values, it.shift));
+            let mut digests =
+                low.iter().zip(&high).map(|(low, high)| Wrapping(u128::from(*high) << 64 | u128::from(*low)));
+            let block = |value: &i64| value.checked_shr(shift).unwrap_or(0);
+            for run in values.chunk_by(|a, b| block(a) == block(b)) {
+                let digest: Digest = digests.by_ref().take(run.len()).sum();
+                *self.0.entry(block(&run[0])).or_default() += if adds { digest } else { -digest };
+            }
         }
         Ok(())
-    }
-
-    #[inline]
-    fn add(&mut self, run: Option<(i64, Digest)>, adds: bool) {
-        if let Some((block, digest)) = run {
-            *self.0.entry(block).or_default() += if adds { digest } else { -digest };
-        }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::tree::{Col, ColSet, Columns, Join, Node, Op, Scan, Side, Tree};
 use crate::{JoinStrategy, Options};
 
 /// With fewer, checking a bucket's columns against what the feed has changed takes as long as the join.
-const BUCKET_ROWS_MIN: f64 = 16_384.0;
+const BUCKET_ROWS_MIN: f64 = 8192.0;
 /// The table of a smaller one stays in a core's cache, and is looked up about as fast as a column is read.
 const LENDER_BUCKET_ROWS_MIN: f64 = 4096.0;
 /// Columns are made and read for all the facts in the window, whereas a join gets only those that the filters leave.
