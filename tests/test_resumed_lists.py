@@ -102,3 +102,11 @@ def test_a_table_and_its_two_lists_go_back_together(t):
     load_elsewhere(t, "t", "second", 11), t.save("snapshot", "b"), t.load(3), load_elsewhere(t, "t", "second", 12)
     t.db.execute("; ".join(f"RESTORE TABLE {it} FROM SNAPSHOT {t.schema}_b" for it in ("t", "done", "second")))
     assert (t.load(3), load_elsewhere(t, "t", "second", 12), t.rows()) == (None, None, [1, 2, 3, 11, 12])
+
+
+@pytest.mark.parametrize("between", ["SELECT 1", "UPDATE t SET n = 1 WHERE n = 1"])
+def test_a_table_that_goes_forward_again_may_have_parts_that_its_list_has_lost(db, t, between):
+    db.execute(between), t.save("snapshot", "b"), restore(t, "t"), restore(t, "done")
+    check_repeats(t, 2)
+    restore(t, "t", "b")
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])

@@ -79,3 +79,27 @@ def test_resume_knows_the_parts_of_a_table_that_was_renamed_before_the_upgrade_e
     new.execute("UPDATE done SET table_name = 'u'")
     t.db = new
     assert resume_in_u(t) == ("42710", [1, 2])
+
+
+@pytest.mark.parametrize("how", ["label", "resume"])
+def test_another_cluster_skips_the_old_loads_that_no_restore_concerns(
+    start_cluster, half_upgraded, tmp_path_factory, how  # noqa: F811
+):
+    cluster, old, new = half_upgraded
+    old.execute("DROP TABLE t")
+    t = Loads(old, tmp_path_factory.mktemp("loads"), how)
+    t.load(1), t.save("snapshot", "a"), t.load(2)
+    old.close()
+    for node in cluster.workers[1], cluster.coordinators[0], cluster.workers[2]:
+        upgrade.replace(cluster, node, BERTH)
+    new.execute("FINISH UPGRADE")
+    t.db = new
+    t.restore("snapshot", "a"), new.execute(f"BACKUP TO '{t.folder}/lacking'")
+    check_repeats(t, 2)
+    new.execute(f"BACKUP TO '{t.folder}/whole'")
+    with start_cluster(workers=1).connect() as t.db:
+        t.db.execute(f"RESTORE FROM '{t.folder}/lacking'")
+        assert (t.load(2), t.rows()) == ("42710", [1])
+    with start_cluster(workers=1).connect() as t.db:
+        t.db.execute(f"RESTORE FROM '{t.folder}/whole'")
+        check_repeats(t, 3)

@@ -143,7 +143,7 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>, is_whole: bool) ->
     }
     for saved in &mut tables {
         (saved.holdings, saved.gaps, saved.cuts) =
-            snapshot.table_labels_for_backup(&saved.definition, labels.earlier.len());
+            snapshot.table_labels_for_backup(&saved.definition, &labels.earlier);
     }
     Manifest {
         format: match (labels.loads.is_empty(), has_limits || !is_whole) {

@@ -8,6 +8,7 @@ use berth_types::{ClusterId, RelationKind, Result, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::labels::digest_of;
+use crate::labels::earlier::Entry;
 use crate::labels::holdings::{Restored, Restores};
 use crate::labels::lineage::Past;
 use crate::labels::loads::{Moment, Name};
@@ -75,12 +76,17 @@ impl Snapshot {
         BackupLabels { cluster: self.cluster, version: self.version, mark, earlier: self.labels(), loads }
     }
 
-    /// Its holdings, its gaps among so many earlier labels, and its cuts.
-    pub fn table_labels_for_backup(&self, table: &Table, earlier: usize) -> (Holdings, Vec<Gap>, Vec<Cut>) {
+    /// Its holdings, its gaps among the backup's `earlier` labels, and its cuts.
+    pub fn table_labels_for_backup(&self, table: &Table, earlier: &[Label]) -> (Holdings, Vec<Gap>, Vec<Cut>) {
         let holdings = self.holdings_at(table, self.version);
-        let gaps = holdings.restores.as_ref().and_then(|_| Gap::over(0..earlier)).into_iter().collect();
+        let gap = holdings.restores.as_ref().and_then(|restores| {
+            let is_concerned = |it: &&Entry| restores.concern(Moment { cluster: self.cluster, version: it.1 });
+            let concerned = HashSet::<_>::from_iter(self.labels.earlier().filter(is_concerned).map(|it| it.0));
+            let first = earlier.iter().position(|label| label.2.is_some_and(|it| concerned.contains(&it.1)));
+            Gap::over(first?..earlier.len())
+        });
         let cuts = holdings.restores.iter().map(|it| cut(it.oldest_taken_us, it.restored_us)).collect();
-        (if self.records_loads() { holdings } else { Holdings::default() }, gaps, cuts)
+        (if self.records_loads() { holdings } else { Holdings::default() }, Vec::from_iter(gap), cuts)
     }
 
     /// They have its own id among the earlier ones, and all of its names.

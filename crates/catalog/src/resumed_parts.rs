@@ -217,7 +217,7 @@ impl Snapshot {
             return None;
         }
         // The table may have the same files by parts that have left the list.
-        if is_newly_undone && unlisted.values().any(|(_, holding)| *holding == Holding::Whole) {
+        if is_newly_undone && unlisted.values().any(|(_, holding)| *holding != Holding::Lacked) {
             return None;
         }
         // A list that went back to the same moment was right about all that it had then.

@@ -52,7 +52,7 @@ impl Labels {
         self.by_role.get(&role).into_iter().flat_map(|own| own.iter())
     }
 
-    fn earlier(&self) -> impl Iterator<Item = &Entry> {
+    pub fn earlier(&self) -> impl Iterator<Item = &Entry> {
         self.by_role.values().flat_map(|own| own.iter())
     }
 
