@@ -22,15 +22,20 @@ A commit's own sync may carry one step's zeros. That was not timed.
 The spare is torn until the copy is synced, as a file has always been while a checkpoint is written to it. The other file is whole then.
 After the copy, rot leaves a later state than it did before. If the spare is too short and the disk is full, it stays as it is, and the scrub tries again every 10 s.
 
-## A former keeper: open
+## A former keeper: fixed
 
-I had missed this one. A worker that loses its seat gets no more requests, so it keeps its log for good, encrypted. `test_a_former_keeper_loses_the_log_from_before_a_purge` shows it.
+I had missed this one. A worker that loses its seat got no more requests, so it kept its log for good, encrypted.
 
-It cannot just delete the files. Its last term is what leads a restored etcd to the present keepers, and its chain is what `--accept-loss-after` goes on from if they are all lost.
-Nor can it take a later checkpoint under its old ballot, whose seal covers the ballot, or claim the present ballot without a seat, since repairs weigh such claims.
+| Way | Verdict |
+|---|---|
+| Delete its files | Its last term is what leads a restored etcd to the present keepers. With two former keepers of three emptied, one old disk could hide a change of keepers |
+| Send it a later checkpoint, as a learner that no quorum counts | My first design. Every repair would have to tell a learner from a keeper |
+| **Keep its term and the position of its tip, and erase the bytes** | Chosen. It claims what it did before, so no repair decides otherwise, and the proof of safety stands |
 
-The best design that I found, not built: the leader sends an unseated worker the present term and a chosen checkpoint, which it stores as a learner that no quorum counts.
-That keeps both uses, with newer contents. `verdict.rs` must then tell a learner from a keeper, so it needs the keepers' simulation, and a feature version.
+Only a fetch from it fails, and that is needed only once the store and all later keepers are lost. `--accept-loss-after` then names the worker to stop. Before, it could go on from that worker's old copy, which is just what the purge was to erase.
+The leader tells eight other workers at each look, in turn and for ever, since any may come back with an old disk. It keeps no list of who has answered, and waits for no reply.
+It needs feature version 8. The keepers' simulation runs it with every version taken for a purge. With looks alone it erased only 326 chains in 500 runs, so there a coordinator also tells them as soon as it publishes. Then 10,000 runs erased 7,834, and broke no promise.
+The test first asked for one in each run, as those of other hazards do, and failed on that count: a run replaces only about one keeper. It now asks for as many in all, from twice the runs.
 
 ## A column's sample: fixed
 
@@ -51,13 +56,31 @@ The catalog merges those with the samples of the commits since the purge began, 
 Commits during a purge are weighed only roughly: one before its bucket's seal began counts twice, and each leaves out what would not get into the old sample.
 The old sample stays whenever the old ranges do. It needs feature version 8.
 
-## The count of distinct values: open
+## The count of distinct values: fixed
 
 I had missed this one too. It is a HyperLogLog of 512 registers, which only grow. A value's hash picks a register by 9 bits, and may raise it to the count of its leading zeros.
-So whoever has the catalog or a backup, and the live rows, can test a guess of an erased value, if that value set a register. `test_a_backup_lacks_the_register_of_a_purged_value` shows it.
+So whoever had the catalog or a backup, and the live rows, could test a guess of an erased value, if that value set a register.
 
-A sample cannot give the registers back, and clearing them would wreck the estimates of joins. Counting again would hash every value of the table in each purge, where now only files with deleted rows are read whole.
-The best design that I found, not built: each sealed file stores the registers of its columns, at most 512 bytes for each, and a purge merges those. It needs a new part in both formats of files, and one full read of each older file.
+| Way | Verdict |
+|---|---|
+| Clear the registers | It would wreck the estimates of joins |
+| Keep the count, and draw the registers at random | Every known value that is loaded again counts anew, so the count could double with each purge |
+| Lower only the registers that a deleted value set | The holes tell as much, and ordinary seals have dropped rows before the purge sees them |
+| Each sealed file stores its registers, and a purge merges those | The cost would follow what changed. But every seal and merge would hash all its values, on the path of a feed, and both formats need a new part. Not built. It becomes necessary once files lie where reading them is dear |
+| **The voter that measures a purge's seal hashes all its values** | Chosen. It read every column of floats already. The registers travel with the samples, without their zeros, and without those that earlier buckets have raised |
+
+A purge that follows no delete keeps the last one's registers and samples. The counts are also better for it: they used to include every value that a table ever had.
+`VACUUM` copies a table whose dropped column had values, which the registers told, so that is now a flag of its own.
+
+Workers' CPU for 8 million rows of 8 columns, in two alternating runs on a busy machine. Their load took 12 to 16 s.
+
+| `VACUUM` | Before | After |
+|---|---|---|
+| The first | 0.56, 0.49 s | 1.44, 2.02 s |
+| After one row is deleted | 0.45, 0.47 s | 0.87, 1.60 s |
+| Again, with no delete | 0.21, 0.14 s | 0.21, 0.56 s |
+
+So the count costs up to a tenth of a load, once for each `purge-after`. It was not measured on a table that is larger than memory.
 
 ## etcd's files: open
 

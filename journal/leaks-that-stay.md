@@ -20,4 +20,7 @@ A key for each worker, with a coordinator's signed permit for each fetch, would 
 
 ## What a purge leaves of the catalog
 
-See [Erasing the catalog](erasing-the-catalog.md), for etcd's files, former keepers and the count of distinct values. Each has a design, so none is shown to have no fix.
+See [Erasing the catalog](erasing-the-catalog.md), for etcd's files. That has a design, so it is not shown to have no fix.
+
+A label has 48 bits of a digest of its rows, so that another role's repeat is refused. Whoever can recognise those rows can test a guess of them, so one of the two must give.
+To drop the digest at a purge would double that repeat, and to let it match any rows would let a role block a load by its label alone.

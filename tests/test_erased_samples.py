@@ -71,3 +71,27 @@ def test_estimates_follow_the_old_rows_through_a_purge_under_a_feed(start_cluste
         # Of 300,000 and 600,000, by more than five standard deviations. Even spreads would give 2 and 66,000.
         assert 140_000 < estimate(db, "t", "word = 'old'") < 460_000
         assert estimate(db, "t", "amount < 100000") > 400_000
+
+
+def test_a_backup_lacks_the_register_of_a_purged_value(db, tmp_path):
+    db.execute("CREATE TABLE words AS SELECT 'kept' AS word")
+    [before] = summaries_in_backup(db, "words", tmp_path / "before")
+    db.execute("INSERT INTO words VALUES ('hush')")
+    db.execute("DELETE FROM words WHERE word = 'hush'")
+    db.execute("VACUUM words")
+    [after] = summaries_in_backup(db, "words", tmp_path / "after")
+    assert after["registers"] == before["registers"]
+
+
+def test_a_purge_counts_the_distinct_values_that_a_load_of_its_rows_does(db, tmp_path):
+    rows = (
+        "SELECT n, n % 7 AS few, NULLIF(n % 900, 0)::numeric / 4 AS sparse, md5(n::text) AS word FROM generate_series"
+    )
+    db.execute(f"CREATE TABLE thinned WITH (buckets = 5) AS {rows}(1, 90000) n")
+    db.execute("ALTER TABLE thinned ADD later INT DEFAULT 7")
+    for last in 40_000, 300:
+        db.execute(f"DELETE FROM thinned WHERE n > {last}")
+        db.execute("VACUUM thinned"), db.execute("VACUUM thinned")
+        db.execute("DROP TABLE IF EXISTS loaded; CREATE TABLE loaded AS TABLE thinned")
+        purged, loaded = (summaries_in_backup(db, it, tmp_path / f"{it}{last}") for it in ("thinned", "loaded"))
+        assert [it["registers"] for it in purged] == [it["registers"] for it in loaded]

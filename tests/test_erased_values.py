@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from cluster import ask, wait_until
-from keepers import cut_power, first_rows, start
+from keepers import cut_power, first_rows, keepers_of, paused, start
 from test_keys import SECRET, copy, files_with, keep_secret
 from test_named_snapshots import notices_of
 from test_snapshots import as_of, take_automatic
@@ -166,3 +166,23 @@ def test_a_backup_lacks_a_small_greatest_value_once_that_is_erased(db, tmp_path)
     db.execute("VACUUM two")
     db.execute(f"BACKUP TABLE two TO '{tmp_path}'")
     assert not [path for path in tmp_path.rglob("*") if path.is_file() and b"487.0" in path.read_bytes()]
+
+
+def test_a_former_keeper_loses_the_log_from_before_a_purge(start_cluster):
+    cluster = start_cluster(workers=6)
+    wait_until(lambda: len(keepers_of(cluster)) == 5, "five keepers")
+    cluster.sql("CREATE TABLE t AS SELECT 98765.4321::float8 AS salary")
+    former = keepers_of(cluster)[0]
+    with paused([former]):
+        wait_until(lambda: former not in (now := keepers_of(cluster)) and len(now) == 5, "another keeper")
+    present = keepers_of(cluster)[0]
+    formers, presents = kept_by(former), kept_by(present)
+    assert formers and presents
+    cluster.sql("DELETE FROM t")
+    cluster.sql("VACUUM t")
+    wait_until(lambda: not presents & kept_by(present), "a keeper's log to be gone", 120)
+    wait_until(lambda: not formers & kept_by(former), "a former keeper's log to be gone", 120)
+    # It can have a seat again.
+    present.kill(), former.restart()
+    wait_until(lambda: former in keepers_of(cluster), "its seat")
+    cluster.sql("INSERT INTO t VALUES (1)")

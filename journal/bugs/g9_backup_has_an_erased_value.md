@@ -13,9 +13,8 @@ Two checkpoints follow, 15 s apart, which trim the log. The keepers then get a c
 
 **Elsewhere.** One `NaN` or infinity made a commit forget the range of the finite values beside it. The log is also trimmed when a replaced table or a snapshot goes that had outlasted a purge.
 
-**What is left.** etcd's write-ahead log and free pages keep deleted entries until etcd reuses them. A [former keeper](../erasing-the-catalog.md) keeps its log. A column's count of distinct values may keep bits of the hash of an erased value.
+**What is left.** etcd's write-ahead log and free pages keep deleted entries until etcd reuses them. [The rest](../erasing-the-catalog.md) was erased later.
 
-**Test.** `tests/test_erased_values.py`, `crates/catalog/tests/purges.rs`. In `tests/test_open_secrets.py`, `test_etcds_files_lose_the_values_of_a_purged_row` and
-`test_a_backup_lacks_the_register_of_a_purged_value` are expected to fail.
+**Test.** `tests/test_erased_values.py`, `crates/catalog/tests/purges.rs`. In `tests/test_open_secrets.py`, `test_etcds_files_lose_the_values_of_a_purged_row` is expected to fail.
 
 **Cost.** One replica of each bucket reads its directories and its columns of floats in each purge. That was not timed. It needs feature version 7, and a table that was purged before needs a `VACUUM`.

@@ -83,7 +83,10 @@ def test_resume_knows_the_parts_of_a_table_that_was_renamed_before_the_upgrade_e
 
 @pytest.mark.parametrize("how", ["label", "resume"])
 def test_another_cluster_skips_the_old_loads_that_no_restore_concerns(
-    start_cluster, half_upgraded, tmp_path_factory, how  # noqa: F811
+    start_cluster,
+    half_upgraded,  # noqa: F811
+    tmp_path_factory,
+    how,
 ):
     cluster, old, new = half_upgraded
     old.execute("DROP TABLE t")

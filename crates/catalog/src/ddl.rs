@@ -336,6 +336,7 @@ impl Snapshot {
             purges: 0,
             purging_since_s: None,
             ranges_after_purge: None,
+            is_recounted: false,
             late_purges: 0,
             is_copy: false,
             history: History::new(vec![Head::EMPTY; buckets as usize]),

@@ -10,7 +10,7 @@
 //!
 //! Invariant: when the count rises, no sealed file of the table has a row that was deleted before the purge began. The
 //! ranges of its columns are then those of these files and of later commits, so they hold every live row, as expiry needs.
-//! Their samples are of the same rows.
+//! Their samples and sketches are of the same rows.
 
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ use crate::{SealState, Snapshot};
 
 /// Before it, the catalog kept the least and greatest values of rows that were purged.
 const MEASURING_SINCE_FEATURE_VERSION: u32 = 7;
-/// Before it, a column's sample kept bits of the hashes of such values.
+/// Before it, a column's sample and sketch kept bits of the hashes of such values.
 const SAMPLING_SINCE_FEATURE_VERSION: u32 = 8;
 
 impl Snapshot {
@@ -104,7 +104,9 @@ impl Snapshot {
         }
         retained.ranges_after_purge =
             (self.feature_version >= MEASURING_SINCE_FEATURE_VERSION).then(Ranges::default);
-        if self.feature_version >= SAMPLING_SINCE_FEATURE_VERSION {
+        // That takes a read of every row.
+        retained.is_recounted &= since_s.is_none();
+        if self.feature_version >= SAMPLING_SINCE_FEATURE_VERSION && !retained.is_recounted {
             let columns = Arc::make_mut(&mut retained.columns);
             columns.iter_mut().for_each(|summary| summary.redrawn = Some(RangedSample::default()));
         }
@@ -129,6 +131,7 @@ impl Snapshot {
         let Some(ranges) = retained.ranges_after_purge.take() else {
             return columns.iter_mut().for_each(|summary| summary.redrawn = None);
         };
+        retained.is_recounted |= columns.iter().any(|summary| summary.redrawn.is_some());
         columns.iter_mut().enumerate().for_each(|(at, summary)| summary.set_range(ranges.get(at)));
         state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
     }

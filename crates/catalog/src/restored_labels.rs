@@ -77,11 +77,17 @@ impl Snapshot {
     }
 
     /// Its holdings, its gaps among the backup's `earlier` labels, and its cuts.
-    pub fn table_labels_for_backup(&self, table: &Table, earlier: &[Label]) -> (Holdings, Vec<Gap>, Vec<Cut>) {
+    pub fn table_labels_for_backup(
+        &self,
+        table: &Table,
+        earlier: &[Label],
+    ) -> (Holdings, Vec<Gap>, Vec<Cut>) {
         let holdings = self.holdings_at(table, self.version);
         let gap = holdings.restores.as_ref().and_then(|restores| {
-            let is_concerned = |it: &&Entry| restores.concern(Moment { cluster: self.cluster, version: it.1 });
-            let concerned = HashSet::<_>::from_iter(self.labels.earlier().filter(is_concerned).map(|it| it.0));
+            let is_concerned =
+                |it: &&Entry| restores.concern(Moment { cluster: self.cluster, version: it.1 });
+            let concerned =
+                HashSet::<_>::from_iter(self.labels.earlier().filter(is_concerned).map(|it| it.0));
             let first = earlier.iter().position(|label| label.2.is_some_and(|it| concerned.contains(&it.1)));
             Gap::over(first?..earlier.len())
         });

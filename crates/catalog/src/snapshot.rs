@@ -154,6 +154,9 @@ pub(crate) struct Retained {
     /// Of the buckets that the purge under way has sealed, and of the commits since it began. None if some are unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ranges_after_purge: Option<berth_types::Ranges>,
+    /// Its last purge has left its columns' samples and sketches with no deleted row.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_recounted: bool,
     /// See [`Snapshot::late_purges`].
     #[serde(default)]
     pub late_purges: u32,

@@ -1,35 +1,21 @@
 //! What is known of a column's values, in a form that commits can add to.
 
-use berth_types::{ColumnStats, RangedSample, Sample, Samples};
+use berth_types::{ColumnStats, RangedSample, Sample, Samples, Sketch};
 use serde::{Deserialize, Serialize};
 
-/// 512 registers: a standard error of 4.6%, for half a kilobyte in each commit.
-const REGISTER_BITS: u32 = 9;
-const REGISTERS: usize = 1 << REGISTER_BITS;
-
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ColumnSummary {
     pub range: Option<(f64, f64)>,
     pub nulls: u64,
-    /// A HyperLogLog sketch of the values' hashes.
-    registers: Vec<u8>,
+    registers: Sketch,
+    /// Before a purge counted them again. Snapshots and dropped columns may have them still.
+    #[serde(default)]
+    had_values: bool,
     #[serde(default)]
     sample: Sample,
     /// Of the buckets that the purge under way has sealed, and of the commits since it began. None if some are unknown.
     #[serde(default)]
     pub(crate) redrawn: Option<RangedSample>,
-}
-
-impl Default for ColumnSummary {
-    fn default() -> Self {
-        ColumnSummary {
-            range: None,
-            nulls: 0,
-            registers: vec![0; REGISTERS],
-            sample: Sample::default(),
-            redrawn: None,
-        }
-    }
 }
 
 impl ColumnSummary {
@@ -44,8 +30,7 @@ impl ColumnSummary {
 
     #[inline]
     pub fn add_hash(&mut self, hash: u64) {
-        let register = &mut self.registers[hash as usize % REGISTERS];
-        *register = (*register).max(hash.leading_zeros().min(u64::BITS - REGISTER_BITS) as u8 + 1);
+        self.registers.add_hash(hash);
     }
 
     fn add_range(&mut self, (least, greatest): (f64, f64)) {
@@ -60,12 +45,11 @@ impl ColumnSummary {
         }
         self.sample.merge(&other.sample, [own_range, other.range, self.range]);
         if let Some(redrawn) = &mut self.redrawn {
-            redrawn.add(other.range, &other.sample);
+            redrawn.add(other.range, &other.sample, &other.registers);
         }
         self.nulls += other.nulls;
-        for (mine, theirs) in self.registers.iter_mut().zip(&other.registers) {
-            *mine = (*mine).max(*theirs);
-        }
+        self.registers.merge(&other.registers);
+        self.had_values |= other.had_values;
     }
 
     /// Takes its own, by position, from the samples of a purge's seals.
@@ -80,40 +64,30 @@ impl ColumnSummary {
     pub(crate) fn set_range(&mut self, range: Option<(f64, f64)>) {
         self.sample.narrow(std::mem::replace(&mut self.range, range), range);
         if let Some(redrawn) = self.redrawn.take() {
-            self.sample = redrawn.within(range);
+            self.had_values = self.has_values();
+            (self.sample, self.registers) = redrawn.within(range);
         }
     }
 
-    /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that
-    /// `known` becomes, gives the same as before, and zeros compress to next to nothing.
+    /// Leaves out what would not change `known`.
     pub fn omit_known(&mut self, known: &ColumnSummary) {
         self.sample.omit_known(&known.sample);
-        for (mine, theirs) in self.registers.iter_mut().zip(&known.registers) {
-            *mine = if *mine > *theirs { *mine } else { 0 };
-        }
+        self.registers.omit_known(known.redrawn.as_ref().map_or(&known.registers, |it| &it.sketch));
     }
 
     /// Whether any row ever had one.
     pub(crate) fn has_values(&self) -> bool {
-        self.registers.iter().any(|rank| *rank > 0)
+        self.had_values || !self.registers.is_empty()
     }
 
     pub fn stats(&self, rows: u64) -> ColumnStats {
-        let distinct = (self.distinct().round() as u64).min(rows.saturating_sub(self.nulls));
+        let distinct = (self.registers.distinct().round() as u64).min(rows.saturating_sub(self.nulls));
         ColumnStats {
             range: self.range,
             distinct,
             nulls: self.nulls,
             spread: self.sample.spread(self.range, distinct),
         }
-    }
-
-    fn distinct(&self) -> f64 {
-        let count = REGISTERS as f64;
-        let sum: f64 = self.registers.iter().map(|&rank| 1.0 / (1u64 << rank) as f64).sum();
-        let estimate = 0.7213 / (1.0 + 1.079 / count) * count * count / sum;
-        let empty = self.registers.iter().filter(|&&rank| rank == 0).count();
-        if estimate <= 2.5 * count && empty > 0 { count * (count / empty as f64).ln() } else { estimate }
     }
 }
 

@@ -62,7 +62,9 @@ fn common_values_after(feature_version: u32, is_last_sampled: bool) -> Vec<u16> 
         let (mut change, mut sample, mut samples) =
             (publish(bucket, 1, Some(0.0)), Sample::default(), Samples::default());
         (0..20).for_each(|_| sample.add(0.0, value, Some(0.0), Some((0.0, 0.0))));
-        samples.add(0, Some((0.0, 0.0)), &sample);
+        let mut sketch = Sketch::default();
+        (0..1000).for_each(|other| sketch.add_hash(hash::mix(other)));
+        samples.add(0, Some((0.0, 0.0)), &sample, &sketch);
         if let Change::PublishSeals { ranges: Some(measures), .. } = &mut change
             && let Measures::Ranges(ranges) = measures.clone()
         {

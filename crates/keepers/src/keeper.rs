@@ -3,7 +3,7 @@
 use berth_types::{Incarnation, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Chain, Held, Position, Reply, Request, Status, Term};
+use crate::{Ballot, Chain, Checkpoint, Held, Position, Reply, Request, Status, Term};
 
 /// It may start many times before a term next reaches it. Then a few will do.
 const STARTS_MAX: usize = 1024;
@@ -23,6 +23,7 @@ pub struct Keeper {
     /// Of each entry.
     sizes: Vec<u64>,
     entries_bytes: u64,
+    is_erased: bool,
 }
 
 /// One write to a keeper's disk. The first on a disk is whole, and so is what [`Record::then`] makes of it.
@@ -69,6 +70,7 @@ impl Keeper {
             positions: Vec::new(),
             sizes: Vec::new(),
             entries_bytes: 0,
+            is_erased: false,
         }
     }
 
@@ -99,8 +101,24 @@ impl Keeper {
             {
                 self.decide_to_keep(term, chain)
             }
+            Request::Erase { term, up_to } => self.decide_to_erase(term, *up_to),
             _ => None,
         }
+    }
+
+    /// A majority have held all of its chain that was chosen, under a later term than its own.
+    fn decide_to_erase(&self, published: &Term, up_to: Version) -> Option<Record> {
+        let is_earlier = |own: &&Term| (own.ballot, own.step) < (published.ballot, published.step);
+        let (own, tip) = (self.term.as_ref().filter(is_earlier)?, *self.positions.last()?);
+        let checkpoint = Some(Checkpoint { position: tip, sealed: Default::default() });
+        (!self.is_erased && self.positions[0].version < up_to).then(|| Record {
+            promised: self.promised,
+            seen: self.seen,
+            term: Some(own.clone()),
+            starts: self.starts.clone(),
+            chain: Chain { checkpoint, entries: Vec::new() },
+            is_whole: true,
+        })
     }
 
     fn decide_to_keep(&self, term: &Term, chain: &Chain) -> Option<Record> {
@@ -145,6 +163,7 @@ impl Keeper {
             self.sizes.drain(..self.sizes.len() - self.positions.len());
             self.entries_bytes = self.sizes.iter().sum();
             self.positions.insert(0, checkpoint.position);
+            self.is_erased = checkpoint.is_erased();
         }
         for entry in &record.chain.entries {
             self.sizes.push(entry.sealed.len() as u64);

@@ -86,6 +86,8 @@ pub enum Request {
     Keep { term: Term, chain: Chain, tip: Position },
     /// Asks for the whole chain.
     Fetch,
+    /// To a worker that this published term does not seat: to [erase](Checkpoint::is_erased) a chain from before a purge.
+    Erase { term: Term, up_to: Version },
 }
 
 /// All of it is on the keeper's disk.
@@ -125,6 +127,13 @@ pub struct Held {
 
 /// By the workers' names.
 pub(crate) type Answers = BTreeMap<String, (SocketAddr, Status)>;
+
+impl Checkpoint {
+    /// A former keeper has only its position. It claims what it did before, so every repair weighs it the same.
+    pub fn is_erased(&self) -> bool {
+        self.sealed.is_empty()
+    }
+}
 
 impl Seat {
     /// Two runs cannot listen in one place at once, so a later run there proves that the earlier has ended. One elsewhere does not.

@@ -19,6 +19,7 @@ const AWAY_AFTER: Duration = Duration::from_secs(3);
 /// After so long the others go on without it, so that a restart or a power cut does not have to wait for it.
 const GONE_AFTER: Duration = Duration::from_secs(15);
 const PROBES_PER_ZONE: usize = 3;
+const ERASURES_PER_LOOK: usize = 8;
 
 /// An active one.
 #[derive(Debug, Clone)]
@@ -53,6 +54,8 @@ pub struct Look<'a> {
     pub entries_max: u64,
     /// So does one whose checkpoint is older than this.
     pub erased_up_to: Version,
+    /// Whether every worker knows [`Request::Erase`].
+    pub may_erase: bool,
 }
 
 /// The workers that have answered, and the version that the keepers were to hold.
@@ -62,6 +65,7 @@ impl Tending {
     /// Asks the keepers, and a few other workers if the keepers could be better.
     pub async fn probe<S: Site>(&self, site: &S, look: &Look<'_>, chosen: &S::Catalog) -> Probes {
         let is_keeper = |name: &str| look.term.seats().any(|seat| seat.name == name);
+        self.erase_former_keepers(site, look);
         let best = self.best(look, |_| true);
         let is_best = best.len() == look.term.seats().count() && best.iter().all(|it| is_keeper(&it.name));
         let others = look.workers.iter().filter(|worker| !is_best && !is_keeper(&worker.name));
@@ -104,6 +108,22 @@ impl Tending {
             status.map(|status| (Seat { name: name.clone(), address, start: status.start }, status))
         });
         Probes(join_all(probes).await.into_iter().flatten().collect(), S::position(chosen).version)
+    }
+
+    /// Any other worker may have been a keeper, and may come back with that disk at any time. So all are told in turn, again
+    /// and again, and no reply is needed.
+    fn erase_former_keepers(&self, site: &impl Site, look: &Look<'_>) {
+        if !look.may_erase || look.erased_up_to == Version(0) {
+            return;
+        }
+        // Those that drain too, since that is one way to lose a seat.
+        let mut others = site.workers();
+        others.retain(|(name, _)| look.term.seats().all(|seat| seat.name != *name));
+        let request = Request::Erase { term: look.term.clone(), up_to: look.erased_up_to };
+        let turns = others.len().div_ceil(ERASURES_PER_LOOK).max(1);
+        for (name, address) in others.iter().skip(self.looks % turns).step_by(turns) {
+            drop(site.ask(name, *address, &request));
+        }
     }
 
     /// If a repair is due: the keepers that it should end with if they change, and the highest ballot that any has promised.

@@ -47,6 +47,7 @@ impl Keeping {
         let (own, keeper) = &*self.synced.lock();
         let reply = keeper.reply(request);
         let is_done = matches!(request, Request::Tell)
+            || matches!(request, Request::Erase { .. }) && keeper.decide(request).is_none()
             || reply.holds && keeper.decide(request).is_none() && self.room_bytes.lock().is_none();
         (is_done && own.is_none_or(|own| own == cluster)).then_some(reply)
     }

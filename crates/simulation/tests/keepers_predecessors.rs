@@ -25,6 +25,18 @@ fn replaced_workers_that_run_on_lose_nothing() {
     run_seeds(Hazard::ReplacedWorkers, "workers replaced");
 }
 
+/// A run replaces about one keeper, so it takes twice the seeds to meet as many of these as of the other hazards.
+#[test]
+fn former_keepers_that_erase_their_chains_lose_nothing() {
+    let wanted = std::env::var("KEEPERS_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
+    let run = |seed| {
+        let tally = run_with(seed, None, Some(Hazard::Purges))
+            .unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+        tally.get("chains erased").copied().unwrap_or(0)
+    };
+    assert!((0..2 * wanted).into_par_iter().map(run).sum::<u64>() >= wanted, "too few chains erased");
+}
+
 #[test]
 fn copies_of_an_embedded_store_confirm_one_history() {
     run_seeds(Hazard::EmbeddedCopies, "bad disks of workers");

@@ -6,9 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Spread;
 use crate::hash::mix;
 use crate::ranges::hull;
+use crate::{Sketch, Spread};
 
 const ROWS_MAX: usize = 128;
 const ROWS_MIN: usize = 32;
@@ -24,11 +24,13 @@ type Range = Option<(f64, f64)>;
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample(Vec<Drawn>);
 
-/// With the range that its bins divide.
+/// With the range that its bins divide, and a sketch of all the rows that it was drawn from.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct RangedSample {
     range: Range,
     sample: Sample,
+    #[serde(serialize_with = "Sketch::write_sparse", deserialize_with = "Sketch::read_sparse")]
+    pub sketch: Sketch,
 }
 
 /// One for each column of some rows, by position.
@@ -65,19 +67,20 @@ impl Bins {
 }
 
 impl RangedSample {
-    pub fn add(&mut self, range: Range, sample: &Sample) {
+    pub fn add(&mut self, range: Range, sample: &Sample, sketch: &Sketch) {
+        self.sketch.merge(sketch);
         let both = self.range.iter().chain(&range).copied().reduce(hull);
         self.sample.merge(sample, [std::mem::replace(&mut self.range, both), range, both]);
     }
 
     pub fn merge(&mut self, other: &RangedSample) {
-        self.add(other.range, &other.sample);
+        self.add(other.range, &other.sample, &other.sketch);
     }
 
     /// With the bins of `range`, which is no wider than its own.
-    pub fn within(mut self, range: Range) -> Sample {
+    pub fn within(mut self, range: Range) -> (Sample, Sketch) {
         self.sample.narrow(self.range, range);
-        self.sample
+        (self.sample, self.sketch)
     }
 }
 
@@ -86,13 +89,17 @@ impl Samples {
         self.0.get(column)
     }
 
-    pub fn add(&mut self, column: usize, range: Range, sample: &Sample) {
+    pub fn add(&mut self, column: usize, range: Range, sample: &Sample, sketch: &Sketch) {
         self.0.resize(self.0.len().max(column + 1), RangedSample::default());
-        self.0[column].add(range, sample);
+        self.0[column].add(range, sample, sketch);
     }
 
     pub fn merge(&mut self, other: &Samples) {
-        other.0.iter().enumerate().for_each(|(column, it)| self.add(column, it.range, &it.sample));
+        other
+            .0
+            .iter()
+            .enumerate()
+            .for_each(|(column, it)| self.add(column, it.range, &it.sample, &it.sketch));
     }
 
     /// Whether a row of that rank would get in.
@@ -231,9 +238,9 @@ mod tests {
                     own.add(rank, bucket, Some(bucket as f64), range);
                     read += 1;
                 }
-                all.add(0, range, &own);
+                all.add(0, range, &own, &Sketch::default());
             }
-            let sample = all.get(0).unwrap().clone().within(Some((0.0, 70.0)));
+            let (sample, _) = all.get(0).unwrap().clone().within(Some((0.0, 70.0)));
             assert!(sample.is_full());
             of_first += sample.0.iter().filter(|drawn| (drawn.1, drawn.2) == (0, 0)).count();
         }

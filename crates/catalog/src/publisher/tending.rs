@@ -13,6 +13,7 @@ const TENDING_PATIENCE: Duration = Duration::from_secs(20);
 /// Workers that join wait for it. One that does not answer in time is healthy before it is a keeper.
 const SEATING_PATIENCE: Duration = Duration::from_secs(2);
 const KEPT_ENTRIES_MIN: u64 = 1000;
+const ERASING_SINCE_FEATURE_VERSION: u32 = 8;
 
 impl Publisher {
     /// Each of `missed_by_others` is ascending.
@@ -58,6 +59,7 @@ impl Publisher {
             patience,
             entries_max,
             erased_up_to,
+            may_erase: published.snapshot.feature_version >= ERASING_SINCE_FEATURE_VERSION,
         };
         let tending = self.tending.lock().clone();
         let probes = tending.probe(&self.site, &look, &published).await;

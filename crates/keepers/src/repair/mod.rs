@@ -21,7 +21,10 @@ use crate::messages::{Answers, have_same_places, is_majority};
 use crate::predecessors::Namesakes;
 use crate::reading::spread;
 use crate::verdict::{Claim, Evidence, has_moved, is_takeover, must_fence};
-use crate::{Ballot, Chain, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Step, Stored, Term};
+use crate::{
+    Ballot, Chain, Checkpoint, Obstacle, Request, Rule, STANDING_LASTS, Seat, Site, Status, Step, Stored,
+    Term,
+};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -385,6 +388,13 @@ impl<S: Site> Repair<'_, S> {
                 continue;
             };
             let Some(reply) = self.site.ask(name, *address, &Request::Fetch).await else { continue };
+            if reply.chain.checkpoint.as_ref().is_some_and(Checkpoint::is_erased) {
+                let why = format!(
+                    "a purge has erased the old copy of the catalog that {name} had: stop or empty that worker"
+                );
+                failure = Code::Unavailable.error(why).into();
+                continue;
+            }
             match self.site.restore(&held.term, reply.chain).await {
                 Ok(catalog) if S::position(&catalog) == best.tip => return Ok(catalog),
                 Ok(_) => {}

@@ -15,6 +15,7 @@ use futures::channel::oneshot;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use super::Hazard;
 use super::world::{Catalog, Claimed, Shared, Store, World, position};
 
 /// So few that keepers often need a checkpoint.
@@ -114,6 +115,7 @@ impl Coordinator {
                 workers.truncate(3);
             }
             let (now, patience) = (self.world.borrow().now, Duration::from_secs(2));
+            let purges = self.world.borrow().hazard == Some(Hazard::Purges);
             let look = Look {
                 term: &term,
                 workers: &workers,
@@ -121,7 +123,8 @@ impl Coordinator {
                 may_replace: true,
                 patience,
                 entries_max: 5,
-                erased_up_to: Default::default(),
+                erased_up_to: if purges { position(&catalog).version } else { Version(0) },
+                may_erase: true,
             };
             let due = tending.note(&look, tending.probe(&*self, &look, &catalog).await);
             self.check_watermark(&term, &tending);
@@ -257,8 +260,20 @@ impl Coordinator {
         let (last_term, last) = self.published.take().unwrap_or((term.clone(), catalog.clone()));
         let term = std::cmp::max_by_key(last_term, term, |term| term.ballot);
         let catalog = std::cmp::max_by_key(last, catalog, |catalog| catalog.len());
-        self.published.replace(Some((term, catalog.clone())));
+        self.published.replace(Some((term.clone(), catalog.clone())));
+        if world.hazard == Some(Hazard::Purges) {
+            drop(world);
+            self.erase_at_once(term, position(&catalog).version);
+        }
         catalog
+    }
+
+    /// The soonest that a look could come. A run has too few looks to meet many of its faults.
+    fn erase_at_once(&self, term: Term, up_to: Version) {
+        let others = self.workers().into_iter().filter(|(name, _)| term.seats().all(|it| it.name != *name));
+        for (name, address) in others {
+            drop(self.ask(&name, address, &Request::Erase { term: term.clone(), up_to }));
+        }
     }
 
     async fn at_store<T: 'static>(&self, act: impl FnOnce(&mut World) -> T + 'static) -> Result<T> {

@@ -64,6 +64,8 @@ pub enum Hazard {
     EmbeddedCopiesBesideCopiedWorkers,
     /// Workers move with their disks or are replaced, also to addresses that they or others have had.
     ReusedAddresses,
+    /// Every version is that of a purge, so former keepers erase their chains.
+    Purges,
 }
 
 /// The promise that was broken, if any.

@@ -281,15 +281,18 @@ impl World {
             worker.disks.push(disk.then(record));
         }
         let disk = worker.disks.last().expect("it has one").clone();
-        let record = worker.keeper.decide(request);
+        let (record, erases) = (worker.keeper.decide(request), matches!(request, Request::Erase { .. }));
         if let Some(record) = &record {
             worker.keeper.apply(record);
-            worker.is_bad &= !record.is_whole;
+            worker.is_bad &= !record.is_whole || erases;
             worker.disks.push(disk.clone().then(record.clone()));
         }
         let chain = if matches!(request, Request::Fetch) { disk.chain } else { Default::default() };
         let mut reply = Reply { chain, ..worker.keeper.reply(request) };
         reply.status.seen = reply.status.seen.max(worker.seen);
+        if erases && record.is_some() {
+            self.count("chains erased");
+        }
         let may_crash = record.is_some() && self.has_faults && self.newest.len() > 1;
         if may_crash && self.dice.random_ratio(self.crashes, 100) {
             self.restart(index);

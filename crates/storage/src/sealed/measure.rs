@@ -1,9 +1,11 @@
-//! The ranges and samples of the values in a seal's files, which after a purge take the place of the catalog's.
+//! The ranges, samples and sketches of the values in a seal's files, which after a purge take the place of the catalog's.
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use berth_types::{
-    Code, Column, ColumnType, ManifestId, Ranges, ReplicaKey, Result, Sample, Samples, Table, hash, range_of,
+    Code, Column, ColumnType, ManifestId, Ranges, ReplicaKey, Result, Sample, Samples, Sketch, Table, hash,
+    range_of,
 };
 
 use crate::Store;
@@ -20,6 +22,7 @@ struct Placed<'a> {
     first_row: u64,
     segment: &'a Arc<Segment>,
     index: usize,
+    rows: usize,
 }
 
 impl Store {
@@ -37,7 +40,7 @@ impl Store {
         Ok(ranges)
     }
 
-    /// It reads no row that would not get into `known`, the samples of other buckets. `ranges` are the seal's. Blocks.
+    /// It leaves out what would not get into `known`, the samples of other buckets. `ranges` are the seal's. Blocks.
     pub fn sample_seal(
         &self,
         table: &Table,
@@ -51,7 +54,7 @@ impl Store {
             let all = self.checked(segment, segment.groups())?.iter().enumerate();
             // A row that this worker has no memory for must not hold up the purge.
             for (index, group) in all.filter(|(_, group)| !segment.may_be_overlong(group)) {
-                groups.push(Placed { first_row: rows, segment, index });
+                groups.push(Placed { first_row: rows, segment, index, rows: group.rows });
                 rows += group.rows as u64;
             }
         }
@@ -65,9 +68,39 @@ impl Store {
                 self.add_drawn(&groups, (at, column), round, ranges.get(at), &mut sample)?;
                 round_rows = ROUND_ROWS_MAX.min(4 * round_rows);
             }
-            samples.add(at, ranges.get(at), &sample);
+            let mut sketch = self.sketch(&groups, (at, column))?;
+            known.get(at).inspect(|known| sketch.omit_known(&known.sketch));
+            samples.add(at, ranges.get(at), &sample, &sketch);
         }
         Ok(samples)
+    }
+
+    /// It reads the whole column, since any value may be the one that raises a register.
+    fn sketch(&self, groups: &[Placed], (at, column): (usize, &Column)) -> Result<Sketch> {
+        let mut sketch = Sketch::default();
+        for &Placed { segment, index, rows, .. } in groups {
+            let values = self.values_of(segment, index, (at, column), &Rows::Run(0..rows), rows)?;
+            let (nulls, hashes) = (values.nulls(), hash::rows(std::slice::from_ref(&values), rows)?);
+            let valid =
+                hashes.into_iter().enumerate().filter(|(row, _)| nulls.is_none_or(|it| it.is_valid(*row)));
+            valid.for_each(|(_, hash)| sketch.add_hash(hash));
+        }
+        Ok(sketch)
+    }
+
+    fn values_of(
+        &self,
+        segment: &Arc<Segment>,
+        group: usize,
+        (at, column): (usize, &Column),
+        rows: &Rows,
+        count: usize,
+    ) -> Result<ArrayRef> {
+        let stored = match at < segment.shape.kinds.len() {
+            true => self.checked(segment, segment.read_columns(group, &[at], rows))?,
+            false => Vec::new(),
+        };
+        column.conform(stored.first(), count)
     }
 
     fn add_drawn(
@@ -82,13 +115,10 @@ impl Store {
         drawn.dedup_by_key(|(row, _)| *row);
         let place = |row| groups.partition_point(|group| group.first_row <= row) - 1;
         for drawn in drawn.chunk_by(|one, next| place(one.0) == place(next.0)) {
-            let Placed { first_row, segment, index } = groups[place(drawn[0].0)];
+            let Placed { first_row, segment, index, .. } = groups[place(drawn[0].0)];
             let picked = Vec::from_iter(drawn.iter().map(|(row, _)| (row - first_row) as u32));
-            let stored = match at < segment.shape.kinds.len() {
-                true => self.checked(segment, segment.read_columns(index, &[at], &Rows::Picked(&picked)))?,
-                false => Vec::new(),
-            };
-            let values = column.conform(stored.first(), picked.len())?;
+            let values =
+                self.values_of(segment, index, (at, column), &Rows::Picked(&picked), picked.len())?;
             let hashes = hash::rows(std::slice::from_ref(&values), picked.len())?;
             for (nth, (_, rank)) in drawn.iter().enumerate().filter(|(nth, _)| values.is_valid(*nth)) {
                 sample.add(
