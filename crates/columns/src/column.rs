@@ -1,6 +1,6 @@
 //! One column of a chunk, in any of its forms.
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, Decimal128Array, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use arrow::datatypes::DataType;
@@ -144,7 +144,11 @@ impl Column {
     pub(crate) fn filter(&self, mask: &[u64], count: usize) -> Column {
         let offsets =
             |all: &Offsets| crate::each_width!(all, all => lanes::compressed(all, mask, count).into());
-        self.with_rows(&offsets, &|nulls| lanes::compressed_bits(nulls.inner(), mask, count).into())
+        self.with_rows(&offsets, &|nulls| {
+            let mut kept = BooleanBufferBuilder::new(count);
+            lanes::compress_bits(nulls.inner().bit_chunks().iter_padded(), mask, &mut kept);
+            kept.finish().into()
+        })
     }
 
     fn with_rows(

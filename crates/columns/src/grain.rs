@@ -5,6 +5,8 @@ use chrono::{Datelike, NaiveDate};
 
 const MINUTE_US: i64 = 60_000_000;
 const DAY_US: i64 = 1440 * MINUTE_US;
+/// Since 1970: those of the years 1000 to 9999.
+const USUAL_DAYS: std::ops::Range<i64> = -354_285..2_932_897;
 
 /// An input may give, in place of a value, any other that is [alike](Grain::are_alike). NULLs stay where they are.
 ///
@@ -36,6 +38,21 @@ impl Grain {
             }
             _ => are_in_one(self.length(kind).unwrap_or(1)),
         }
+    }
+
+    pub fn is_period(self) -> bool {
+        !matches!(self, Grain::Exact | Grain::Presence)
+    }
+
+    /// The number of the period that has `time`, in a column of this `kind`. `None` unless its year has four digits.
+    pub fn period_of(self, kind: &DataType, time: i64) -> Option<i64> {
+        let day = Some(time.div_euclid(Grain::Day.length(kind)?)).filter(|day| USUAL_DAYS.contains(day))?;
+        if self >= Grain::Month { self.number_of(day) } else { Some(time.div_euclid(self.length(kind)?)) }
+    }
+
+    /// The other way round, for a number within some thousands of one that [`Grain::period_of`] gave.
+    pub fn start_of(self, kind: &DataType, period: i64) -> Option<i64> {
+        Some(self.length(kind)? * if self >= Grain::Month { self.first_day_of(period) } else { period })
     }
 
     /// For months and years: the one that has this day since 1970, counted from the year 0.

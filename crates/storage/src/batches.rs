@@ -1,7 +1,7 @@
 //! Cuts the rows of many row groups into chunks of a good size.
 //!
-//! For a reader of stored forms, a row group with many selected rows is a chunk by itself, and the others are joined.
-//! Any other reader gets Arrow.
+//! What operators do once for each chunk is as costly as a thousand rows or more. So row groups are [joined](crate::joining),
+//! unless they have many rows in a form that joining would spoil. A reader that takes no stored forms gets Arrow.
 
 use std::collections::VecDeque;
 use std::mem::{replace, take};
@@ -13,12 +13,12 @@ use berth_types::{ColumnType, Error, Result};
 
 use crate::decoded::{Values, presence_of};
 use crate::forms::stand_in;
-use crate::gather::Gather;
 use crate::joining::Joining;
 use crate::segment::directory::Directory;
 use crate::segment::schema_of;
 use crate::select::{Rows, Selection};
 use crate::stored::slots::Columns;
+use crate::taken::Taken;
 use crate::tally::Tally;
 
 const BATCH_ROWS: usize = 8192;
@@ -26,6 +26,8 @@ const BATCH_ROWS: usize = 8192;
 const BATCH_TEXT_BYTES: usize = 512 << 10;
 /// With fewer, what operators do once for each chunk costs more than joining them to others.
 const OWN_CHUNK_ROWS_MIN: usize = 768;
+/// Row groups that give fewer are joined whatever their forms, since those are not worth one more chunk.
+const SORTED_OUT_ROWS_MIN: usize = 96;
 /// Of the usual number, date or time.
 const NUMBER_BYTES: u64 = 8;
 
@@ -36,15 +38,24 @@ pub(crate) struct Batches {
     gives_stored_forms: bool,
     /// How many rows the next batch is likely to have.
     rows_hint: usize,
-    joinings: Vec<Joining>,
-    joined_rows: usize,
-    joined_text_bytes: usize,
-    joined_are_exact: bool,
+    /// One row group without a stand-in would cost all that it is joined to theirs, and one that is not exact their receipt.
+    /// So any may go to the first, only exact ones to the others, and to the last only those with a period for a stand-in.
+    joined: [Joined; 3],
     /// Each with its size, and whether it [is exact](Selected::is_exact).
     ready: VecDeque<(Chunk, usize, bool)>,
     /// Of a row, without its text.
     slots_bytes: usize,
     has_text: bool,
+}
+
+/// The rows of a chunk to come.
+#[derive(Default)]
+struct Joined {
+    /// Empty until it has had rows.
+    columns: Vec<Joining>,
+    rows: usize,
+    text_bytes: usize,
+    is_inexact: bool,
 }
 
 struct Output {
@@ -110,10 +121,7 @@ impl Batches {
             has_text: outputs.iter().any(Output::gives_text),
             outputs,
             rows_hint: rows_hint.min(BATCH_ROWS),
-            joinings: Vec::new(),
-            joined_rows: 0,
-            joined_text_bytes: 0,
-            joined_are_exact: true,
+            joined: Default::default(),
             ready: VecDeque::new(),
         }
     }
@@ -143,7 +151,7 @@ impl Batches {
 
     /// Whether a row group's zones may spare its readers a function of time for each row.
     pub fn has_periods(&self) -> bool {
-        self.outputs.iter().any(|output| !matches!(output.grain, Grain::Exact | Grain::Presence))
+        self.outputs.iter().any(|output| output.grain.is_period())
     }
 
     pub fn prefetch(&self, columns: &Columns, rows: &Rows) {
@@ -167,9 +175,17 @@ impl Batches {
         });
         let text_bytes: usize = text_bytes.sum();
         tally.add(text_bytes + count * self.slots_bytes)?;
-        if !self.gives_stored_forms || count < OWN_CHUNK_ROWS_MIN || text_bytes > BATCH_TEXT_BYTES {
+        if !self.gives_stored_forms || text_bytes > BATCH_TEXT_BYTES {
             rows.list(picks);
-            self.join(columns, directory, rows.rows(picks), *is_exact);
+        }
+        let is_spoiled = |output: &Output| {
+            let is_read = output.stand_in(directory).is_none() && !(output.is_only_tested && *is_exact);
+            is_read && !Joining::suits(output.kind, columns.get(output.column))
+        };
+        let may_be_alone =
+            self.gives_stored_forms && count >= OWN_CHUNK_ROWS_MIN && text_bytes <= BATCH_TEXT_BYTES;
+        if !may_be_alone || !self.outputs.iter().any(is_spoiled) {
+            self.join(columns, directory, Taken::of(rows, picks), *is_exact);
             return Ok(());
         }
         let column = |output: &Output| match output.stand_in(directory) {
@@ -188,42 +204,42 @@ impl Batches {
         Ok(())
     }
 
-    fn join(&mut self, columns: &Columns, directory: Option<&Directory>, mut rows: Rows, is_exact: bool) {
-        // Neighbouring columns usually begin at the same row, and then share `picks`.
-        let (mut picks, mut joinings) = (Vec::new(), take(&mut self.joinings));
+    fn join(&mut self, columns: &Columns, directory: Option<&Directory>, mut rows: Taken, is_exact: bool) {
+        let has_period = |output: &Output| output.grain.is_period() && output.stand_in(directory).is_some();
+        let at = match self.gives_stored_forms && is_exact && rows.len() >= SORTED_OUT_ROWS_MIN {
+            true => 1 + usize::from(self.outputs.iter().any(has_period)),
+            false => 0,
+        };
+        let (mut joined, mut picks) = (take(&mut self.joined[at]), Vec::new());
+        let grain =
+            |output: &Output| if output.is_only_tested && at > 0 { Grain::Presence } else { output.grain };
+        if joined.columns.is_empty() {
+            let new =
+                |output: &Output| Joining::new(output.kind, self.gives_stored_forms.then(|| grain(output)));
+            joined.columns = self.outputs.iter().map(new).collect();
+        }
         while rows.len() > 0 {
-            if self.joined_rows == 0 {
-                joinings.extend(self.outputs.iter().map(|output| self.begin(output)));
-            }
-            let count = rows.len().min(BATCH_ROWS - self.joined_rows);
-            let (now, later) = rows.split_at(count);
-            let (mut own, mut first, mut text_bytes) = (now.clone(), 0, 0);
-            for (joining, output) in joinings.iter_mut().zip(&self.outputs) {
-                let stand_in = self.stand_in(output, directory);
-                let values = columns.get(stand_in.map_or(output.column, |_| presence_of(output.column)));
-                if replace(&mut first, values.rows.start) != first {
-                    own = now.counted_from(first, &mut picks);
+            let now = rows.split_off(BATCH_ROWS - joined.rows);
+            if now.len() > 0 {
+                // Neighbouring columns usually begin at the same row, and then share `picks`.
+                let (mut own, mut first, mut text_bytes) = (now.clone(), 0, 0);
+                for (joining, output) in joined.columns.iter_mut().zip(&self.outputs) {
+                    let stand_in = self.stand_in(output, directory);
+                    let values = columns.get(stand_in.map_or(output.column, |_| presence_of(output.column)));
+                    if replace(&mut first, values.rows.start) != first {
+                        own = now.counted_from(first, &mut picks);
+                    }
+                    joining.push((values, stand_in), &own, joined.rows, self.rows_hint);
+                    text_bytes += joining.text_bytes();
                 }
-                joining.push((values, stand_in), &own, self.joined_rows, self.rows_hint);
-                text_bytes += joining.text_bytes();
+                (joined.rows, joined.text_bytes) = (joined.rows + now.len(), text_bytes);
+                joined.is_inexact |= !is_exact;
             }
-            rows = later;
-            self.joined_rows += count;
-            self.joined_text_bytes = text_bytes;
-            self.joined_are_exact &= is_exact;
-            if self.joined_rows == BATCH_ROWS || text_bytes >= BATCH_TEXT_BYTES {
-                self.finish(take(&mut joinings));
+            if rows.len() > 0 || joined.rows == BATCH_ROWS || joined.text_bytes >= BATCH_TEXT_BYTES {
+                self.finish(&mut joined);
             }
         }
-        self.joinings = joinings;
-    }
-
-    fn begin(&self, output: &Output) -> Joining {
-        match output.grain {
-            _ if !self.gives_stored_forms => Joining::Plain(Gather::new(output.kind, self.rows_hint)),
-            Grain::Presence => Joining::presence(output.kind),
-            _ => Joining::narrow(output.kind, self.rows_hint),
-        }
+        self.joined[at] = joined;
     }
 
     #[inline]
@@ -233,11 +249,8 @@ impl Batches {
 
     /// Of all the rows that have not been taken.
     pub fn bytes(&self) -> usize {
-        self.joined_bytes() + self.ready.iter().map(|(_, bytes, _)| bytes).sum::<usize>()
-    }
-
-    fn joined_bytes(&self) -> usize {
-        self.joined_rows * self.slots_bytes + self.joined_text_bytes
+        let joined = self.joined.iter().map(|joined| joined.bytes(self.slots_bytes));
+        joined.chain(self.ready.iter().map(|(_, bytes, _)| *bytes)).sum()
     }
 
     /// The table's column at this position in a batch.
@@ -251,14 +264,17 @@ impl Batches {
     }
 
     pub fn is_ready(&self, rows_enough: usize) -> bool {
-        !self.ready.is_empty() || self.joined_rows >= rows_enough
+        !self.ready.is_empty() || self.joined.iter().any(|joined| joined.rows >= rows_enough)
     }
 
     /// A full chunk, or else whatever there is, and whether it [is exact](Selected::is_exact).
     pub fn take(&mut self) -> Option<(Chunk, bool)> {
-        if self.ready.is_empty() && self.joined_rows > 0 {
-            let joinings = take(&mut self.joinings);
-            self.finish(joinings);
+        if self.ready.is_empty()
+            && let Some(at) = self.joined.iter().position(|joined| joined.rows > 0)
+        {
+            let mut joined = take(&mut self.joined[at]);
+            self.finish(&mut joined);
+            self.joined[at] = joined;
         }
         self.ready.pop_front().map(|(chunk, _, is_exact)| (chunk, is_exact))
     }
@@ -268,11 +284,17 @@ impl Batches {
         chunk.to_batch(self.schema.get_or_insert_with(schema)).map_err(Error::internal)
     }
 
-    fn finish(&mut self, joinings: Vec<Joining>) {
-        let (bytes, rows) = (self.joined_bytes(), take(&mut self.joined_rows));
-        (self.rows_hint, self.joined_text_bytes) = (rows, 0);
-        let columns = joinings.into_iter().map(|joining| joining.finish(rows)).collect();
-        self.ready.push_back((Chunk { columns, rows }, bytes, replace(&mut self.joined_are_exact, true)));
+    fn finish(&mut self, joined: &mut Joined) {
+        let (bytes, rows) = (joined.bytes(self.slots_bytes), take(&mut joined.rows));
+        (self.rows_hint, joined.text_bytes) = ((rows + rows / 8).min(BATCH_ROWS), 0);
+        let columns = joined.columns.iter_mut().map(|joining| joining.finish(rows)).collect();
+        self.ready.push_back((Chunk { columns, rows }, bytes, !take(&mut joined.is_inexact)));
+    }
+}
+
+impl Joined {
+    fn bytes(&self, slots_bytes: usize) -> usize {
+        self.rows * slots_bytes + self.text_bytes
     }
 }
 

@@ -1,29 +1,23 @@
 //! Makes a column of a chunk out of the selected rows of one row group, in the form in which it is stored.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Float32Array, Float64Array, StringViewArray};
 use arrow::buffer::{Buffer, NullBuffer};
-use berth_columns::{Coded, Column, Numbers, Width, bits, lanes, simd};
+use berth_columns::{Coded, Column, Numbers, Width, simd};
 use berth_types::ColumnType;
 
-use crate::decoded::{Decoded, Nulls, Values, each_width, number};
+use crate::decoded::{Decoded, Values, each_width, number};
 use crate::gather::{Gather, text, widen};
-use crate::select::{Rows, Selection, list};
-
-/// A selection, counted from the first row that some column holds.
-enum Taken<'a> {
-    Rows(Rows<'a>),
-    Masked { run: Range<usize>, mask: &'a [u64], count: usize },
-}
+use crate::select::Selection;
+use crate::taken::Taken;
 
 impl Decoded {
     /// Its type must widen to `kind`. The result shares nothing with it, so a chunk never pins what the cache evicts.
     pub fn to_column(&self, kind: ColumnType, rows: &Selection, picks: &[u32]) -> Column {
-        let mut scratch = Vec::new();
-        let taken = Taken::of(rows, picks, self.rows.start, &mut scratch);
-        let nulls = || taken.nulls(self.nulls.as_ref()?);
+        let (taken, mut scratch) = (Taken::of(rows, picks), Vec::new());
+        let taken = taken.counted_from(self.rows.start, &mut scratch);
+        let nulls = || taken.nulls(self.nulls.as_ref());
         match &self.values {
             &Values::Numbers { base, ref offsets } => {
                 let offsets: berth_columns::Offsets = each_width!(offsets, all => taken.values(all).into());
@@ -77,8 +71,8 @@ impl Decoded {
 
     /// Of the selected rows.
     pub fn nulls_among(&self, rows: &Selection, picks: &[u32]) -> Option<NullBuffer> {
-        let nulls = self.nulls.as_ref()?;
-        Taken::of(rows, picks, self.rows.start, &mut Vec::new()).nulls(nulls)
+        self.nulls.as_ref()?;
+        Taken::of(rows, picks).counted_from(self.rows.start, &mut Vec::new()).nulls(self.nulls.as_ref())
     }
 }
 
@@ -102,46 +96,4 @@ pub(crate) fn ends<T: Copy + Ord>(values: &[T]) -> [T; 2] {
         }
         [least, greatest]
     })
-}
-
-impl<'a> Taken<'a> {
-    fn of(rows: &'a Selection, picks: &'a [u32], first: usize, scratch: &'a mut Vec<u32>) -> Taken<'a> {
-        match (rows.mask(), rows.run()) {
-            (Some(mask), run) => {
-                Taken::Masked { run: run.start - first..run.end - first, mask, count: rows.len() }
-            }
-            _ if first == 0 => Taken::Rows(rows.rows(picks)),
-            _ => Taken::Rows(rows.rows(picks).counted_from(first, scratch)),
-        }
-    }
-
-    fn listed(&self, picks: &'a mut Vec<u32>) -> Rows<'a> {
-        match self {
-            Taken::Rows(rows) => rows.clone(),
-            Taken::Masked { run, mask, .. } => {
-                list(run.start, mask, picks);
-                Rows::Picked(picks)
-            }
-        }
-    }
-
-    fn values<T: Width>(&self, all: &[T]) -> Vec<T> {
-        match self {
-            Taken::Rows(Rows::Run(run)) => all[run.clone()].to_vec(),
-            Taken::Rows(Rows::Picked(picked)) => picked.iter().map(move |row| all[*row as usize]).collect(),
-            Taken::Masked { run, mask, count } => lanes::compressed(&all[run.clone()], mask, *count),
-        }
-    }
-
-    fn nulls(&self, all: &Nulls) -> Option<NullBuffer> {
-        let nulls = match self {
-            Taken::Rows(Rows::Run(run)) => all.to_arrow(run.clone()),
-            Taken::Rows(Rows::Picked(picked)) => bits::test(picked, |row| all.is_valid(row as usize)).into(),
-            Taken::Masked { run, mask, count } => {
-                all.mask(run.clone()).zip(*mask).find(|(valid, wanted)| *wanted & !valid != 0)?;
-                lanes::compressed_bits(all.to_arrow(run.clone()).inner(), mask, *count).into()
-            }
-        };
-        (nulls.null_count() > 0).then_some(nulls)
-    }
 }

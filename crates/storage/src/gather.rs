@@ -3,9 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, BooleanArray, BooleanBufferBuilder, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringViewArray,
-};
+use arrow::array::{ArrayRef, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringViewArray};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use berth_types::ColumnType;
@@ -14,6 +12,7 @@ use crate::decoded::{
     Decoded, Offsets, Values, each_width, entry, long_string, moved, number, real_as_double,
 };
 use crate::select::Rows;
+use crate::taken::{Taken, Validity};
 
 const FEW_STRINGS: usize = 16;
 
@@ -22,9 +21,6 @@ pub(crate) struct Gather {
     values: Gathered,
     valid: Validity,
 }
-
-/// Only as far as the last row group that had a NULL.
-pub(crate) struct Validity(BooleanBufferBuilder);
 
 enum Gathered {
     I8(Vec<i8>),
@@ -62,7 +58,7 @@ impl Gather {
 
     /// `rows` are counted from the first that `column` holds. Its type must widen to the one that is gathered.
     pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
-        self.valid.push(column, rows, rows_before);
+        self.valid.push(column.nulls.as_ref(), &Taken::Rows(rows.clone()), rows_before);
         macro_rules! widen {
             ($out:ident, $base:ident, $offsets:ident) => {
                 each_width!($offsets, slice => {
@@ -116,36 +112,6 @@ impl Gather {
     }
 }
 
-impl Validity {
-    pub fn new() -> Validity {
-        Validity(BooleanBufferBuilder::new(0))
-    }
-
-    #[inline]
-    pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
-        let (Validity(valid), Some(nulls)) = (self, &column.nulls) else { return };
-        valid.append_n(rows_before - valid.len(), true);
-        match rows {
-            Rows::Run(run) => valid.append_packed_range(run.clone(), &nulls.valid),
-            Rows::Picked(picked) => picked.chunks(64).for_each(|rows| {
-                let word = rows
-                    .iter()
-                    .rev()
-                    .fold(0, |word, row| word << 1 | u64::from(nulls.is_valid(*row as usize)));
-                valid.append_packed_range(0..rows.len(), &word.to_le_bytes())
-            }),
-        }
-    }
-
-    pub fn finish(mut self, rows: usize) -> Option<NullBuffer> {
-        let nulls = (!self.0.is_empty()).then(|| {
-            self.0.append_n(rows - self.0.len(), true);
-            NullBuffer::new(self.0.finish())
-        });
-        nulls.filter(|nulls| nulls.null_count() > 0)
-    }
-}
-
 impl Decoded {
     /// `rows` are counted from the start of the row group. If they are all of some text, that is not copied.
     pub fn into_arrow(self, kind: ColumnType, rows: &Rows) -> ArrayRef {
@@ -164,7 +130,12 @@ impl Decoded {
     }
 }
 
-pub(crate) fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl Fn(T) -> U) {
+pub(crate) fn widen<T: Copy, U>(
+    out: &mut Vec<U>,
+    values: &[T],
+    rows: &Rows,
+    mut convert: impl FnMut(T) -> U,
+) {
     match rows {
         Rows::Run(run) => out.extend(values[run.clone()].iter().map(move |&value| convert(value))),
         Rows::Picked(picked) => out.extend(picked.iter().map(move |&row| convert(values[row as usize]))),

@@ -64,6 +64,7 @@ mod store;
 mod stored;
 mod survivors;
 mod sweep;
+mod taken;
 mod tally;
 mod thin;
 mod unlist;

@@ -10,9 +10,9 @@ mod avx2;
 mod avx512;
 mod portable;
 
-use arrow::buffer::BooleanBuffer;
+use arrow::array::BooleanBufferBuilder;
 
-use crate::{Width, bits};
+use crate::Width;
 
 macro_rules! dispatch {
     ($($(#[$doc:meta])* fn $name:ident($($argument:ident: $kind:ty),*) $(-> $result:ty)?;)*) => {$(
@@ -71,9 +71,20 @@ pub fn compressed<T: Width>(values: &[T], mask: &[u64], count: usize) -> Vec<T> 
     kept
 }
 
-/// The same of bits, by way of a byte for each, which a processor can pick 64 at a time.
-pub fn compressed_bits(values: &BooleanBuffer, mask: &[u64], count: usize) -> BooleanBuffer {
-    bits::test(&compressed(&bits::bytes(values), mask, count), |byte| byte != 0)
+/// Appends to `out` the bits of `words` that are at the rows of a mask.
+#[inline]
+#[allow(unsafe_code)]
+pub fn compress_bits(words: impl Iterator<Item = u64>, mask: &[u64], out: &mut BooleanBufferBuilder) {
+    for (word, mask) in words.zip(mask) {
+        let kept = match word | !mask {
+            u64::MAX => u64::MAX,
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: the processor has that instruction.
+            _ if is_x86_feature_detected!("bmi2") => unsafe { std::arch::x86_64::_pext_u64(word, *mask) },
+            _ => portable::compress_word(word, *mask),
+        };
+        out.append_word(kept, mask.count_ones() as usize);
+    }
 }
 
 #[cfg(test)]
@@ -133,6 +144,12 @@ mod tests {
                 let mut out = zeros(rows.len());
                 compress(&values, &mask, &mut out);
                 assert_eq!(out, dense);
+            }
+            let (word, mut kept) = (random.random::<u64>(), BooleanBufferBuilder::new(0));
+            compress_bits([word].into_iter(), &mask, &mut kept);
+            for (at, row) in rows.iter().take_while(|row| **row < 64).enumerate() {
+                let bits = [kept.get_bit(at).into(), portable::compress_word(word, mask[0]) >> at & 1];
+                assert_eq!(bits, [word >> row & 1; 2]);
             }
             for spread in spread::versions::<T>() {
                 let mut out = zeros(count);

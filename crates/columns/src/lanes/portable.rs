@@ -55,6 +55,16 @@ pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
     }
 }
 
+/// The bits of `word` that `mask` has, side by side. The others are set. It is quickest if few are clear.
+pub fn compress_word(word: u64, mask: u64) -> u64 {
+    let (mut kept, mut clear) = (u64::MAX, mask & !word);
+    while clear != 0 {
+        kept ^= 1 << (mask & ((1 << clear.trailing_zeros()) - 1)).count_ones();
+        clear &= clear - 1;
+    }
+    kept
+}
+
 #[inline(always)]
 fn unpack_through<T>(mut bytes: &[u8], width: u8, out: &mut [T], mut convert: impl FnMut(u64) -> T) {
     let (mut lanes, (whole, rest)) = ([0; LANES], out.as_chunks_mut::<LANES>());

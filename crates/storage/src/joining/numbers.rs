@@ -1,0 +1,142 @@
+//! Numbers from row groups that each have a base and a width of their own.
+//!
+//! They are copied as they are, which is the only pass that waits for memory. Once all are there, their range says the
+//! chunk's base and width.
+
+use arrow::buffer::NullBuffer;
+use berth_columns::{Numbers, Width, simd};
+use berth_types::ColumnType;
+
+use crate::decoded::{Offsets, each_width, number, real_as_double};
+use crate::forms::ends;
+use crate::gather::widen;
+use crate::taken::Taken;
+
+/// Fewer are not worth a piece. They are widened, and added to the one before if that was too.
+const PIECE_ROWS_MIN: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Pieces {
+    all: Vec<Piece>,
+    /// The offsets of all pieces of each width, end to end.
+    u8s: Vec<u8>,
+    u16s: Vec<u16>,
+    u32s: Vec<u32>,
+    u64s: Vec<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Piece {
+    base: i64,
+    /// In bytes. A constant has none.
+    width: usize,
+    start: usize,
+    rows: usize,
+}
+
+/// Compiles `$body` once for each width, unless the piece is a constant.
+macro_rules! offsets_of {
+    ($pieces:expr, $piece:expr, $offsets:ident => $body:expr, $otherwise:expr) => {
+        offsets_of!(@ $pieces, $piece, $offsets, $body, $otherwise, 1 u8s 2 u16s 4 u32s 8 u64s)
+    };
+    (@ $pieces:expr, $piece:expr, $offsets:ident, $body:expr, $otherwise:expr, $($width:literal $all:ident)*) => {
+        match $piece.width {
+            $($width => {
+                let $offsets = &$pieces.$all[$piece.start..][..$piece.rows];
+                $body
+            })*
+            _ => $otherwise,
+        }
+    };
+}
+
+impl Pieces {
+    pub fn push_constant(&mut self, value: i64, rows: usize) {
+        self.all.push(Piece { base: value, width: 0, start: 0, rows });
+    }
+
+    /// If they `are_reals`, it keeps the bits of doubles.
+    #[inline]
+    pub fn push(
+        &mut self,
+        (base, offsets): (i64, &Offsets),
+        are_reals: bool,
+        rows: &Taken,
+        rows_hint: usize,
+    ) {
+        fn append<T: Width>(all: &[T], out: &mut Vec<T>, rows: &Taken, rows_hint: usize) -> (usize, usize) {
+            let start = out.len();
+            out.reserve(rows_hint.saturating_sub(start));
+            rows.append(all, out);
+            (size_of::<T>(), start)
+        }
+        let (width, start) = match offsets {
+            _ if are_reals => {
+                return self.push_wide(offsets, rows, |bits| real_as_double(number(base, bits)));
+            }
+            _ if rows.len() < PIECE_ROWS_MIN => return self.push_wide(offsets, rows, |it| number(base, it)),
+            Offsets::U8(all) => append(all, &mut self.u8s, rows, rows_hint),
+            Offsets::U16(all) => append(all, &mut self.u16s, rows, rows_hint),
+            Offsets::U32(all) => append(all, &mut self.u32s, rows, rows_hint),
+            Offsets::U64(all) => append(all, &mut self.u64s, rows, rows_hint),
+        };
+        self.all.push(Piece { base, width, start, rows: rows.len() });
+    }
+
+    #[inline]
+    fn push_wide(&mut self, offsets: &Offsets, rows: &Taken, value: impl Fn(u64) -> i64) {
+        let (base, start, mut scratch) = (i64::MIN, self.u64s.len(), Vec::new());
+        let rows = rows.listed(&mut scratch);
+        each_width!(offsets, all => widen(&mut self.u64s, all, &rows, |it| value(it.wide()).wrapping_sub(base) as u64));
+        match self.all.last_mut() {
+            Some(last) if (last.base, last.width) == (base, size_of::<u64>()) => last.rows += rows.len(),
+            _ => self.all.push(Piece { base, width: size_of::<u64>(), start, rows: rows.len() }),
+        }
+    }
+
+    /// Each piece's value and rows, if all are constants.
+    pub fn constants(&self) -> Option<impl Iterator<Item = (i64, usize)>> {
+        self.all.iter().all(|piece| piece.width == 0).then(|| self.all.iter().map(|it| (it.base, it.rows)))
+    }
+
+    pub fn numbers(&self, kind: ColumnType, rows: usize, nulls: Option<NullBuffer>) -> Numbers {
+        let (mut least, mut greatest) = (i64::MAX, i64::MIN);
+        for piece in &self.all {
+            let [low, high] = offsets_of!(self, piece, offsets => ends(offsets).map(Width::wide), [0, 0]);
+            (least, greatest) = (least.min(number(piece.base, low)), greatest.max(number(piece.base, high)));
+        }
+        let offsets = match greatest.abs_diff(least) {
+            ..0x100 => self.counted_from(least, rows, u8::of).into(),
+            0x100..0x1_0000 => self.counted_from(least, rows, u16::of).into(),
+            0x1_0000..0x1_0000_0000 => self.counted_from(least, rows, u32::of).into(),
+            _ => self.counted_from(least, rows, u64::of).into(),
+        };
+        Numbers { kind: kind.arrow(), base: least, offsets, least, greatest, nulls }
+    }
+
+    /// Of which it has the bits.
+    pub fn floats(&self, rows: usize) -> Vec<f64> {
+        self.counted_from(0, rows, f64::from_bits)
+    }
+
+    fn counted_from<T: Copy + Default>(
+        &self,
+        least: i64,
+        rows: usize,
+        of: impl Fn(u64) -> T + Copy,
+    ) -> Vec<T> {
+        let mut all = vec![T::default(); rows];
+        let mut rest = &mut all[..];
+        for piece in &self.all {
+            let out = rest.split_off_mut(..piece.rows).expect("it has so many rows");
+            let step = piece.base.wrapping_sub(least) as u64;
+            offsets_of!(self, piece, offsets => simd!({
+                let step = { step };
+                for (out, offset) in out.iter_mut().zip(offsets) {
+                    *out = of(offset.wide().wrapping_add(step));
+                }
+            }), out.fill(of(step)));
+        }
+        all
+    }
+}
