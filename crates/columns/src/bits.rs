@@ -19,7 +19,7 @@ pub fn test<T: Copy>(items: &[T], passes: impl Fn(T) -> bool + Copy) -> BooleanB
 }
 
 #[inline(always)]
-fn test_word<T: Copy>(items: &[T], passes: impl Fn(T) -> bool) -> u64 {
+pub(crate) fn test_word<T: Copy>(items: &[T], passes: impl Fn(T) -> bool) -> u64 {
     let (mut bytes, mut word) = ([0u8; 64], [0u8; 8]);
     for (byte, item) in bytes.iter_mut().zip(items) {
         *byte = u8::from(passes(*item));
@@ -86,29 +86,7 @@ pub fn count_ones(words: &[u64]) -> usize {
 
 /// Appends the rows of these [words], of which the first is row `first`.
 pub fn list(first: usize, words: &[u64], rows: &mut Vec<u32>) {
-    let (start, count) = (rows.len(), count_ones(words));
-    rows.resize(start + count + 8, 0);
-    crate::simd!({
-        // Several are always written, and as many are counted as are right. So few branches are mispredicted.
-        let (rows, mut found, is_sparse) = (&mut rows[..], start, count < 8 * words.len());
-        for (mut first, mut word) in (first as u32..).step_by(64).zip(words.iter().copied()) {
-            while is_sparse && word != 0 {
-                let own = &mut rows[found..][..8];
-                found = found.wrapping_add(word.count_ones().min(8) as usize);
-                for row in own {
-                    (*row, word) = (first.wrapping_add(word.trailing_zeros()), word & word.wrapping_sub(1));
-                }
-            }
-            if word == 0 {
-                continue;
-            }
-            for byte in word.to_le_bytes() {
-                for (row, bit) in rows[found..][..8].iter_mut().zip(&POSITIONS_IN_BYTE[usize::from(byte)]) {
-                    *row = first.wrapping_add((*bit).into());
-                }
-                (found, first) = (found.wrapping_add(byte.count_ones() as usize), first.wrapping_add(8));
-            }
-        }
-    });
-    rows.truncate(start + count);
+    let start = rows.len();
+    rows.resize(start + count_ones(words), 0);
+    crate::lanes::list(words, first as u32, &mut rows[start..]);
 }

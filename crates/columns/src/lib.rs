@@ -14,6 +14,7 @@
 //! Invariant: a form decides only speed. Any column may come in any form, and in another from one chunk to the next.
 
 pub mod bits;
+mod calendar;
 mod chunk;
 mod coded;
 mod column;
@@ -23,6 +24,7 @@ mod numbers;
 mod offsets;
 mod simd;
 
+pub use calendar::Calendar;
 pub use chunk::Chunk;
 pub use coded::Coded;
 pub use column::{Column, Long, Numerics};

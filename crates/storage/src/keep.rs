@@ -6,14 +6,17 @@ use arrow::array::MAX_INLINE_VIEW_LEN;
 use berth_columns::{Width, lanes};
 use berth_types::{ColumnType, Cutoff, KeySet, TextTest, Word, float_rank};
 use memchr::memmem::Finder;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::decoded::{Decoded, Offsets, Values, each_width, entry, number, real_as_double, string};
-use crate::select::{Selection, and_compared, and_tested};
+use crate::select::{Selection, and_tested, count_ones};
 use crate::zone::Zone;
 
 /// So few keys are compared with a vector of rows, one after another.
 const COMPARED_KEYS_MAX: usize = 24;
+/// A short bitmap is looked into sooner than more are compared.
+const VERY_FEW_KEYS_MAX: usize = 4;
+const SHORT_BITMAP_WORDS_MAX: usize = 32;
 
 pub(crate) fn nulls(are_wanted: bool, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
     match &column.nulls {
@@ -49,11 +52,17 @@ pub(crate) fn among(
     let may_hold = keys.tester();
     match &column.values {
         &Values::Numbers { base, ref offsets } => each_width!(offsets, offsets => {
-            let offsets = &offsets[..];
+            let step = base.checked_sub(keys.least()).and_then(|step| i32::try_from(step).ok());
+            let (offsets, bitmap) = (&offsets[..], keys.bitmap().zip(step));
             match possible.or(keys.listed()).filter(|keys| keys.len() <= COMPARED_KEYS_MAX) {
                 _ if !rows.is_dense() => rows.keep(picks, move |row| may_hold(number(base, offsets[row]))),
-                Some(few) => return among_few(few, base, offsets, rows, picks),
-                None => rows.keep_compared(picks, offsets, move |offset| may_hold(number(base, *offset))),
+                Some(few) if few.len() <= VERY_FEW_KEYS_MAX || bitmap.is_none_or(|(bits, _)| bits.len() > SHORT_BITMAP_WORDS_MAX) => {
+                    return among_few(few, base, offsets, rows, picks);
+                }
+                _ if let Some((bits, step)) = bitmap => {
+                    rows.keep_masked(picks, |run, mask| lanes::keep_members(&offsets[run], step, bits, mask))
+                }
+                _ => rows.keep_compared(picks, offsets, move |offset| may_hold(number(base, *offset))),
             }
             if let Some(all) = keys.to_confirm() {
                 rows.keep(picks, |row| all.binary_search(&number(base, offsets[row])).is_ok())
@@ -199,20 +208,29 @@ fn by_entry<T>(
             each_width!(codes, codes => rows.keep(picks, move |row| passes(&items[entry(codes[row])])))
         }
         Some(codes) => {
-            let passing: SmallVec<[bool; 256]> = items.iter().map(passes).collect();
-            each_width!(codes, codes => by_code(rows, picks, codes, &passing))
+            let mut passing: SmallVec<[u64; 4]> = smallvec![0; items.len().div_ceil(64)];
+            for (code, item) in items.iter().enumerate() {
+                passing[code / 64] |= u64::from(passes(item)) << (code % 64);
+            }
+            each_width!(codes, codes => by_code(rows, picks, codes, (&passing, items.len())))
         }
     }
 }
 
-fn by_code<T: Width>(rows: &mut Selection, picks: &mut Vec<u32>, codes: &[T], passing: &[bool]) {
-    if !rows.is_dense() {
-        return rows.keep(picks, |row| passing[codes[row].wide() as usize]);
+/// `passing` has a bit for each of so many entries.
+fn by_code<T: Width>(
+    rows: &mut Selection,
+    picks: &mut Vec<u32>,
+    codes: &[T],
+    (passing, entries): (&[u64], usize),
+) {
+    match count_ones(passing) {
+        0 => *rows = Selection::of(0..0),
+        count if count == entries => {}
+        _ if rows.is_dense() => {
+            rows.keep_masked(picks, |run, mask| lanes::keep_members(&codes[run], 0, passing, mask))
+        }
+        _ => rows
+            .keep(picks, |row| passing[codes[row].wide() as usize / 64] >> (codes[row].wide() % 64) & 1 == 1),
     }
-    rows.keep_masked(picks, |run, mask| {
-        let passing: SmallVec<[T; 128]> = passing.iter().map(|passes| T::of((*passes).into())).collect();
-        let mut truths = codes[run].to_vec();
-        lanes::look_up(&mut truths, &passing);
-        and_compared(mask, &truths, |truth| *truth != T::default())
-    })
 }

@@ -9,7 +9,7 @@ use berth_columns::simd;
 /// A mask of fewer rows is not worth its allocation.
 const MASKED_ROWS_MIN: usize = 256;
 /// Rows are listed once fewer than one in so many are left, since to go through the others then costs more.
-const MASKED_ONE_IN_MAX: usize = 8;
+const MASKED_ONE_IN_MAX: usize = 24;
 /// They are also listed if so many words of the mask have none, so that pages without any are not read.
 const GAP_WORDS_MIN: usize = 16;
 

@@ -284,6 +284,11 @@ impl KeySet {
         self.sorted.as_deref()
     }
 
+    /// A bit for each number from the least on, if it has room for that.
+    pub fn bitmap(&self) -> Option<&[u64]> {
+        (self.span / 64 < self.words.len() as u64).then_some(&self.words)
+    }
+
     /// Those two together.
     pub fn holds(&self, key: i64) -> bool {
         self.tester()(key) && self.to_confirm().is_none_or(|all| all.binary_search(&key).is_ok())

@@ -110,6 +110,16 @@ pub fn compress<T: Width>(mut values: &[T], mut mask: &[u64], mut out: &mut [T])
     portable::compress(values, mask, out)
 }
 
+#[target_feature(enable = "avx2")]
+pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]) {
+    portable::keep_members(values, step, bits, mask)
+}
+
+#[target_feature(enable = "avx2,popcnt")]
+pub fn list<T: Width>(mask: &[u64], first: T, out: &mut [T]) {
+    portable::list(mask, first, out)
+}
+
 /// Gives `each` eight values and their place, for as long as it can read them. It leaves the rest.
 #[inline]
 #[target_feature(enable = "avx2")]

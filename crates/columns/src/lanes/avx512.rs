@@ -201,6 +201,100 @@ pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
     }
 }
 
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]) {
+    if size_of::<T>() == 8 {
+        return portable::keep_members(values, step, bits, mask);
+    }
+    // A short bitmap lies in registers, where to look sixteen words up takes an instruction for each 1,024 bits.
+    let vectors: [__m512i; 4] = std::array::from_fn(|at| load(bits.get(8 * at..).unwrap_or_default()));
+    let in_two = |at: usize, places| _mm512_permutex2var_epi32(vectors[at], places, vectors[at + 1]);
+    let each = (values, step, 64 * bits.len(), mask);
+    match bits.len() {
+        ..=16 => keep_members_by(each, |_, places| in_two(0, places)),
+        17..=32 => keep_members_by(each, |_, places| {
+            let is_high = _mm512_test_epi32_mask(places, _mm512_set1_epi32(32));
+            _mm512_mask_blend_epi32(is_high, in_two(0, places), in_two(2, places))
+        }),
+        // SAFETY: it reads only for the `rows` whose places lie in `bits`.
+        _ => keep_members_by(each, |rows, places| unsafe {
+            _mm512_mask_i32gather_epi32::<4>(_mm512_setzero_si512(), rows, places, bits.as_ptr().cast())
+        }),
+    }
+}
+
+/// `words` gives the bitmap's words of 32 bits at some places, for the rows that are still open.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+fn keep_members_by<T: Width>(
+    (values, step, bits, mask): (&[T], i32, usize, &mut [u64]),
+    words: impl Fn(__mmask16, __m512i) -> __m512i,
+) {
+    // Compared before the step is added, since that may wrap.
+    let (first, end) = (step.min(0).unsigned_abs(), (bits as i64 - i64::from(step)).min(u32::MAX.into()));
+    let count = _mm512_set1_epi32((end - i64::from(first)).max(0) as i32);
+    let (first, step, one) = (_mm512_set1_epi32(first as i32), _mm512_set1_epi32(step), _mm512_set1_epi32(1));
+    let sixteen = |values: &[T], rows: u16| {
+        let values = widened(values);
+        let rows = _mm512_mask_cmplt_epu32_mask(rows, _mm512_sub_epi32(values, first), count);
+        let places = _mm512_add_epi32(values, step);
+        let words = words(rows, _mm512_srli_epi32::<5>(places));
+        u64::from(_mm512_mask_test_epi32_mask(rows, words, _mm512_rolv_epi32(one, places)))
+    };
+    let of_word = |word: u64, values: &[T]| {
+        let each = values.chunks(16).zip([0, 16, 32, 48]);
+        each.fold(0, |kept, (values, at)| kept | sixteen(values, (word >> at) as u16) << at)
+    };
+    let (whole, rest) = values.as_chunks::<64>();
+    for (word, values) in mask.iter_mut().zip(whole) {
+        *word = of_word(*word, values);
+    }
+    if let Some(last) = mask.get_mut(whole.len()) {
+        *last = of_word(*last, rest);
+    }
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
+pub fn list<T: Width>(mask: &[u64], first: T, mut out: &mut [T]) {
+    if size_of::<T>() != 4 {
+        return portable::list(mask, first, out);
+    }
+    let (bytes, mut first) = (load(&const { narrowing(1, 1) }), first.wide() as i32);
+    for word in mask {
+        let (mut own, mut left) = (_mm512_maskz_compress_epi8(*word, bytes), word.count_ones() as usize);
+        loop {
+            // The next one overwrites what is too much.
+            store(
+                _mm512_add_epi32(_mm512_cvtepu8_epi32(_mm512_castsi512_si128(own)), _mm512_set1_epi32(first)),
+                out,
+            );
+            out.split_off_mut(..left.min(16)).expect("each row has a place");
+            if left <= 16 {
+                break;
+            }
+            (own, left) = (_mm512_alignr_epi32::<4>(own, own), left - 16);
+        }
+        first = first.wrapping_add(64);
+    }
+}
+
+/// The first sixteen, each in a lane of 32 bits.
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn widened<T: Width>(values: &[T]) -> __m512i {
+    let is_whole = values.len() >= 16;
+    // SAFETY: each reads only sixteen of `values`, which need not be aligned.
+    unsafe {
+        match size_of::<T>() {
+            1 if is_whole => _mm512_cvtepu8_epi32(_mm_loadu_si128(values.as_ptr().cast())),
+            2 if is_whole => _mm512_cvtepu16_epi32(_mm256_loadu_si256(values.as_ptr().cast())),
+            1 => _mm512_cvtepu8_epi32(_mm512_castsi512_si128(load(values))),
+            2 => _mm512_cvtepu16_epi32(_mm512_castsi512_si256(load(values))),
+            _ => load(values),
+        }
+    }
+}
+
 /// Those of a vector of `T`.
 #[inline]
 fn next_bits<T>(mask: &[u64], row: &mut usize) -> u64 {

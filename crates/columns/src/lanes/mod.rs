@@ -60,6 +60,10 @@ dispatch! {
     fn spread(values: &[T], mask: &[u64], out: &mut [T]);
     /// Fills `out` with the `values` at the rows of a mask.
     fn compress(values: &[T], mask: &[u64], out: &mut [T]);
+    /// Clears the rows of a mask whose `values`, plus `step`, are not the positions of set `bits`. Those are under 2^31.
+    fn keep_members(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]);
+    /// Fills `out` with the rows of a mask, counted from `first`.
+    fn list(mask: &[u64], first: T, out: &mut [T]);
 }
 
 pub use portable::spread as spread_any;
@@ -150,6 +154,28 @@ mod tests {
             for (at, row) in rows.iter().take_while(|row| **row < 64).enumerate() {
                 let bits = [kept.get_bit(at).into(), portable::compress_word(word, mask[0]) >> at & 1];
                 assert_eq!(bits, [word >> row & 1; 2]);
+            }
+            for list in list::versions::<T>() {
+                let mut out = zeros(rows.len());
+                list(&mask, first, &mut out);
+                assert!(
+                    out.into_iter().eq(rows.iter().map(|row| T::of(first.wide().wrapping_add(*row as u64))))
+                );
+            }
+            let bits = Vec::from_iter(
+                (0..1 + (random.random_range(0..200) >> random.random_range(0..5)))
+                    .map(|_| random.random::<u64>()),
+            );
+            let step = [0, random.random_range(-300..300), random.random()][random.random_range(0..3)];
+            for keep_members in keep_members::versions::<T>() {
+                let mut kept = mask.clone();
+                keep_members(&values, step, &bits, &mut kept);
+                for (row, value) in values.iter().enumerate() {
+                    let place =
+                        usize::try_from(i128::from(value.wide()) + i128::from(step)).unwrap_or(usize::MAX);
+                    let is_member = bits.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1);
+                    assert_eq!(kept[row / 64] >> (row % 64) & 1 == 1, is_member && rows.contains(&row));
+                }
             }
             for spread in spread::versions::<T>() {
                 let mut out = zeros(count);

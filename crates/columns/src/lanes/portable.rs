@@ -1,6 +1,7 @@
 //! For any processor.
 
 use crate::Width;
+use crate::bits::{POSITIONS_IN_BYTE, test_word};
 
 /// Values are unpacked this many at a time.
 const LANES: usize = 32;
@@ -52,6 +53,47 @@ pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
             *out = values[word.trailing_zeros() as usize];
             word &= word.wrapping_sub(1);
         }
+    }
+}
+
+/// It is vectorised where it is inlined.
+#[inline(always)]
+pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]) {
+    let (last, end) = (bits.len().checked_sub(1).expect("it has bits"), 64 * bits.len() as u64);
+    let is_member = move |value: T| {
+        let place = value.wide().min(1 << 32).wrapping_add_signed(step.into());
+        (place < end) & (bits[(place as usize / 64).min(last)] >> (place % 64) & 1 == 1)
+    };
+    for (word, values) in mask.iter_mut().zip(values.chunks(64)) {
+        *word &= test_word(values, is_member);
+    }
+}
+
+#[inline(always)]
+pub fn list<T: Width>(mask: &[u64], first: T, mut out: &mut [T]) {
+    // Several are always written, and as many are counted as are right. So few branches are mispredicted.
+    let (mut first, is_sparse) = (first.wide(), out.len() < 8 * mask.len());
+    for mut word in mask.iter().copied() {
+        if !is_sparse && out.len() >= 64 {
+            for (byte, first) in
+                word.to_le_bytes().into_iter().zip((0..8).map(|at| first.wrapping_add(8 * at)))
+            {
+                for (row, bit) in out[..8].iter_mut().zip(&POSITIONS_IN_BYTE[usize::from(byte)]) {
+                    *row = T::of(first.wrapping_add((*bit).into()));
+                }
+                out = &mut out[byte.count_ones() as usize..];
+            }
+            word = 0;
+        }
+        while word != 0 {
+            let found = word.count_ones().min(4) as usize;
+            for row in out.iter_mut().take(4) {
+                (*row, word) =
+                    (T::of(first.wrapping_add(word.trailing_zeros().into())), word & word.wrapping_sub(1));
+            }
+            out = &mut out[found..];
+        }
+        first = first.wrapping_add(64);
     }
 }
 

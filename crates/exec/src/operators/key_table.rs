@@ -1,6 +1,6 @@
 //! A hash table that numbers keys of a fixed count of words, in the order in which it first sees them.
 
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 
 use berth_columns::{bits, prefetch, simd};
 use berth_types::hash::seed;
@@ -22,11 +22,20 @@ pub(super) struct KeyTable {
     slots: Vec<u32>,
     count: usize,
     seed: u64,
+    /// Whether many of the last rows had new keys.
+    is_filling: bool,
 }
 
 impl KeyTable {
     pub fn new(width: usize) -> KeyTable {
-        KeyTable { width, keys: vec![0; width], slots: vec![0; SLOTS_MIN], count: 0, seed: seed() }
+        KeyTable {
+            width,
+            keys: vec![0; width],
+            slots: vec![0; SLOTS_MIN],
+            count: 0,
+            seed: seed(),
+            is_filling: true,
+        }
     }
 
     pub fn width(&self) -> usize {
@@ -92,26 +101,49 @@ impl KeyTable {
 
     #[inline(always)]
     fn number_as(&mut self, width: usize, keys: &[u64], numbers: &mut [u32]) {
-        let mut missed = [0; ROWS_TOGETHER];
         for (keys, numbers) in keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER)) {
-            // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
-            let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0usize);
-            let mask = slots.len().wrapping_sub(1);
+            let (room, before) = (if self.slots.len() <= SMALL_SLOTS_MAX { 4 } else { 2 }, self.count);
+            if before * room > self.slots.len() {
+                self.grow(self.slots.len() * room);
+            }
             let hashes = self.fetch(width, keys);
-            for (row, ((key, number), hash)) in
-                keys.chunks_exact(width).zip(&mut *numbers).zip(hashes).enumerate()
-            {
-                let untagged = (slots[hash & mask] ^ tag(hash, mask)) as usize;
-                let position = select_unpredictable(untagged <= mask, untagged, 0);
-                *number = position.wrapping_sub(1) as u32;
-                missed[misses % ROWS_TOGETHER] = row as u8;
-                let found = &stored[position.wrapping_mul(width)..][..width];
-                misses = misses.wrapping_add(usize::from((position == 0) | differ(found, key)));
+            if self.is_filling {
+                self.insert(width, keys, &hashes, 0..numbers.len(), numbers);
+            } else {
+                let (missed, misses) = self.find(width, keys, &hashes, numbers);
+                self.insert(
+                    width,
+                    keys,
+                    &hashes,
+                    missed[..misses].iter().map(|row| usize::from(*row)),
+                    numbers,
+                );
             }
-            for row in missed[..misses].iter().map(|row| usize::from(*row)) {
-                numbers[row] = self.find_or_insert(width, &keys[row * width..][..width], hashes[row]) as u32;
-            }
+            self.is_filling = 4 * (self.count - before) > numbers.len();
         }
+    }
+
+    /// Numbers the keys that are in their own slots, and lists the other rows. With no branch, their cache misses overlap.
+    #[inline(always)]
+    fn find(
+        &self,
+        width: usize,
+        keys: &[u64],
+        hashes: &[usize],
+        numbers: &mut [u32],
+    ) -> ([u8; ROWS_TOGETHER], usize) {
+        let (slots, stored, mut missed, mut misses) =
+            (&self.slots[..], &self.keys[..], [0; ROWS_TOGETHER], 0usize);
+        let mask = slots.len().wrapping_sub(1);
+        for (row, ((key, number), &hash)) in keys.chunks_exact(width).zip(numbers).zip(hashes).enumerate() {
+            let untagged = (slots[hash & mask] ^ tag(hash, mask)) as usize;
+            let position = select_unpredictable(untagged <= mask, untagged, 0);
+            *number = position.wrapping_sub(1) as u32;
+            missed[misses % ROWS_TOGETHER] = row as u8;
+            let found = &stored[position.wrapping_mul(width)..][..width];
+            misses = misses.wrapping_add(usize::from((position == 0) | differ(found, key)));
+        }
+        (missed, misses)
     }
 
     /// Asks for the slots of some keys, and returns their hashes.
@@ -125,25 +157,41 @@ impl KeyTable {
         hashes
     }
 
+    /// Numbers the keys of some `rows`, new or not. Which they are cannot be predicted, so only a collision takes a branch.
     #[inline(always)]
-    fn find_or_insert(&mut self, width: usize, key: &[u64], hash: usize) -> usize {
-        let mask = self.slots.len() - 1;
-        let (mut slot, tag) = (hash & mask, tag(hash, mask));
-        while let tagged @ 1.. = self.slots[slot] {
-            let position = (tagged ^ tag) as usize;
-            if position <= mask && !differ(&self.keys[position * width..][..width], key) {
-                return position - 1;
-            }
-            slot = (slot + 1) & mask;
+    fn insert(
+        &mut self,
+        width: usize,
+        keys: &[u64],
+        hashes: &[usize; ROWS_TOGETHER],
+        rows: impl ExactSizeIterator<Item = usize>,
+        numbers: &mut [u32],
+    ) {
+        let mut next = self.count + 1;
+        u32::try_from(next + rows.len()).expect("no query has the memory for 2^32 groups");
+        self.keys.resize((next + rows.len()) * width, 0);
+        let (slots, stored) = (&mut self.slots[..], &mut self.keys[..]);
+        let mask = slots.len() - 1;
+        for row in rows {
+            let (key, hash) = (&keys[row.wrapping_mul(width)..][..width], hashes[row % ROWS_TOGETHER]);
+            let (mut slot, tag) = (hash & mask, tag(hash, mask));
+            let (position, is_new) = loop {
+                let (untagged, is_new) = ((slots[slot] ^ tag) as usize, slots[slot] == 0);
+                let position = select_unpredictable(untagged <= mask, untagged, 0);
+                let is_same =
+                    (position != 0) & !differ(&stored[position.wrapping_mul(width)..][..width], key);
+                // As a number, or the compiler would make two branches of it.
+                if black_box(u8::from(is_new) | u8::from(is_same)) != 0 {
+                    break (select_unpredictable(is_new, next, position), is_new);
+                }
+                slot = slot.wrapping_add(1) & mask;
+            };
+            stored[next.wrapping_mul(width)..][..width].copy_from_slice(key);
+            (slots[slot], numbers[row]) = (tag | position as u32, position.wrapping_sub(1) as u32);
+            next = next.wrapping_add(is_new.into());
         }
-        self.keys.extend_from_slice(key);
-        self.count += 1;
-        self.slots[slot] = tag | u32::try_from(self.count).expect("no query has the memory for 2^32 groups");
-        let room = if self.slots.len() <= SMALL_SLOTS_MAX { 4 } else { 2 };
-        if self.count * room > self.slots.len() {
-            self.grow(self.slots.len() * room);
-        }
-        self.count - 1
+        self.count = next - 1;
+        self.keys.truncate(next * width);
     }
 
     #[cold]

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use arrow::array::UInt32Array;
+use arrow::buffer::BooleanBuffer;
 use berth_columns::{Column, Width, bits, simd};
 use datafusion::error::Result;
 
@@ -12,8 +13,10 @@ const RUN_ROWS_MIN: usize = 32;
 /// With fewer for each slot, a chunk's own slots save nothing.
 const SLOT_ROWS_MIN: usize = 8;
 /// The rows of so few slots are counted in a pass for each, with vectors.
-const COUNTED_SLOTS_MAX: usize = 12;
-pub(super) const FEW_SLOTS: usize = 256;
+const COUNTED_SLOTS_MAX: usize = 24;
+const FEW_SLOTS: usize = 256;
+/// The slot of rows that a call passes over.
+const LEFT_OUT: usize = FEW_SLOTS - 1;
 
 type Runs = Vec<(usize, Range<usize>)>;
 
@@ -30,6 +33,7 @@ pub(super) struct Grouping {
 }
 
 /// A byte for each row, its *slot*, which decides its group. A table of all slots needs no check of its bounds.
+#[derive(Clone)]
 pub(super) struct Few {
     pub slots: Vec<u8>,
     /// Each slot that has rows, with its group and how many they are.
@@ -83,14 +87,16 @@ impl Grouping {
     }
 
     pub fn few(&self) -> Option<&Few> {
-        if self.count > FEW_SLOTS.min(self.rows / SLOT_ROWS_MIN) {
+        if self.count > LEFT_OUT.min(self.rows / SLOT_ROWS_MIN) {
             return self.few.get();
         }
-        Some(
-            self.few.get_or_init(|| {
-                Few::new(self.narrow().iter().map(|group| *group as u8).collect(), self.count)
-            }),
-        )
+        Some(self.few.get_or_init(|| {
+            let (groups, mut slots) = (self.narrow(), vec![0; self.rows]);
+            simd!(for (slot, group) in slots.iter_mut().zip(groups) {
+                *slot = *group as u8;
+            });
+            Few::new(slots, self.count)
+        }))
     }
 
     pub fn narrow(&self) -> &[u32] {
@@ -117,22 +123,7 @@ impl Grouping {
 impl Few {
     /// Each of so many slots is its own group.
     fn new(slots: Vec<u8>, count: usize) -> Few {
-        let lanes = (count > COUNTED_SLOTS_MAX)
-            .then(|| in_lanes(&slots, &slots, 0u32, |rows, _| rows.wrapping_add(1)));
-        let rows_of = |slot: usize| match &lanes {
-            Some(lanes) => lanes.iter().map(|lane| lane[slot]).sum(),
-            None => simd!({
-                let (slot, mut rows) = (slot as u8, 0u32);
-                for block in slots.chunks(1 << 15) {
-                    rows += u32::from(
-                        block.iter().fold(0u16, |rows, own| rows.wrapping_add((*own == slot).into())),
-                    );
-                }
-                rows
-            }),
-        };
-        let each = (0..count).map(|slot| (slot, slot, i64::from(rows_of(slot))));
-        let used = Vec::from_iter(each.filter(|(.., rows)| *rows > 0));
+        let used = counted(&slots, (0..count).map(|slot| (slot, slot)));
         assert_eq!(
             used.iter().map(|(.., rows)| rows).sum::<i64>(),
             slots.len() as i64,
@@ -140,6 +131,27 @@ impl Few {
         );
         Few { used, slots }
     }
+
+    /// Of only the `wanted` rows. The others have a slot that is not used.
+    pub fn only(&self, wanted: &BooleanBuffer) -> Few {
+        let mut slots = self.slots.clone();
+        bits::fill_others(&mut slots, wanted, LEFT_OUT as u8);
+        Few { used: counted(&slots, self.used.iter().map(|(slot, group, _)| (*slot, *group))), slots }
+    }
+}
+
+/// Those of some slots and their groups that have rows, and how many.
+fn counted(
+    slots: &[u8],
+    possible: impl ExactSizeIterator<Item = (usize, usize)>,
+) -> Vec<(usize, usize, i64)> {
+    let lanes = (possible.len() > COUNTED_SLOTS_MAX)
+        .then(|| in_lanes(slots, slots, 0u32, |rows, _| rows.wrapping_add(1)));
+    let rows_of = |slot: usize| match &lanes {
+        Some(lanes) => lanes.iter().map(|lane| lane[slot] as usize).sum(),
+        None => memchr::memchr_iter(slot as u8, slots).count(),
+    };
+    possible.map(|(slot, group)| (slot, group, rows_of(slot) as i64)).filter(|(.., rows)| *rows > 0).collect()
 }
 
 /// Folds each slot's items. Neighbouring rows go to different tables, so that none waits for the store of the one before.
@@ -176,7 +188,7 @@ fn slots_of(keys: &[&Column]) -> Option<(Vec<u8>, usize)> {
         };
         digits.push((offsets, step as u8, last as u8, nulls, count as u8));
         count *= last.min(FEW_SLOTS as u64) as usize + 1 + usize::from(nulls.is_some());
-        if count > FEW_SLOTS.min(rows / SLOT_ROWS_MIN) {
+        if count > LEFT_OUT.min(rows / SLOT_ROWS_MIN) {
             return None;
         }
     }

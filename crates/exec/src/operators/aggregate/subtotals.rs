@@ -4,6 +4,7 @@
 //! could overflow. So types, overflow and finishing remain the accumulator's business. If it has had no row,
 //! and would only give them back, they are the results.
 
+use std::borrow::Cow;
 use std::hint::select_unpredictable;
 use std::sync::Arc;
 
@@ -15,11 +16,12 @@ use berth_sql::functions::aggregate::counts_by_value::in_order;
 use berth_types::NUMERIC;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use super::grouping::{FEW_SLOTS, Few, Grouping, in_lanes};
+use super::grouping::{Few, Grouping, in_lanes};
 use crate::operators::narrow::{Exact, within};
 
 /// However many smaller floats are added, their sum is finite.
 const FLOAT_MAX: f64 = 1e280;
+const SLOTTED_ONE_IN_MAX: usize = 16;
 /// The sum of none. Only -0 leaves every float as it is.
 const NO_FLOATS: i64 = (-0f64).to_bits() as i64;
 
@@ -219,10 +221,19 @@ impl Subtotals {
 }
 
 impl Counted<'_> {
+    /// If few rows count, to go through only those is quicker.
+    fn few(&self) -> Option<Cow<'_, Few>> {
+        match self.1 {
+            None => self.0.few().map(Cow::Borrowed),
+            Some(mask) if SLOTTED_ONE_IN_MAX * mask.count_set_bits() < self.0.rows => None,
+            Some(mask) => self.0.few().map(|few| Cow::Owned(few.only(mask))),
+        }
+    }
+
     fn count(self, cells: &mut [Cell]) {
         match &self.0.runs {
             Some(runs) => runs.iter().for_each(|(group, rows)| cells[*group].rows += self.rows_in(rows)),
-            None if let (None, Some(few)) = (self.1, self.0.few()) => {
+            None if let Some(few) = self.few() => {
                 few.used.iter().for_each(|(_, group, rows)| cells[*group].rows += rows)
             }
             None => self.scatter(cells, (&vec![(); self.0.rows], |()| 0), (0, |kept, _| kept)),
@@ -297,35 +308,25 @@ impl Counted<'_> {
         (neutral, merge): (i64, impl Fn(i64, i64) -> i64 + Copy),
     ) {
         let fold = move |kept, item| merge(kept, value(item));
-        let Some(Few { slots, used }) = self.0.few() else {
-            return scatter(cells, self.0.narrow(), items, self.1, fold);
-        };
-        let mut add = |group: usize, value, rows| {
-            cells[group] = Cell { value: merge(cells[group].value, value), rows: cells[group].rows + rows }
-        };
-        if self.1.is_some() {
-            let mut own = [Cell { value: neutral, rows: 0 }; FEW_SLOTS];
-            scatter(&mut own, slots, items, self.1, fold);
-            used.iter().for_each(|(slot, group, _)| add(*group, own[*slot].value, own[*slot].rows));
-        } else {
-            let lanes = in_lanes(slots, items, neutral, fold);
-            for (slot, group, rows) in used {
-                add(*group, lanes.iter().map(|lane| lane[*slot]).fold(neutral, merge), *rows);
-            }
+        let Some(few) = self.few() else { return scatter(cells, self.0.narrow(), items, self.1, fold) };
+        let lanes = in_lanes(&few.slots, items, neutral, fold);
+        for (slot, group, rows) in &few.used {
+            let (own, cell) = (lanes.iter().map(|lane| lane[*slot]).fold(neutral, merge), &mut cells[*group]);
+            *cell = Cell { value: merge(cell.value, own), rows: cell.rows + rows };
         }
     }
 }
 
 #[inline(never)]
-fn scatter<G: Width, T: Copy>(
+fn scatter<T: Copy>(
     cells: &mut [Cell],
-    groups: &[G],
+    groups: &[u32],
     items: &[T],
     mask: Option<&BooleanBuffer>,
     fold: impl Fn(i64, T) -> i64,
 ) {
-    let mut add = |group: G, item: T| {
-        let cell = &mut cells[group.wide() as usize];
+    let mut add = |group: u32, item: T| {
+        let cell = &mut cells[group as usize];
         *cell = Cell { value: fold(cell.value, item), rows: cell.rows.wrapping_add(1) };
     };
     let Some(mask) = mask else {

@@ -7,7 +7,7 @@
 //! | one of numbers, or several columns | a few bits of each, [packed] into words |
 //! | any with a float, or one of another type | DataFusion |
 //!
-//! Keys that come as codes are looked up [once for each code](slots::ByCode).
+//! Keys that come as codes are looked up [once for each combination of those](slots::ByCode).
 
 mod packed;
 mod slots;
@@ -65,10 +65,9 @@ impl Groups {
 
     /// Each row's group.
     pub fn number_columns(&mut self, keys: &[&Column]) -> Result<Vec<u32>> {
-        match self.by_code.as_mut().zip(ByCode::shared_by(keys)) {
-            Some((by_code, coded)) => by_code.number(&coded, |rows| self.table.number_rows(keys, rows)),
-            None => self.table.number(keys),
-        }
+        let by_code =
+            self.by_code.as_mut().and_then(|it| it.number(keys, |rows| self.table.number_rows(keys, rows)));
+        by_code.unwrap_or_else(|| self.table.number(keys))
     }
 
     /// The same of one key, which has rows, as a column that can stand for it.

@@ -17,7 +17,7 @@
 use arrow::array::UInt32Array;
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, FieldRef};
-use berth_columns::{Coded, Column, Numbers, Offsets, bits};
+use berth_columns::{Coded, Column, Numbers, Offsets, bits, simd};
 use datafusion::error::Result;
 
 use super::Groups;
@@ -247,9 +247,22 @@ impl Place {
         !u64::MAX.unbounded_shl(self.bits)
     }
 
-    fn read(self, words: &[u64], width: usize) -> impl Iterator<Item = u64> {
-        let mask = self.mask();
-        words.chunks_exact(width).map(move |key| key[self.word].wrapping_shr(self.shift) & mask)
+    /// What `each` makes of them, for every key.
+    #[inline(always)]
+    fn read<T: Copy + Default>(self, words: &[u64], width: usize, each: impl Fn(u64) -> T + Copy) -> Vec<T> {
+        let (mask, shift) = (self.mask(), self.shift);
+        let own = move |word: u64| each(word.wrapping_shr(shift) & mask);
+        if width > 1 {
+            return words.chunks_exact(width).map(|key| own(key[self.word])).collect();
+        }
+        let mut all = vec![T::default(); words.len()];
+        simd!({
+            let own = { own };
+            for (out, word) in all.iter_mut().zip(words) {
+                *out = own(*word);
+            }
+        });
+        all
     }
 }
 
@@ -311,14 +324,14 @@ impl Key {
     fn unpack(&self, words: &[u64], width: usize) -> Numbers {
         let [least, greatest] = self.seen.expect("it has had rows");
         let (step, span) = (self.base.wrapping_sub(least) as u64, greatest.abs_diff(least));
-        let each = self.value.read(words, width).map(move |bits| bits.wrapping_add(step).min(span));
+        let offset = move |bits: u64| bits.wrapping_add(step).min(span);
         let offsets = match span {
-            ..0x100 => Vec::from_iter(each.map(|offset| offset as u8)).into(),
-            0x100..0x1_0000_0000 => Vec::from_iter(each.map(|offset| offset as u32)).into(),
-            _ => Vec::from_iter(each).into(),
+            ..0x100 => self.value.read(words, width, move |bits| offset(bits) as u8).into(),
+            0x100..0x1_0000_0000 => self.value.read(words, width, move |bits| offset(bits) as u32).into(),
+            _ => self.value.read(words, width, offset).into(),
         };
         let nulls = self.has_nulls.then(|| {
-            let flags = Vec::from_iter(self.null.read(words, width).map(|flag| flag as u8));
+            let flags = self.null.read(words, width, |flag| flag as u8);
             NullBuffer::new(bits::test(&flags, |flag| flag == 0))
         });
         let kind = if self.interned.is_some() { DataType::Int64 } else { self.field.data_type().clone() };

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, UInt32Array};
-use berth_columns::{Coded, Column, Width, bits, each_width, simd};
+use berth_columns::{Coded, Column, Offsets, Width, bits, each_width, simd};
 use datafusion::error::Result;
 
 const UNKNOWN: u32 = u32::MAX;
@@ -11,6 +11,9 @@ const UNKNOWN: u32 = u32::MAX;
 pub(super) const SLOTS_MAX: usize = 1 << 19;
 /// Fewer rows are as soon looked up by their values.
 const CODED_ROWS_MIN: usize = 32;
+/// Of several keys' codes. Of more, too few would come twice.
+const COMBINATIONS_MAX: usize = 1 << 16;
+const COMBINATIONS_FOR_EACH_ROW_MAX: usize = 2;
 
 /// A number for each of some slots, which is found when a row first has the slot.
 #[derive(Default)]
@@ -19,44 +22,63 @@ pub(super) struct Slots {
     unknown: usize,
 }
 
-/// A number for each code, for as long as the dictionaries stay the same.
+/// A number for each combination of some keys' codes, for as long as their dictionaries stay the same.
 #[derive(Default)]
 pub(super) struct ByCode {
-    entries: Vec<Weak<dyn Array>>,
+    /// Each key's entries, and the weight of its code in a slot.
+    digits: Vec<(Weak<dyn Array>, usize)>,
+    /// That came with those.
+    rows_seen: usize,
     slots: Slots,
 }
 
 impl ByCode {
-    /// The keys, if they all have the same codes and NULLs, as the columns of one dimension do.
-    pub fn shared_by<'a>(keys: &[&'a Column]) -> Option<Vec<&'a Coded>> {
-        let Column::Coded(first) = keys[0] else { return None };
-        (first.entries.len() <= SLOTS_MAX && first.codes.rows() >= CODED_ROWS_MIN).then_some(())?;
-        let others = keys[1..].iter().map(|key| match key {
-            Column::Coded(own) if own.codes == first.codes && own.nulls == first.nulls => Some(own),
-            _ => None,
-        });
-        [Some(first)].into_iter().chain(others).collect()
-    }
-
-    /// As [`Slots::number`].
+    /// As [`Slots::number`]. `None` unless all `keys` are coded, and that pays.
     pub fn number(
         &mut self,
-        columns: &[&Coded],
+        keys: &[&Column],
         mut number: impl FnMut(&UInt32Array) -> Result<Vec<u32>>,
-    ) -> Result<Vec<u32>> {
-        let addresses = columns.iter().map(|coded| Arc::as_ptr(&coded.entries).addr());
-        if addresses.ne(self.entries.iter().map(|last| last.as_ptr().addr())) {
-            self.entries = columns.iter().map(|coded| Arc::downgrade(&coded.entries)).collect();
-            self.slots.clear();
+    ) -> Option<Result<Vec<u32>>> {
+        let (rows, mut count, mut digits) = (keys[0].rows(), 1usize, Vec::<(&Coded, usize)>::new());
+        for key in keys {
+            let Column::Coded(own) = key else { return None };
+            // The columns of one dimension have the same codes. A digit's greatest value stands for NULL.
+            let is_repeated =
+                digits.first().is_some_and(|(first, _)| own.codes == first.codes && own.nulls == first.nulls);
+            digits.push((own, if is_repeated { 0 } else { count }));
+            count = count.checked_mul(if is_repeated { 1 } else { own.entries.len() + 1 })?;
         }
-        let Coded { codes, entries, nulls } = columns[0];
-        self.slots.grow(entries.len() + usize::from(nulls.is_some()));
-        let Some(nulls) = nulls else {
-            return each_width!(codes, codes => self.slots.number(codes, &mut number));
-        };
-        let mut codes = codes.map(|code| code as u32);
-        bits::fill_others(&mut codes, nulls.inner(), entries.len() as u32);
-        self.slots.number(&codes, &mut number)
+        let is_one_digit = digits[1..].iter().all(|(_, weight)| *weight == 0);
+        (rows >= CODED_ROWS_MIN && count <= if is_one_digit { SLOTS_MAX + 1 } else { COMBINATIONS_MAX })
+            .then_some(())?;
+        let names = digits.iter().map(|(coded, weight)| (Arc::as_ptr(&coded.entries).addr(), *weight));
+        if names.ne(self.digits.iter().map(|(entries, weight)| (entries.as_ptr().addr(), *weight))) {
+            self.digits =
+                digits.iter().map(|(coded, weight)| (Arc::downgrade(&coded.entries), *weight)).collect();
+            self.slots.clear();
+            self.rows_seen = 0;
+        }
+        self.rows_seen += rows;
+        (is_one_digit || count <= COMBINATIONS_FOR_EACH_ROW_MAX * self.rows_seen).then_some(())?;
+        if let (Coded { codes, nulls: None, .. }, true) = (digits[0].0, is_one_digit) {
+            self.slots.grow(count - 1);
+            return Some(each_width!(codes, codes => self.slots.number(codes, &mut number)));
+        }
+        self.slots.grow(count);
+        let mut slots = vec![0u32; rows];
+        for (Coded { codes, entries, nulls }, weight) in digits.into_iter().filter(|(_, weight)| *weight > 0)
+        {
+            let add =
+                move |slot: u32, code: u64| slot.wrapping_add((code as u32).wrapping_mul(weight as u32));
+            let Some(nulls) = nulls else {
+                codes.update(&mut slots, add);
+                continue;
+            };
+            let mut codes = codes.map(|code| code as u32);
+            bits::fill_others(&mut codes, nulls.inner(), entries.len() as u32);
+            Offsets::from(codes).update(&mut slots, add);
+        }
+        Some(self.slots.number(&slots, &mut number))
     }
 
     pub fn bytes(&self) -> usize {

@@ -18,7 +18,7 @@ use std::sync::{Arc, Weak};
 use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Schema};
-use berth_columns::{Chunk, Coded, Column, Grain, Numbers, Offsets, bits};
+use berth_columns::{Calendar, Chunk, Coded, Column, Grain, Numbers, Offsets, bits};
 use berth_sql::bounds::sizes;
 use berth_sql::functions::datetime::zone::{AT_ZONE, is_instant};
 use berth_sql::literals::Zone;
@@ -81,6 +81,7 @@ struct Memo {
     /// Results for earlier periods, which come again with each bucket.
     earlier: BTreeMap<[i64; 2], ArrayRef>,
     earlier_bytes: usize,
+    calendar: Calendar,
     bytes: usize,
     has_failed: bool,
 }
@@ -88,6 +89,10 @@ struct Memo {
 impl Memos {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    fn of(&mut self, function: &Function) -> &mut Memo {
+        self.all.entry(function.address()).or_default()
     }
 }
 
@@ -116,6 +121,10 @@ impl Function {
         Function { expr, columns, grain, bins: None, steps: None, zone: None, is_only_for_codes: true }
     }
 
+    fn address(&self) -> usize {
+        std::ptr::from_ref(self).addr()
+    }
+
     pub fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<Column>> {
         let [column] = self.columns[..] else { return self.by_combination(chunk, memos) };
         let numbers = match (&chunk.columns[column], &self.zone) {
@@ -142,8 +151,8 @@ impl Function {
             return Ok(Some(Column::Numbers(numbers)));
         }
         let Numbers { ref kind, least, greatest, .. } = numbers;
-        if let (Grain::Month | Grain::Year, Some(day)) = (self.grain, self.grain.length(kind)) {
-            return self.by_calendar(&numbers, day, memos);
+        if self.grain.is_period() && !self.grain.are_alike(kind, least, greatest) {
+            return self.by_calendar(&numbers, memos);
         }
         let Bins { shift, width: length } = (self.bins.filter(|_| Bins::hold(least, greatest)))
             .unwrap_or(Bins { shift: 0, width: self.grain.length(kind).unwrap_or(1) });
@@ -151,10 +160,10 @@ impl Function {
             |value: i64| (value + shift).div_euclid(length),
             |period: i64| period.wrapping_mul(length) - shift,
         );
-        let (first, last) = (
-            period(least),
-            period(if self.grain.are_alike(kind, least, greatest) { least } else { greatest }),
-        );
+        // All times of one period have one name, so that its result is found again.
+        let one_period = self.grain.period_of(kind, least).filter(|_| self.grain.is_period());
+        let first = one_period.and_then(|it| self.grain.start_of(kind, it)).map_or(period(least), period);
+        let last = if self.grain.are_alike(kind, least, greatest) { first } else { period(greatest) };
         if last.abs_diff(first) >= chunk.rows as u64 / 2 {
             return Ok(None);
         }
@@ -164,30 +173,37 @@ impl Function {
         self.coded((Vec::new(), [first, last]), entries, codes, (kind, &numbers.nulls, chunk.rows), memos)
     }
 
-    /// Months and years differ in length, so a row's is found by way of its `day`, which has so many units.
-    fn by_calendar(&self, times: &Numbers, day: i64, memos: &mut Memos) -> Result<Option<Column>> {
-        let ([first_day, last_day], rows) =
-            ([times.least, times.greatest].map(|it| it.div_euclid(day)), times.rows());
-        let days = last_day.abs_diff(first_day) as usize + 1;
-        let numbers = [first_day, last_day].map(|day| self.grain.number_of(day));
-        let ([Some(first), Some(last)], true) = (numbers, days <= (8 * rows).min(u16::MAX.into())) else {
+    fn by_calendar(&self, times: &Numbers, memos: &mut Memos) -> Result<Option<Column>> {
+        let (Numbers { kind, least, greatest, nulls, .. }, grain, rows) = (times, self.grain, times.rows());
+        let [Some(low), Some(high), Some(length)] =
+            [grain.period_of(kind, *least), grain.period_of(kind, *greatest), grain.length(kind)]
+        else {
             return Ok(None);
         };
-        let later_starts = || (first + 1..=last).map(|number| self.grain.first_day_of(number));
-        let entries =
-            || entries_like(times, [times.least].into_iter().chain(later_starts().map(|start| start * day)));
+        let [first_day, last_day] = [least, greatest].map(|time| time.div_euclid(length));
+        let (days, is_by_day) = (last_day.abs_diff(first_day) as usize + 1, grain >= Grain::Month);
+        let is_quick = !is_by_day || days <= (8 * rows).min(u16::MAX.into());
+        let calendar = &mut memos.of(self).calendar;
+        let Some((first, entries)) =
+            is_quick.then(|| calendar.covering((grain, kind), low..=high, rows)).flatten()
+        else {
+            return Ok(None);
+        };
         let codes = || {
-            if first == last {
-                return Offsets::zeros(rows);
+            if !is_by_day {
+                return periods(times, first * length, length, (high - first) as u32);
             }
+            // Months and years differ in length, so a row's is found by way of its day.
             let mut of_day = Vec::with_capacity(days);
-            for (code, end) in (0u32..).zip(later_starts().chain([last_day + 1])) {
-                of_day.resize((end - first_day) as usize, code);
+            for period in low..=high {
+                let end = if period == high { last_day + 1 } else { grain.first_day_of(period + 1) };
+                of_day.resize((end - first_day) as usize, (period - first) as u32);
             }
-            let (days, of_day) = (periods(times, first_day * day, day, days as u32 - 1), &of_day[..]);
+            let (days, of_day) = (periods(times, first_day * length, length, days as u32 - 1), &of_day[..]);
             days.map(move |day| of_day.get(day as usize).copied().unwrap_or(0) as u16).into()
         };
-        self.coded((Vec::new(), [first, last]), entries, codes, (&times.kind, &times.nulls, rows), memos)
+        let name = (vec![Arc::downgrade(&entries)], [0, entries.len() as i64 - 1]);
+        self.coded(name, || vec![entries.clone()], codes, (kind, nulls, rows), memos)
     }
 
     fn by_step(&self, numbers: &Numbers, steps: &[i64], memos: &mut Memos) -> Result<Option<Column>> {
@@ -247,7 +263,7 @@ impl Function {
         (kind, nulls, rows): (&DataType, &Option<arrow::buffer::NullBuffer>, usize),
         memos: &mut Memos,
     ) -> Result<Option<Column>> {
-        let memo = memos.all.entry(std::ptr::from_ref(self).addr()).or_default();
+        let memo = memos.all.entry(self.address()).or_default();
         let address = |entries: &Weak<dyn Array>| entries.as_ptr().addr();
         let count = (name.1[1] - name.1[0] + 1) as usize;
         if name.1 != memo.entries.1 || name.0.iter().map(address).ne(memo.entries.0.iter().map(address)) {
