@@ -19,7 +19,8 @@ use crate::select::{Rows, Selection, and_compared};
 use crate::stored::slots::Columns;
 use crate::zone::Zone;
 
-/// A runtime filter is tried on this many rows, and given up once it has kept over three in four.
+/// A runtime filter is tried on this many rows, and given up once it has kept over three in four. A short bitmap's
+/// test costs next to nothing, and stays if it drops any to speak of: the join would copy all columns again for those.
 const TRIAL_ROWS: usize = 512;
 /// With more, a Bloom filter would seldom rule out every key.
 const FEW_KEYS_MAX: usize = 32;
@@ -152,7 +153,11 @@ impl Check {
     }
 
     pub fn is_worthwhile(&self) -> bool {
-        self.is_required || self.seen < TRIAL_ROWS || self.kept * 4 <= self.seen * 3
+        let is_short =
+            |keys: &KeySet| keys.bitmap().is_some_and(|bits| bits.len() <= keep::SHORT_BITMAP_WORDS_MAX);
+        let dropped_one_in =
+            if matches!(&self.passes, Passes::Among(keys) if is_short(keys)) { 128 } else { 4 };
+        self.is_required || self.seen < TRIAL_ROWS || (self.seen - self.kept) * dropped_one_in >= self.seen
     }
 
     /// Whether so many rows are better left to the filter above, which gets those of many row groups at once. If none

@@ -16,7 +16,7 @@ use crate::zone::Zone;
 const COMPARED_KEYS_MAX: usize = 24;
 /// A short bitmap is looked into sooner than more are compared.
 const VERY_FEW_KEYS_MAX: usize = 4;
-const SHORT_BITMAP_WORDS_MAX: usize = 32;
+pub(crate) const SHORT_BITMAP_WORDS_MAX: usize = 32;
 
 pub(crate) fn nulls(are_wanted: bool, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
     match &column.nulls {

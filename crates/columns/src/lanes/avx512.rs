@@ -261,6 +261,10 @@ pub fn list<T: Width>(mask: &[u64], first: T, mut out: &mut [T]) {
     }
     let (bytes, mut first) = (load(&const { narrowing(1, 1) }), first.wide() as i32);
     for word in mask {
+        // A store of nothing is very slow where there is no memory.
+        if out.is_empty() {
+            return;
+        }
         let (mut own, mut left) = (_mm512_maskz_compress_epi8(*word, bytes), word.count_ones() as usize);
         loop {
             // The next one overwrites what is too much.

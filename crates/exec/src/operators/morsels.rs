@@ -1,7 +1,7 @@
 //! Runs a join, aggregate or window one *morsel* at a time, so that its hash table stays in a core's cache.
 //!
 //! A morsel is a range of the driver's partitions. The first is as large as the worker says is safe, and each later
-//! one is sized by the rows that the one before it read, or by the groups that it gave.
+//! one is sized by the rows that the one before it read and held, or by the groups that it gave.
 //!
 //! ```text
 //!  partial aggregate            one stream, over the output of all morsels
@@ -49,11 +49,10 @@ pub(crate) struct Inputs<'a> {
     pub built_once: Option<&'a [bool]>,
 }
 
-/// Which rows say how much an operator holds.
-#[derive(Clone, Copy, PartialEq)]
+/// Which rows say how much an operator holds. The operators below may need smaller morsels of their own.
 pub(super) enum SizedBy {
-    Input,
-    /// The operators below may then need smaller morsels of their own.
+    /// Those that it counts there, as a join does its build side. A dimension has few beside the facts that it is read with.
+    Held(Arc<AtomicUsize>),
     Output,
 }
 
@@ -125,7 +124,7 @@ pub(super) fn start_each<R: Rows>(
             let inner = Partitions { count: morsel.len(), in_first_morsel: inner_length, partitioned };
             let mut own = over(&run, morsel.clone(), inner.into(), &reads);
             // What a source of states opens for a morsel is not divided again.
-            own.partitions.take_if(|_| sized_by == SizedBy::Input || run.states.is_some());
+            own.partitions.take_if(|_| run.states.is_some());
             let (mut batches, mut given) = (start(&own), 0);
             while let Some(rows) = batches.try_next().await? {
                 given += rows.count();
@@ -135,10 +134,11 @@ pub(super) fn start_each<R: Rows>(
             let length_for =
                 |rows: usize| (morsel.len() * MORSEL_ROWS).div_ceil(rows.max(MORSEL_ROWS / GROWTH_MAX));
             inner_length = length_for(read / READ_FOR_EACH_BUILT);
-            let length = match sized_by {
+            let length = match &sized_by {
                 // A build side could not be shared after all.
                 _ if reads.openings.iter().any(|count| count.load(Relaxed) > 1) => count,
-                SizedBy::Input => inner_length,
+                SizedBy::Held(_) if run.states.is_some() => inner_length,
+                SizedBy::Held(rows) => length_for(rows.swap(0, Relaxed)).max(inner_length),
                 SizedBy::Output => length_for(given.max(read / READ_FOR_EACH_HELD_MAX)),
             };
             morsel = morsel.end..count.min(morsel.end + length);

@@ -3,6 +3,7 @@
 mod files;
 mod first_format;
 mod indexes;
+mod joining;
 mod pushdown;
 
 use std::ops::{Bound, RangeBounds};

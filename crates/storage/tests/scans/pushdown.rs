@@ -9,13 +9,13 @@ use berth_storage::Scanner;
 
 use super::*;
 
-fn next_chunk(scanner: &mut Scanner) -> Option<Chunk> {
+pub fn next_chunk(scanner: &mut Scanner) -> Option<Chunk> {
     futures::executor::block_on(std::future::poll_fn(|context| scanner.poll_chunk(context)))
         .map(Result::unwrap)
 }
 
 /// It checks what the forms promise.
-fn widened(chunk: &Chunk) -> RecordBatch {
+pub fn widened(chunk: &Chunk) -> RecordBatch {
     for column in &chunk.columns {
         assert_eq!(column.rows(), chunk.rows);
         if let berth_columns::Column::Numbers(numbers) = column {

@@ -31,7 +31,7 @@ pub(super) struct Accumulation<'a> {
     has_rows: bool,
     subtotals: Option<Subtotals>,
     /// `None` if it would not help, or took too much memory.
-    pub seen: Option<Box<SeenValues>>,
+    seen: Option<Box<SeenValues>>,
 }
 
 pub(super) enum States {
@@ -60,6 +60,12 @@ impl<'a> Accumulation<'a> {
             States::Distinct(states) => states.size(),
         };
         before + self.seen.as_deref().map_or(0, SeenValues::bytes) + states
+    }
+
+    /// Gives up what it keeps only for speed.
+    pub fn shrink(&mut self) -> Result<()> {
+        self.seen = None;
+        if let States::Distinct(counts) = &mut self.states { counts.shrink() } else { Ok(()) }
     }
 
     /// DataFusion's accumulators keep arrays and rows, and the items of their results, with all the text that they share.

@@ -43,7 +43,7 @@ impl Aggregate {
                     let others = bytes - table.bytes();
                     table.add(&rows, self.input.schema(), &self.keys, Form::Values)?;
                     // A table is copied when it grows, and when it is emitted.
-                    table.yield_to(|own| share.fits(others + 2 * own));
+                    table.yield_to(|own| share.fits(others + 2 * own))?;
                     bytes = others + table.bytes();
                     if !share.fits(bytes + table.bytes()).unwrap_or(false) || is_futile(table) {
                         self.flush(std::mem::take(&mut tables), &output).await?;

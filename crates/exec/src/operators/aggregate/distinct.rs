@@ -1,5 +1,5 @@
-//! `count(DISTINCT ...)`, by [sets](Sets) of integers. Any other value is numbered first, and so is kept once however many
-//! groups have it.
+//! `count(DISTINCT ...)`, by [bitmaps](Bitmaps) and [sets](Sets) of integers. Any other value is numbered first, and so is
+//! kept once however many groups have it.
 
 use std::iter::repeat_n;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
+use super::bitmaps::Bitmaps;
 use super::grouping::Grouping;
 use super::seen::SeenValues;
 use crate::operators::groups::Groups;
@@ -37,6 +38,8 @@ pub(super) struct DistinctCounts {
     item: FieldRef,
     /// `None` if the values are integers themselves.
     interned: Option<Groups>,
+    /// `None` once the values have turned out to lie too far apart.
+    bitmaps: Option<Bitmaps>,
     sets: Sets<i64>,
     groups: usize,
 }
@@ -95,7 +98,13 @@ impl DistinctCounts {
     fn new(item: FieldRef) -> Result<DistinctCounts> {
         let are_integers = Numbers::holds(item.data_type()) && !item.data_type().is_decimal();
         let interned = (!are_integers).then(|| Groups::new(std::slice::from_ref(&item))).transpose()?;
-        Ok(DistinctCounts { item, interned, sets: Sets::default(), groups: 0 })
+        Ok(DistinctCounts {
+            item,
+            interned,
+            bitmaps: Some(Bitmaps::default()),
+            sets: Sets::default(),
+            groups: 0,
+        })
     }
 
     /// An aggregate without keys has its group before any row.
@@ -125,9 +134,15 @@ impl DistinctCounts {
             (Some(interned), _) => interned.intern(values)?,
             (None, _) => values.to_numbers().expect("they are integers"),
         };
-        let new = seen.and_then(|seen| seen.new_numbers(&numbers, counted, grouping));
         let (groups, base) = (grouping.narrow(), numbers.base);
-        let rows = new.or_else(|| counted.map(|counted| bits::positions(counted).into()));
+        let listed = || counted.map(bits::positions);
+        let left =
+            self.bitmaps.as_mut().and_then(|all| all.add(&numbers, listed().as_deref(), groups, self.groups));
+        if left.is_none() {
+            self.give_up_bitmaps()?;
+        }
+        let new = || seen.and_then(|seen| seen.new_numbers(&numbers, counted, grouping));
+        let rows = left.map(UInt32Array::from).or_else(new).or_else(|| listed().map(UInt32Array::from));
         each_width!(&numbers.offsets, offsets => {
             let value = move |offset| base.wrapping_add_unsigned(Width::wide(offset));
             match rows.as_ref().map(|rows| rows.values().iter().map(|row| *row as usize)) {
@@ -139,9 +154,19 @@ impl DistinctCounts {
         })
     }
 
-    fn take(&mut self, emit: EmitTo) -> Result<(Vec<i64>, Vec<u32>)> {
+    /// For when memory is short.
+    pub fn shrink(&mut self) -> Result<()> {
+        if self.bitmaps.as_ref().is_some_and(Bitmaps::are_sparse) { self.give_up_bitmaps() } else { Ok(()) }
+    }
+
+    fn give_up_bitmaps(&mut self) -> Result<()> {
+        self.bitmaps.take().map_or(Ok(()), |bitmaps| bitmaps.give_to(&mut self.sets, self.groups))
+    }
+
+    /// All that it has. It is then empty.
+    fn take(&mut self, emit: EmitTo) -> Result<DistinctCounts> {
         let EmitTo::All = emit else { return internal_err!("distinct values are emitted all at once") };
-        self.sets.take(std::mem::take(&mut self.groups))
+        Ok(std::mem::replace(self, DistinctCounts::new(self.item.clone())?))
     }
 }
 
@@ -174,17 +199,22 @@ impl GroupsAccumulator for DistinctCounts {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        Ok(Arc::new(Int64Array::from_iter_values(self.take(emit)?.1.into_iter().map(i64::from))))
+        let DistinctCounts { bitmaps, mut sets, groups, .. } = self.take(emit)?;
+        let sizes = bitmaps.unwrap_or_default().into_sizes(&mut sets, groups)?;
+        Ok(Arc::new(Int64Array::from_iter_values(sizes.into_iter().map(i64::from))))
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        let ((numbers, sizes), kind) = (self.take(emit)?, self.item.data_type().clone());
-        let values = match std::mem::replace(self, DistinctCounts::new(self.item.clone())?).interned {
+        let DistinctCounts { item, interned, bitmaps, mut sets, groups } = self.take(emit)?;
+        let ((numbers, sizes), kind) =
+            (bitmaps.unwrap_or_default().into_lists(&mut sets, groups)?, item.data_type().clone());
+        let values = match interned {
             _ if numbers.is_empty() => new_empty_array(&kind),
             Some(interned) => {
                 let numbers = UInt32Array::from_iter_values(numbers.into_iter().map(|number| number as u32));
                 interned.into_columns()?[0].take(&numbers)?.to_arrow()
             }
+            None if kind == DataType::Int64 => Arc::new(Int64Array::from(numbers)),
             None => {
                 let offsets = Vec::from_iter(numbers.into_iter().map(|number| number as u64)).into();
                 Numbers { kind, base: 0, offsets, least: i64::MIN, greatest: i64::MAX, nulls: None }
@@ -202,6 +232,8 @@ impl GroupsAccumulator for DistinctCounts {
     }
 
     fn size(&self) -> usize {
-        self.sets.bytes() + self.interned.as_ref().map_or(0, Groups::bytes)
+        self.sets.bytes()
+            + self.bitmaps.as_ref().map_or(0, Bitmaps::bytes)
+            + self.interned.as_ref().map_or(0, Groups::bytes)
     }
 }

@@ -21,6 +21,7 @@
 //! A single group cannot be divided, so its state must fit in the query's memory.
 
 mod accumulation;
+mod bitmaps;
 mod by_slice;
 mod call;
 mod correction;
@@ -197,7 +198,7 @@ impl Aggregate {
         let mut table = self.table()?;
         while let Some(chunk) = input.try_next().await? {
             table.add(&chunk, self.input.schema(), &[], self.reads)?;
-            table.yield_to(|bytes| share.fits(bytes));
+            table.yield_to(|bytes| share.fits(bytes))?;
             share.require(table.bytes())?;
         }
         output.give(self.finish(table, self.gives)?).await;
@@ -297,7 +298,7 @@ impl Aggregate {
         while let Some(chunk) = input.next().await? {
             table.add(&chunk, schema, &keys, form)?;
             // The table is copied when it grows, and when it is emitted.
-            table.yield_to(|bytes| share.fits(2 * bytes));
+            table.yield_to(|bytes| share.fits(2 * bytes))?;
             let bytes = 2 * table.bytes();
             let is_full = if self.gives == Form::States {
                 !share.fits(bytes).unwrap_or(false) || is_futile(&table) || has_moved_on(&table)

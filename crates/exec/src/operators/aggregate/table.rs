@@ -82,13 +82,14 @@ impl<'a> Table<'a> {
     }
 
     /// Gives up what it keeps only for speed, unless its bytes fit.
-    pub fn yield_to(&mut self, fits: impl FnOnce(usize) -> Result<bool>) {
+    pub fn yield_to(&mut self, fits: impl FnOnce(usize) -> Result<bool>) -> Result<()> {
         if !fits(self.bytes).unwrap_or(false) {
             self.memos = Memos::default();
             self.groups.iter_mut().for_each(Groups::shrink);
-            self.calls.iter_mut().for_each(|call| call.seen = None);
+            self.calls.iter_mut().try_for_each(Accumulation::shrink)?;
             self.measure();
         }
+        Ok(())
     }
 
     /// The keys, and then each call's columns.

@@ -104,7 +104,7 @@ impl Columns {
 }
 
 impl BuildRows {
-    fn take(&self, at: usize, picked: &UInt32Array) -> Result<Column> {
+    pub fn take(&self, at: usize, picked: &UInt32Array) -> Result<Column> {
         let or_null = |nulls: &Option<NullBuffer>| NullBuffer::union(nulls.as_ref(), picked.nulls());
         Ok(match &self.rows.columns[at] {
             Column::Plain(values)

@@ -44,6 +44,7 @@
 //! The output is in no particular order.
 
 mod bitmaps;
+mod by_key;
 mod columns;
 mod held;
 mod keys;
@@ -55,6 +56,7 @@ mod spilled;
 mod table;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Grain};
@@ -66,6 +68,7 @@ use datafusion::physical_expr::expressions::BinaryExpr;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::bitmaps::Bitmaps;
+use self::by_key::ByKey;
 use self::columns::{BUILD, BuildRows, Columns, PROBE};
 use self::held::{Held, compacted};
 use self::keys::Keys;
@@ -112,6 +115,7 @@ struct Built {
     rows: BuildRows,
     table: JoinTable,
     bitmaps: Option<Bitmaps>,
+    by_key: Option<ByKey>,
     /// For the probe side.
     runtime_filters: Vec<RuntimeFilter>,
     shares: Vec<Share>,
@@ -185,11 +189,14 @@ impl Join {
         filters: Vec<RuntimeFilter>,
         grains: Option<Vec<Grain>>,
     ) -> ChunkStream {
-        let join = self.clone();
+        let (join, held) = (self.clone(), Arc::new(AtomicUsize::new(0)));
+        let sized_by = SizedBy::Held(held.clone());
         let start = move |run: &Run| {
             let (join, own, filters, grains) = (join.clone(), run.clone(), filters.clone(), grains.clone());
-            let rows =
-                generate(async move |output| join.join(&own, &filters, grains.as_deref(), &output).await);
+            let held = held.clone();
+            let rows = generate(async move |output| {
+                join.join((&own, &held), &filters, grains.as_deref(), &output).await
+            });
             let with_bytes = |rows: Chunk| {
                 let bytes = rows.columns.iter().map(picked_bytes).sum();
                 (rows, bytes)
@@ -198,15 +205,14 @@ impl Join {
         };
         match run.shared.as_ref().is_some_and(|all| self.is_built_once(&all.same_inputs)) {
             true => start(run),
-            false => {
-                morsels::start_each(&*self, run, SizedBy::Input, start.clone()).unwrap_or_else(|| start(run))
-            }
+            false => morsels::start_each(&*self, run, sized_by, start.clone()).unwrap_or_else(|| start(run)),
         }
     }
 
+    /// It adds the rows of its build side to `held`.
     async fn join(
         &self,
-        run: &Run,
+        (run, held): (&Run, &AtomicUsize),
         from_above: &[RuntimeFilter],
         grains: Option<&[Grain]>,
         output: &Output<Chunk>,
@@ -224,7 +230,9 @@ impl Join {
                 let input = self.read(BUILD, run, for_build.clone(), grains.filter(|_| shared.is_none()));
                 let (mut input, mut share) = (Reader::new(input), run.share());
                 let rows = self.buffer(&mut input, &mut share, None).await?;
+                held.fetch_add(rows.rows, Relaxed);
                 if input.has_more().await? {
+                    held.fetch_add(u32::MAX as usize, Relaxed);
                     drop(shared);
                     let filters = [for_build, for_probe];
                     return Box::pin(self.beyond_memory(
@@ -408,9 +416,12 @@ impl Join {
             shares.last_mut().is_some_and(|share: &mut Share| share.fits(bytes).unwrap_or(false))
         };
         let table = JoinTable::build(keys, rows.rows, self.nulls_match, &mut may_take).await?;
-        let bitmaps = self.condition.as_ref().and_then(|it| Bitmaps::new(it, &rows, &table, may_take));
+        let bitmaps = self.condition.as_ref().and_then(|it| Bitmaps::new(it, &rows, &table, &mut may_take));
         let rows = BuildRows { rows, keeps_forms };
-        Ok(Some(Built { rows, table, bitmaps, runtime_filters: Vec::new(), shares }))
+        let only_looks_up =
+            self.emits_pairs && self.condition.is_none() && self.sides[BUILD].preserves.is_none();
+        let by_key = if only_looks_up { ByKey::new((&rows, &table), &self.output, may_take)? } else { None };
+        Ok(Some(Built { rows, table, bitmaps, by_key, runtime_filters: Vec::new(), shares }))
     }
 
     /// For each key of a plain type, a filter that passes the `build` side's values, if memory allows.

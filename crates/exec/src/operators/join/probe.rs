@@ -151,6 +151,20 @@ impl<'a> Prober<'a> {
         if self.changes_nothing(rows) {
             return self.without_build(rows, &bits::all(true, rows.rows));
         }
+        if let Some(by_key) = &self.built.by_key
+            && let Some(places) = by_key.places(&rows.columns[self.join.sides[PROBE].keys[0]])
+            && let matched = places.nulls().filter(|_| self.join.needs_match()).cloned()
+            && (self.needs_no_partners() || matched.as_ref().is_none_or(|it| 2 * it.null_count() < rows.rows))
+        {
+            let all = Picks {
+                count: rows.rows,
+                build: Some((&by_key.rows, places)),
+                probe: Some((rows, None)),
+                marks: &[],
+            };
+            let all = self.join.output.gather(&all)?;
+            return Ok(if let Some(matched) = matched { all.filter(matched.inner())? } else { Some(all) });
+        }
         let (join, mut partners) = (self.join, self.links(rows)?);
         if let Some(bitmaps) = &self.built.bitmaps {
             partners = bitmaps.follow(partners, rows);

@@ -213,6 +213,11 @@ impl JoinTable {
         Some(without_nulls(links, &keys.nulls))
     }
 
+    /// The link of each digit, if the keys are dense and unique. The last is that of all others.
+    pub fn links_by_key(&self) -> Option<(Digit, &[u32])> {
+        self.dense.filter(|_| self.is_unique).map(|digit| (digit, &self.first[..=digit.count as usize]))
+    }
+
     /// Whether their range shows that each of `keys` has exactly one partner.
     pub fn has_all(&self, keys: &Numbers) -> bool {
         self.dense.is_some_and(|digit| {
