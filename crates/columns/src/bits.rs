@@ -2,6 +2,8 @@
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 
+use crate::lanes::{self, test_word};
+
 /// Vectorised, if `passes` has no branch.
 #[inline(always)]
 pub fn test<T: Copy>(items: &[T], passes: impl Fn(T) -> bool + Copy) -> BooleanBuffer {
@@ -16,19 +18,6 @@ pub fn test<T: Copy>(items: &[T], passes: impl Fn(T) -> bool + Copy) -> BooleanB
         }
     });
     BooleanBuffer::new(Buffer::from_vec(words), 0, items.len())
-}
-
-#[inline(always)]
-pub(crate) fn test_word<T: Copy>(items: &[T], passes: impl Fn(T) -> bool) -> u64 {
-    let (mut bytes, mut word) = ([0u8; 64], [0u8; 8]);
-    for (byte, item) in bytes.iter_mut().zip(items) {
-        *byte = u8::from(passes(*item));
-    }
-    for (bits, eight) in word.iter_mut().zip(bytes.as_chunks().0) {
-        // The product has the low bits of eight bytes side by side in its top one.
-        *bits = (u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-    }
-    u64::from_le_bytes(word)
 }
 
 pub fn all(truth: bool, rows: usize) -> BooleanBuffer {
@@ -62,17 +51,6 @@ pub fn fill_others<T: Copy>(items: &mut [T], mask: &BooleanBuffer, other: T) {
     });
 }
 
-/// For each byte, the positions of its bits.
-pub static POSITIONS_IN_BYTE: [[u8; 8]; 256] = {
-    let (mut table, mut at) = ([[0; 8]; 256], 0usize);
-    while at < 256 * 8 {
-        let (byte, bit) = (at / 8, at % 8);
-        table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u8;
-        at += 1;
-    }
-    table
-};
-
 /// The rows whose bits are set.
 pub fn positions(mask: &BooleanBuffer) -> Vec<u32> {
     let mut rows = Vec::new();
@@ -88,5 +66,5 @@ pub fn count_ones(words: &[u64]) -> usize {
 pub fn list(first: usize, words: &[u64], rows: &mut Vec<u32>) {
     let start = rows.len();
     rows.resize(start + count_ones(words), 0);
-    crate::lanes::list(words, first as u32, &mut rows[start..]);
+    lanes::list(words, first as u32, &mut rows[start..]);
 }

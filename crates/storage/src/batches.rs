@@ -14,6 +14,7 @@ use berth_types::{ColumnType, Error, Result};
 use crate::decoded::{Values, presence_of};
 use crate::forms::stand_in;
 use crate::joining::Joining;
+use crate::prefetch::prefetch;
 use crate::segment::directory::Directory;
 use crate::segment::schema_of;
 use crate::select::{Rows, Selection};
@@ -38,8 +39,8 @@ pub(crate) struct Batches {
     gives_stored_forms: bool,
     /// How many rows the next batch is likely to have.
     rows_hint: usize,
-    /// One row group without a stand-in would cost all that it is joined to theirs, and one that is not exact their receipt.
-    /// So any may go to the first, only exact ones to the others, and to the last only those with a period for a stand-in.
+    /// One row group that gives times would cost those it is joined to their periods, and one that is not exact their receipt.
+    /// So any may go to the first, only exact ones to the others, and to the last only those that give periods for times.
     joined: [Joined; 3],
     /// Each with its size, and whether it [is exact](Selected::is_exact).
     ready: VecDeque<(Chunk, usize, bool)>,
@@ -96,6 +97,13 @@ impl Output {
         }
     }
 
+    /// The same for a row group that is being read. If its values are at hand, its zone is not worth a miss in the
+    /// processor's cache.
+    #[inline]
+    fn stand_in_among(&self, columns: &Columns, directory: Option<&Directory>) -> Option<i64> {
+        self.stand_in(directory.filter(|_| self.grain != Grain::Exact || columns.find(self.column).is_none()))
+    }
+
     fn wanted(&self) -> usize {
         if self.grain == Grain::Presence { presence_of(self.column) } else { self.column }
     }
@@ -143,9 +151,11 @@ impl Batches {
 
     /// What it does read of a row group.
     pub fn wanted_in(&self, directory: &Directory) -> impl Iterator<Item = usize> {
-        self.outputs.iter().map(|output| match self.stand_in(output, Some(directory)) {
-            Some(_) => presence_of(output.column),
-            None => output.column,
+        self.outputs.iter().map(|output| {
+            match output.stand_in(Some(directory)).filter(|_| self.gives_stored_forms) {
+                Some(_) => presence_of(output.column),
+                None => output.column,
+            }
         })
     }
 
@@ -155,7 +165,14 @@ impl Batches {
     }
 
     pub fn prefetch(&self, columns: &Columns, rows: &Rows) {
-        self.wanted().for_each(|column| columns.get(column).prefetch(rows));
+        for output in &self.outputs {
+            let column = columns.get(output.wanted());
+            match column.days_for(output.grain, rows.len()) {
+                _ if output.grain == Grain::Presence => column.prefetch_nulls(rows),
+                Some(days) => prefetch(days),
+                None => column.prefetch(rows),
+            }
+        }
     }
 
     pub fn push(
@@ -179,7 +196,8 @@ impl Batches {
             rows.list(picks);
         }
         let is_spoiled = |output: &Output| {
-            let is_read = output.stand_in(directory).is_none() && !(output.is_only_tested && *is_exact);
+            let is_read =
+                output.stand_in_among(columns, directory).is_none() && !(output.is_only_tested && *is_exact);
             is_read && !Joining::suits(output.kind, columns.get(output.column))
         };
         let may_be_alone =
@@ -188,7 +206,7 @@ impl Batches {
             self.join(columns, directory, Taken::of(rows, picks), *is_exact);
             return Ok(());
         }
-        let column = |output: &Output| match output.stand_in(directory) {
+        let column = |output: &Output| match output.stand_in_among(columns, directory) {
             _ if output.is_only_tested && *is_exact => stand_in(output.kind, 0, count, None),
             Some(value) => stand_in(
                 output.kind,
@@ -205,7 +223,11 @@ impl Batches {
     }
 
     fn join(&mut self, columns: &Columns, directory: Option<&Directory>, mut rows: Taken, is_exact: bool) {
-        let has_period = |output: &Output| output.grain.is_period() && output.stand_in(directory).is_some();
+        let has_days = |it: &Output| {
+            columns.find(it.column).and_then(|own| own.days_for(it.grain, rows.len())).is_some()
+        };
+        let has_period =
+            |it: &Output| it.grain.is_period() && (has_days(it) || it.stand_in(directory).is_some());
         let at = match self.gives_stored_forms && is_exact && rows.len() >= SORTED_OUT_ROWS_MIN {
             true => 1 + usize::from(self.outputs.iter().any(has_period)),
             false => 0,
@@ -224,7 +246,8 @@ impl Batches {
                 // Neighbouring columns usually begin at the same row, and then share `picks`.
                 let (mut own, mut first, mut text_bytes) = (now.clone(), 0, 0);
                 for (joining, output) in joined.columns.iter_mut().zip(&self.outputs) {
-                    let stand_in = self.stand_in(output, directory);
+                    let stand_in =
+                        output.stand_in_among(columns, directory).filter(|_| self.gives_stored_forms);
                     let values = columns.get(stand_in.map_or(output.column, |_| presence_of(output.column)));
                     if replace(&mut first, values.rows.start) != first {
                         own = now.counted_from(first, &mut picks);
@@ -240,11 +263,6 @@ impl Batches {
             }
         }
         self.joined[at] = joined;
-    }
-
-    #[inline]
-    fn stand_in(&self, output: &Output, directory: Option<&Directory>) -> Option<i64> {
-        self.gives_stored_forms.then(|| output.stand_in(directory))?
     }
 
     /// Of all the rows that have not been taken.

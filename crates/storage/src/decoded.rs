@@ -25,6 +25,16 @@ pub(crate) struct Decoded {
     pub has_gaps: bool,
     /// Its numbers are the bits of REALs, which a column that has since been widened must convert.
     pub is_real: bool,
+    /// Only in the cache.
+    pub days: Option<Box<Days>>,
+}
+
+/// Where each [day ends](crate::days).
+pub(crate) struct Days {
+    /// Since 1970.
+    pub first: i64,
+    /// One for each day from that on.
+    pub ends: Box<[u32]>,
 }
 
 pub(crate) struct Nulls {
@@ -177,7 +187,7 @@ impl Values {
 
 impl Decoded {
     pub fn new(kind: ColumnType, values: Values, nulls: Option<Nulls>, rows: Range<usize>) -> Decoded {
-        Decoded { values, nulls, rows, has_gaps: false, is_real: kind == ColumnType::Real }
+        Decoded { values, nulls, rows, has_gaps: false, is_real: kind == ColumnType::Real, days: None }
     }
 
     /// See [`presence_of`].
@@ -262,7 +272,9 @@ impl Decoded {
                 codes.as_ref().map_or(0, Offsets::bytes) + each_string
             }
         };
-        values + self.nulls.as_ref().map_or(0, |nulls| nulls.valid.len())
+        values
+            + self.days.as_deref().map_or(0, Days::bytes)
+            + self.nulls.as_ref().map_or(0, |nulls| nulls.valid.len())
     }
 
     pub fn prefetch(&self, rows: &Rows) {

@@ -17,6 +17,7 @@ mod collect;
 mod compact;
 mod contents;
 mod copy_out;
+mod days;
 mod deal;
 mod decoded;
 mod deleted;

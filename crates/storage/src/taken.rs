@@ -69,6 +69,26 @@ impl<'a> Taken<'a> {
         first
     }
 
+    /// Says how many of its rows come before a row. Those that it is asked about must not descend.
+    pub fn counter(&self) -> impl FnMut(usize) -> usize {
+        let (mut words, mut counted) = (0, 0);
+        move |row| match self {
+            Taken::Rows(Rows::Run(run)) => row.clamp(run.start, run.end) - run.start,
+            Taken::Rows(Rows::Picked(picked)) => {
+                counted += picked[counted..].iter().take_while(|own| (**own as usize) < row).count();
+                counted
+            }
+            Taken::Masked { run, mask, .. } => {
+                let bits = row.clamp(run.start, run.end) - run.start;
+                counted += count_ones(&mask[std::mem::replace(&mut words, bits / 64)..bits / 64]);
+                counted
+                    + mask
+                        .get(words)
+                        .map_or(0, |word| (word & !(u64::MAX << (bits % 64))).count_ones() as usize)
+            }
+        }
+    }
+
     /// A mask is listed in `scratch`.
     pub fn listed<'b>(&'b self, scratch: &'b mut Vec<u32>) -> Rows<'b> {
         match self {

@@ -7,9 +7,8 @@
 use std::arch::x86_64::*;
 
 use crate::Width;
-use crate::bits::POSITIONS_IN_BYTE;
 
-use super::portable;
+use super::portable::{self, POSITIONS_IN_BYTE};
 
 /// A wider value may lie in five bytes.
 const WIDTH_MAX: u8 = 25;

@@ -206,6 +206,16 @@ pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut 
     if size_of::<T>() == 8 {
         return portable::keep_members(values, step, bits, mask);
     }
+    if size_of::<T>() == 1 {
+        let window = window(bits, step);
+        let bit_of = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
+        for (word, values) in mask.iter_mut().zip(values.chunks(VECTOR_BYTES)) {
+            let (values, low) = (load(values), |all, bits| _mm512_and_si512(all, _mm512_set1_epi8(bits)));
+            let bytes = _mm512_permutexvar_epi8(low(_mm512_srli_epi16::<3>(values), 31), load(&window));
+            *word = _mm512_mask_test_epi8_mask(*word, bytes, _mm512_shuffle_epi8(bit_of, low(values, 7)));
+        }
+        return;
+    }
     // A short bitmap lies in registers, where to look sixteen words up takes an instruction for each 1,024 bits.
     let vectors: [__m512i; 4] = std::array::from_fn(|at| load(bits.get(8 * at..).unwrap_or_default()));
     let in_two = |at: usize, places| _mm512_permutex2var_epi32(vectors[at], places, vectors[at + 1]);
@@ -221,6 +231,15 @@ pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut 
             _mm512_mask_i32gather_epi32::<4>(_mm512_setzero_si512(), rows, places, bits.as_ptr().cast())
         }),
     }
+}
+
+/// The 256 bits from `first` on. Those outside `bits` are clear.
+fn window(bits: &[u64], first: i32) -> [u64; 4] {
+    let word =
+        |at: i32| u128::from(usize::try_from(at).ok().and_then(|at| bits.get(at)).copied().unwrap_or(0));
+    [0, 1, 2, 3]
+        .map(|at| (first >> 6) + at)
+        .map(|at| ((word(at + 1) << 64 | word(at)) >> (first & 63)) as u64)
 }
 
 /// `words` gives the bitmap's words of 32 bits at some places, for the rows that are still open.
@@ -241,16 +260,17 @@ fn keep_members_by<T: Width>(
         let words = words(rows, _mm512_srli_epi32::<5>(places));
         u64::from(_mm512_mask_test_epi32_mask(rows, words, _mm512_rolv_epi32(one, places)))
     };
-    let of_word = |word: u64, values: &[T]| {
-        let each = values.chunks(16).zip([0, 16, 32, 48]);
-        each.fold(0, |kept, (values, at)| kept | sixteen(values, (word >> at) as u16) << at)
-    };
     let (whole, rest) = values.as_chunks::<64>();
     for (word, values) in mask.iter_mut().zip(whole) {
-        *word = of_word(*word, values);
+        let mut kept = 0;
+        for at in [0, 16, 32, 48] {
+            kept |= sixteen(&values[at..][..16], (*word >> at) as u16) << at;
+        }
+        *word = kept;
     }
     if let Some(last) = mask.get_mut(whole.len()) {
-        *last = of_word(*last, rest);
+        let each = rest.chunks(16).zip([0, 16, 32, 48]);
+        *last = each.fold(0, |kept, (values, at)| kept | sixteen(values, (*last >> at) as u16) << at);
     }
 }
 

@@ -12,6 +12,7 @@ mod portable;
 
 use arrow::array::BooleanBufferBuilder;
 
+pub(crate) use self::portable::test_word;
 use crate::Width;
 
 macro_rules! dispatch {

@@ -1,7 +1,17 @@
 //! For any processor.
 
 use crate::Width;
-use crate::bits::{POSITIONS_IN_BYTE, test_word};
+
+/// For each byte, the positions of its bits.
+pub static POSITIONS_IN_BYTE: [[u8; 8]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0usize);
+    while at < 256 * 8 {
+        let (byte, bit) = (at / 8, at % 8);
+        table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u8;
+        at += 1;
+    }
+    table
+};
 
 /// Values are unpacked this many at a time.
 const LANES: usize = 32;
@@ -157,4 +167,17 @@ fn unpack_width<const WIDTH: usize>(bytes: &[u8], out: &mut [u64; LANES]) {
             *out = word & mask;
         }
     }
+}
+
+#[inline(always)]
+pub fn test_word<T: Copy>(items: &[T], passes: impl Fn(T) -> bool) -> u64 {
+    let (mut bytes, mut word) = ([0u8; 64], [0u8; 8]);
+    for (byte, item) in bytes.iter_mut().zip(items) {
+        *byte = u8::from(passes(*item));
+    }
+    for (bits, eight) in word.iter_mut().zip(bytes.as_chunks().0) {
+        // The product has the low bits of eight bytes side by side in its top one.
+        *bits = (u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    }
+    u64::from_le_bytes(word)
 }

@@ -90,6 +90,11 @@ impl Joining {
             }
             (Form::Presence, ..) => {}
             (Form::Numbers(pieces, _), Some(value), _) => pieces.push_constant(value, rows.len()),
+            (Form::Numbers(pieces, Some(periods)), None, _)
+                if let Some(days) = column.days_for(periods.grain, rows.len()) =>
+            {
+                days.runs(rows).for_each(|(day, rows)| pieces.push_constant(day, rows))
+            }
             (Form::Numbers(pieces, _), None, Values::Numbers { base, offsets }) => {
                 pieces.push((*base, offsets), column.is_real, rows, rows_hint)
             }
@@ -110,11 +115,13 @@ impl Joining {
             Form::Texts(texts) => texts.finish(nulls),
             Form::Numbers(pieces, periods) => match std::mem::take(pieces) {
                 bits if kind == ColumnType::Double => {
-                    Column::Plain(Arc::new(Float64Array::new(bits.floats(rows).into(), nulls)))
+                    Column::Plain(Arc::new(Float64Array::new(bits.into_floats(rows), nulls)))
                 }
-                pieces => (periods.as_mut().zip(pieces.constants()))
-                    .and_then(|(periods, runs)| periods.coded(kind, runs, rows, &nulls))
-                    .unwrap_or_else(|| Column::Numbers(pieces.numbers(kind, rows, nulls))),
+                pieces => {
+                    let runs = periods.as_mut().zip(pieces.constants());
+                    let coded = runs.and_then(|(periods, runs)| periods.coded(kind, runs, rows, &nulls));
+                    coded.unwrap_or_else(|| Column::Numbers(pieces.into_numbers(kind, rows, nulls)))
+                }
             },
         }
     }

@@ -3,7 +3,7 @@
 //! They are copied as they are, which is the only pass that waits for memory. Once all are there, their range says the
 //! chunk's base and width.
 
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use berth_columns::{Numbers, Width, simd};
 use berth_types::ColumnType;
 
@@ -99,33 +99,44 @@ impl Pieces {
         self.all.iter().all(|piece| piece.width == 0).then(|| self.all.iter().map(|it| (it.base, it.rows)))
     }
 
-    pub fn numbers(&self, kind: ColumnType, rows: usize, nulls: Option<NullBuffer>) -> Numbers {
+    pub fn into_numbers(mut self, kind: ColumnType, rows: usize, nulls: Option<NullBuffer>) -> Numbers {
         let (mut least, mut greatest) = (i64::MAX, i64::MIN);
         for piece in &self.all {
             let [low, high] = offsets_of!(self, piece, offsets => ends(offsets).map(Width::wide), [0, 0]);
             (least, greatest) = (least.min(number(piece.base, low)), greatest.max(number(piece.base, high)));
         }
         let offsets = match greatest.abs_diff(least) {
-            ..0x100 => self.counted_from(least, rows, u8::of).into(),
-            0x100..0x1_0000 => self.counted_from(least, rows, u16::of).into(),
-            0x1_0000..0x1_0000_0000 => self.counted_from(least, rows, u32::of).into(),
-            _ => self.counted_from(least, rows, u64::of).into(),
+            ..0x100 => self.offsets(|it| &mut it.u8s, least, rows).into(),
+            0x100..0x1_0000 => self.offsets(|it| &mut it.u16s, least, rows).into(),
+            0x1_0000..0x1_0000_0000 => self.offsets(|it| &mut it.u32s, least, rows).into(),
+            _ => self.offsets(|it| &mut it.u64s, least, rows).into(),
         };
         Numbers { kind: kind.arrow(), base: least, offsets, least, greatest, nulls }
     }
 
     /// Of which it has the bits.
-    pub fn floats(&self, rows: usize) -> Vec<f64> {
-        self.counted_from(0, rows, f64::from_bits)
+    pub fn into_floats(mut self, rows: usize) -> ScalarBuffer<f64> {
+        Buffer::from_vec(self.offsets(|it| &mut it.u64s, 0, rows)).into()
     }
 
-    fn counted_from<T: Copy + Default>(
-        &self,
-        least: i64,
-        rows: usize,
-        of: impl Fn(u64) -> T + Copy,
-    ) -> Vec<T> {
-        let mut all = vec![T::default(); rows];
+    /// From `least`. If the pieces of that width, which `own` gives, have all the rows, they stay where they are.
+    fn offsets<T: Width>(&mut self, own: fn(&mut Pieces) -> &mut Vec<T>, least: i64, rows: usize) -> Vec<T> {
+        if own(self).len() == rows {
+            let mut all = std::mem::take(own(self));
+            for piece in self.all.iter().filter(|piece| piece.base != least) {
+                let (out, step) =
+                    (&mut all[piece.start..][..piece.rows], piece.base.wrapping_sub(least) as u64);
+                simd!({
+                    let step = { step };
+                    for offset in out {
+                        *offset = T::of(offset.wide().wrapping_add(step));
+                    }
+                });
+            }
+            all.shrink_to(2 * rows);
+            return all;
+        }
+        let (mut all, of) = (vec![T::default(); rows], T::of);
         let mut rest = &mut all[..];
         for piece in &self.all {
             let out = rest.split_off_mut(..piece.rows).expect("it has so many rows");

@@ -5,7 +5,7 @@ use berth_columns::{Calendar, Coded, Column, Grain, Numbers, Offsets, Width};
 use berth_types::ColumnType;
 
 pub(super) struct Periods {
-    grain: Grain,
+    pub grain: Grain,
     calendar: Calendar,
 }
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::Segment;
 use super::slots::{Cached, Slots};
 use crate::bloom::Bloom;
-use crate::decoded::Decoded;
+use crate::decoded::{Days, Decoded};
 use crate::disk::Disk;
 use crate::segment::Form;
 use crate::segment::directory::Directory;
@@ -125,7 +125,7 @@ impl Cache {
 
     /// Hold no row group's columns meanwhile, nor for any other insertion.
     pub fn insert(&self, segment: &Arc<Segment>, group: usize, mut columns: Vec<(usize, Decoded)>) {
-        for (_, decoded) in &mut columns {
+        for (column, decoded) in &mut columns {
             assert!(decoded.is_whole(segment.group(group).rows), "only whole columns are cached");
             // In Parquet, the writer has made a dictionary if one was worth it.
             if segment.form != Form::Parquet {
@@ -133,6 +133,8 @@ impl Cache {
             }
             decoded.add_fingerprints();
             decoded.spread_fingerprints();
+            decoded.days =
+                segment.shape.kinds.get(*column).and_then(|kind| Days::of(*kind, decoded)).map(Box::new);
         }
         self.change(segment, group, |cached| cached.add_columns(columns));
         self.evict();

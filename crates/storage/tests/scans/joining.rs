@@ -29,39 +29,43 @@ fn rows_of(bucket: u32, labels: u64, random: &mut SmallRng) -> Vec<Row> {
     (0..count).map(row).collect()
 }
 
-fn by_month(rows: RecordBatch) -> RecordBatch {
+fn by_period(grain: Grain, rows: RecordBatch) -> RecordBatch {
     let (times, mut columns) = (cast(rows.column(0), &DataType::Int64).unwrap(), rows.columns().to_vec());
     let times: &Int64Array = times.as_primitive();
-    let month = |time: Option<i64>| Grain::Month.period_of(rows.column(0).data_type(), time?);
-    columns[0] = Arc::new(Int64Array::from_iter(times.iter().map(month)));
+    let period = |time: Option<i64>| grain.period_of(rows.column(0).data_type(), time?);
+    columns[0] = Arc::new(Int64Array::from_iter(times.iter().map(period)));
     RecordBatch::try_from_iter(columns.into_iter().map(|column| ("", column))).unwrap()
 }
 
 #[test]
 fn row_groups_are_joined_whatever_their_bases_widths_and_dictionaries() {
-    for (seed, (labels, percent)) in (0..).zip([(7, 100), (7, 60), (7, 3), (300, 100), (300, 60)]) {
+    let cases = [(7, 100), (7, 60), (7, 3), (300, 100), (300, 60)].into_iter();
+    for (seed, ((labels, percent), grain)) in
+        (0..).zip(cases.flat_map(|it| [Grain::Month, Grain::Day].map(|grain| (it, grain))))
+    {
         let (directory, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(seed));
-        let store = Store::open(directory.path(), [0, 1 << 30][seed as usize % 2]).unwrap();
+        let store = Store::open(directory.path(), if seed % 4 == 0 { 0 } else { 1 << 30 }).unwrap();
         let kinds = [ColumnType::Timestamp, ColumnType::BigInt, ColumnType::Text, ColumnType::Integer];
-        let table = table(kinds.map(|kind| Column::new("", kind)).into(), Vec::new());
+        let table = table(kinds.map(|kind| Column::new("", kind)).into(), vec![0]);
         let buckets = Vec::from_iter((0..BUCKETS).map(|bucket| rows_of(bucket, labels, random)));
         let stored =
             |(bucket, rows)| store_whole(&store, &table, bucket, &batch(&table, &Vec::from_iter(rows)));
         let heads = Vec::from_iter((0..).zip(&buckets).map(stored));
         let is_wanted = |row: &&Row| row[3].as_ref().is_some_and(|it| key(it) < percent);
-        let expected = by_month(batch(&table, &Vec::from_iter(buckets.iter().flatten().filter(is_wanted))));
+        let expected =
+            by_period(grain, batch(&table, &Vec::from_iter(buckets.iter().flatten().filter(is_wanted))));
 
         // The second time from the cache, if there is one.
-        for _ in 0..2 {
+        for is_cached in [false, true] {
             let wanted = Test::Among(KeySet::exactly((0..percent).collect()).unwrap().into());
             let filters =
                 [wanted, Test::Receipt(Arc::default())].map(|test| RuntimeFilter { column: 3, test });
             let mut scanner = store
                 .scan(store.read(table.id, &heads).unwrap(), &scan_of(&table, vec![0, 1, 2, 3], Vec::new()))
                 .through(filters.into())
-                .for_grains(Some(vec![Grain::Month, Grain::Exact, Grain::Exact, Grain::Exact]));
+                .for_grains(Some(vec![grain, Grain::Exact, Grain::Exact, Grain::Exact]));
             let chunks = Vec::from_iter(std::iter::from_fn(|| next_chunk(&mut scanner)));
-            let found = comparable(chunks.iter().map(|chunk| by_month(widened(chunk))));
+            let found = comparable(chunks.iter().map(|chunk| by_period(grain, widened(chunk))));
             assert!(found == comparable([expected.clone()].into_iter()), "seed {seed}");
             assert!(chunks.len() <= expected.num_rows() / 8000 + 3, "seed {seed}: {}", chunks.len());
 
@@ -72,7 +76,7 @@ fn row_groups_are_joined_whatever_their_bases_widths_and_dictionaries() {
                 };
                 std::collections::BTreeSet::from_iter(chunks.iter().filter_map(entries)).len()
             };
-            if labels == 7 && percent > 50 {
+            if labels == 7 && percent > 50 && (is_cached || grain == Grain::Month) {
                 let counts = [dictionaries(0), dictionaries(2)];
                 assert!(counts.iter().all(|count| (1..=chunks.len() / 2).contains(count)), "{counts:?}");
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use arrow::array::UInt32Array;
 use arrow::buffer::BooleanBuffer;
-use berth_columns::{Column, Width, bits, simd};
+use berth_columns::{Coded, Column, Width, bits, each_width, simd};
 use datafusion::error::Result;
 
 /// Shorter runs are not worth a loop each.
@@ -62,13 +62,15 @@ impl Grouping {
         keys: &[&Column],
         number: impl FnOnce(&UInt32Array) -> Result<(Vec<u32>, usize)>,
     ) -> Result<Option<Grouping>> {
+        if let [Column::Coded(Coded { codes, nulls: None, .. })] = keys
+            && let Some(runs) = each_width!(codes, codes => runs_of(codes))
+        {
+            return Grouping::of_runs(runs, number).map(Some);
+        }
         let Some((slots, count)) = slots_of(keys) else { return Ok(None) };
         let grouping = Grouping { rows: slots.len(), ..Grouping::default() };
         if let Some(runs) = runs_of(&slots) {
-            let (groups, count) =
-                number(&UInt32Array::from_iter_values(runs.iter().map(|run| run.1.start as u32)))?;
-            let runs = groups.into_iter().zip(runs).map(|(group, (_, rows))| (group as usize, rows));
-            return Ok(Some(Grouping { count, runs: Some(runs.collect()), ..grouping }));
+            return Grouping::of_runs(runs, number).map(Some);
         }
         let Few { slots, used } = Few::new(slots, count);
         let first = |slot: usize| memchr::memchr(slot as u8, &slots).expect("it has rows") as u32;
@@ -78,6 +80,24 @@ impl Grouping {
         let used =
             firsts.into_iter().zip(groups).map(|((_, slot, rows), group)| (slot, group as usize, rows));
         Ok(Some(Grouping { count, few: Few { slots, used: used.collect() }.into(), ..grouping }))
+    }
+
+    /// Neighbouring runs may be of one group, as the days of a week are.
+    fn of_runs(
+        runs: Runs,
+        number: impl FnOnce(&UInt32Array) -> Result<(Vec<u32>, usize)>,
+    ) -> Result<Grouping> {
+        let (groups, count) =
+            number(&UInt32Array::from_iter_values(runs.iter().map(|run| run.1.start as u32)))?;
+        let mut runs =
+            Vec::from_iter(groups.into_iter().zip(runs).map(|(group, (_, rows))| (group as usize, rows)));
+        runs.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| earlier.1.end = later.1.end).is_some());
+        Ok(Grouping {
+            rows: runs.last().map_or(0, |run| run.1.end),
+            count,
+            runs: Some(runs),
+            ..Grouping::default()
+        })
     }
 
     /// Of only these rows.
