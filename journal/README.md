@@ -62,6 +62,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Joins on stored forms](join-lookups.md): with sorts, running sums, and what bounds the heavy queries.
 - [Joins of facts](joins-of-facts.md): choosing the side to build on as the join runs.
 - [Group numbers](group-numbers.md): keys that are packed by their ranges.
+- [Long chunks](long-chunks.md): dictionaries that last for a scan, and how far a star is from a bare interpreter.
+- [Groups by an id](groups-by-id.md): distinct values in bitmaps, and why the hash table was not the cost.
 - [Distinct values](distinct-sets.md): sets that are sorted by group, and percentiles under a `LIMIT`.
 - [What a tile costs apart from its rows](cost-of-a-tile.md): etcd and the planner, more than the workers.
 - [Costly scalars](costly-scalars.md): long numerics, digests and JSON without an allocation for each row.
