@@ -67,7 +67,14 @@ fn row_groups_are_joined_whatever_their_bases_widths_and_dictionaries() {
             let chunks = Vec::from_iter(std::iter::from_fn(|| next_chunk(&mut scanner)));
             let found = comparable(chunks.iter().map(|chunk| by_period(grain, widened(chunk))));
             assert!(found == comparable([expected.clone()].into_iter()), "seed {seed}");
-            assert!(chunks.len() <= expected.num_rows() / 8000 + 3, "seed {seed}: {}", chunks.len());
+            // A long row group whose text has no dictionary is a chunk by itself.
+            let is_alone = |it: &&Chunk| it.rows >= 768 && matches!(it.columns[2], Form::Plain(_));
+            let joined = Vec::from_iter(chunks.iter().filter(|it| !is_alone(it)).map(|it| it.rows));
+            let rows: usize = joined.iter().sum();
+            assert!(
+                joined.len() <= rows / 8000 + 3 && 2 * rows > expected.num_rows(),
+                "seed {seed}: {joined:?}"
+            );
 
             let dictionaries = |at: usize| {
                 let entries = |chunk: &Chunk| match &chunk.columns[at] {
