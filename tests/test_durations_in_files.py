@@ -90,3 +90,31 @@ def test_a_number_of_json_has_no_unit_of_its_own(db, tmp_path):
 def test_parquets_numbers_and_bytes_are_no_durations(db, tmp_path, values):
     db.execute("CREATE TEMP TABLE own (took INTERVAL)")
     assert "took" in failure(db, f"COPY own FROM '{parquet(tmp_path / 'a.parquet', {'took': values})}'")
+
+
+@pytest.mark.parametrize(
+    ("rows", "mark", "seconds"),
+    [
+        ("2,5;1.500|1;1,5|1;1.000,5 s|1;00:00:01.500|1;PT1.500S", "comma", [1500, 1.5, 1000.5, 1.5, 1.5]),
+        ("2,5;1.500|1;1,500 s", "point", [1.5, 1500]),
+        ("2,5;1.500|1;2,5 min", None, [1500, 150]),
+        ("2,5;1m1.500s|1;2.5s", None, [61.5, 2.5]),
+        ("2,5;1.500|1;900", None, None),
+        ("2,5;1.234 days", None, None),
+        ("2,5;2.5 s", "comma", None),
+    ],
+)
+def test_an_amount_is_read_by_the_decimal_mark(db, tmp_path, rows, mark, seconds):
+    text(tmp_path / "a.csv", "tonnes;took\n" + rows.replace("|", "\n"))
+    options = "types => 'tonnes text, took interval', duration_unit => 'seconds'"
+    query = f"SELECT took FROM read_csv('{tmp_path}', {options}{f', decimal_mark => {mark!r}' if mark else ''})"
+    if seconds:
+        assert ask(db, query) == [(timedelta(seconds=it),) for it in seconds]
+    else:
+        assert "DECIMAL_MARK" in failure(db, query)
+
+
+def test_a_neighbours_decimal_commas_cast_doubt_on_an_amount(db, tmp_path):
+    text(tmp_path / "a.csv", "id|took\n1|1.500 s\n")
+    text(tmp_path / "b.csv", "id|took\n2|2,5 s\n")
+    assert "may be a fraction" in failure(db, f"SELECT * FROM read_csv('{tmp_path}', types => 'took interval')")

@@ -77,6 +77,7 @@ ONE_BAD_VALUE = {
     "a date in another order": ("DATE", ["25/04/2024", "04/25/2024", "03/04/2024"]),
     "an endless duration": ("INTERVAL", pa.array([1, NEVER, None], pa.duration("ms"))),
     "an endless duration as text": ("TEXT", pa.array([1, NEVER, None], pa.duration("s"))),
+    "an endless duration in a struct": ("JSONB", pa.array([(1,), (NEVER,), None], pa.struct({"d": pa.duration("s")}))),
     "an endless time in a list": ("TIMESTAMP[]", pa.array([[None], [NEVER], [1]], pa.list_(pa.timestamp("ms")))),
     "an endless time in a struct": ("JSONB", pa.array([(1,), (NEVER,), None], pa.struct({"at": pa.timestamp("ms")}))),
 }
@@ -113,4 +114,25 @@ def test_lists_of_durations_in_two_units_are_not_one_column(db, tmp_path):
     for name, unit in ("a1", "ms"), ("a2", "ms"), ("b", "s"):
         parquet(tmp_path / f"{name}.parquet", {"laps": pa.array([[5]], pa.list_(pa.duration(unit)))})
     assert ask(db, f"SELECT * FROM read_parquet('{tmp_path}/a*')") == [([5],)] * 2
+    assert "in another unit" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")
+
+
+def test_a_duration_keeps_its_unit_in_a_dictionary_and_inside_json(db, tmp_path):
+    for unit, count in ("s", 90), ("ms", 90_000), ("ns", 90 * 10**9):
+        took = pa.array([count], pa.duration(unit))
+        columns = {
+            "coded": took.dictionary_encode(),
+            "fields": pa.StructArray.from_arrays([pa.array([1]), took], ["n", "d"]),
+            "keyed": pa.MapArray.from_arrays([0, 1], ["k"], took),
+            "lists": pa.LargeListArray.from_arrays([0, 1], pa.ListArray.from_arrays([0, 1], took)),
+        }
+        parquet(tmp_path / f"{unit}.parquet", columns)
+    meant = (datetime.timedelta(seconds=90), {"n": 1, "d": "00:01:30"}, {"k": "00:01:30"}, [["00:01:30"]])
+    assert ask(db, f"SELECT * FROM read_parquet('{tmp_path}')") == [meant] * 3
+
+
+def test_lists_in_two_units_are_refused_however_they_are_laid_out(db, tmp_path):
+    coded = pa.ListArray.from_arrays([0, 1], pa.array([5], pa.duration("s")).dictionary_encode())
+    for name, laps in enumerate([coded, pa.array([[5]]), pa.array([[5]], pa.list_(pa.duration("ms")))]):
+        parquet(tmp_path / f"{name}.parquet", {"laps": laps})
     assert "in another unit" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")

@@ -139,15 +139,11 @@ fn look_at(
                 it.column_type()
                     .or_else(|error| declared.closest(it.field.name()).map(|_| DataType::Null).ok_or(error))?
             };
-            let written = footer.written.as_ref().and_then(|schema| schema.fields().get(it.position));
-            let seen =
-                match written.map(|field| field.data_type()) {
-                    Some(
-                        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _),
-                    ) if let DataType::Duration(unit) = item.data_type() => Seen::Counts(*unit, kind),
-                    _ if kind.is_null() => Seen::Nulls,
-                    _ => Seen::Typed(kind),
-                };
+            let seen = match footer.unit_of_counts(it.position) {
+                Some(unit) => Seen::Counts(unit, kind),
+                None if kind.is_null() => Seen::Nulls,
+                None => Seen::Typed(kind),
+            };
             Ok((it.field.name().clone(), seen))
         };
         let columns =
@@ -214,14 +210,16 @@ impl<'a> Types<'a> {
 }
 
 fn widest(name: &str, types: &[Types]) -> Result<Seen> {
+    let mut first_unit = None;
     types.iter().flat_map(|it| &it.0).try_fold(Seen::Nulls, |known, (seen, file)| {
+        if let Seen::Counts(unit, _) = seen
+            && *first_unit.get_or_insert(unit) != unit
+        {
+            let why = anyhow!("column {name} counts durations in another unit than in earlier files: read them apart");
+            return Err(mismatch(file, why));
+        }
         Ok(match (&known, seen) {
             (Seen::Text(one), Seen::Text(other)) => Seen::Text(one.with(*other)),
-            (Seen::Counts(..), Seen::Counts(..)) if known == *seen => known,
-            (Seen::Counts(..), Seen::Counts(..)) => {
-                let why = anyhow!("column {name} counts durations in another unit than in earlier files: read them apart");
-                return Err(mismatch(file, why));
-            }
             (Seen::Typed(one) | Seen::Counts(_, one), Seen::Typed(other) | Seen::Counts(_, other)) => Seen::Typed(wider(one, other).ok_or_else(|| {
                 let (one, other) = (sql_name(one), sql_name(other));
                 let why = anyhow!(

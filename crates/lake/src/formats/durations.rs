@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use berth_sql::literals::{Interval, Qualifier, Unit, excerpt, interval};
-use regex::Regex;
+use regex::{Match, Regex};
 
 use super::doubt::Doubt;
 
@@ -38,6 +38,9 @@ static DAYS_AND_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
 static OF_DJANGO: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^-[1-9][0-9]* [0-9]{2}:[0-9]{2}:[0-9]{2}(?:\.[0-9]{6})?$"));
 
+/// Digits with the marks among them.
+static DIGITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"\.?[0-9]+(?:[.,:][0-9]+)*"));
+
 struct Part<'a> {
     /// Something divides it from the one before.
     is_apart: bool,
@@ -54,7 +57,13 @@ enum Form<'a> {
     YearsAndMonths,
 }
 
-/// What is out of range is left for SQL to refuse.
+/// The numbers in which a point or a comma may stand between thousands. Those of a clock or of ISO 8601 have none.
+pub fn amounts(text: &str) -> impl Iterator<Item = Match<'_>> {
+    let is_open = text.contains(['.', ',']) && !text.trim_start_matches(['-', '+']).starts_with('P');
+    DIGITS.find_iter(if is_open { text } else { "" }).filter(|it| !it.as_str().contains(':'))
+}
+
+/// Its [`amounts`] must have a decimal point, and nothing between thousands. What is out of range is left for SQL to refuse.
 pub fn respell(text: &str, unit: Option<DurationUnit>) -> Result<String, Doubt> {
     let text = text.trim();
     if let Some(iso) = text.strip_prefix(['-', '+']).or(Some(text)).filter(|it| it.starts_with('P')) {

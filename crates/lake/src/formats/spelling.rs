@@ -110,6 +110,16 @@ impl Class {
     pub fn is_number(self) -> bool {
         matches!(self, Class::Whole | Class::Fraction)
     }
+
+    pub fn has_fractions(self) -> bool {
+        matches!(self, Class::Fraction | Class::Duration)
+    }
+
+    /// The parts of a field that are read by the column's decimal mark.
+    pub fn numbers_in(self, text: &str) -> impl Iterator<Item = &str> {
+        let amounts = durations::amounts(if self == Class::Duration { text } else { "" });
+        amounts.map(|it| it.as_str()).chain(self.is_number().then_some(text))
+    }
 }
 
 pub fn is_null_word(text: &str) -> bool {
@@ -122,12 +132,7 @@ impl Speller {
     }
 
     pub fn is_settled(&self) -> bool {
-        match self.class {
-            Class::Dated | Class::DatedArray => self.order.is_some(),
-            // No value shows the unit of another.
-            Class::Duration => true,
-            _ => self.mark.is_some(),
-        }
+        if self.class.has_dates() { self.order.is_some() } else { self.mark.is_some() }
     }
 
     /// Learns what it can from a value. Its doubts are told when the value is read.
@@ -153,11 +158,20 @@ impl Speller {
             }
             Class::Boolean => Ok(Some(text.into())),
             Class::Whole | Class::Fraction => self.number(text).map(Some),
-            Class::Dated | Class::DatedArray | Class::Duration => self.temporal(text).map(Some),
+            Class::Dated | Class::DatedArray => self.temporal(text).map(Some),
+            Class::Duration => {
+                let (mut plain, mut end) = (String::new(), 0);
+                for amount in durations::amounts(text) {
+                    plain += &text[end..amount.start()];
+                    plain += &self.number(amount.as_str())?;
+                    end = amount.end();
+                }
+                Ok(Some(durations::respell(&(plain + &text[end..]), self.unit)?.into()))
+            }
         }
     }
 
-    /// A duration, a date, or the literal of an array of dates.
+    /// A duration, a date, or the literal of an array of dates, outside CSV. Numbers have a decimal point there.
     pub fn temporal<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
         if self.class == Class::Duration {
             return durations::respell(text, self.unit).map(Cow::from);
@@ -197,8 +211,7 @@ impl Speller {
         if text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') {
             return Ok(text.into());
         }
-        let may_be_plain =
-            || self.class == Class::Fraction && text.contains('.') && text.parse::<f64>().is_ok();
+        let may_be_plain = || self.class.has_fractions() && text.contains('.') && text.parse::<f64>().is_ok();
         let is_plain = self.mark.is_none() && !self.doubts_points && may_be_plain();
         let is_contested = match self.neighbours {
             Some(Neighbours::HaveCommas) => is_plain,

@@ -63,7 +63,7 @@ impl Evidence {
         // Between semicolons no file presumes anything.
         if options.decimal_mark.is_none()
             && layout.dialect.delimiter != b';'
-            && classes.contains(&Class::Fraction)
+            && classes.iter().any(|it| it.has_fractions())
         {
             evidence.read_numbers(looked, &layout, &classes, bytes_max)?;
         }
@@ -90,11 +90,12 @@ impl Evidence {
                 Ok(true) => {}
                 ended => return ended.map(drop),
             }
-            for (class, text) in classes.iter().zip(rows.values()).filter(|(class, _)| class.is_number()) {
-                let text = text.unwrap_or_default().trim();
-                self.mark = self.mark.or_else(|| mark_shown(text));
-                self.presumes |=
-                    *class == Class::Fraction && !layout.doubts_points && is_presumed_fraction(text);
+            for (class, text) in classes.iter().zip(rows.values()) {
+                for text in class.numbers_in(text.unwrap_or_default().trim()) {
+                    self.mark = self.mark.or_else(|| mark_shown(text));
+                    self.presumes |=
+                        class.has_fractions() && !layout.doubts_points && is_presumed_fraction(text);
+                }
             }
         }
         self.presumes &= self.mark.is_none();

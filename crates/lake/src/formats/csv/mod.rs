@@ -70,10 +70,11 @@ impl<'a> Values<'a> {
         each_value(self.file, self.layout, |_, position, text| {
             match columns.get_mut(position) {
                 Some((_, speller)) if position == field => speller.see(text),
-                Some((_, speller)) if speller.class.is_number() => {
-                    marks.extend(mark_shown(text.trim()).filter(|mark| !marks.contains(mark)))
+                Some((_, speller)) => {
+                    let shown = speller.class.numbers_in(text.trim()).find_map(mark_shown);
+                    marks.extend(shown.filter(|mark| !marks.contains(mark)))
                 }
-                _ => {}
+                None => {}
             }
             Ok(!columns[field].1.is_settled())
         })?;

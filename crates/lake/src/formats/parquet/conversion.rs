@@ -231,7 +231,7 @@ impl Conversion {
         I: Iterator<Item = Result<ArrayRef>>,
     {
         let Step::Respell(told, settled) = &self.step else { return Ok(()) };
-        if told.is_settled() || settled.get().is_some() {
+        if !told.class.has_dates() || told.is_settled() || settled.get().is_some() {
             return Ok(());
         }
         let texts = |values: &ArrayRef| cast(&items_of(values), &DataType::Utf8View);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow::array::{Array, ArrayRef, AsArray, LargeStringBuilder, StringArray, make_array};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -88,6 +89,18 @@ impl EncoderFactory for Lossless {
             };
             let printed = Printed(documents.iter().map(json).collect::<Result<_, _>>()?);
             return Ok(Some(NullableEncoder::new(Box::new(printed), values.nulls().cloned())));
+        }
+        if let DataType::Duration(_) = kind {
+            let strictly = CastOptions { safe: false, ..CastOptions::default() };
+            let too_long = || ArrowError::CastError("a duration is out of range".into());
+            let us = cast_with_options(values, &DataType::Duration(TimeUnit::Microsecond), &strictly);
+            let us = us.ok().filter(|it| it.null_count() == values.null_count()).ok_or_else(too_long)?;
+            let texts = printed(&[us]).map_err(|_| too_long())?;
+            let quoted = texts.as_string_view().iter().map(|it| format!("\"{}\"", it.unwrap_or_default()));
+            return Ok(Some(NullableEncoder::new(
+                Box::new(Printed(quoted.collect())),
+                values.nulls().cloned(),
+            )));
         }
         if !kind.is_floating() && !kind.is_temporal() {
             return Ok(None);
