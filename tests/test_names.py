@@ -124,6 +124,8 @@ SELECT 'a' COLLATE {d}.pg_catalog."C"
 SELECT '{t}'::regclass
 SELECT to_regclass('{t}')
 SELECT pg_relation_size('{t}')
+SELECT pg_get_viewdef('{t}')
+ANALYZE {t} (n)
 SELECT has_table_privilege('{t}', 'select')
 SELECT has_column_privilege('ann', '{t}', 'n', 'select')
 EXPLAIN TABLE {t}
@@ -193,3 +195,7 @@ def test_only_a_dot_divides_a_name_in_a_string(namesakes):
     }.items():
         assert ask(db, "SELECT to_regclass(%s)::text", [written]) == [(meant,)], written
     assert ask(db, "SELECT has_table_privilege('x-y-z', 'select')") == [(True,)]
+    assert ask(db, """SELECT has_table_privilege('"pg_catalog"."pg_class"', 'select')""") == [(True,)]
+    assert ask(db, "SELECT has_table_privilege('public-t', 'select')") == "42P01"
+    assert ask(db, "SELECT has_schema_privilege('absent', 'usage')") == "3F000"
+    assert ask(db, "SELECT pg_get_viewdef('absent')") == "42P01"

@@ -121,14 +121,27 @@ fn mode(mut call: Call) -> Result<Value> {
     Value::kernel(kernel, ranked(&mut call)?.into(), call.result)
 }
 
+/// Takes the sorted value out of the call. Gives what makes its percentile at a fraction, as a value of the type `of`.
+fn percentile_at(call: &mut Call, of: Type) -> Result<impl Fn(Value) -> Result<Value> + use<>> {
+    let value = call.arguments.pop().expect("it is the last argument");
+    let is_padded = has_key(&value) && !value.of.is_array();
+    call.arguments.push(if is_padded { Value::new(sort_key(value.expr), value.of) } else { value });
+    let (ranked, kernel) = (ranked(call)?, format!("array_{}", call.function.name));
+    Ok(move |fraction| {
+        let found = Value::kernel(&kernel, ranked.iter().cloned().chain([fraction]).collect(), of)?;
+        Ok(if is_padded { Value::new(cast(from_sort_key(found.expr), of.form()), of) } else { found })
+    })
+}
+
 fn percentile(mut call: Call) -> Result<Value> {
-    let arguments = ranked(&mut call)?.into_iter().chain(call.arguments).collect();
-    Value::kernel(&format!("array_{}", call.function.name), arguments, call.result)
+    let of = call.result;
+    percentile_at(&mut call, of)?(call.arguments.remove(0))
 }
 
 /// Each is a call of its own, which the planner can compute by ranges.
 fn percentiles(mut call: Call) -> Result<Value> {
-    let (ranked, [fractions]) = (ranked(&mut call)?, call.exprs()?);
+    let of = call.result.item();
+    let (at, [fractions]) = (percentile_at(&mut call, of)?, call.exprs()?);
     let fractions = match ExprSimplifier::new(SimplifyContext::builder().build()).simplify(fractions) {
         Ok(Expr::Literal(ScalarValue::List(list), _)) => list.iter().next().flatten(),
         _ => None,
@@ -137,10 +150,7 @@ fn percentiles(mut call: Call) -> Result<Value> {
     let Some(fractions) = fractions.filter(|all| !all.is_empty()) else {
         return not_impl_err!("percentiles that are not a constant array of one dimension");
     };
-    let each = fractions.iter().map(|fraction| {
-        let arguments = ranked.iter().cloned().chain([Value::constant(fraction, Type::FLOAT8)]).collect();
-        Value::kernel(&format!("array_{}", call.function.name), arguments, call.result.item())
-    });
+    let each = fractions.iter().map(|fraction| at(Value::constant(fraction, Type::FLOAT8)));
     let each = each.collect::<Result<Vec<_>>>()?;
     // Of no rows there is no array.
     let has_rows = each[0].expr.clone().is_not_null();

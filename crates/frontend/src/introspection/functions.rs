@@ -146,7 +146,10 @@ const FUNCTIONS: &[(&str, Body)] = &[
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
     }),
     ("pg_get_viewdef", |facts, arguments| {
-        relation(facts, arguments[0]).and_then(|found| definition(facts, found)).transpose()
+        let Some(found) = relation(facts, arguments[0]) else {
+            return check_unlisted(arguments[0], Code::UndefinedTable).map(|()| None);
+        };
+        definition(facts, found).transpose()
     }),
     ("pg_size_pretty", |_, arguments| some(pretty_size(arguments[0]))),
     (ALWAYS_NULL, |_, _| Ok(None)),
@@ -395,13 +398,26 @@ enum Part {
     NamedColumn,
 }
 
+/// PostgreSQL's own schemas and tables are not listed.
+fn is_of_catalog(name: &str) -> bool {
+    parts_of(name)
+        .is_some_and(|parts| parts.iter().any(|it| it.starts_with("pg_") || it == "information_schema"))
+}
+
+/// For what was not found. An id may be one of PostgreSQL's own, and is never an error.
+fn check_unlisted(id_or_name: &str, missing: Code) -> Result<()> {
+    name_in(id_or_name)?;
+    match id_or_name.parse::<u32>().is_ok() || is_of_catalog(id_or_name) {
+        true => Ok(()),
+        false => Err(missing.error(format!("\"{id_or_name}\" does not exist"))),
+    }
+}
+
 fn has_on_table(facts: &Facts, arguments: &[&str], part: Part) -> Result<Option<String>> {
     name_in(arguments[arguments.len() - if part == Part::NamedColumn { 3 } else { 2 }])?;
     has_privilege(facts, arguments, part, Code::UndefinedTable, |held, id_or_name| {
-        // PostgreSQL's own catalog is not listed.
-        let is_of_catalog = ["pg_", "information_schema."].iter().any(|start| id_or_name.starts_with(start));
         let table = relation(facts, id_or_name).map(|table| held.table(&table.schema, &table.name));
-        table.or(is_of_catalog.then_some(None))
+        table.or(is_of_catalog(id_or_name).then_some(None))
     })
 }
 
@@ -433,8 +449,10 @@ fn has_privilege(
             let column = (part == Part::NamedColumn).then_some(arguments[1]);
             held.by(holder, object.as_ref()) | held.on_columns(holder, object.as_ref(), column)
         }
-        // PostgreSQL's own catalog is not listed.
-        None if holder == Holder::Admin || is_own && holder == Holder::Reader => held.by(holder, None),
+        None if holder == Holder::Admin || is_own && holder == Holder::Reader => {
+            check_unlisted(arguments[0], missing)?;
+            held.by(holder, None)
+        }
         None if is_own => Privileges::NONE,
         // One that the asker may not see is like one that there is not.
         None if arguments[0].parse::<i32>().is_ok() => return Ok(None),

@@ -2,7 +2,7 @@
 
 use berth_binder::parse::skim;
 use berth_coordinator::Mode;
-use berth_types::{Code, Result};
+use berth_types::{Code, Name, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::change::change;
@@ -92,7 +92,7 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
             Statement::Deallocate(name_or_all(reader)?)
         }
         "discard" if reader.eat("all") => Statement::DiscardAll,
-        "vacuum" => vacuum(reader)?,
+        "vacuum" => Statement::Vacuum(tables_to_tend(reader)?),
         "undrop" if reader.eat("table") => {
             let name = reader.table_name()?;
             Statement::Undrop { name, new_name: reader.eat("as").then(|| reader.table_name()).transpose()? }
@@ -106,7 +106,7 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "discard" if reader.eat("plans") => Statement::Idle("DISCARD PLANS"),
         // Nobody can listen, and every commit keeps the statistics up.
         "unlisten" => reader.rest().map(|_| Statement::Idle("UNLISTEN"))?,
-        "analyze" | "analyse" => reader.rest().map(|_| Statement::Idle("ANALYZE"))?,
+        "analyze" | "analyse" => tables_to_tend(reader).map(|_| Statement::Idle("ANALYZE"))?,
         "prepare" if !reader.sees("transaction") => prepare(reader)?,
         "prepare" => return Err(unsupported("PREPARE TRANSACTION")),
         "execute" => {
@@ -119,11 +119,15 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
     })
 }
 
-/// Its options change nothing: files are always rewritten in full, and statistics are always current.
-fn vacuum(reader: &mut Reader) -> Result<Statement> {
+/// Of `VACUUM` or `ANALYZE`. Their options and columns change nothing: files are always rewritten in full, and statistics are always current.
+fn tables_to_tend(reader: &mut Reader) -> Result<Vec<Name>> {
     reader.optional_list(|reader| reader.name().and_then(|_| reader.option_value()))?;
     while reader.eat_any(&["full", "freeze", "verbose", "analyze", "analyse"]) {}
-    Ok(Statement::Vacuum(if reader.at_end() { Vec::new() } else { reader.list(Reader::table_name)? }))
+    let table = |reader: &mut Reader| {
+        let name = reader.table_name()?;
+        reader.optional_list(Reader::name).map(|_| name)
+    };
+    if reader.at_end() { Ok(Vec::new()) } else { reader.list(table) }
 }
 
 fn control(reader: &mut Reader) -> Result<Option<Control>> {

@@ -2,11 +2,14 @@
 //!
 //! Upstream difference: they take arguments that PostgreSQL refuses, such as the year 0.
 
+use std::f64::consts::LN_2;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type, Int64Type, TimeUnit};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Float64Type, Int32Type, Int64Type, TimeUnit,
+};
 use berth_types::{Code, UTC};
 use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::error::{DataFusionError, Result};
@@ -34,6 +37,8 @@ enum Check {
     Finite,
     /// The same, and it takes a quoted constant for a float.
     Powers,
+    /// It would take the sign from a negative zero.
+    Cuts,
     /// The second argument is the result's length.
     Pads,
     /// It lists the values from the first argument to the second.
@@ -68,7 +73,8 @@ struct Checked(Arc<ScalarUDF>, Check);
 
 pub fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     let check = match function.name() {
-        "acos" | "acosh" | "asin" | "exp" | "ln" | "log2" => Check::Finite,
+        "acos" | "acosh" | "asin" | "asinh" | "exp" | "ln" | "log2" => Check::Finite,
+        "trunc" => Check::Cuts,
         "log" | "log10" | "power" => Check::Powers,
         "array_has" | "array_position" | "array_positions" => Check::Seeks,
         "array_append" | "array_prepend" => Check::Extends,
@@ -239,6 +245,14 @@ impl ScalarUDFImpl for Checked {
                 return Ok(cast(&recased(self.name(), texts.as_string_view()), call.return_type())?.into());
             }
         }
+        if let Some(compute) = of_doubles(self.name())
+            && let [operand] = &call.args[..]
+            && operand.data_type() == DataType::Float64
+        {
+            let operands = operand.to_array(call.number_rows)?;
+            let result = operands.as_primitive::<Float64Type>().unary::<_, Float64Type>(compute);
+            return Ok(floats::check(Arc::new(result), &call.args, self.name(), false)?.into());
+        }
         if matches!(self.1, Check::Finite | Check::Powers) {
             let (operands, rows) = (call.args.clone(), call.number_rows);
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
@@ -266,6 +280,17 @@ impl ScalarUDFImpl for Checked {
             outcome => outcome,
         }
     }
+}
+
+/// In place of DataFusion's. Rust's inverse hyperbolic functions overflow on the way, long before their results do.
+fn of_doubles(name: &str) -> Option<fn(f64) -> f64> {
+    const HUGE: f64 = 1e150;
+    Some(match name {
+        "asinh" => |x| if x.abs() > HUGE { (x.abs().ln() + LN_2).copysign(x) } else { x.asinh() },
+        "acosh" => |x| if x > HUGE { x.ln() + LN_2 } else { x.acosh() },
+        "trunc" => f64::trunc,
+        _ => return None,
+    })
 }
 
 fn peer_types(function: &ScalarUDF, kinds: &[DataType]) -> Result<Vec<DataType>> {

@@ -4,12 +4,13 @@
 //! a NaN becomes the one NaN, which is larger than any number.
 //!
 //! Upstream difference: an average of decimals is cut off, four digits after its input's.
+//! Upstream bug: a median is infinite if the sum of the two middle values is.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, UInt64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, UInt64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, UInt64Type, i256};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, UInt64Type, i256};
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
@@ -22,6 +23,7 @@ use crate::functions::number::floats::{one_nan, with_one_nan};
 pub struct Finished<Sums> {
     pub sums: Sums,
     pub kind: DataType,
+    pub is_median: bool,
 }
 
 impl Accumulator for Finished<Box<dyn Accumulator>> {
@@ -47,7 +49,16 @@ impl Accumulator for Finished<Box<dyn Accumulator>> {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         if self.kind.is_floating() {
-            return Ok(one_nan(self.sums.evaluate()?));
+            let result = self.sums.evaluate()?;
+            if self.is_median && matches!(result, ScalarValue::Float64(Some(it)) if it.is_infinite()) {
+                let values = self.sums.state()?[0].to_array()?;
+                // A window asks again, and the state may have been taken away.
+                if self.sums.evaluate()?.is_null() {
+                    self.sums.merge_batch(std::slice::from_ref(&values))?;
+                }
+                return ScalarValue::try_from_array(&medians(&values), 0);
+            }
+            return Ok(one_nan(result));
         }
         let averages = match &self.sums.state()?[..] {
             [count, sum] => {
@@ -93,6 +104,9 @@ impl GroupsAccumulator for Finished<Box<dyn GroupsAccumulator>> {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
+        if self.is_median {
+            return Ok(medians(&self.sums.state(emit)?[0]));
+        }
         if self.kind.is_floating() {
             return self.sums.evaluate(emit).map(with_one_nan);
         }
@@ -103,6 +117,18 @@ impl GroupsAccumulator for Finished<Box<dyn GroupsAccumulator>> {
     fn size(&self) -> usize {
         self.sums.size()
     }
+}
+
+/// Of lists of floats without NULLs.
+fn medians(lists: &ArrayRef) -> ArrayRef {
+    let median = |list: Option<ArrayRef>| {
+        let mut values = list.filter(|it| !it.is_empty())?.as_primitive::<Float64Type>().values().to_vec();
+        let count = values.len();
+        let (lower, &mut high, _) = values.select_nth_unstable_by(count / 2, f64::total_cmp);
+        let low = lower.iter().copied().max_by(f64::total_cmp).filter(|_| count % 2 == 0);
+        Some(low.map_or(high, |low| low.midpoint(high)))
+    };
+    with_one_nan(Arc::new(lists.as_list::<i32>().iter().map(median).collect::<Float64Array>()))
 }
 
 /// The sums of wide decimals have 256 bits already.

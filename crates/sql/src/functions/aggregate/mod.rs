@@ -66,6 +66,7 @@ pub fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         "sum" => return SUM.clone(),
         "min" => return MIN.clone(),
         "avg" => Kind::Avg,
+        "median" => Kind::Median,
         "max" => return MAX.clone(),
         "bool_and" | "bool_or" => Kind::Recomputed,
         name if name.starts_with("bit_") => Kind::Recomputed,
@@ -86,6 +87,7 @@ enum Kind {
     Avg,
     Min,
     Max,
+    Median,
     /// It differs only over a moving frame.
     Recomputed,
 }
@@ -133,6 +135,7 @@ impl Aggregate {
             Kind::Avg => Formula::Avg,
             Kind::Min => Formula::Min,
             Kind::Max => Formula::Max,
+            Kind::Median => return None,
             Kind::Recomputed => statistics::of_numerics(self.name()),
         };
         (*result.data_type() == NUMERIC).then_some(formula)
@@ -234,7 +237,7 @@ impl AggregateUDFImpl for Aggregate {
                 false if self.averages_floats(&call) => Box::new(FloatMean::default()),
                 false => self.builtin.accumulator(call)?,
             };
-            return Ok(Box::new(Finished { sums, kind }));
+            return Ok(Box::new(Finished { sums, kind, is_median: self.kind == Kind::Median }));
         }
         if call.is_distinct {
             return_if_checked!(self, call, DistinctSum(self.builtin.accumulator(call)?));
@@ -259,14 +262,15 @@ impl AggregateUDFImpl for Aggregate {
         }
         if !call.is_distinct {
             return_if_checked!(self, call, Sum());
-            if !matches!(self.kind, Kind::Min | Kind::Max)
+            if matches!(self.kind, Kind::Sum | Kind::Avg)
                 && *call.return_field.data_type() == DataType::Float64
             {
                 return Ok(Box::new(FloatTotal::new(self.kind == Kind::Avg)));
             }
         }
         if let Some(kind) = self.to_finish(&call) {
-            return Ok(Box::new(Finished { sums: self.builtin.create_sliding_accumulator(call)?, kind }));
+            let sums = self.builtin.create_sliding_accumulator(call)?;
+            return Ok(Box::new(Finished { sums, kind, is_median: self.kind == Kind::Median }));
         }
         self.builtin.create_sliding_accumulator(call)
     }
@@ -297,7 +301,7 @@ impl AggregateUDFImpl for Aggregate {
                 false if self.averages_floats(&call) && !call.is_distinct => Box::new(FloatMeans::default()),
                 false => self.builtin.create_groups_accumulator(call)?,
             };
-            return Ok(Box::new(Finished { sums, kind }));
+            return Ok(Box::new(Finished { sums, kind, is_median: self.kind == Kind::Median }));
         }
         match (&self.kind, call.return_field.data_type()) {
             (Kind::Min, DataType::Float32) => Ok(extremes::<Float32Type>(f32::NAN, Ordering::Less)),

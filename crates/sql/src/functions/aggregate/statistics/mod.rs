@@ -34,7 +34,7 @@ const STATISTICS: [(&str, usize, OfMoments); 15] = [
     ("stddev", 1, |of| quotient(of.xx, of.count - 1.0).map(f64::sqrt)),
     ("covar_pop", 2, |of| Some(of.xy / of.count)),
     ("covar_samp", 2, |of| quotient(of.xy, of.count - 1.0)),
-    ("corr", 2, |of| quotient(of.xy, (of.xx * of.yy).sqrt())),
+    ("corr", 2, |of| (of.xx != 0.0 && of.yy != 0.0).then(|| of.xy / (of.xx * of.yy).sqrt())),
     ("regr_avgx", 2, |of| Some(of.x / of.count)),
     ("regr_avgy", 2, |of| Some(of.y / of.count)),
     ("regr_sxx", 2, |of| Some(of.xx)),
@@ -42,7 +42,9 @@ const STATISTICS: [(&str, usize, OfMoments); 15] = [
     ("regr_sxy", 2, |of| Some(of.xy)),
     ("regr_slope", 2, |of| quotient(of.xy, of.xx)),
     ("regr_intercept", 2, |of| Some((of.y - quotient(of.x * of.xy, of.xx)?) / of.count)),
-    ("regr_r2", 2, |of| (of.xx != 0.0).then(|| quotient(of.xy * of.xy, of.xx * of.yy).unwrap_or(1.0))),
+    ("regr_r2", 2, |of| {
+        (of.xx != 0.0).then(|| if of.yy == 0.0 { 1.0 } else { of.xy * of.xy / (of.xx * of.yy) })
+    }),
 ];
 
 fn quotient(dividend: f64, divisor: f64) -> Option<f64> {
