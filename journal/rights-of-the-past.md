@@ -32,7 +32,21 @@ The two sets of policies cannot be merged into one: each is an `OR` of its permi
 Which tables get the earlier set must not depend on the statement. A plan is made with the rules of all tables that its text may name, and is cached under those of the tables that it reads.
 If those could differ, a reader of today could be served a plan with too few rows. So the set is worked out from the version: the changed tables, the views over them, and all that those read.
 
-Our first version leaked: a transaction's own edits are laid over its old version, so a new owner could lift the policies of then. They now count only if the owner and the roles are as they were.
+Our first version leaked: a transaction's own edits are laid over its old version, so a new owner could lift the policies of then.
+The second put the grants and policies of then back, and leaked too: a later member made a view in her group's name, which passed for a view of then.
+Any list of edits to undo would miss another. So a transaction with edits reads no earlier form at all, once any role has joined a group or been given something.
+To refuse on every change of rights would be simpler still, but each `CREATE TABLE` by anybody is one.
+
+**`AND` is sound only for conditions on the row itself.** We had taken "both sets" to show no more than either. An outside test showed three ways in which it does, and we found a fourth:
+today's policy over the old rows of its list; a policy of then, or a view, whose deny list today's policies empty; and a view with a `LIMIT` that today's policy moves to a row which it never showed.
+
+| Option | Why not |
+|---|---|
+| Bind each time's subqueries under that time's policies | Today's policy would still read old rows, and each view would be computed twice and intersected |
+| Refuse whenever the policies differ | It closes every snapshot after one `ALTER POLICY`, also where `AND` is sound |
+| **Refuse if they differ, and a policy reads a table or a hiding view relates its rows** | Chosen. With the same policies, the statement shows just what it showed then |
+
+**`SET ROLE`.** The membership of then was asked in the check of a plan, and not in the listings of `pg_catalog`. Who has set a role is now part of the principal, so no rights are found without asking it.
 
 **Where a snapshot keeps its rights.**
 
@@ -44,8 +58,14 @@ Our first version leaked: a transaction's own edits are laid over its old versio
 
 It needs feature version 8. For an earlier snapshot the rights of then are taken to be none, so only admins read what has changed. To trust today's owner was the leak of the second row.
 
-**Restores.** One in place is an admin's decision to make old rows today's, and keeps today's rights. A copy beside its original gets what both times give.
-We first missed that for backups: the manual's `--as shipments_monday` gave the backup's grants to roles that had lost them since. A test of that recipe shows it.
+**Restores.** One in place is an admin's decision to make old rows today's, and keeps today's rights. A copy from a snapshot has no grants.
+We first missed backups: the manual's `--as shipments_monday` gave the backup's grants to roles that had lost them since.
+
+| For a copy from a backup | Why not |
+|---|---|
+| The grants and policies that both times have | Built, and broken in six ways within a day. Today's policies and column grants landed by position on a rebuilt table's other columns. One on a column that the copy lacked failed all DDL in the cluster. It missed a view's owner, the schema, a `REVOKE` before the commit, and an original that could not be traced |
+| Always closed | A nightly `RESTORE ... AS` for analysts, which 0.2.1 documents, would stop working though no right had changed |
+| **Its own rights if they are provably the original's of today, and otherwise closed** | Chosen. Nothing is merged, what cannot be traced is closed, and the comparison is a premise of the commit |
 
 ## What cannot be bound by identity is closed
 

@@ -130,7 +130,77 @@ def test_a_later_owner_cannot_change_the_rights_of_then(cluster, giving):
         cluster.sql(f"DELETE FROM t WHERE n = 2; {giving}")
         for own in "ALTER TABLE t DISABLE ROW LEVEL SECURITY", WIDEN, "ALTER TABLE t OWNER TO ann":
             ann.execute(own)
-            assert attempt(ann, "TABLE t") == OPEN, own
+            assert attempt(ann, "TABLE t") == "42501", own
+
+
+@pytest.mark.parametrize(
+    ("giving", "own"),
+    [
+        ("GRANT bob TO ann", "SET ROLE bob; CREATE TEMP VIEW u AS TABLE t; GRANT SELECT ON u TO PUBLIC; RESET ROLE"),
+        ("GRANT bob TO ann", "CREATE VIEW u AS TABLE t; GRANT SELECT ON u TO PUBLIC; ALTER VIEW u OWNER TO bob"),
+        (f"ALTER VIEW w OWNER TO ann; {WIDEN}", "CREATE OR REPLACE VIEW w AS TABLE t; CREATE VIEW u AS TABLE w"),
+    ],
+)
+def test_a_view_that_is_made_by_a_later_right_opens_no_deleted_row(cluster, giving, own):
+    cluster.sql("CREATE VIEW w AS SELECT n FROM t WHERE false; GRANT SELECT ON w TO ann")
+    cluster.sql("ALTER TABLE t OWNER TO bob; ALTER VIEW w OWNER TO bob")
+    with log_in(cluster, "ann") as ann:
+        ann.execute(f"{OLD}; TABLE t")
+        cluster.sql(f"DELETE FROM t WHERE n = 2; {giving}")
+        assert (ask(ann, own) or ask(ann, "TABLE u")) == "42501"
+
+
+def test_others_new_tables_and_roles_leave_a_transaction_its_own_views(cluster):
+    with log_in(cluster, "ann") as ann, log_in(cluster, "auditor") as other:
+        ann.execute(f"{OLD}; TABLE t; CREATE TEMP VIEW u AS TABLE t")
+        cluster.sql("TRUNCATE t; CREATE ROLE late IN ROLE bob")
+        other.execute("CREATE TEMP TABLE scratch (n INT); CREATE TABLE own (n INT) WITH (buckets = 1)")
+        assert ask(ann, "TABLE u") == OPEN
+
+
+DENY = "NOT EXISTS (SELECT FROM list WHERE list.n = t.n)"
+HIDE_LIST = "DELETE FROM t WHERE n = 2; ALTER TABLE list ENABLE ROW LEVEL SECURITY"
+
+
+@pytest.mark.parametrize(
+    ("setup", "read", "change"),
+    [
+        ("SELECT 1", "t", "DELETE FROM list; CREATE POLICY listed ON t USING (n IN (TABLE list))"),
+        (f"ALTER POLICY first ON t USING ({DENY})", "t", HIDE_LIST),
+        (f"ALTER POLICY first ON t USING ({DENY})", "t", f"{HIDE_LIST}; {WIDEN}"),
+        (
+            f"""{WIDEN}; CREATE VIEW v AS SELECT n FROM t WHERE {DENY}; ALTER VIEW v OWNER TO bob;
+                GRANT SELECT ON v TO ann; REVOKE SELECT ON t FROM ann""",
+            "v",
+            HIDE_LIST,
+        ),
+        (
+            f"""{WIDEN}; CREATE VIEW v AS TABLE t ORDER BY n LIMIT 1; ALTER VIEW v OWNER TO bob;
+                GRANT SELECT ON v TO ann; REVOKE SELECT ON t FROM ann""",
+            "v",
+            "UPDATE t SET n = 1 WHERE n = 2; ALTER POLICY first ON t USING (n > 1)",
+        ),
+    ],
+    ids=["a later policy reads a list", "a hidden list", "a hidden list, unread today", "a view's list", "a limit"],
+)
+def test_rows_that_choose_others_are_not_read_under_two_times_policies(cluster, go_back, setup, read, change):
+    cluster.sql("CREATE TABLE list WITH (buckets = 1) AS SELECT 2 AS n; GRANT SELECT ON list TO ann, bob")
+    cluster.sql(setup)
+    with log_in(cluster, "ann") as ann, log_in(cluster, "ann") as today:
+        assert ask(today, f"TABLE {read}") == OPEN
+        go_back(ann)
+        cluster.sql(change)
+        assert ask(today, f"TABLE {read}") in (OPEN, [])
+        assert attempt(ann, f"TABLE {read}") == ("42501" if ask(ann, "SHOW berth.as_of") == [("s",)] else "40001")
+
+
+def test_a_list_is_read_as_it_was_while_the_policies_stay(cluster):
+    cluster.sql("CREATE TABLE list WITH (buckets = 1) AS SELECT 2 AS n; GRANT SELECT ON list TO ann")
+    cluster.sql(f"ALTER POLICY first ON t USING ({DENY})")
+    with log_in(cluster, "ann") as ann:
+        ann.execute(f"{OLD}; TABLE t")
+        cluster.sql("DELETE FROM t WHERE n = 2; DELETE FROM list; GRANT INSERT ON t TO bob")
+        assert ask(ann, "TABLE t") == OPEN
 
 
 @pytest.mark.parametrize("read", ["t", "v"])
@@ -167,6 +237,7 @@ def test_a_later_membership_opens_no_earlier_form(cluster, go_back):
         go_back(ann)
         cluster.sql("DELETE FROM t WHERE n = 2; GRANT bob TO ann")
         ann.execute("SET ROLE bob")
+        assert ask(ann, "SELECT reltuples FROM pg_class WHERE relname = 't'") == []
         assert ask(ann, "TABLE v") == "42501"
 
 
@@ -231,12 +302,12 @@ def test_each_snapshot_keeps_its_own_rights_through_drops_and_restarts(cluster):
     assert "an admin can read it" in over_http(cluster, "late", "SET berth.as_of = 's1'; TABLE t")
 
 
-def test_a_policy_of_then_reads_the_permissions_of_then(cluster):
+def test_a_policy_of_then_that_reads_a_table_closes_a_snapshot(cluster):
     cluster.sql("CREATE TABLE allowed AS SELECT 1 AS n; GRANT SELECT ON allowed TO ann")
     cluster.sql("ALTER POLICY first ON t USING (n IN (TABLE allowed))")
     cluster.sql("CREATE SNAPSHOT s")
     cluster.sql(f"TRUNCATE t; {WIDEN}; UPDATE allowed SET n = 2")
-    assert over_http(cluster, "ann", "SET berth.as_of = 's'; TABLE t") == OPEN
+    assert "permission denied" in over_http(cluster, "ann", "SET berth.as_of = 's'; TABLE t")
 
 
 def test_a_table_that_only_a_snapshot_has_is_the_admins(cluster):
@@ -263,23 +334,6 @@ def test_a_copy_from_a_snapshot_is_open_to_nobody_whom_it_was_not_then(cluster):
     cluster.sql("RESTORE TABLE t AS copy FROM SNAPSHOT s")
     with log_in(cluster, "ann") as ann, log_in(cluster, "auditor") as auditor:
         assert [ask(ann, "TABLE copy"), ask(auditor, "TABLE copy")] == ["42501", []]
-
-
-def test_a_copy_from_a_backup_has_the_rights_that_both_times_give(cluster, tmp_path):
-    cluster.sql("INSERT INTO t VALUES (3); CREATE POLICY third ON t USING (n = 3)")
-    cluster.sql(f"BACKUP TO '{tmp_path}/b'")
-    changes = [
-        ("TRUNCATE t", [(1,), (3,)]),
-        ("CREATE POLICY second ON t USING (n = 2)", [(1,), (3,)]),
-        ("DROP POLICY third ON t", OPEN),
-        ("CREATE POLICY none ON t AS RESTRICTIVE USING (n > 1)", []),
-        ("REVOKE SELECT ON t FROM ann", "42501"),
-    ]
-    with log_in(cluster, "ann") as ann:
-        for number, (change, expected) in enumerate(changes):
-            cluster.sql(change)
-            cluster.sql(f"RESTORE TABLE t AS copy{number} FROM '{tmp_path}/b'")
-            assert ask(ann, f"TABLE copy{number} ORDER BY n") == expected, change
 
 
 @pytest.mark.without_history

@@ -81,6 +81,10 @@ def test_a_table_from_a_backup_takes_its_originals_place(cluster, db, tmp_path, 
     # This table has no partitions.
     restore = re.sub(".*RESET.*", "", restore)
     follow(cluster, db, restore + recipe(page, "RENAME TO"))
+    if is_policy_later:
+        with log_in(cluster, "ann") as ann:
+            assert ask(ann, "TABLE shipments") == "42501"
+        follow(cluster, db, recipe(page, "OWNER TO"))
     assert is_as_before(cluster)
 
 

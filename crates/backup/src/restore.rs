@@ -94,7 +94,7 @@ pub async fn restore(
             cluster: berth_types::ClusterId(cluster),
         };
         for saved in &mut tables {
-            meanings.narrow(saved, &mut report.notices);
+            transaction.rely_on(meanings.close_unless_like_its_original(saved, &mut report.notices));
             transaction.rely_on(meanings.bind(saved, &mut report.notices)?);
         }
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));

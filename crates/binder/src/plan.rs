@@ -46,6 +46,8 @@ pub struct Reads {
     pub has_actor: bool,
     /// See [`Uses::opaque_join`](bind::Uses::opaque_join).
     pub opaque_join: Option<String>,
+    /// See [`Uses::relates_hidden_rows`](bind::Uses::relates_hidden_rows).
+    pub relates_hidden_rows: bool,
 }
 
 /// What a statement takes and gives.
@@ -133,6 +135,7 @@ pub fn plan_bound(
             columns: uses.columns.into_iter().collect(),
             has_actor: uses.reads_actor,
             opaque_join: uses.opaque_join,
+            relates_hidden_rows: uses.relates_hidden_rows,
         },
     })
 }

@@ -44,9 +44,6 @@ pub struct Access {
     /// Only [while an older version is read](crate::Snapshot::with_grants_for).
     #[serde(skip)]
     pub(crate) earlier: Option<Arc<Earlier>>,
-    /// Only in a transaction's [own view](crate::Snapshot::as_edited), if it has changed rights: those before that.
-    #[serde(skip)]
-    pub(crate) committed: Option<Arc<Access>>,
 }
 
 /// What a version that [checks queries of an older one](crate::Snapshot::with_grants_for) knows of that.
@@ -93,6 +90,8 @@ pub struct Role {
 pub struct Principal {
     pub name: Arc<str>,
     pub id: u32,
+    /// After SET ROLE, the id of the role that has logged in, unless that is an admin. Wherever it is no member, it has no right.
+    pub set_by: Option<u32>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,8 +126,10 @@ impl Acl {
 
     pub fn why_closed(table: &Table) -> String {
         let lack = match table.sources().next() {
-            Some(_) => "without its owner or a table that it read",
-            None => "from an accepted loss, maybe with part of a transaction or without its policies",
+            Some(_) => "without its owner, a table that it read, or its original's rights of today",
+            None => {
+                "without its original's rights of today, or from an accepted loss, maybe with part of a transaction or without its policies"
+            }
         };
         let (kind, name) = (table.kind().to_string(), &table.name);
         format!(

@@ -101,15 +101,8 @@ impl Snapshot {
         self.saved.pasts.get(&id).and_then(|past| past.successor).unwrap_or(id)
     }
 
-    /// A column may have been dropped, or a view replaced, to hide it from those who have a grant.
     fn is_granted_alike(&self, then: &Table) -> bool {
-        self.present_of(then.id).is_some_and(|now| {
-            then.view_sql() == now.view_sql()
-                && then.sources().eq(now.sources())
-                && then.visible_columns().all(|(at, column)| {
-                    now.columns.get(at).is_some_and(|now| now.is_visible() && now.name == column.name)
-                })
-        })
+        self.present_of(then.id).is_some_and(|now| is_granted_alike(then, now))
     }
 
     fn present_acl(&self, then: &Table) -> Acl {
@@ -129,6 +122,16 @@ impl Snapshot {
             Arc::make_mut(&mut self.access).tables.insert(id, acl);
         }
     }
+}
+
+/// Whether a grant on `now` opens all of its earlier form. A column may have been dropped, or a view replaced, to hide it
+/// from those who have one.
+pub fn is_granted_alike(then: &Table, now: &Table) -> bool {
+    then.view_sql() == now.view_sql()
+        && then.sources().eq(now.sources())
+        && then.visible_columns().all(|(at, column)| {
+            now.columns.get(at).is_some_and(|now| now.is_visible() && now.name == column.name)
+        })
 }
 
 fn erased(table: &Table, saved: &SavedVersion) -> Error {

@@ -80,11 +80,7 @@ impl Snapshot {
                     view.check_not_read(table)?;
                     Arc::make_mut(&mut view).undrop(table)?
                 }
-                Edit::Access(ref edit) => {
-                    let view = Arc::make_mut(&mut view);
-                    Arc::make_mut(&mut view.access).committed.get_or_insert_with(|| self.access.clone());
-                    view.edit_access(edit)?
-                }
+                Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
                 Edit::Recycle { table, unix_s } => Arc::make_mut(&mut view).recycle(table, unix_s),
                 // As with a table, a rival of the same name is only found at the commit.
@@ -93,7 +89,9 @@ impl Snapshot {
             }
         }
         if !edits.is_empty() {
-            Arc::make_mut(&mut view).settle_views()?;
+            let view = Arc::make_mut(&mut view);
+            view.unedited_access.get_or_insert_with(|| self.access.clone());
+            view.settle_views()?;
         }
         Ok(view)
     }

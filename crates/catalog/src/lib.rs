@@ -80,7 +80,7 @@ pub use access::{
     RoleChange, RoleSettings,
 };
 pub use appender::{Condition, Dater};
-pub use as_of::Reader;
+pub use as_of::{Reader, is_granted_alike};
 pub use audit::whole_version;
 pub use batch::Batch;
 pub use catalog::{Catalog, Pinned, coordinators_in};

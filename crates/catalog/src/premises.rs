@@ -115,6 +115,8 @@ impl Premise {
             true => Ok(()),
             false => Err(overtaken(change)),
         };
+        // The membership of whoever has set the role is a premise of its own.
+        let rights_of = |role: &Principal| now.access.rights(&Principal { set_by: None, ..role.clone() });
         let name_of = |id: &TableId| now.retained.get(id).map_or("?", |table| &table.name);
         match self {
             Premise::Columns(table) => require(
@@ -214,12 +216,12 @@ impl Premise {
                 require(now.access.acl(object) == acl, format_args!("changed grants"))
             }
             Premise::Author { principal, is_admin, groups } => {
-                let rights = now.access.rights(principal)?;
+                let rights = rights_of(principal)?;
                 let holds = rights.is_admin || !is_admin && groups.iter().all(|group| rights.is_in(group));
                 require(holds, format_args!("taken rights from role \"{}\"", principal.name))
             }
             Premise::Allowed { principal, object, owns, privileges } => {
-                let rights = now.access.rights(principal)?;
+                let rights = rights_of(principal)?;
                 let holds = rights.owns(object) || !owns && rights.on(object).contains(*privileges);
                 require(holds, format_args!("taken rights from role \"{}\"", principal.name))
             }

@@ -32,11 +32,8 @@ impl Snapshot {
     ) -> Result<Arc<Snapshot>> {
         let Some(principal) = principal else { return Ok(self) };
         let (rights, mut seen) = (newest.access.rights(principal)?, Snapshot::clone(&self));
-        let saw = |table: &Table| {
-            let then = newest.earlier_for(principal).filter(|it| it.forms.contains(&table.id));
-            then.is_none_or(|it| it.access.rights(principal).is_ok_and(|then| then.sees(table)))
-        };
-        let listed = self.tables.iter().filter(|(_, state)| rights.sees(&state.table) && saw(&state.table));
+        let is_listed = |table: &Table| rights.sees(table) && newest.was_listed(principal, table);
+        let listed = self.tables.iter().filter(|(_, state)| is_listed(&state.table));
         // A table's sizes and ranges tell of its hidden rows too.
         let shown = |state: &Arc<TableState>| match newest.is_or_was_restricted(principal, state.table.id) {
             true => Arc::new(TableState::empty(state.table.clone())),
@@ -57,22 +54,21 @@ impl Snapshot {
 }
 
 impl Access {
-    /// Fails once its role has been dropped.
+    /// Fails once its role has been dropped, or the user who has set it may no longer do so.
     pub fn rights(&self, principal: &Principal) -> Result<Rights<'_>> {
-        match self.roles.get_key_value(&*principal.name).filter(|(_, role)| role.id == principal.id) {
-            Some((name, _)) => Ok(self.rights_of(name)),
-            None => {
-                Err(Code::Forbidden.error(format!("permission denied: role {} was dropped", principal.name)))
-            }
-        }
-    }
-
-    /// Fails unless the role with the id `member` may act as `role`.
-    pub fn check_membership(&self, member: u32, role: &str) -> Result<()> {
-        let member = self.roles.iter().find(|(_, it)| it.id == member).map(|(name, _)| self.rights_of(name));
-        match member.is_some_and(|it| it.is_admin || it.is_in(role) && !self.rights_of(role).is_admin) {
-            true => Ok(()),
-            false => Err(Code::Forbidden.error(format!("permission denied to set role \"{role}\""))),
+        let denied =
+            |why: &str| Code::Forbidden.error(format!("permission denied: role {} {why}", principal.name));
+        let found = self.roles.get_key_value(&*principal.name).filter(|(_, role)| role.id == principal.id);
+        let rights = self.rights_of(found.ok_or_else(|| denied("was dropped"))?.0);
+        let is_member = |id| {
+            let mut members =
+                self.roles.iter().filter(|(_, it)| it.id == id).map(|(name, _)| self.rights_of(name));
+            members.any(|it| it.is_admin || it.is_in(&principal.name) && !rights.is_admin)
+        };
+        if principal.set_by.is_none_or(is_member) {
+            Ok(rights)
+        } else {
+            Err(denied("is not this user's to set"))
         }
     }
 

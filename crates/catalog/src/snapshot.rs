@@ -68,6 +68,9 @@ pub struct Snapshot {
     pub(crate) erased_at: Option<Version>,
     #[serde(skip)]
     pub(crate) refusals: Option<Refusals>,
+    /// Only in a transaction's [own view](Snapshot::as_edited): the rights before its edits.
+    #[serde(skip)]
+    pub(crate) unedited_access: Option<Arc<crate::Access>>,
 }
 
 /// Versions that an operator gave up.

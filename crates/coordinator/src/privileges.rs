@@ -20,11 +20,7 @@ impl Caller {
     /// `planned` is valid in `read`, and `newest` has the [grants for](Snapshot::with_grants_for) that.
     pub(crate) fn check(&self, planned: &Planned, read: &Snapshot, newest: &Snapshot) -> Result<()> {
         let tables = Vec::from_iter(planned.tables().map(|table| &**table));
-        let has_set_role = |id: &u32| *id != self.principal.id && !self.is_admins_session;
         newest.check_then_and_now(&self.principal, tables.into_iter(), |granting| {
-            if let Some(member) = self.session_role.filter(has_set_role) {
-                granting.check_membership(member, &self.principal.name)?;
-            }
             self.check_by(planned, read, granting)
         })
     }
@@ -109,6 +105,18 @@ impl Coordinator {
                 "permission denied to read view \"{view}\" in a snapshot: it has a join or a subquery, so this takes the \
                  right to read all of its tables"
             )));
+        }
+        // Where some rows choose others, to hide more of the first can show more of the second. So the rules of two times
+        // cannot be joined.
+        if (planned.reads.relates_hidden_rows || planned.rules.sources().next().is_some())
+            && newest.has_other_rules_than_then(request.reader(), planned.tables())
+        {
+            let why =
+                "a policy or a view chooses rows by other rows, and both rows and policies have changed";
+            return Err(match request.settings.as_of {
+                Some(_) => Code::Forbidden.error(format!("permission denied: {why} since the snapshot")),
+                None => Code::Conflict.error(format!("{why} since this transaction began: try again")),
+            });
         }
         if !planned.rules.is_empty() {
             check_under_policies(request, planned, read, &newest)?;

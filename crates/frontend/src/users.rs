@@ -188,7 +188,7 @@ impl Users {
         let is_provided = !self.providers.is_empty() && role.is_none_or(is_provided);
         let role = role.filter(|it| it.can_login && it.valid_until_us.is_none_or(is_valid));
         let login = role.filter(|_| is_provided || verifier.is_some()).map(|role| {
-            let principal = Principal { name: name.into(), id: role.id };
+            let principal = Principal { name: name.into(), id: role.id, set_by: None };
             Login { name: name.into(), role: Role::of(role.is_admin), principal: Some(principal) }
         });
         let verifier = match verifier.filter(|_| login.is_some()) {

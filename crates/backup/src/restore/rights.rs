@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{Access, AccessEdit, Acl, EVERYONE, Grants, Object, Premise, Privileges, Snapshot};
-use berth_types::{ClusterId, Code, Column, PlainSource, RelationKind, Result, Table, TableId};
+use berth_catalog::{Access, AccessEdit, Acl, EVERYONE, Fate, Object, Premise, Snapshot, is_granted_alike};
+use berth_types::{ClusterId, Code, Column, PlainSource, RelationKind, Result, RowSecurity, Table, TableId};
 
 use crate::format::SavedTable;
 
@@ -42,7 +42,7 @@ impl Sources<'_> {
         if acl.is_closed {
             self.present.check_feature_version(Acl::CLOSED_SINCE_FEATURE_VERSION).map_err(|error| {
                 error.at(format_args!(
-                    "restoring view \"{}\" without its owner or a table that it read",
+                    "restoring view \"{}\" without its owner, a table that it read or its original's rights",
                     table.name
                 ))
             })?;
@@ -64,22 +64,43 @@ impl Sources<'_> {
         Ok(found.flat_map(|it| [Premise::Visible(it.id), Premise::Named(it.id, it.name.clone())]).collect())
     }
 
-    /// One that is restored beside its original is an earlier form of that, so it gets only the rights that both have.
-    pub fn narrow(&self, saved: &mut SavedTable, notices: &mut Vec<String>) {
+    /// One that does not take its original's place is a copy, and must give no more than the original does today. So it
+    /// keeps its rights only if they are those of that very table, on the same columns. Gives what must hold until the commit.
+    pub fn close_unless_like_its_original(
+        &self,
+        saved: &mut SavedTable,
+        notices: &mut Vec<String>,
+    ) -> Vec<Premise> {
         let SavedTable { definition: table, acl, .. } = saved;
-        let key = self.then.values().find(|it| it.id == table.id).map_or(&table.name, |it| &it.name);
-        let by_id = self.present.visible_table(self.newest_id(table.id));
-        let Some(original) = by_id.or(self.present.tables.get(key)).filter(|_| self.is_own()) else { return };
-        let both = common_rights(acl, self.present.access.table(original.table.id), table.kind());
-        if both != *acl {
-            *acl = both;
+        let [committed, present] = [self.committed, self.present].map(|at| {
+            let id = at.successor_of(table.id).map_or(table.id, |it| it.id);
+            Some((&at.visible_table(id).filter(|_| self.is_own())?.table, &at.access))
+        });
+        if present.is_none() && self.then.get(&table.name).is_some_and(|it| it.id == table.id) {
+            return Vec::new();
+        }
+        let is_alike = |(now, access): &(&Arc<Table>, &Arc<Access>)| {
+            access.table(now.id) == acl
+                && now.schema_name() == table.schema_name()
+                && is_granted_alike(table, now)
+        };
+        if let (Some((now, _)), Some(_)) = (committed.filter(is_alike), present.filter(is_alike)) {
+            let rights = Premise::Acl(Object::Table(now.id), acl.clone());
+            return vec![Premise::Visible(now.id), Premise::Definition(now.clone(), Fate::Locked), rights];
+        }
+        *acl = Acl { is_closed: true, row_security: acl.row_security.take(), ..Acl::default() };
+        // Earlier builds would pass over the mark, but a table without policies shows no row either.
+        if table.kind() == RelationKind::Table
+            && self.present.check_feature_version(Acl::CLOSED_SINCE_FEATURE_VERSION).is_err()
+        {
+            let security = RowSecurity { is_enabled: true, ..RowSecurity::default() };
+            *acl = Acl { row_security: Some(Arc::new(security)), ..Acl::default() };
             notices.push(format!(
-                "{} \"{}\" gets only the rights that both the backup and today's \"{}\" give",
-                table.kind(),
-                table.name,
-                original.table.name
+                "table \"{}\" may not have its original's rights, so it gets no grants, and row-level security without policies",
+                table.name
             ));
         }
+        Vec::new()
     }
 
     fn is_own(&self) -> bool {
@@ -127,45 +148,6 @@ impl Sources<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// It may give less than both do: a grant or a permissive policy stays only if both have it alike.
-fn common_rights(then: &Acl, now: &Acl, kind: RelationKind) -> Acl {
-    let common = |then: &Grants, others: [Option<&Grants>; 2]| {
-        let kept = then.iter().map(|(grantee, had)| {
-            let held = others.iter().flatten().filter_map(|grants| grants.get(grantee));
-            (grantee.clone(), had.without(held.fold(*had, |lost, held| lost.without(*held))))
-        });
-        Grants::from_iter(kept.filter(|(_, privileges)| *privileges != Privileges::NONE))
-    };
-    let of_column =
-        |(at, grants): (&usize, _)| (*at, common(grants, [Some(&now.grants), now.columns.get(at)]));
-    let in_force = |acl: &Acl| acl.row_security.clone().filter(|it| it.is_enabled);
-    let row_security = match (in_force(then), in_force(now)) {
-        (_, None) => then.row_security.clone(),
-        (None, now) => now,
-        (Some(mut both), Some(now)) => {
-            let own = Arc::make_mut(&mut both);
-            own.is_forced |= now.is_forced;
-            own.policies.retain(|name, it| !it.is_permissive || now.policies.get(name) == Some(it));
-            for (name, policy) in now.policies.iter().filter(|(_, it)| !it.is_permissive) {
-                let mut name = name.clone();
-                while own.policies.get(&name).is_some_and(|other| other != policy) {
-                    name.push('_');
-                }
-                own.policies.insert(name, policy.clone());
-            }
-            Some(both)
-        }
-    };
-    Acl {
-        // A view without its owner would read with the admins' rights.
-        owner: then.owner.clone().filter(|_| then.owner == now.owner || kind != RelationKind::Table),
-        grants: common(&then.grants, [Some(&now.grants), None]),
-        columns: then.columns.iter().map(of_column).filter(|(_, grants)| !grants.is_empty()).collect(),
-        row_security,
-        ..then.clone()
     }
 }
 

@@ -103,6 +103,8 @@ pub struct Uses {
     pub reads_actor: bool,
     /// The name of an [opaque view](RowRules::opaque_views) in which a join or a subquery chooses rows or values.
     pub opaque_join: Option<String>,
+    /// Whether a plain opaque view joins, groups, ranks or limits its rows.
+    pub relates_hidden_rows: bool,
 }
 
 impl<'a> Environment<'a> {

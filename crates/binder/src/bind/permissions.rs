@@ -14,6 +14,13 @@ pub(super) fn combines_rows(view: &Query) -> bool {
     queries.iter().any(|query| joins(query) || compares_rows(query) && is_united(query, &united))
 }
 
+/// Whether any row may decide what it shows of another, also of the same table.
+pub(super) fn relates_rows(view: &Query) -> bool {
+    let mut is_found = false;
+    view.each_query(&mut |query| is_found |= joins(query) || compares_rows(query));
+    is_found
+}
+
 fn is_among(with: &With, withs: &[&With]) -> bool {
     withs.iter().any(|other| other.id == with.id)
 }

@@ -9,7 +9,7 @@ use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast;
 
 use super::definitions::{as_created, materialized_view};
-use super::permissions::combines_rows;
+use super::permissions::{combines_rows, relates_rows};
 use super::{Binder, Origin, Place, Scope, rename, unsupported, words};
 use crate::functions::Lowering;
 use crate::tree::{Column, Expr, Kind, Relation, Same, Source};
@@ -177,6 +177,8 @@ impl Binder<'_> {
         if is_opaque && self.is_view_with_join(&source)? {
             self.uses.opaque_join = Some(table.name.clone());
         }
+        self.uses.relates_hidden_rows |=
+            is_opaque && matches!(&source, Source::View(_, query) if relates_rows(query));
         Ok((Relation { source, alias, columns, is_lateral: false, is_opaque, sample: None }, scope))
     }
 

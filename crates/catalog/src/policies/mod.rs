@@ -15,6 +15,7 @@ use berth_types::{
     Code, PolicyCondition, RelationKind, RestrictedReader, Result, RowRules, RowSecurity, Table,
 };
 
+use crate::access::Earlier;
 use crate::system_schema::only_rows_of;
 use crate::{AccessEdit, EVERYONE, Edit, Object, Principal, Snapshot};
 
@@ -26,6 +27,14 @@ pub struct Subject<'a> {
     pub sender: Option<(&'a str, Option<u32>)>,
 }
 
+impl Earlier {
+    fn row_rules<'a>(&self, subject: Subject, tables: impl Iterator<Item = &'a Arc<Table>>) -> RowRules {
+        let then =
+            Snapshot { access: self.access.clone(), tables: self.tables.clone(), ..Snapshot::default() };
+        then.own_row_rules(subject, tables)
+    }
+}
+
 impl Snapshot {
     /// For a statement that may read these tables and views. Without a `principal`, only views' owners are bound.
     pub fn row_rules<'a>(&self, subject: Subject, tables: impl Iterator<Item = &'a Arc<Table>>) -> RowRules {
@@ -33,12 +42,29 @@ impl Snapshot {
         let mut rules = self.own_row_rules(subject, tables.iter().copied());
         if let Some(earlier) = subject.principal.and_then(|principal| self.earlier_for(principal)) {
             let related = tables.into_iter().filter(|table| earlier.related.contains(&table.id));
-            let (access, tables) = (earlier.access.clone(), earlier.tables.clone());
-            let mut then = Snapshot { access, tables, ..Snapshot::default() }.own_row_rules(subject, related);
+            let mut then = earlier.row_rules(subject, related);
             rules.opaque_views.append(&mut then.opaque_views);
             rules.earlier = (!then.is_empty()).then(|| Box::new(then));
         }
         rules
+    }
+
+    /// Whether one of `tables` is an earlier form, and other policies bind their readers today than did then.
+    pub fn has_other_rules_than_then<'a>(
+        &self,
+        subject: Subject,
+        tables: impl Iterator<Item = &'a Arc<Table>>,
+    ) -> bool {
+        let Some(earlier) = subject.principal.and_then(|principal| self.earlier_for(principal)) else {
+            return false;
+        };
+        let tables = Vec::from_iter(tables);
+        let (then, now) = (
+            earlier.row_rules(subject, tables.iter().copied()),
+            self.own_row_rules(subject, tables.iter().copied()),
+        );
+        tables.iter().any(|it| earlier.forms.contains(&it.id))
+            && (then.tables, then.readers) != (now.tables, now.readers)
     }
 
     fn own_row_rules<'a>(
@@ -117,7 +143,9 @@ impl Snapshot {
         };
         let in_force = after.policy_conditions().filter(|(.., it)| it.unbound_source().is_none());
         for (table, name, condition) in in_force {
-            let earlier = || self.policy_conditions().find(|(.., other)| Arc::ptr_eq(other, condition));
+            // A table's successor shares its conditions, and so may a copy.
+            let shared = || self.policy_conditions().filter(|(.., other)| Arc::ptr_eq(other, condition));
+            let earlier = || shared().max_by_key(|(then, ..)| then.id == table.id);
             if let Err(lack) = condition.check(name, table, &after.tables)
                 && !comes_back(table, condition)
                 && earlier().is_none_or(|(then, ..)| condition.check(name, then, &self.tables).is_ok())

@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{Code, Result, RowSecurity, Table, TableId};
+use berth_types::{Code, PUBLIC, Result, RowSecurity, TEMPORARY, Table, TableId};
 
 use crate::access::Earlier;
 use crate::ddl::REPLACED_IDS_MAX;
 use crate::snapshot::Retained;
-use crate::{Access, Acl, Principal, Snapshot};
+use crate::{Access, Acl, Principal, Role, Snapshot};
 
 impl Snapshot {
     /// This version, to check a query of the `older` one by.
@@ -49,27 +49,26 @@ impl Snapshot {
                 granting.set_acl(table.id, acl.cloned().unwrap_or_default());
             }
         }
-        granting.beside(self.without_later_owners_edits(older), forms, untraced)
+        if self.may_have_edited_by_later_rights(older) {
+            untraced.extend(&forms);
+        }
+        granting.beside(older.clone(), forms, untraced)
     }
 
-    /// A transaction's grants and policies are laid over its old version too. They count there only if it could have made
-    /// them then.
-    fn without_later_owners_edits(&self, older: &Snapshot) -> Snapshot {
-        let mut kept = older.clone();
-        let (Some(then), Some(now)) = (&older.access.committed, &self.access.committed) else { return kept };
-        let has_same_members = then.roles == now.roles;
-        let access = Arc::make_mut(&mut kept.access);
-        for table in older.tables.values().map(|it| &it.table).filter(|it| !older.drafts.contains_key(&it.id))
-        {
-            let (id, schema) = (table.id, table.schema_name());
-            if !has_same_members || then.table(id).owner != now.table(id).owner {
-                access.tables.insert(id, then.table(id).clone());
-            }
-            if !has_same_members || then.schema(schema).owner != now.schema(schema).owner {
-                access.schemas.insert(schema.to_owned(), then.schema(schema).clone());
-            }
-        }
-        kept
+    /// A transaction's edits are laid over its old version too, so its views, grants and policies would pass for those of
+    /// then. They take ownership, which a role can come by only in these ways.
+    fn may_have_edited_by_later_rights(&self, older: &Snapshot) -> bool {
+        let (Some(then), Some(now)) = (&older.unedited_access, &self.unedited_access) else { return false };
+        let is_given = |then: &Acl, now: &Acl| now.owner.is_some() && now.owner != then.owner;
+        let has_joined = |(name, then): (&String, &Role)| {
+            now.roles.get(name).is_some_and(|now| !now.member_of.is_subset(&then.member_of))
+        };
+        let mut tables = older.retained.keys().filter(|id| !older.drafts.contains_key(*id));
+        let mut schemas = older.schemas.keys().map(String::as_str).chain([PUBLIC]);
+        then.roles.iter().any(has_joined)
+            || tables.any(|id| is_given(then.table(*id), now.table(*id)))
+            || schemas
+                .any(|name| !name.starts_with(TEMPORARY) && is_given(then.schema(name), now.schema(name)))
     }
 
     /// Today's rights on a table of an older version. GRANT and REVOKE reach one that has been truncated since only
@@ -152,8 +151,8 @@ impl Snapshot {
         let Some(earlier) = self.earlier_for(principal) else { return check(&self.access) };
         if tables.clone().any(|table| earlier.untraced.contains(&table.id)) {
             return Err(Code::Forbidden.error(
-                "permission denied: a table or a view has been truncated many times, or has lost its owner, since this \
-                 transaction began: begin another",
+                "permission denied: a table or a view has changed since this transaction began, and its rights \
+                 cannot be traced, as after many truncations, or a change of owners or groups: begin another",
             ));
         }
         check(&self.access)?;
@@ -182,6 +181,13 @@ impl Snapshot {
     ) -> bool {
         self.earlier_for(principal)
             .is_some_and(|earlier| tables.any(|table| earlier.forms.contains(&table.id)))
+    }
+
+    /// Whether the role's rights of then are known, and list the table. Those of today are not asked.
+    pub(crate) fn was_listed(&self, principal: &Principal, table: &Table) -> bool {
+        self.earlier_for(principal).filter(|it| it.forms.contains(&table.id)).is_none_or(|it| {
+            !it.untraced.contains(&table.id) && it.access.rights(principal).is_ok_and(|then| then.sees(table))
+        })
     }
 
     /// Whether the policies of then or of today hide rows of the table from the role.

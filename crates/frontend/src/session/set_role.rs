@@ -102,7 +102,8 @@ impl Session {
         if own != Role::Admin && (role.is_admin || !rights.is_some_and(|rights| rights.is_in(name))) {
             return Err(denied());
         }
-        let principal = Principal { name: name.into(), id: role.id };
+        let set_by = self.user.principal.as_ref().filter(|_| own != Role::Admin).map(|user| user.id);
+        let principal = Principal { name: name.into(), id: role.id, set_by };
         Ok(Login { name: principal.name.clone(), role: Role::of(role.is_admin), principal: Some(principal) })
     }
 
