@@ -44,3 +44,41 @@ Four years of lines with their bookings, without summaries: the join itself went
 
 Each spilled block was written by a call to another thread, so that a hung disk can be abandoned. A shuffle's blocks have about 6 kB once packed, so that was two switches for 460 rows, and 7% of the profile.
 Blocks now share writes of 256 kB.
+
+Reading packed text checked each value's UTF-8 by itself, and made its view through a builder: 9% of a tile that shuffles 1.2 GB. A column's text is now checked at once. That tile went from 22 to 24 s to 14 to 19 s, two runs each,
+and the host's noise is part of that.
+
+## Splits that keep summaries
+
+A first run split the giant's bucket, which left no summary. So the second missed on one core, and was hedged.
+
+| Option | |
+|---|---|
+| Never split a fragment that has a summary | Every first run then waits for one core |
+| A summary for each split of each file | The key would need the split, and every file would be opened by all |
+| **Each of up to three splits takes whole files,** and reads them as if they were the bucket | Summaries do not change. Chosen |
+
+Five years of lines by month and charge: the second run takes 40 ms in all, and 4 on its busiest worker.
+
+It applies only where one table is divided by rows. **A join of two tables of facts is split by its keys, and still misses once on one core,** for 700 to 1,000 ms.
+
+## What a miss costs
+
+Three plain trends of four years, with `cache` at 105 MB and at 1,000: the scans take 3,000 ms and 1,500 to 1,700, and the tiles 4,850 and 2,530. So where a tile does little else, a miss still doubles it.
+Decompressing floats is 13% of that profile, and the kernel's reads 11%.
+
+| Floats | Bytes a value | ns a value |
+|---|---|---|
+| zstd, level 1, as now | 3.5 | 14.8 |
+| Snappy | 5.2 | 12 |
+| LZ4 | 4.9 | 3.2 |
+
+LZ4 would be a new format, and is not built.
+
+## What is left
+
+The same 40 pages went from 7,050 ms a page to about 5,200, with borrowed columns and joins in parts, on a host that was overloaded both times. That is far from 850.
+
+- A producer decodes its spilled blocks, joins them and packs them again. It could send them as they are, with a new form of page.
+- An exchange carries a dictionary's text once for each row.
+- The costliest tiles shuffle the facts to the large dimension, some only to learn that a row has a partner.

@@ -29,9 +29,9 @@ CPU in ms on `monday`, on a busy machine. The first run reads the files, and the
 
 | Query | Before, first | After, first | Before, third | After, third |
 |---|---|---|---|---|
-| The median of a year's amounts | 2,842 | 2,420 | 1,322 | 1,026 |
-| Two percentiles of a float, by month | 4,190 | 3,235 | 2,412 | 972 |
-| A percentile by a joined column | 2,574 | 627 | 1,787 | 263 |
+| The median of a year's amounts | 2,842 | 1,697 | 1,322 | 577 |
+| Two percentiles of a float, by month | 4,190 | 2,350 | 2,412 | 807 |
+| A percentile by a joined column | 2,574 | 594 | 1,787 | 152 |
 
 ## A bug on the way
 

@@ -3,12 +3,12 @@
 //! A fragment is known by its *fingerprint*: its plan and inputs, less the ends of its window of time. So "the last
 //! 90 days" is one fragment from day to day. Nothing here decides an answer: workers make their own keys.
 //!
-//! Every run of a fragment goes to the same workers. From the second it is not divided into skew splits, whose rows no
-//! summary describes. Both end if summaries have proved of little use to it.
+//! Every run of a fragment goes to the same workers. From the second it has only such skew splits as keep
+//! summaries. Both end if summaries have proved of little use to it.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use berth_scheduler::placement::Affinity;
+use berth_scheduler::placement::{Affinity, splits_keep_summaries};
 use berth_types::{Caching, Fragment, PartialCounts};
 use quick_cache::sync::Cache;
 
@@ -25,6 +25,7 @@ pub struct Fingerprint {
     window: u64,
     /// The planner's, which no hit lowers.
     guessed_ns_per_row: f64,
+    splits_keep_summaries: bool,
 }
 
 pub struct Repeats(Cache<u64, Memory>);
@@ -58,13 +59,14 @@ impl Fingerprint {
             any_window: hash(&(inputs, buckets)),
             window: hash(&windows),
             guessed_ns_per_row: fragment.cost_ns_per_row,
+            splits_keep_summaries: splits_keep_summaries(program),
         })
     }
 
     /// That of a first run, which is estimated at `ns_per_row`.
     pub fn first_affinity(&self, ns_per_row: f64) -> Affinity {
         let miss_factor = (self.guessed_ns_per_row / ns_per_row) as f32;
-        Affinity { seed: self.any_window, miss_factor, may_split: true }
+        Affinity { seed: self.any_window, miss_factor, may_split: true, splits_keep_summaries: self.splits_keep_summaries }
     }
 }
 
@@ -115,7 +117,7 @@ mod tests {
     fn a_fragment_is_whole_from_its_second_run_and_is_split_again_while_that_does_not_help() {
         let repeats = Repeats::new();
         let run = |window, hit_rows| {
-            let fingerprint = Fingerprint { any_window: 7, window, guessed_ns_per_row: 1.0 };
+            let fingerprint = Fingerprint { any_window: 7, window, guessed_ns_per_row: 1.0, splits_keep_summaries: false };
             let usage = repeats.advise(fingerprint, false, 1.0);
             repeats.learn(
                 fingerprint,
@@ -129,7 +131,7 @@ mod tests {
         assert_eq!(run(2, 100), (Caching::Sliding, true));
         let kept_whole: Vec<u32> = (0..20).filter(|_| run(2, 0).1).collect();
         assert_eq!(kept_whole, [0, 1, 16, 17]);
-        let longer = Fingerprint { any_window: 7, window: 3, guessed_ns_per_row: 50.0 };
+        let longer = Fingerprint { any_window: 7, window: 3, guessed_ns_per_row: 50.0, splits_keep_summaries: false };
         assert!(repeats.advise(longer, false, 1.0).affinity.is_some());
     }
 }

@@ -9,14 +9,14 @@ mod narrow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringArray,
+    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray,
     StringViewArray, downcast_primitive, downcast_primitive_array,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use berth_types::{Error, Result};
 
-use crate::narrow::take;
+use crate::narrow::{little_endian, take};
 
 /// `column` has numbers of 2 to 16 bytes, booleans or views of text.
 pub fn write(column: &dyn Array, into: &mut Vec<u8>) {
@@ -88,22 +88,38 @@ fn write_text(strings: &StringViewArray, into: &mut Vec<u8>) {
     }
 }
 
+#[expect(unsafe_code)]
 fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result<StringViewArray> {
     let lengths = narrow::read::<i32>(from, rows)?;
-    let lengths = || lengths.iter().map(|length| *length as usize);
-    let text = take(from, lengths().sum())?;
-    if lengths().any(|length| length > MAX_INLINE_VIEW_LEN as usize) {
-        let strings = StringArray::try_new(OffsetBuffer::from_lengths(lengths()), text.into(), nulls);
-        return Ok(StringViewArray::from(&strings.map_err(Error::internal)?));
-    }
-    // Views with no text beside them are compared and hashed as plain numbers.
-    let (padded, mut start) = ([text, &[0; size_of::<u128>()]].concat(), 0);
+    let lengths = || lengths.iter().map(|length| *length as u32 as usize);
+    let bytes = u32::try_from(lengths().sum::<usize>()).map_err(Error::internal)?;
+    let text = take(from, bytes as usize)?;
+    let mut start = 0;
     let view = |length: usize| {
-        let bytes = u128::from_le_bytes(*padded[start..].first_chunk().expect("the text is padded"));
+        let (at, rest) = (start, &text[start..]);
+        let next = rest.first_chunk().map_or_else(|| little_endian(rest) as u128, |it| u128::from_le_bytes(*it));
         start += length;
-        (bytes & !(u128::MAX << (8 * length))) << u32::BITS | length as u128
+        let held = match length <= MAX_INLINE_VIEW_LEN as usize {
+            true => next & !(u128::MAX << (8 * length)),
+            false => (at as u128) << 64 | u128::from(next as u32),
+        };
+        held << u32::BITS | length as u128
     };
-    StringViewArray::try_new(lengths().map(view).collect(), Vec::new(), nulls).map_err(Error::internal)
+    let views = lengths().map(view).collect();
+    // Views with no text beside them are compared and hashed as plain numbers.
+    let has_long = lengths().any(|length| length > MAX_INLINE_VIEW_LEN as usize);
+    let buffers = Vec::from_iter(has_long.then(|| Buffer::from(text)));
+    // To check each value by itself takes longer than all the rest.
+    let is_valid = text.is_ascii()
+        || str::from_utf8(text).is_ok_and(|text| {
+            lengths().try_fold(0, |start, length| text.is_char_boundary(start).then_some(start + length)).is_some()
+        });
+    if !is_valid {
+        return Err(Error::internal("a packed column's text is not UTF-8"));
+    }
+    // SAFETY: there are `rows` views and as many bits of `nulls`. The views divide `text`, which is UTF-8, between characters.
+    // A short one is padded with zeros, and a long one has its first four bytes and its place in the only buffer.
+    Ok(unsafe { StringViewArray::new_unchecked(views, buffers, nulls) })
 }
 
 fn write_bits(bits: &BooleanBuffer, into: &mut Vec<u8>) {
@@ -112,4 +128,31 @@ fn write_bits(bits: &BooleanBuffer, into: &mut Vec<u8>) {
 
 fn read_bits(from: &mut &[u8], rows: usize) -> Result<BooleanBuffer> {
     Ok(BooleanBuffer::new(take(from, rows.div_ceil(8))?.into(), 0, rows))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_comes_back_valid_or_not_at_all() {
+        for letter in ["a", "é", "𝄞"] {
+            let strings = StringViewArray::from_iter((0..30).map(|n| (n % 7 != 3).then(|| letter.repeat(n))));
+            for rows in [0, 3, 13, 14, 30] {
+                let (strings, mut bytes) = (strings.slice(0, rows), Vec::new());
+                write(&strings, &mut bytes);
+                let back = |bytes: &[u8]| {
+                    let column = read(&mut &bytes[..], DataType::Utf8View, rows).ok()?;
+                    column.to_data().validate_full().unwrap();
+                    Some(column)
+                };
+                assert_eq!(back(&bytes).unwrap().as_string_view(), &strings);
+                for (at, bit) in (0..bytes.len()).flat_map(|at| [(at, 1), (at, 128)]) {
+                    let mut damaged = bytes.clone();
+                    damaged[at] ^= bit;
+                    back(&damaged);
+                }
+            }
+        }
+    }
 }

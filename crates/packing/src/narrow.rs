@@ -112,7 +112,7 @@ pub(crate) fn read<T: Integer>(from: &mut &[u8], rows: usize) -> Result<Vec<T>> 
     })
 }
 
-fn little_endian(bytes: &[u8]) -> i128 {
+pub(crate) fn little_endian(bytes: &[u8]) -> i128 {
     bytes.iter().rev().fold(0, |value, byte| value << 8 | i128::from(*byte))
 }
 

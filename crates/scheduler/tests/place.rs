@@ -122,7 +122,7 @@ prop_compose! {
         reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
         affinity in prop::option::weighted(0.3, (any::<u64>(), 0.1..100f32, any::<bool>())),
     ) -> Case {
-        let affinity = affinity.map(|(seed, miss_factor, may_split)| Affinity { seed, miss_factor, may_split });
+        let affinity = affinity.map(|(seed, miss_factor, may_split)| Affinity { seed, miss_factor, may_split, splits_keep_summaries: false });
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
         let work = costs.into_iter().flat_map(|(partition, (cost_us, is_split))| {
             let skew_splits = if is_split { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
@@ -307,7 +307,7 @@ fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summar
     case.read_replicas.insert(17, ready.clone());
     let mut readers = |cost_us, seed| -> Vec<_> {
         case.work[17] = Work { cost_us, may_be_copied: false, ..case.work[17] };
-        case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split: false });
+        case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split: false, splits_keep_summaries: false });
         let reading = case.place().into_iter().filter(|it| it.assignment.partitions().contains(&17));
         reading.map(|it| it.worker).collect()
     };
@@ -388,7 +388,7 @@ fn work_with_summaries_keeps_its_buckets_together_until_a_worker_is_far_behind()
             BTreeMap::from_iter(each)
         };
         let case = |miss_factor: f32, seed| Case {
-            affinity: Some(Affinity { seed: 5, miss_factor, may_split: false }),
+            affinity: Some(Affinity { seed: 5, miss_factor, may_split: false, splits_keep_summaries: false }),
             seed,
             ..Case::even(12, 192, cold_us / miss_factor)
         };
@@ -411,7 +411,7 @@ fn work_with_summaries_is_even_beside_a_giant_bucket_and_stays_where_it_is_as_ro
         case.work[9].cost_us *= buckets as f32 / 6.0;
         let mut loads_us = vec![0; workers as usize];
         for seed in 0..30 {
-            case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split });
+            case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split, splits_keep_summaries: false });
             let assignments = |case: &Case| Vec::from_iter(case.place().into_iter().map(|it| it.assignment));
             let mut later = Case { seed, ..case.clone() };
             later.work.iter_mut().for_each(|work| work.cost_us *= 1.0 + (work.partition % 7) as f32 / 500.0);
@@ -431,7 +431,7 @@ fn work_with_summaries_is_even_beside_a_giant_bucket_and_stays_where_it_is_as_ro
 #[test]
 fn its_peers_share_the_summarised_work_of_a_worker_that_is_away() {
     let mut case = Case::even(3, 96, 5_000.0);
-    case.affinity = Some(Affinity { seed: 5, miss_factor: 1.0, may_split: false });
+    case.affinity = Some(Affinity { seed: 5, miss_factor: 1.0, may_split: false, splits_keep_summaries: false });
     case.workers[1].health = Health::Suspect;
     let buckets = Vec::from_iter(case.place().iter().map(|it| it.assignment.whole.len()));
     assert!(matches!(buckets[..], [46..=50, 46..=50]), "{buckets:?}");

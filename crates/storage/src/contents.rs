@@ -258,7 +258,7 @@ impl Contents {
     }
 
     /// The first of [`Contents::parts`].
-    pub(crate) fn positional_files(&self) -> &[Part] {
+    pub fn positional_files(&self) -> &[Part] {
         self.top().map_or(&[], |layer| &layer.parts[..layer.positional_files as usize])
     }
 

@@ -143,6 +143,18 @@ impl Deal {
     }
 }
 
+impl Contents {
+    /// For splits that take whole sealed files in turn, from the oldest. All other rows are the first split's.
+    pub fn files_of(&self, siblings: &[SkewSplit]) -> impl Iterator<Item = Part> {
+        let mut files = Vec::from_iter(self.positional_files());
+        // Seals replace the newest files, which then moves no other to another split.
+        files.sort_by_key(|file| (file.sort_zone.greatest, file.segment.label.id));
+        let others = self.parts().skip(files.len()).map(|part| (0, part));
+        let is_own = move |turn: usize| siblings.iter().any(|it| turn % usize::from(it.of) == usize::from(it.index));
+        files.into_iter().enumerate().chain(others).filter(move |(turn, _)| is_own(*turn)).map(|(_, part)| part.clone())
+    }
+}
+
 impl Dealer {
     /// Appends to `picked` those of `rows` that are wanted.
     fn pick(&mut self, columns: &Columns, rows: Range<usize>, picked: &mut Vec<u32>) {

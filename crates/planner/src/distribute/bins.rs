@@ -71,10 +71,9 @@ impl Distributor<'_> {
             }
             None => (0.0, SCALE_WITHOUT_STATISTICS),
         };
-        // Each step may round, but none reverses an order.
         Some(move |value: Expr| {
             let number = if kind == DataType::Float64 { value } else { cast(value, DataType::Float64) };
-            BIN.call(vec![(number - lit(origin)) * lit(scale)])
+            BIN.call(vec![number, lit(origin), lit(scale)])
         })
     }
 

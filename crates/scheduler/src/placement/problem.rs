@@ -35,8 +35,10 @@ pub struct Affinity {
     pub seed: u64,
     /// How many times its estimate the work costs where it has no summary. That product is the same in every run.
     pub miss_factor: f32,
-    /// Skew splits leave no summary, so only a first run has any.
+    /// Most skew splits leave no summary, so only a first run has those.
     pub may_split: bool,
+    /// See [`splits_keep_summaries`](super::splits_keep_summaries).
+    pub splits_keep_summaries: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]

@@ -1,5 +1,6 @@
 //! One attempt, from its inputs to its output.
 
+mod by_files;
 mod division;
 mod drivers;
 mod files;
@@ -174,7 +175,7 @@ impl Attempt {
         let program = &prepared.program;
         let take_slot = || self.worker.slots.take(&self.worker.cpu, &self.account, self.run.cost_us);
         let (slot, mut gathering) = (take_slot().await, std::pin::pin!(self.gather(program)));
-        let (inputs, _slot) = match tokio::time::timeout(GATHERS_IN_SLOT_MAX, &mut gathering).await {
+        let (mut inputs, _slot) = match tokio::time::timeout(GATHERS_IN_SLOT_MAX, &mut gathering).await {
             Ok(inputs) => (inputs?, slot),
             Err(_) => {
                 drop(slot);
@@ -182,7 +183,8 @@ impl Attempt {
             }
         };
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
-        let assignments = self.divide(&program.inputs, &inputs, self.teams(program).await?);
+        let assignment = self.split_by_files(program, &mut inputs);
+        let assignments = self.divide(&assignment, &program.inputs, &inputs, self.teams(program).await?);
         let is_in_ranges = self.run.export.as_ref().is_some_and(|orders| orders.is_sorted);
         let assignments = if is_in_ranges { files::consecutive(&assignments) } else { assignments };
         let inputs: Arc<[LocalInput]> = inputs.into();
@@ -351,9 +353,9 @@ impl Attempt {
         ((self.memory_bytes_max / DRIVER_MEMORY_BYTES_MIN) as usize).clamp(1, self.worker.cpu.threads())
     }
 
-    fn divide(&self, inputs: &[Input], ready: &[LocalInput], teams: Option<Teams>) -> Vec<Assignment> {
+    fn divide(&self, assignment: &Assignment, inputs: &[Input], ready: &[LocalInput], teams: Option<Teams>) -> Vec<Assignment> {
         if self.run.limits.is_sorted {
-            return vec![self.run.assignment.clone()];
+            return vec![assignment.clone()];
         }
         let cpu = &self.worker.cpu;
         let stored_bytes =
@@ -370,8 +372,8 @@ impl Attempt {
         let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
         let rows = |partition| partitioned().filter_map(|(_, ready)| ready.rows_of(partition)).sum();
         match teams {
-            Some(teams) => partials::divide(&self.run.assignment, &teams, estimates, rows),
-            None => division::divide(&self.run.assignment, &estimates, rows),
+            Some(teams) => partials::divide(assignment, &teams, estimates, rows),
+            None => division::divide(assignment, &estimates, rows),
         }
     }
 }

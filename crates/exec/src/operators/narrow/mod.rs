@@ -24,6 +24,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::{not, take};
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Coded, Column, Width, bits, each_width};
+use berth_sql::functions::aggregate::histogram::bins_of;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 
@@ -127,6 +128,9 @@ impl Evaluation<'_> {
                 Column::Long(_) => Some(column),
                 narrow => Exact::of(narrow)?.rounded(0)?.into_column(&node.kind),
             }),
+            Operation::Bin(number, origin, scale) => {
+                Some(Column::Plain(bins_of(&self.value(number, reach)?.to_arrow(), *origin, *scale)))
+            }
             Operation::Digest(operand) => Some(long::digests(&self.value(operand, reach)?)?),
             Operation::BitsOfDigits(bits, digits) => {
                 Some(Column::Plain(match self.value(digits, reach)? {

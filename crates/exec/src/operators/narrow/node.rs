@@ -6,6 +6,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Schema};
 use berth_columns::{Coded, Column as Form};
 use berth_sql::bounds::sizes;
+use berth_sql::functions::aggregate::histogram::BIN;
 use berth_sql::functions::number::bits::{SHIFT_LEFT, SHIFT_RIGHT};
 use berth_sql::functions::number::casts::{CAST, TO_NUMERIC};
 use berth_sql::functions::number::numerics::FIT;
@@ -65,6 +66,8 @@ pub(super) enum Operation {
     Digest(Box<Node>),
     /// `('x' || digits)::bit(n)` as an integer.
     BitsOfDigits(long::Bits, Box<Node>),
+    /// A float's bin in a histogram, by an origin and a scale.
+    Bin(Box<Node>, f64, f64),
     Compare(Operator, Box<[Node; 2]>),
     /// With false, IS NOT NULL.
     IsNull(bool, Box<Node>),
@@ -231,6 +234,9 @@ impl Operation {
                     };
                     Some(Operation::BitsOfDigits(bits, digits.into()))
                 }
+                (name, [number, origin, scale]) if name == BIN.name => {
+                    Some(Operation::Bin(node(number)?.into(), float(origin)?, float(scale)?))
+                }
                 ("negate", [operand]) => arithmetic("-", &lit(0), operand),
                 (name, [left, right]) => arithmetic(name, left, right),
                 _ => None,
@@ -297,6 +303,7 @@ impl Operation {
                 vec![operand]
             }
             Floor(operand) | ToWhole(operand) | Digest(operand) | BitsOfDigits(_, operand) => vec![operand],
+            Bin(operand, ..) => vec![operand],
             Arithmetic(_, _, both) | Compare(_, both) | And(both) | Or(both) => both.iter().collect(),
             Case(branches) => branches.iter().flat_map(|(when, then)| when.iter().chain([then])).collect(),
         }
@@ -312,6 +319,13 @@ fn is_number(kind: &DataType) -> bool {
 
 fn integer(constant: &Expr) -> Option<i64> {
     whole_number(bare(constant).downcast_ref::<Literal>()?.value())
+}
+
+fn float(constant: &Expr) -> Option<f64> {
+    match bare(constant).downcast_ref::<Literal>()?.value() {
+        ScalarValue::Float64(value) => *value,
+        _ => None,
+    }
 }
 
 /// Of `'x' || digits` or `'x' || substr(digits, n)`: the digits, and how many of a digest's 32 are skipped.

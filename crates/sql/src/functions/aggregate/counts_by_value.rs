@@ -292,6 +292,13 @@ impl Counts {
         Ok(())
     }
 
+    /// For a state, which may be kept and merged many times. Only if that takes no sort.
+    fn shorten(&mut self) -> Result<()> {
+        let values = || pairs_in(&self.bytes).map(|(value, _)| value);
+        let is_near = |value: i64| value.abs_diff(self.last) < self.pairs as u64 / 2;
+        if self.is_unsorted && values().all(is_near) { self.sort_pairs() } else { Ok(()) }
+    }
+
     fn sort_pairs(&mut self) -> Result<()> {
         if !self.is_unsorted {
             return Ok(());
@@ -409,7 +416,7 @@ impl GroupsAccumulator for Groups {
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(vec![self.take(emit, |_| Ok(()))?])
+        Ok(vec![self.take(emit, Counts::shorten)?])
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
@@ -437,7 +444,7 @@ impl Accumulator for Groups {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![ScalarValue::try_from_array(&self.first(1, |_| Ok(()))?, 0)?])
+        Ok(vec![ScalarValue::try_from_array(&self.first(1, Counts::shorten)?, 0)?])
     }
 
     fn size(&self) -> usize {

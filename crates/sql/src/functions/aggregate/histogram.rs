@@ -21,15 +21,15 @@ const FIRST: u64 = 1f64.to_bits() >> DROPPED_BITS;
 /// No bin is further from zero.
 pub const LAST_BIN: i32 = ((f64::INFINITY.to_bits() >> DROPPED_BITS) - FIRST) as i32 + 1;
 
+/// Takes a number, an origin to subtract from it, and a scale to multiply that by.
 pub const BIN: Scalar = Scalar {
     name: "histogram_bin",
-    takes: |kinds| (kinds == [DataType::Float64]).then(|| kinds.to_vec()),
+    takes: |kinds| (kinds == [const { DataType::Float64 }; 3]).then(|| kinds.to_vec()),
     gives: |_| DataType::Int32,
     compute: |arguments| {
-        let numbers = arguments[0].as_primitive::<Float64Type>();
-        let mut bins = vec![0; numbers.len()];
-        simd!(bins.iter_mut().zip(&numbers.values()[..]).for_each(|(bin, number)| *bin = bin_of(*number)));
-        Ok(Arc::new(Int32Array::new(bins.into(), arguments[0].nulls().cloned())))
+        let [numbers, origins, scales] = [0, 1, 2].map(|at| arguments[at].as_primitive::<Float64Type>());
+        let each = numbers.iter().zip(origins).zip(scales);
+        Ok(Arc::new(Int32Array::from_iter(each.map(|((number, origin), scale)| Some(bin_of((number? - origin?) * scale?))))))
     },
 };
 
@@ -37,6 +37,13 @@ pub const BIN: Scalar = Scalar {
 pub const BINS: Scalar = lists("histogram_bins", |arguments| listed(arguments, |bin, _| bin));
 pub const STARTS: Scalar = lists("histogram_starts", |arguments| listed(arguments, |_, [start, _]| start));
 pub const ENDS: Scalar = lists("histogram_ends", |arguments| listed(arguments, |_, [_, end]| end));
+
+/// [`BIN`] by constants. Each step may round, but none reverses an order.
+pub fn bins_of(floats: &ArrayRef, origin: f64, scale: f64) -> ArrayRef {
+    let (numbers, mut bins) = (&floats.as_primitive::<Float64Type>().values()[..], vec![0; floats.len()]);
+    simd!(bins.iter_mut().zip(numbers).for_each(move |(bin, number)| *bin = bin_of((number - origin) * scale)));
+    Arc::new(Int32Array::new(bins.into(), floats.nulls().cloned()))
+}
 
 #[inline(always)]
 fn bin_of(number: f64) -> i32 {
