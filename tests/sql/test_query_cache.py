@@ -14,7 +14,7 @@ ROWS_A_YEAR = 40_000
 TREND = """SELECT date_trunc('year', s.at), i.brand, count(*), sum(s.units), count(DISTINCT s.item)
     FROM sales s JOIN items i USING (item) WHERE s.at >= {since} GROUP BY 1, 2 ORDER BY 1, 2"""
 
-# For exact counts. After two runs that mostly missed, a fragment may be split for a while, and splits use no partials.
+# For exact counts. After two runs that mostly missed, a fragment may be split for a while, and most splits use no partials.
 KEEP_WHOLE = "SET berth.skew_splitting = 'off'"
 
 
@@ -114,9 +114,9 @@ def test_a_delete_costs_only_its_own_row(db, sales):
     assert assert_exact(db, sql) != before
 
 
-def test_skew_splits_neither_take_partials_nor_leave_any(db, sales):
-    sql = "SELECT item, count(*), sum(units), max(id) FROM sales WHERE units < 6 GROUP BY 1 ORDER BY 1"
-    expected = db.execute(sql).fetchall()
+def plans_in_splits(db, sql):
+    """Of runs in skew splits, between runs that are whole and have summaries. All give the same answer."""
+    expected, plans = db.execute(sql).fetchall(), []
     for turn, splitting in enumerate(["always", "off", "always", "auto", "off"]):
         db.execute(f"SET berth.skew_splitting = '{splitting}'")
         if splitting == "off":
@@ -124,7 +124,26 @@ def test_skew_splits_neither_take_partials_nor_leave_any(db, sales):
         # Each with a text of its own, so that no result is kept.
         for n in range(3):
             assert db.execute(f"{sql} LIMIT {100 + 3 * turn + n}").fetchall() == expected
-            assert splitting != "always" or analyse(db, sql)[:2] == (0, 0)
+            if splitting == "always":
+                plans.append("\n".join(line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}")))
+    return plans
+
+
+def test_skew_splits_by_rows_take_no_partial_twice(db, sales):
+    sql = "SELECT item, count(*), sum(units), max(id) FROM sales WHERE units < 6 GROUP BY 1 ORDER BY 1"
+    for plan in plans_in_splits(db, sql):
+        assert sum(map(int, re.findall(r"hits for (\d+) rows", plan))) <= len(YEARS) * ROWS_A_YEAR
+
+
+def test_skew_splits_by_a_key_neither_take_partials_nor_leave_any(cluster, db, sales):
+    layout = "buckets = 2, bucket_by = 'id', colocate_with = 'sold'"
+    db.execute(f"CREATE TABLE sold WITH ({layout}) AS SELECT * FROM sales")
+    db.execute(f"CREATE TABLE returned WITH ({layout}) AS SELECT id, at FROM sales WHERE units > 0")
+    cluster.vacuum("sold")
+    cluster.vacuum("returned")
+    sql = "SELECT item, count(*), max(id) FROM sold JOIN returned USING (id, at) GROUP BY 1 ORDER BY 1"
+    db.execute("SET berth.borrowed_columns = off")
+    assert not any("cached partials" in plan for plan in plans_in_splits(db, sql))
 
 
 def test_groups_that_hardly_shrink_the_rows_are_not_kept(db, sales):

@@ -66,7 +66,12 @@ impl Fingerprint {
     /// That of a first run, which is estimated at `ns_per_row`.
     pub fn first_affinity(&self, ns_per_row: f64) -> Affinity {
         let miss_factor = (self.guessed_ns_per_row / ns_per_row) as f32;
-        Affinity { seed: self.any_window, miss_factor, may_split: true, splits_keep_summaries: self.splits_keep_summaries }
+        Affinity {
+            seed: self.any_window,
+            miss_factor,
+            may_split: true,
+            splits_keep_summaries: self.splits_keep_summaries,
+        }
     }
 }
 
@@ -117,7 +122,8 @@ mod tests {
     fn a_fragment_is_whole_from_its_second_run_and_is_split_again_while_that_does_not_help() {
         let repeats = Repeats::new();
         let run = |window, hit_rows| {
-            let fingerprint = Fingerprint { any_window: 7, window, guessed_ns_per_row: 1.0, splits_keep_summaries: false };
+            let fingerprint =
+                Fingerprint { any_window: 7, window, guessed_ns_per_row: 1.0, splits_keep_summaries: false };
             let usage = repeats.advise(fingerprint, false, 1.0);
             repeats.learn(
                 fingerprint,
@@ -131,7 +137,8 @@ mod tests {
         assert_eq!(run(2, 100), (Caching::Sliding, true));
         let kept_whole: Vec<u32> = (0..20).filter(|_| run(2, 0).1).collect();
         assert_eq!(kept_whole, [0, 1, 16, 17]);
-        let longer = Fingerprint { any_window: 7, window: 3, guessed_ns_per_row: 50.0, splits_keep_summaries: false };
+        let longer =
+            Fingerprint { any_window: 7, window: 3, guessed_ns_per_row: 50.0, splits_keep_summaries: false };
         assert!(repeats.advise(longer, false, 1.0).affinity.is_some());
     }
 }

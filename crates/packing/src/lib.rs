@@ -9,8 +9,8 @@ mod narrow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray,
-    StringViewArray, downcast_primitive, downcast_primitive_array,
+    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringViewArray,
+    downcast_primitive, downcast_primitive_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
@@ -97,7 +97,8 @@ fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result
     let mut start = 0;
     let view = |length: usize| {
         let (at, rest) = (start, &text[start..]);
-        let next = rest.first_chunk().map_or_else(|| little_endian(rest) as u128, |it| u128::from_le_bytes(*it));
+        let next =
+            rest.first_chunk().map_or_else(|| little_endian(rest) as u128, |it| u128::from_le_bytes(*it));
         start += length;
         let held = match length <= MAX_INLINE_VIEW_LEN as usize {
             true => next & !(u128::MAX << (8 * length)),
@@ -112,7 +113,9 @@ fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result
     // To check each value by itself takes longer than all the rest.
     let is_valid = text.is_ascii()
         || str::from_utf8(text).is_ok_and(|text| {
-            lengths().try_fold(0, |start, length| text.is_char_boundary(start).then_some(start + length)).is_some()
+            lengths()
+                .try_fold(0, |start, length| text.is_char_boundary(start).then_some(start + length))
+                .is_some()
         });
     if !is_valid {
         return Err(Error::internal("a packed column's text is not UTF-8"));

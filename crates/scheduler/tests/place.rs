@@ -307,7 +307,8 @@ fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summar
     case.read_replicas.insert(17, ready.clone());
     let mut readers = |cost_us, seed| -> Vec<_> {
         case.work[17] = Work { cost_us, may_be_copied: false, ..case.work[17] };
-        case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split: false, splits_keep_summaries: false });
+        case.affinity =
+            Some(Affinity { seed, miss_factor: 1.0, may_split: false, splits_keep_summaries: false });
         let reading = case.place().into_iter().filter(|it| it.assignment.partitions().contains(&17));
         reading.map(|it| it.worker).collect()
     };
@@ -411,7 +412,8 @@ fn work_with_summaries_is_even_beside_a_giant_bucket_and_stays_where_it_is_as_ro
         case.work[9].cost_us *= buckets as f32 / 6.0;
         let mut loads_us = vec![0; workers as usize];
         for seed in 0..30 {
-            case.affinity = Some(Affinity { seed, miss_factor: 1.0, may_split, splits_keep_summaries: false });
+            case.affinity =
+                Some(Affinity { seed, miss_factor: 1.0, may_split, splits_keep_summaries: false });
             let assignments = |case: &Case| Vec::from_iter(case.place().into_iter().map(|it| it.assignment));
             let mut later = Case { seed, ..case.clone() };
             later.work.iter_mut().for_each(|work| work.cost_us *= 1.0 + (work.partition % 7) as f32 / 500.0);
@@ -431,7 +433,8 @@ fn work_with_summaries_is_even_beside_a_giant_bucket_and_stays_where_it_is_as_ro
 #[test]
 fn its_peers_share_the_summarised_work_of_a_worker_that_is_away() {
     let mut case = Case::even(3, 96, 5_000.0);
-    case.affinity = Some(Affinity { seed: 5, miss_factor: 1.0, may_split: false, splits_keep_summaries: false });
+    case.affinity =
+        Some(Affinity { seed: 5, miss_factor: 1.0, may_split: false, splits_keep_summaries: false });
     case.workers[1].health = Health::Suspect;
     let buckets = Vec::from_iter(case.place().iter().map(|it| it.assignment.whole.len()));
     assert!(matches!(buckets[..], [46..=50, 46..=50]), "{buckets:?}");

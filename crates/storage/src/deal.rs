@@ -150,8 +150,14 @@ impl Contents {
         // Seals replace the newest files, which then moves no other to another split.
         files.sort_by_key(|file| (file.sort_zone.greatest, file.segment.label.id));
         let others = self.parts().skip(files.len()).map(|part| (0, part));
-        let is_own = move |turn: usize| siblings.iter().any(|it| turn % usize::from(it.of) == usize::from(it.index));
-        files.into_iter().enumerate().chain(others).filter(move |(turn, _)| is_own(*turn)).map(|(_, part)| part.clone())
+        let is_own =
+            move |turn: usize| siblings.iter().any(|it| turn % usize::from(it.of) == usize::from(it.index));
+        files
+            .into_iter()
+            .enumerate()
+            .chain(others)
+            .filter(move |(turn, _)| is_own(*turn))
+            .map(|(_, part)| part.clone())
     }
 }
 

@@ -88,7 +88,8 @@ impl<'a> Preference<'a> {
         let cores: u32 =
             voters.filter_map(|it| self.problem.workers.get(it.index())).map(|it| it.cores).sum();
         let wanted = self.homes.cores_for(position);
-        let count = if wanted > SPLIT_FROM { (wanted / SPLIT_AIM).ceil().min(cores as f32) as u16 } else { 1 };
+        let count =
+            if wanted > SPLIT_FROM { (wanted / SPLIT_AIM).ceil().min(cores as f32) as u16 } else { 1 };
         let with_summaries = match self.affinity.splits_keep_summaries && self.is_wide {
             true => count.min(SPLITS_WITH_SUMMARIES_MAX),
             false => 1,

@@ -26,17 +26,24 @@ impl Attempt {
                 let LocalInput::Buckets(buckets, contents) = &inputs[summarised.scan] else { return None };
                 let at = buckets.binary_search(&partition).ok()?;
                 let (files, window) = (contents[at].positional_files(), summarised.window_in(program));
-                let is_read = |file: &&Part| window.is_none_or(|window| file.overlap(window) != Overlap::None);
+                let is_read =
+                    |file: &&Part| window.is_none_or(|window| file.overlap(window) != Overlap::None);
                 let are_enough = match caching {
-                    Caching::FirstSight => files.iter().filter(is_read).count() >= FILES_FOR_EACH_SPLIT_MIN * usize::from(of),
+                    Caching::FirstSight => {
+                        files.iter().filter(is_read).count() >= FILES_FOR_EACH_SPLIT_MIN * usize::from(of)
+                    }
                     _ => !files.is_empty(),
                 };
                 let mut own = contents.to_vec();
                 own[at] = Contents::of(contents[at].files_of(siblings));
                 are_enough.then(|| (summarised.scan, LocalInput::Buckets(buckets.clone(), own.into())))
             };
-            let applies = caching != Caching::Off && of <= SPLITS_WITH_SUMMARIES_MAX && splits_keep_summaries(program);
-            match applies.then(|| program.decomposable.iter().map(own_files).collect::<Option<Vec<_>>>()).flatten() {
+            let applies =
+                caching != Caching::Off && of <= SPLITS_WITH_SUMMARIES_MAX && splits_keep_summaries(program);
+            match applies
+                .then(|| program.decomposable.iter().map(own_files).collect::<Option<Vec<_>>>())
+                .flatten()
+            {
                 Some(each) => {
                     each.into_iter().for_each(|(scan, own)| inputs[scan] = own);
                     left.whole.push(partition);

@@ -353,7 +353,13 @@ impl Attempt {
         ((self.memory_bytes_max / DRIVER_MEMORY_BYTES_MIN) as usize).clamp(1, self.worker.cpu.threads())
     }
 
-    fn divide(&self, assignment: &Assignment, inputs: &[Input], ready: &[LocalInput], teams: Option<Teams>) -> Vec<Assignment> {
+    fn divide(
+        &self,
+        assignment: &Assignment,
+        inputs: &[Input],
+        ready: &[LocalInput],
+        teams: Option<Teams>,
+    ) -> Vec<Assignment> {
         if self.run.limits.is_sorted {
             return vec![assignment.clone()];
         }

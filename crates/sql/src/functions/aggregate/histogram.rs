@@ -29,7 +29,9 @@ pub const BIN: Scalar = Scalar {
     compute: |arguments| {
         let [numbers, origins, scales] = [0, 1, 2].map(|at| arguments[at].as_primitive::<Float64Type>());
         let each = numbers.iter().zip(origins).zip(scales);
-        Ok(Arc::new(Int32Array::from_iter(each.map(|((number, origin), scale)| Some(bin_of((number? - origin?) * scale?))))))
+        Ok(Arc::new(Int32Array::from_iter(
+            each.map(|((number, origin), scale)| Some(bin_of((number? - origin?) * scale?))),
+        )))
     },
 };
 
@@ -41,7 +43,9 @@ pub const ENDS: Scalar = lists("histogram_ends", |arguments| listed(arguments, |
 /// [`BIN`] by constants. Each step may round, but none reverses an order.
 pub fn bins_of(floats: &ArrayRef, origin: f64, scale: f64) -> ArrayRef {
     let (numbers, mut bins) = (&floats.as_primitive::<Float64Type>().values()[..], vec![0; floats.len()]);
-    simd!(bins.iter_mut().zip(numbers).for_each(move |(bin, number)| *bin = bin_of((number - origin) * scale)));
+    simd!(
+        bins.iter_mut().zip(numbers).for_each(move |(bin, number)| *bin = bin_of((number - origin) * scale))
+    );
     Arc::new(Int32Array::new(bins.into(), floats.nulls().cloned()))
 }
 
