@@ -8,7 +8,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use berth_scheduler::placement::{Affinity, splits_keep_summaries};
+use berth_scheduler::placement::Affinity;
 use berth_types::{Caching, Fragment, PartialCounts};
 use quick_cache::sync::Cache;
 
@@ -59,7 +59,7 @@ impl Fingerprint {
             any_window: hash(&(inputs, buckets)),
             window: hash(&windows),
             guessed_ns_per_row: fragment.cost_ns_per_row,
-            splits_keep_summaries: splits_keep_summaries(program),
+            splits_keep_summaries: program.splits_keep_summaries(),
         })
     }
 

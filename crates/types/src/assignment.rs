@@ -23,6 +23,11 @@ pub struct SkewSplit {
     pub of: u16,
 }
 
+impl SkewSplit {
+    /// One for each voter. Splits on one worker share a summary, and so a core (journal/little-memory.md).
+    pub const WITH_SUMMARIES_MAX: u16 = 3;
+}
+
 impl Assignment {
     pub fn of(whole: impl IntoIterator<Item = Partition>) -> Assignment {
         Assignment { whole: whole.into_iter().collect(), skew_splits: Vec::new() }

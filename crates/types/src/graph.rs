@@ -406,6 +406,20 @@ impl Program {
         self.split.as_ref().map_or(&SplitBy::Repeat, |split| &split.by_input[input])
     }
 
+    /// Whether a few skew splits of it can each have a summary: the scans that have one may be divided in any way, and no
+    /// other input is divided.
+    pub fn splits_keep_summaries(&self) -> bool {
+        let suits = |input: usize| {
+            let summarised = self.decomposable.iter().find(|it| it.scan == input);
+            match self.split_by(input) {
+                SplitBy::Rows(_) => summarised.is_some_and(|it| it.key.is_none()),
+                SplitBy::Repeat => summarised.is_none(),
+                SplitBy::By(_) => false,
+            }
+        };
+        !self.decomposable.is_empty() && (0..self.inputs.len()).all(suits)
+    }
+
     /// Whether the inputs that must agree on a hash are all scans, of columns that a scan hashes alike. They then need
     /// not copy a row to find out whose it is.
     pub fn is_split_in_scans(&self) -> bool {

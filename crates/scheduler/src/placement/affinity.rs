@@ -4,31 +4,15 @@
 //! nothing that differs between runs or coordinators, and a worker that is far behind is spared all its buckets or none.
 //! A [giant](super::homes) goes to another of its voters for each fragment, or in skew splits to all of them.
 
-use berth_types::{BucketMap, Program, SplitBy, WorkerId};
+use berth_types::{BucketMap, SkewSplit, WorkerId};
 
 use crate::placement::homes::Homes;
 use crate::placement::{Affinity, Health, Problem, width};
 use crate::tuning::placement::{PAYBACK, SICK_SLOWDOWN, SUMMARY_QUEUE, SUMMARY_WAIT_US_MIN};
 use crate::tuning::skew::{SPLIT_AIM, SPLIT_FROM, VOTERS_OVERLOAD_MAX};
 
-/// One for each voter. Splits on one worker share a summary, and so a core (journal/little-memory.md).
-pub const SPLITS_WITH_SUMMARIES_MAX: u16 = 3;
 /// The queues of so many buckets' voters stand for all.
 const SAMPLED_BUCKETS: usize = 32;
-
-/// Whether a few skew splits of it can each have a summary: the scans that have one may be divided in any way, and no
-/// other input is divided.
-pub fn splits_keep_summaries(program: &Program) -> bool {
-    let suits = |input: usize| {
-        let summarised = program.decomposable.iter().find(|it| it.scan == input);
-        match program.split_by(input) {
-            SplitBy::Rows(_) => summarised.is_some_and(|it| it.key.is_none()),
-            SplitBy::Repeat => summarised.is_none(),
-            SplitBy::By(_) => false,
-        }
-    };
-    !program.decomposable.is_empty() && (0..program.inputs.len()).all(suits)
-}
 
 pub struct Preference<'a> {
     problem: &'a Problem<'a>,
@@ -91,7 +75,7 @@ impl<'a> Preference<'a> {
         let count =
             if wanted > SPLIT_FROM { (wanted / SPLIT_AIM).ceil().min(cores as f32) as u16 } else { 1 };
         let with_summaries = match self.affinity.splits_keep_summaries && self.is_wide {
-            true => count.min(SPLITS_WITH_SUMMARIES_MAX),
+            true => count.min(SkewSplit::WITH_SUMMARIES_MAX),
             false => 1,
         };
         let suits_voters = wanted <= VOTERS_OVERLOAD_MAX * cores as f32;

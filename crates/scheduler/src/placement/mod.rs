@@ -14,7 +14,6 @@ mod score;
 mod skew;
 mod width;
 
-pub use affinity::{SPLITS_WITH_SUMMARIES_MAX, splits_keep_summaries};
 pub use policy::{Choice, Policy, SkewSplitting, Width};
 pub use problem::{
     Affinity, Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView,

@@ -37,7 +37,7 @@ pub struct Affinity {
     pub miss_factor: f32,
     /// Most skew splits leave no summary, so only a first run has those.
     pub may_split: bool,
-    /// See [`splits_keep_summaries`](super::splits_keep_summaries).
+    /// See [`berth_types::Program::splits_keep_summaries`].
     pub splits_keep_summaries: bool,
 }
 

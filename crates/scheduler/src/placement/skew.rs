@@ -12,7 +12,7 @@ use berth_types::hash::mix;
 use berth_types::{Partition, SkewSplit, WorkerId, Zone};
 use rustc_hash::FxHashMap;
 
-use crate::placement::{Health, Problem, SPLITS_WITH_SUMMARIES_MAX, SkewSplitting, Work, WorkerView};
+use crate::placement::{Health, Problem, SkewSplitting, Work, WorkerView};
 use crate::tuning::skew::{
     FORCED_MAX, LARGE_SPLIT_US, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM,
     SPLIT_AIM_MIN, SPLIT_COST_MIN, SPLIT_FROM, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
@@ -97,7 +97,7 @@ impl<'a> SkewSplitter<'a> {
     pub fn split_evenly(&self, work: &Work, wanted: u16, miss_us: f32) -> Option<SkewSplits> {
         // Hits lower the cost that the rereading is a part of, and the splits must stay as they were.
         let keeps = self.problem.affinity.is_some_and(|it| it.splits_keep_summaries)
-            && wanted <= SPLITS_WITH_SUMMARIES_MAX;
+            && wanted <= SkewSplit::WITH_SUMMARIES_MAX;
         let reread = self.problem.reread?.clamp(REREAD_MIN, if keeps { REREAD_MIN } else { 1.0 });
         let of = wanted.min(splits_max(reread));
         let pays = miss_us > f32::from(of) * SPLIT_COST_MIN * self.problem.fixed_cost_us;

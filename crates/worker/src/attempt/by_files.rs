@@ -6,7 +6,6 @@
 //! Invariant: all of a bucket's splits go this way, or none does. That depends only on the program, the seals, the
 //! fragment's use of summaries and the number of splits, which its attempts share.
 
-use berth_scheduler::placement::{SPLITS_WITH_SUMMARIES_MAX, splits_keep_summaries};
 use berth_storage::{Contents, Overlap, Part};
 use berth_types::{Assignment, Caching, Decomposable, Program, SkewSplit};
 
@@ -38,8 +37,9 @@ impl Attempt {
                 own[at] = Contents::of(contents[at].files_of(siblings));
                 are_enough.then(|| (summarised.scan, LocalInput::Buckets(buckets.clone(), own.into())))
             };
-            let applies =
-                caching != Caching::Off && of <= SPLITS_WITH_SUMMARIES_MAX && splits_keep_summaries(program);
+            let applies = caching != Caching::Off
+                && of <= SkewSplit::WITH_SUMMARIES_MAX
+                && program.splits_keep_summaries();
             match applies
                 .then(|| program.decomposable.iter().map(own_files).collect::<Option<Vec<_>>>())
                 .flatten()
