@@ -286,6 +286,7 @@ def test_queries_pay_for_a_proof_which_then_tests_only_what_has_changed(shop):
 
     db.execute("SET berth.proven_keys = always")
     before = proofs(), tested()
+    db.execute("VACUUM orders")
     assert check(db, DISTINCT) == {UNIQUE} and (proofs(), tested()) == before
     db.execute("UPDATE orders SET units = 9 WHERE id % 1000 = 0")
     assert check(db, DISTINCT) == {UNIQUE} and (proofs(), tested()) == (before[0] + 1, before[1])

@@ -16,6 +16,7 @@ use berth_types::{DEFAULT_GROUP, Error, Result, Share, TableId, TableState};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::execution::QueryExecution;
 use crate::plans::Planned;
@@ -89,10 +90,12 @@ impl Coordinator {
         state: &Arc<TableState>,
     ) -> bool {
         let record = self.proofs.record(claim, state.rows);
+        // A seal makes another state of the same rows.
+        let heads = xxh3_128(&Vec::from_iter(state.buckets.iter().map(|it| it.head.0.to_le_bytes())).concat());
         let is_forced = request.settings.planner.keys == KeyUse::Always;
         let (decision, has_held) = {
             let mut ledger = record.ledger.lock();
-            (ledger.decide(state, *saved_us, is_forced), ledger.has_held)
+            (ledger.decide(heads, *saved_us, is_forced), ledger.has_held)
         };
         let mut verdict = match decision {
             Decision::Doubt => return false,

@@ -1,13 +1,11 @@
 //! When a claim is worth proving: once the queries of a version would save what its last proof has cost.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
 
-use berth_types::TableState;
 use tokio::sync::watch;
 
-/// The first proof costs several times this, but only once, and dashboards come again.
-const FIRST_NS_PER_ROW: u64 = 10;
+/// The first proof costs about a hundred times this. But it is made only once, and dashboards come again.
+const FIRST_NS_PER_ROW: u64 = 1;
 /// A claim that is false saves nothing, so it is tried this much less often.
 const FAILURE_OVER_SUCCESS: u64 = 8;
 /// What the queries of other versions have missed counts for a little, or one costly proof would be the last.
@@ -31,8 +29,7 @@ pub struct Ledger {
 }
 
 struct Wanted {
-    /// Versions share a table's state until it changes, and a weak reference keeps its address from being used again.
-    state: Weak<TableState>,
+    heads: u128,
     saved_us: u64,
     verdict: Option<Verdict>,
 }
@@ -49,20 +46,20 @@ impl Ledger {
         Ledger { price_us, missed_us: 0, is_new: true, has_held: false, versions: VecDeque::new() }
     }
 
-    /// For a query that would save so much, if the claim holds of `state`.
-    pub fn decide(&mut self, state: &Arc<TableState>, saved_us: u64, is_forced: bool) -> Decision {
+    /// For a query that would save so much, if the claim holds of the rows whose `heads` have this digest.
+    pub fn decide(&mut self, heads: u128, saved_us: u64, is_forced: bool) -> Decision {
         let is_pending = |verdict: &Verdict| verdict.borrow().is_none();
         self.versions
             .retain(|it| !it.verdict.as_ref().is_some_and(|it| it.has_changed().is_err() && is_pending(it)));
         let pending = self.versions.iter().filter(|it| it.verdict.as_ref().is_some_and(is_pending)).count();
-        let known = self.versions.iter().position(|it| it.state.as_ptr() == Arc::as_ptr(state));
+        let known = self.versions.iter().position(|it| it.heads == heads);
         let known = known.and_then(|at| self.versions.remove(at));
         let is_idle = |it: &Wanted| !it.verdict.as_ref().is_some_and(is_pending);
         if self.versions.len() >= VERSIONS_MAX {
             self.versions.iter().rposition(is_idle).and_then(|oldest| self.versions.remove(oldest));
         }
         self.versions.push_front(known.unwrap_or(Wanted {
-            state: Arc::downgrade(state),
+            heads,
             saved_us: 0,
             verdict: None,
         }));
@@ -101,15 +98,11 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    fn state() -> Arc<TableState> {
-        Arc::new(TableState::empty(Arc::default()))
-    }
-
     /// Over a thousand versions, each with some queries that would save a millisecond.
     fn proofs(rows: u64, queries: usize, holds: bool, cpu_us: u64) -> usize {
         let (mut ledger, mut proofs) = (Ledger::new(rows), 0);
-        for state in (0..1000).flat_map(|_| vec![state(); queries]) {
-            if let Decision::Prove(verdict) = ledger.decide(&state, 1000, false) {
+        for heads in (0..1000).flat_map(|heads| vec![heads; queries]) {
+            if let Decision::Prove(verdict) = ledger.decide(heads, 1000, false) {
                 ledger.end(holds, cpu_us);
                 verdict.send_replace(Some(holds));
                 proofs += 1;
@@ -129,17 +122,17 @@ mod tests {
 
     #[test]
     fn a_proof_that_failed_to_run_is_tried_again() {
-        let (mut ledger, state) = (Ledger::new(0), state());
-        let first = ledger.decide(&state, 0, false);
-        assert!(matches!(ledger.decide(&state, 0, false), Decision::Await(_)));
+        let mut ledger = Ledger::new(0);
+        let first = ledger.decide(7, 0, false);
+        assert!(matches!(ledger.decide(7, 0, false), Decision::Await(_)));
         drop(first);
-        let Decision::Prove(second) = ledger.decide(&state, 0, false) else {
+        let Decision::Prove(second) = ledger.decide(7, 0, false) else {
             panic!("it is not tried again")
         };
         second.send_replace(Some(false));
         drop(second);
         assert!(
-            matches!(ledger.decide(&state, 0, false), Decision::Await(it) if *it.borrow() == Some(false))
+            matches!(ledger.decide(7, 0, false), Decision::Await(it) if *it.borrow() == Some(false))
         );
     }
 }
