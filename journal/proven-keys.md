@@ -28,9 +28,49 @@ The planner is optimistic, and lists its claims. The coordinator proves them aft
 | 10 million legs are local | 1,800 | 22 to 25 |
 | 15 million lines are local, with 20 deletes a second | about 1,900 | 60 to 80, of which 250,000 rows are tested |
 
+The first proofs of bookings and of lines were timed together, so those two figures are shares by rows. A later one is nearly all the hit of the fingerprints' summary, which is far from the floor of the second option.
+
+## What each rewrite gains
+
+Two years of rows, with no summaries and no feed, and `berth.proven_keys` off and on in turn. The better of two runs, in ms, without the proof. All answers were equal.
+
+| Query | Off | On |
+|---|---|---|
+| A symmetric sum of the parent, beside a sum of its lines | 834 | 116 |
+| The same by a label of the lines | 862 | 354 |
+| `count(DISTINCT id)` of a unique id | 308 | 5 |
+| An aggregate of groups by a local id | 581 | 206 |
+| Counts of a distinct local id and of a small one, and a plain count: two passes in place of three | 649 | 168 |
+| A `LEFT JOIN` that nothing reads, against [borrowed columns](borrowed-columns.md) | 37 | 22 |
+| The top ten by a unique name, of a co-located table and of a large one | 319; 492 | 158; 321 |
+| The newest 100 rows, inner joined to the large dimension | 163 | 3 |
+| A count of distinct consignees and a sum, by month, as sets in slices | 246 | 95 |
+| A top ten with "others", by day, in one grouping | 382 | 116 |
+
+With summaries on, the old test also made local groups, so that row gains only the test's own time over the release before.
+
+**A top N needs no proof.** That each fact has a partner could be a claim, but its proof would cost about what such tiles take in a second, and would not help under a filter on the dimension.
+So the plan joins three times the rows that should be enough, and all of them only if that gave fewer than N.
+
+**Slices:** DataFusion makes a count of distinct values one of groups, which shrink nothing and carry the other calls' states, at 36 to 52 bytes each. A set takes 8 for a value.
+
+`costly_distinct.rs` stays. Keys that are texts, small queries and doubted claims still compute their digests.
+
 ## What we got wrong
 
 - **Proofs were to be paid from a balance of all that a claim had saved.** Large tiles then paid for the proofs of small ones, which saved less than those cost. Now a version's own queries must cover its proof.
 - **The first proof's cost counted as a debt,** so nothing was gained for hundreds of pages after it was made.
 - **The test of changed ranges tried to keep a summary,** which it can never use again.
 - **A declared key was taken on trust in `count(DISTINCT id)`.** But that is how people, and our fault tests, look for duplicates. It is now proved like any other.
+- **A verdict went by the table's state,** which every seal replaces. It now goes by the heads.
+- **Looker's `LIMIT` lies between a total and its difference,** so most of its symmetric tiles were not matched at first.
+
+## What is left
+
+- **The first proof groups every id, at about 100 ns a row, on each coordinator.** In one run of 200 pages, three tiles that probably began such proofs took a tenth of all the CPU.
+  The first now begins at 1 ns of wanted savings a row, and not 10. That makes it sooner, and no cheaper. A bitmap for each range would take about 5 ns, and coordinators could share what they have tested.
+- **A whole page was not measured in pairs.** Nor was any table larger than `quick`'s.
+- Under a feed, a tile that saves less than a proof costs runs as written, and is planned twice. With the old test, those of 50,000 groups and more were local.
+- A delete makes its range be tested again, though it cannot break a claim.
+- A name under a `LEFT JOIN` is still shuffled, since its NULLs are in every bucket. A `row_number()` that only picks a top N still sorts all the groups.
+- Groups by an id take 25 ns a row, which is now most of those tiles.

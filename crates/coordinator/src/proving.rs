@@ -91,7 +91,8 @@ impl Coordinator {
     ) -> bool {
         let record = self.proofs.record(claim, state.rows);
         // A seal makes another state of the same rows.
-        let heads = xxh3_128(&Vec::from_iter(state.buckets.iter().map(|it| it.head.0.to_le_bytes())).concat());
+        let heads =
+            xxh3_128(&Vec::from_iter(state.buckets.iter().map(|it| it.head.0.to_le_bytes())).concat());
         let is_forced = request.settings.planner.keys == KeyUse::Always;
         let (decision, has_held) = {
             let mut ledger = record.ledger.lock();

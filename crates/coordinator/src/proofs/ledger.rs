@@ -58,11 +58,7 @@ impl Ledger {
         if self.versions.len() >= VERSIONS_MAX {
             self.versions.iter().rposition(is_idle).and_then(|oldest| self.versions.remove(oldest));
         }
-        self.versions.push_front(known.unwrap_or(Wanted {
-            heads,
-            saved_us: 0,
-            verdict: None,
-        }));
+        self.versions.push_front(known.unwrap_or(Wanted { heads, saved_us: 0, verdict: None }));
         let wanted = &mut self.versions[0];
         if let Some(verdict) = &wanted.verdict {
             return Decision::Await(verdict.clone());
@@ -126,13 +122,9 @@ mod tests {
         let first = ledger.decide(7, 0, false);
         assert!(matches!(ledger.decide(7, 0, false), Decision::Await(_)));
         drop(first);
-        let Decision::Prove(second) = ledger.decide(7, 0, false) else {
-            panic!("it is not tried again")
-        };
+        let Decision::Prove(second) = ledger.decide(7, 0, false) else { panic!("it is not tried again") };
         second.send_replace(Some(false));
         drop(second);
-        assert!(
-            matches!(ledger.decide(7, 0, false), Decision::Await(it) if *it.borrow() == Some(false))
-        );
+        assert!(matches!(ledger.decide(7, 0, false), Decision::Await(it) if *it.borrow() == Some(false)));
     }
 }
