@@ -312,9 +312,7 @@ pub(crate) fn encode_chunk(
         Write::Expire | Write::DropPartitions(_) => unreachable!("times go to every bucket"),
         Write::Feed => {
             let key = Key::versioned(table);
-            let (tombstones, rows) = feed::reduce(&key, rows)?;
-            let changes = [(Operation::Delete, tombstones), (Operation::Upsert, rows)].into_iter();
-            let changes = changes.filter(|(_, rows)| rows.num_rows() > 0);
+            let changes = feed::reduce(&key, rows)?.into_iter();
             changes.map(|(operation, rows)| encode(effect(operation, key.clone()), &rows)).collect()
         }
     }

@@ -93,7 +93,9 @@ impl Staging {
         commit: CommitId,
         segments: Vec<StagedSegment>,
     ) -> Result<()> {
-        let keys: FxHashSet<ReplicaKey> = segments.iter().map(|segment| segment.key).collect();
+        // Those that may lack a quorum. One that has it keeps it, and is not looked at again.
+        let mut keys = Vec::from_iter(segments.iter().map(|segment| segment.key));
+        keys.dedup();
         let mut by_worker = by_recipient(destinations, segments);
         let bytes: usize = by_worker.values().flatten().map(|segment| segment.bytes.len()).sum();
         let stuck_max =
@@ -126,12 +128,16 @@ impl Staging {
             }
             let failures = flush.failures.lock();
             let is_out = |worker: &WorkerId| failures.contains_key(worker) || withheld.contains_key(worker);
-            if bucket_without_quorum(destinations, &keys, |worker| !waiting.contains(worker)).is_none() {
+            let is_synced = |worker: &WorkerId| !waiting.contains(worker);
+            while keys.pop_if(|key| has_quorum(destinations, *key, is_synced)).is_some() {}
+            let is_any_out = !failures.is_empty() || !withheld.is_empty();
+            let is_stuck = |key: &ReplicaKey| !has_quorum(destinations, *key, |worker| !is_out(worker));
+            if keys.is_empty() {
                 let is_late = began.elapsed() > *quorum_after.get_or_insert(began.elapsed()) * 2 + GRACE;
                 if is_late || waiting.iter().all(|worker| is_out(worker) || flush.is_suspected(*worker)) {
                     break;
                 }
-            } else if let Some(key) = bucket_without_quorum(destinations, &keys, |worker| !is_out(worker)) {
+            } else if let Some(key) = is_any_out.then(|| keys.iter().copied().find(is_stuck)).flatten() {
                 if stuck_since.get_or_insert_with(Instant::now).elapsed() >= stuck_max {
                     let voters = destinations.buckets[&key].voters.iter();
                     let failed = voters.filter_map(|worker| Some((*worker, failures.get(worker)?)));
@@ -164,14 +170,10 @@ fn by_recipient(
     by_worker
 }
 
-/// A bucket in which `counts` holds for no quorum of the voters.
-fn bucket_without_quorum(
-    destinations: &Destinations,
-    keys: &FxHashSet<ReplicaKey>,
-    counts: impl Fn(&WorkerId) -> bool,
-) -> Option<ReplicaKey> {
+/// Whether `counts` holds for a quorum of the bucket's voters.
+fn has_quorum(destinations: &Destinations, key: ReplicaKey, counts: impl Fn(&WorkerId) -> bool) -> bool {
     let vote = |voter| (destinations.workers[voter].zone, counts(voter));
-    keys.iter().copied().find(|key| !is_quorum(destinations.buckets[key].voters.iter().map(vote)))
+    is_quorum(destinations.buckets[&key].voters.iter().map(vote))
 }
 
 impl Context {
