@@ -97,6 +97,11 @@ impl Probe {
             .find(|row| self.keys.hashes[*row as usize] == hash && is_equal(*row))
     }
 
+    /// By their hashes alone, so it may say no wrongly.
+    pub fn has_none_of(&self, keys: &Keys) -> bool {
+        keys.hashes.iter().all(|hash| self.find(*hash, |_| true).is_none())
+    }
+
     fn slot(&self, hash: u64) -> usize {
         hash as usize & (self.first.len() - 1)
     }

@@ -41,6 +41,9 @@ impl Store {
         part.segment.batches().map(move |batch| {
             let (batch, first) = (self.checked(&part.segment, batch)?, end);
             end += batch.num_rows() as u32;
+            if part.deleted.is_none() {
+                return Ok(batch);
+            }
             let mut is_live = BooleanBufferBuilder::new(batch.num_rows());
             is_live.append_n(batch.num_rows(), true);
             for row in self.deleted_rows(part, first..end)? {

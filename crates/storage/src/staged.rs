@@ -9,6 +9,9 @@ use crate::Store;
 use crate::log::Place;
 use crate::stored::Segment;
 
+/// Up to here a segment is verified with one read.
+const READ_WHOLE_BYTES_MAX: u64 = 64 << 10;
+
 impl Store {
     /// Whether a segment is here and sound. Only the first call for each copy reads it, so that a commit which has to
     /// link again does so quickly.
@@ -16,7 +19,11 @@ impl Store {
         let segment = self.replicas.read().get(&key).and_then(|replica| replica.segment(id).cloned());
         let Some(segment) = segment else { return false };
         if !segment.verified.load(SeqCst) {
-            if let Err(error) = segment.parse(Segment::read, |read| segment.check_with(read)) {
+            let checked = match segment.length() <= READ_WHOLE_BYTES_MAX {
+                true => segment.checked_bytes().map(drop),
+                false => segment.parse(Segment::read, |read| segment.check_with(read)),
+            };
+            if let Err(error) = checked {
                 self.quarantine(&segment, &error);
                 return false;
             }

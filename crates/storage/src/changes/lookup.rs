@@ -169,8 +169,8 @@ impl<'a> Lookup<'a> {
         if digest_columns(target).is_none() && !self.may_be_in(target, |column| target.known_zone(column)) {
             return Ok(Arc::default());
         }
-        if self.is_ruled_out_by_hashes(target) {
-            return Ok(Arc::default());
+        if let Some(matches) = self.matches_in_memory(target) {
+            return matches;
         }
         let hits = self.hits(target);
         if hits.as_ref().is_some_and(Vec::is_empty) {
@@ -185,17 +185,24 @@ impl<'a> Lookup<'a> {
         Ok(matches)
     }
 
-    /// A transaction's statements leave many tiny segments, each of which was a change a moment ago.
-    fn is_ruled_out_by_hashes(&self, target: &Segment) -> bool {
-        let has_same_key = |Effect { key, .. }: &Effect| key.is_unique && key.columns == self.key.columns;
-        if target.rows <= HASHED_ROWS_MAX
-            && self.key.is_unique
-            && target.effect.as_deref().is_some_and(has_same_key)
-            && let Some(Cached::Probe(own)) = self.store.key_cache.get(&Name::Probe { change: target.serial })
-        {
-            return own.keys.hashes.iter().all(|hash| self.probe.find(*hash, |_| true).is_none());
+    /// A feed, or a transaction's statements, leave many tiny segments. Each was a change a moment ago, so its keys are
+    /// likely to be cached.
+    fn matches_in_memory(&self, target: &Segment) -> Option<Result<Arc<[Match]>>> {
+        let key = &target.effect.as_deref().filter(|_| target.rows <= HASHED_ROWS_MAX)?.key;
+        if !(key.is_unique && self.key.is_unique && key.columns == self.key.columns) {
+            return None;
         }
-        false
+        let Cached::Probe(own) = self.store.key_cache.get(&Name::Probe { change: target.serial })? else {
+            return None;
+        };
+        if self.probe.has_none_of(&own.keys) {
+            return Some(Ok(Arc::default()));
+        }
+        let has_digests = digest_columns(target).or(digest_columns(self.change)).is_some();
+        (!has_digests && (self.key.version.is_none() || self.key.version == key.version)).then(|| {
+            let mut matches = Vec::new();
+            compare(&self.probe, &own.keys, |row| row, &mut matches).map(|()| matches.into())
+        })
     }
 
     /// None unless the index has said.
@@ -241,7 +248,7 @@ impl<'a> Lookup<'a> {
         let (mut matches, mut groups_searched, mut rows_searched) = (Vec::new(), 0u64, 0u64);
         if let Some(columns) = digest_columns(target) {
             let digests = self.store.whole_columns(target, &columns)?;
-            self.compare(self.digested()?, digests, |row| row, &mut matches)?;
+            compare(self.digested()?, &Keys::new(self.key, digests)?, |row| row, &mut matches)?;
             return Ok(matches);
         }
         for (index, group) in target.groups()?.iter().enumerate() {
@@ -287,7 +294,8 @@ impl<'a> Lookup<'a> {
             };
             let columns = self.key.all_columns().map(column).collect::<Result<Vec<_>>>()?;
             let columns = if digest_columns(self.change).is_some() { digests(&columns)? } else { columns };
-            self.compare(&self.probe, columns, |found| group.first_row + rows.nth(found), &mut matches)?;
+            let keys = Keys::new(self.key, columns)?;
+            compare(&self.probe, &keys, |found| group.first_row + rows.nth(found), &mut matches)?;
         }
         if let Some(subject) = self.subject.as_ref().filter(|_| target.rows >= INDEXED_ROWS_MIN)
             && self.questions.as_ref().is_none_or(|questions| !questions.borrow().covers(target))
@@ -299,24 +307,6 @@ impl<'a> Lookup<'a> {
             self.store.indexes.demand.add(subject, target, wasted_ns);
         }
         Ok(matches)
-    }
-
-    /// `columns` are the keys of some of a target's rows, and `position_of` says which those are.
-    fn compare(
-        &self,
-        probe: &Probe,
-        columns: Vec<ArrayRef>,
-        position_of: impl Fn(usize) -> usize,
-        matches: &mut Vec<Match>,
-    ) -> Result<()> {
-        let keys = Keys::new(self.key, columns)?;
-        let comparison = Comparison::new(&probe.keys, &keys)?;
-        matches.extend((0..).zip(&keys.hashes).filter_map(|(found, hash)| {
-            let row = probe.find(*hash, |row| comparison.is_equal(row, found))?;
-            let position = position_of(found as usize) as u32;
-            Some(Match { row, position, is_late: comparison.is_older(row, found) })
-        }));
-        Ok(())
     }
 
     fn digested(&self) -> Result<&Probe> {
@@ -441,6 +431,25 @@ impl<'a> Lookup<'a> {
     }
 }
 
+/// `keys` are those of some of a target's rows, and `position_of` says which those are.
+fn compare(
+    probe: &Probe,
+    keys: &Keys,
+    position_of: impl Fn(usize) -> usize,
+    matches: &mut Vec<Match>,
+) -> Result<()> {
+    if probe.has_none_of(keys) {
+        return Ok(());
+    }
+    let comparison = Comparison::new(&probe.keys, keys)?;
+    matches.extend((0..).zip(&keys.hashes).filter_map(|(found, hash)| {
+        let row = probe.find(*hash, |row| comparison.is_equal(row, found))?;
+        let position = position_of(found as usize) as u32;
+        Some(Match { row, position, is_late: comparison.is_older(row, found) })
+    }));
+    Ok(())
+}
+
 /// The rows that are in any of these `runs`.
 fn selection_of(mut runs: Vec<Range<usize>>, picks: &mut Vec<u32>) -> Selection {
     runs.retain(|run| !run.is_empty());
@@ -486,7 +495,10 @@ impl Store {
             columns.iter().map(|column| picking.gather(*column, &rows)).collect::<Result<Vec<_>>>()
         };
         let groups = (0..segment.group_count as usize).map(read).collect::<Result<Vec<_>>>();
-        let groups = self.checked(segment, groups)?;
+        let mut groups = self.checked(segment, groups)?;
+        if groups.len() == 1 {
+            return Ok(groups.remove(0));
+        }
         let whole =
             |column: usize| concat(&Vec::from_iter(groups.iter().map(|group| &*group[column] as &dyn Array)));
         (0..columns.len()).map(|column: usize| whole(column).map_err(Error::internal)).collect()
