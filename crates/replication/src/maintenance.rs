@@ -1,12 +1,16 @@
 //! Compaction, garbage collection and scrubbing, all off the I/O thread.
 
+mod feeds;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_storage::{ScrubCursor, Store, Vote};
-use berth_types::{Head, ReplicaKey, Result};
+use berth_storage::{Agenda, ScrubCursor, Store, Vote};
+use berth_types::{Head, ReplicaKey, Result, TableId};
 use futures::stream::{self, StreamExt, TryStreamExt};
+use rustc_hash::FxHashSet;
 
+use self::feeds::Feeds;
 use crate::Replicas;
 use crate::desired_state::Current;
 use crate::rounds::{Round, Rounds};
@@ -15,6 +19,8 @@ use crate::rounds::{Round, Rounds};
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
 /// Only a whole round gives room back, so one is due once as much garbage may have been made.
 const UNRECLAIMED_BYTES_MAX: u64 = 64 << 20;
+/// Beside a feed, a little garbage waits for so long.
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(20);
 const KEYS_PER_JOB: usize = 512;
 /// Maintenance takes half of the cores, up to this many.
 const JOBS_MAX: u32 = 8;
@@ -30,8 +36,10 @@ impl Replicas {
         let mut desired_states = self.current.subscribe();
         let (mut done_at, mut last_error) = (None::<(_, Instant)>, None);
         let (mut rounds, mut reclaimed_at_bytes) = (Rounds::default(), 0);
+        let (mut feeds, mut reclaimed_at) = (Feeds::default(), None);
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
+            feeds.hear(&current);
             let stamp = (current.desired_state.stamp, current.unpinned.clone());
             let is_urgent = self.store.set_aside_bytes() > 0
                 || self.store.check_syncs().is_err()
@@ -43,19 +51,21 @@ impl Replicas {
             }
             let (mut round, sweeper) =
                 (rounds.begin(current, self.store.damaged_segments()), self.sweeper.clone());
-            let needs_reclaiming = move |store: &Store| store.is_nearly_full() || sweeper.lock().is_busy();
-            if is_urgent
-                || last_error.is_some()
+            let look = self.on_disk(move |store| (store.is_nearly_full(), sweeper.lock().is_busy()));
+            let (is_nearly_full, is_sweeping) = look.await.unwrap_or((true, true));
+            let is_pressing = is_urgent || is_nearly_full || last_error.is_some();
+            if is_pressing
+                || is_sweeping
                 || self.store.written_bytes() >= reclaimed_at_bytes + UNRECLAIMED_BYTES_MAX
                 || round.has_new_purge()
-                || self.on_disk(needs_reclaiming).await != Ok(false)
             {
                 round.make_whole();
             }
             if round.is_whole() {
                 reclaimed_at_bytes = self.store.written_bytes();
             }
-            let outcome = self.compact_and_collect(&round).await;
+            let fed = if is_pressing { FxHashSet::default() } else { feeds.tables() };
+            let outcome = self.compact_and_collect(&round, fed, &mut reclaimed_at).await;
             rounds.finish(round);
             let is_done = outcome == Ok(false) && self.lagging.lock().is_empty();
             done_at = is_done.then(|| (stamp, Instant::now()));
@@ -68,33 +78,48 @@ impl Replicas {
         }
     }
 
-    /// Says whether there may be more to merge or to sweep.
-    async fn compact_and_collect(&self, round: &Round) -> Result<bool> {
+    /// Says whether there may be more to merge or to sweep. The replicas of the `fed` tables may wait.
+    async fn compact_and_collect(
+        &self,
+        round: &Round,
+        fed: FxHashSet<TableId>,
+        reclaimed_at: &mut Option<Instant>,
+    ) -> Result<bool> {
         let votes: Vec<_> = round.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
         let held = self.hold_snapshots(&round.current).await;
-        let merged = self.in_jobs(&votes, Store::compact).await;
+        let current = round.current.clone();
+        let agenda = self.on_disk(move |store| store.agenda(&votes, &current, |table| fed.contains(&table)));
+        let Agenda { compacted, passing, warmed, resting, is_partial } = agenda.await?;
+        let merged = self.in_jobs(&compacted, Store::compact).await;
+        let passed = self.in_jobs(&passing, Store::pass_seals).await;
         // Even if compaction failed: on a full disk, this is what makes room.
         let (sweeper, round) = (self.sweeper.clone(), round.clone());
+        let may_wait = is_partial && reclaimed_at.is_some_and(|at| at.elapsed() < RECLAIM_INTERVAL);
         let reclaimed = self.on_disk(move |store| {
             let current = Current { is_short_of_room: store.is_nearly_full(), ..round.current.clone() };
             if !round.is_whole() {
-                let keys = Vec::from_iter(round.votes().map(|(key, _)| key));
+                let keys =
+                    Vec::from_iter(round.votes().map(|(key, _)| key).filter(|it| !resting.contains(it)));
                 store.collect_replicas(&keys, &current, current.confirmed_at);
-                return Ok(true);
+                return None;
             }
-            let is_thinning = store.collect(&current, current.confirmed_at);
+            // Any garbage may have purged rows.
+            let (resting, may_wait) =
+                if sweeper.lock().is_busy() { Default::default() } else { (resting, may_wait) };
+            let is_thinning = store.collect_except(&resting, &current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.saved_heads(), current.confirmed_at);
             let is_sweeping = sweeper.lock().sweep(store, &current);
-            store.reclaim().map(|is_waiting| is_waiting || is_sweeping || is_thinning)
+            let is_due = !may_wait || !store.may_put_off_reclaiming();
+            is_due.then(|| store.reclaim().map(|is_waiting| is_waiting || is_sweeping || is_thinning))
         });
-        let reclaimed = reclaimed.await?;
-        self.in_jobs(&votes, |store, votes| {
+        let reclaimed = reclaimed.await?.inspect(|_| *reclaimed_at = Some(Instant::now()));
+        self.in_jobs(&warmed, |store, votes| {
             store.warm(votes);
             Ok(())
         })
         .await?;
-        held?;
-        Ok(reclaimed? | merged?.contains(&true))
+        held.and(passed)?;
+        Ok(reclaimed.unwrap_or(Ok(true))? | merged?.contains(&true) | is_partial)
     }
 
     async fn in_jobs<T: Send + 'static>(

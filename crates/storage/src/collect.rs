@@ -71,11 +71,28 @@ pub struct Versions<'a> {
     pub unpinned: &'a [Range<Version>],
 }
 
+/// What became of the segments that nothing lists.
+#[derive(Default)]
+struct Unlisted {
+    kept: usize,
+    dropped_bytes: u64,
+}
+
 impl Store {
     /// Their bytes stay on disk until [`Store::reclaim`]. `intent` was known to be current at `now`.
     /// Says whether there will be more to compact or collect, even if nothing changes.
     pub fn collect(&self, intent: &impl Intent, now: Instant) -> bool {
-        let keys: Vec<ReplicaKey> = self.replicas.read().keys().copied().collect();
+        self.collect_except(&FxHashSet::default(), intent, now)
+    }
+
+    /// The same, without a visit to those that an [`Agenda`](crate::Agenda) lets rest.
+    pub fn collect_except(
+        &self,
+        resting: &FxHashSet<ReplicaKey>,
+        intent: &impl Intent,
+        now: Instant,
+    ) -> bool {
+        let keys = Vec::from_iter(self.replicas.read().keys().copied().filter(|key| !resting.contains(key)));
         let is_thinning = self.collect_replicas(&keys, intent, now);
         self.forget_shapes(|table| intent.is_dropped(table));
         self.cache.forget_dropped();
@@ -96,8 +113,13 @@ impl Store {
                     is_thinning |= replica.thin(&vote, intent, &follows, now);
                 }
                 replica.evict_over(&self.derived);
-                if !replica.collect(*key, intent, keeps_unknown, now) {
+                let mut freed_bytes = 0;
+                if !replica.collect(*key, intent, keeps_unknown, now, &mut freed_bytes) {
+                    freed_bytes += replica.segments.values().map(|it| it.length()).sum::<u64>();
                     replicas.remove(key);
+                }
+                if freed_bytes > 0 {
+                    self.seal_room.collected_bytes.fetch_add(freed_bytes, Relaxed);
                 }
             }
         }
@@ -178,7 +200,15 @@ impl Store {
 
 impl Replica {
     /// Says whether anything is left.
-    fn collect(&mut self, key: ReplicaKey, intent: &impl Intent, keeps_unknown: bool, now: Instant) -> bool {
+    fn collect(
+        &mut self,
+        key: ReplicaKey,
+        intent: &impl Intent,
+        keeps_unknown: bool,
+        now: Instant,
+        freed_bytes: &mut u64,
+    ) -> bool {
+        self.unlisted = None;
         if intent.is_dropped(key.table) {
             return false;
         }
@@ -226,8 +256,17 @@ impl Replica {
                 self.written.retain(|record| intent.may_still_win(record.commit));
             }
         }
-        self.drop_loose_segments(key, intent, keeps_unknown);
+        let Unlisted { kept, dropped_bytes } = self.drop_loose_segments(key, intent, keeps_unknown);
+        *freed_bytes += dropped_bytes;
+        self.unlisted = (self.held.heads.is_empty() && !self.has_open_branch(intent)).then_some(kept);
         self.links().next().is_some() || !self.segments.is_empty() || !self.held.heads.is_empty()
+    }
+
+    /// Whether a commit that may still win has a link that the highest does not stand on.
+    fn has_open_branch(&self, intent: &impl Intent) -> bool {
+        let is_open = |entry: &&Entry| intent.may_still_win(entry.link.commit);
+        let on_chain = self.entries.last().map_or(0, |top| self.chain(top.link.head).filter(is_open).count());
+        on_chain < self.entries.iter().filter(is_open).count()
     }
 
     fn is_abandoned(&mut self, key: ReplicaKey, intent: &impl Intent, now: Instant) -> bool {
@@ -289,7 +328,12 @@ impl Replica {
         }
     }
 
-    fn drop_loose_segments(&mut self, key: ReplicaKey, intent: &impl Intent, keeps_unknown: bool) {
+    fn drop_loose_segments(
+        &mut self,
+        key: ReplicaKey,
+        intent: &impl Intent,
+        keeps_unknown: bool,
+    ) -> Unlisted {
         // As it is nearly always: one chain, which lists each segment once.
         let is_one_chain = self.entries.windows(2).all(|pair| pair[1].link.parent == pair[0].link.head);
         if is_one_chain
@@ -297,16 +341,26 @@ impl Replica {
             && self.entries.iter().map(|entry| entry.link.segments.len()).sum::<usize>()
                 == self.segments.len()
         {
-            return;
+            return Unlisted::default();
         }
         let lacks_a_link = || intent.saved_heads_of(key).any(|saved| self.held.get(saved.head).is_none());
         let kept_up_to = self.replayed_up_to.filter(|_| keeps_unknown && lacks_a_link());
-        self.drop_unlisted(|it| intent.may_still_win(it.label.commit) || Some(it.serial) <= kept_up_to);
+        self.drop_unlisted(|it| intent.may_still_win(it.label.commit) || Some(it.serial) <= kept_up_to)
     }
 
-    fn drop_unlisted(&mut self, must_stay: impl Fn(&Segment) -> bool) {
+    fn drop_unlisted(&mut self, must_stay: impl Fn(&Segment) -> bool) -> Unlisted {
         let listed: FxHashSet<_> = self.listed_segments().copied().collect();
-        self.segments.retain(|id, segment| listed.contains(id) || self.held.lists(id) || must_stay(segment));
+        let mut unlisted = Unlisted::default();
+        self.segments.retain(|id, segment| {
+            if listed.contains(id) || self.held.lists(id) {
+                return true;
+            }
+            let stays = must_stay(segment);
+            unlisted.kept += usize::from(stays);
+            unlisted.dropped_bytes += if stays { 0 } else { segment.length() };
+            stays
+        });
+        unlisted
     }
 
     /// Those that a transaction has read its own changes from. No catalog names one.

@@ -1,6 +1,6 @@
 //! Keeps a replica's tail short: replaces its links by one, and merges its small segments.
 //!
-//! The head gets such a link, its *shortcut*, [soon](crate::pace), since that is what dashboards read. The links below stay
+//! The head gets such a link, its *shortcut*, [soon](crate::agenda), since that is what dashboards read. The links below stay
 //! for the queries that read older versions. They go when the watermark gets its own, which is marked as compacted.
 
 use std::sync::Arc;
@@ -15,7 +15,6 @@ use crate::changes::MergedTail;
 use crate::memtable::Memtable;
 use crate::merging::{FanIn, Lots};
 use crate::proof::{Entry, Proof};
-use crate::replica::Replica;
 use crate::stored::Segment;
 use crate::{Arrival, Part, Purpose, Store, Vote};
 
@@ -40,27 +39,18 @@ enum Reach {
     Head,
 }
 
-/// Only a tail that deletes rows may wait. The others are merged alike on every replica, by the time of each head.
-fn puts_off(replica: &Replica, vote: &Vote) -> bool {
-    let (_, tail) = replica.tail(vote.head, &vote.seals);
-    let mut segments =
-        tail.iter().flat_map(|entry| &entry.link.segments).filter_map(|id| replica.segment(*id));
-    replica.pace.puts_off(vote.head, tail.len()) && segments.any(|segment| segment.deletes_rows())
-}
-
 impl Store {
     /// Compacts each replica, by a few merges at most, and says whether there may be more to do.
     /// Nothing is synced: the links that it replaces stay on disk until [`Store::reclaim`] has synced their successor.
     pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
         self.derive(self.underived(votes.iter().map(|(key, _)| *key)));
         let (has_room, replicas) = (!self.is_nearly_full(), self.replicas.read());
-        let (put_off, due): (Vec<_>, Vec<_>) = votes.iter().copied().partition(|(key, vote)| {
-            replicas.get(key).is_some_and(|replica| puts_off(replica, vote))
-                && has_room
-                && vote.watermark != vote.head
-        });
+        for (key, vote) in votes {
+            if let Some(replica) = replicas.get(key) {
+                replica.pace.restart(replica.entry(vote.head).map_or(0, |entry| entry.link.height));
+            }
+        }
         drop(replicas);
-        let votes = &due;
         // The head first, while its links still tell which commit each segment came with.
         let fold = |merges| {
             Ok::<_, Error>(
@@ -81,7 +71,12 @@ impl Store {
         for (key, vote) in votes {
             merged_any |= self.join_records(*key, vote)?;
         }
-        Ok(merged_any || !put_off.is_empty())
+        Ok(merged_any)
+    }
+
+    /// The part of that which lets go of what a seal has replaced, once the watermark has passed it. It merges nothing.
+    pub fn pass_seals(&self, votes: &[(ReplicaKey, Vote)]) -> Result<()> {
+        self.fold_all(votes, Reach::Watermark, false).map(drop)
     }
 
     /// None if they stay as they are.

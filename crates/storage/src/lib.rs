@@ -5,6 +5,7 @@
 //! What it cannot read it does not delete, until it holds a good copy of all that it should.
 //! Everything here blocks, except [`Store::try_read`] and [`Scanner::poll_next`].
 
+mod agenda;
 mod batches;
 mod beside;
 mod bitmap_files;
@@ -26,6 +27,7 @@ mod dictionary;
 mod digests;
 mod disk;
 mod forms;
+mod garbage;
 mod gate;
 mod gather;
 mod held;
@@ -73,6 +75,7 @@ mod upkeep_memory;
 mod written;
 mod zone;
 
+pub use agenda::Agenda;
 pub use beside::{Beside, FIRST_BESIDE, PackedColumn, PackedMask};
 pub use changes::{CheckedLink, Difference, Excerpt, Verdict};
 pub use collect::{Intent, Versions, Vote};

@@ -1,24 +1,51 @@
-//! When a replica under a steady feed is compacted: once scans have paid as much for its loose segments as a merge costs.
-//!
-//! A feed brings most buckets a few rows each second. One that dashboards keep reading is merged at once, and one that
-//! nothing reads lets a few commits gather. journal/fed-tables.md has the costs.
+//! What a replica has waited through since it was last compacted, by which the [agenda](crate::agenda) goes.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use berth_types::Head;
 use parking_lot::Mutex;
 
-/// Each commit looks its keys up in the segments of all of them.
-const LINKS_MAX: usize = 8;
 /// Links times scans. A merge costs as much as 60 visits to a segment, and a scan has seen half of the links on average.
-const VISITS_MAX: usize = 120;
+pub(crate) const VISITS_MAX: usize = 120;
 
 #[derive(Default)]
 pub(crate) struct Pace {
     /// Since it was last compacted.
-    scans: AtomicUsize,
-    /// When it was last asked.
-    head: Mutex<Option<Head>>,
+    pub scans: AtomicUsize,
+    pub wait: Mutex<Wait>,
+}
+
+/// Since a replica was last compacted.
+#[derive(Default)]
+pub(crate) struct Wait {
+    /// Of its head then.
+    pub height: u64,
+    pub rounds: u32,
+    /// It was scanned in the wait before.
+    pub was_read: bool,
+    /// In the last round.
+    pub tail: Option<Tail>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Tail {
+    pub head: Head,
+    /// The replica's.
+    pub clock: u64,
+    /// The commits that are not merged.
+    pub links: u64,
+    pub is_large: bool,
+    pub chore: Chore,
+    /// That stays so until the replica or its head changes.
+    pub is_settled: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Chore {
+    None,
+    Collect,
+    PassSeal,
+    Compact,
 }
 
 impl Pace {
@@ -30,14 +57,8 @@ impl Pace {
         }
     }
 
-    /// Whether to leave the `links` of this head's tail as they are. It never says so twice for one head.
-    pub fn puts_off(&self, head: Head, links: usize) -> bool {
-        let is_fed = self.head.lock().replace(head).is_some_and(|last| last != head);
-        let puts_off =
-            is_fed && (1..LINKS_MAX).contains(&links) && links * self.scans.load(Relaxed) < VISITS_MAX;
-        if !puts_off {
-            self.scans.store(0, Relaxed);
-        }
-        puts_off
+    /// The head of this height is being compacted.
+    pub fn restart(&self, height: u64) {
+        *self.wait.lock() = Wait { height, was_read: self.scans.swap(0, Relaxed) > 0, ..Wait::default() };
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Replica {
     pub candidates: Vec<(Link, u64)>,
     pub memtables: Vec<Memtable>,
     pub pace: Pace,
+    /// How many of its segments no link lists. None unless it has only grown by one link on another since it was collected.
+    pub unlisted: Option<usize>,
     pub written: Written,
     pub held: Held,
     /// The highest serial number of the segments that were on the disk at the start.
@@ -188,6 +190,7 @@ impl Replica {
     /// Call [`Replica::prove`] afterwards if it replaced one, or if a link was waiting for it.
     pub fn add_segment(&mut self, segment: Arc<Segment>) -> bool {
         self.clock += 1;
+        self.unlisted = self.unlisted.map(|count| count + 1);
         let replaced = self.segments.insert(segment.label.id, segment).is_some();
         replaced || self.entries.iter().any(|entry| entry.proof == Proof::Incomplete)
     }
@@ -195,11 +198,15 @@ impl Replica {
     /// Of two links to one head it keeps the better.
     pub fn add_link(&mut self, link: Link, pack: u64) {
         if is_held(&link) {
+            self.unlisted = None;
             return self.add_held(link, pack);
         }
         if is_record(&link) {
             return self.written.insert(Record::stored(&link, pack));
         }
+        let is_on_top = self.entries.last().is_some_and(|top| top.link.head == link.parent);
+        self.unlisted =
+            self.unlisted.filter(|_| is_on_top).and_then(|it| it.checked_sub(link.segments.len()));
         let segments = self.listed(&link);
         let own = segments.as_deref().filter(|_| !self.written.has(link.head));
         if let Some(record) = own.and_then(|segments| Record::of_commit(&link, pack, segments)) {

@@ -24,6 +24,8 @@ pub(crate) struct SealRoom {
     pub bytes: AtomicU64,
     /// [`Log::written_bytes`](crate::log::Log::written_bytes) at that time.
     pub written_bytes: AtomicU64,
+    /// Of the segments that have been collected since.
+    pub collected_bytes: AtomicU64,
     /// Of the disk, at that time.
     pub free_bytes: AtomicU64,
     /// How much larger the tails would be if nothing in them compressed.

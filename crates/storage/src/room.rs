@@ -145,6 +145,7 @@ impl Store {
         };
         self.seal_room.bytes.store(room(&sizes), Relaxed);
         self.seal_room.written_bytes.store(written_bytes, Relaxed);
+        self.seal_room.collected_bytes.store(0, Relaxed);
         for (key, bytes) in arriving {
             sizes.entry(*key).or_default().iter_mut().for_each(|size| *size += bytes);
         }

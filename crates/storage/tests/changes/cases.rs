@@ -35,34 +35,6 @@ fn a_restart_does_not_bring_back_a_damaged_shortcut_that_repair_has_replaced() {
 }
 
 #[test]
-fn a_fed_replica_is_merged_as_often_as_its_scans_need() {
-    // Merges, and the most parts that one was left with.
-    let feed = |scans: usize| {
-        let mut world = World::new(0);
-        (world.kind, world.table) = (Kind::Keyed, table(Kind::Keyed, vec![0]));
-        let (store, mut vote, mut most) = (&world.nodes[SOUND].store, world.catalog().vote, 0);
-        let parts = |head| store.read(KEY.table, &[(KEY.bucket, head)]).unwrap()[0].parts().count();
-        for sequence in 0..31 {
-            let commit = CommitId { writer: WriterId(1), sequence };
-            let (id, bytes) =
-                (SegmentId::staged(commit, 0), world.encode(Write::Upsert, &[(sequence as i64, 0, 1)]));
-            store
-                .link(commit, vec![Arrival { key: KEY, id, commit, bytes }], &[(KEY, vote.head, 1)])
-                .unwrap();
-            store.derive([KEY]);
-            vote.head = vote.head.then(commit);
-            (0..scans).for_each(|_| _ = store.try_read(KEY.table, &[(KEY.bucket, vote.head)]).unwrap());
-            store.compact(&[(KEY, vote)]).unwrap();
-            most = most.max(parts(vote.head));
-        }
-        store.compact(&[(KEY, vote)]).unwrap();
-        assert_eq!(parts(vote.head), 1, "the feed has stopped");
-        (store.usage().merges, most)
-    };
-    assert_eq!([feed(0), feed(100)], [(5, 7), (30, 1)]);
-}
-
-#[test]
 fn an_insert_that_links_again_is_read_only_if_its_keys_may_meet_others() {
     let mut world = World::new(0);
     (world.kind, world.table) = (Kind::Keyed, table(Kind::Keyed, vec![0]));

@@ -7,6 +7,7 @@ mod catalog;
 mod digests;
 mod held;
 mod indexed;
+mod paced;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
