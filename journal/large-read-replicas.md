@@ -14,7 +14,8 @@ A query fetched a read replica as it first needed one, so a bucket of over 2 GiB
 | Thin copies, which fetch only the pages that their splits read | Costs by what is read, at any size | A segment must be able to lie elsewhere, for scans and for lookups of keys. An archive on an object store needs the same, so it should be built once, with that |
 | Divide the bucket by a second key | All 600 workers could share it | Groups and joins by the bucket key would no longer be local, and the planner relies on that everywhere |
 
-Only the second was built. The others have no numbers.
+Only the second was built. The others have no numbers. By itself it took the pages that fail on 600 workers from 76% to none, after four minutes of copying, and no worker has over 8% of the tail.
+In the same runs the feed fell far behind, which may be its doing: see [what stands in the way](where-the-time-goes.md#what-stands-in-the-way).
 
 ## How it works
 

@@ -74,4 +74,64 @@ The load took 638 s with its seals, in 12 streams of 120,000 rows a commit. Work
 
 ## With read replicas of the giant bucket
 
-The question: do [copies made beforehand](large-read-replicas.md) end that tail, how soon, and what is the limit then? And what do a dead worker and its refill cost?
+The question: do [copies made beforehand](large-read-replicas.md) end that tail, how soon, and what is the limit then?
+
+It was a second cluster of the same shape, on far busier hosts: **they stole 14% of the workers' time, up to 32% of a coordinator's, and about half of the driver's.** So these columns compare poorly with those above.
+Each is 90 s at 12 pages a second, after 300 s of warm-up where the first had 30. The second build came after the first on the same disks. It adds borrowed columns, proven keys, percentiles by bins, joins in parts and the gate.
+
+| | Before | The copies alone: 0180225c | 5bfa3fbe |
+|---|---|---|---|
+| Pages that failed | 76% | **0 of 1,188** | **0 of 1,188** |
+| A page: typical; slowest 1% | | 1.9 s; 22.6 s | 1.9 s; 20.5 s |
+| Within 3 s | 14% | 60% | 62% |
+| The same in the last minute, once the queue had gone | | 82% | 81% |
+| Typical page over the limit of 7 ms | | 270 times | 280 times |
+| **A commit is late by: typical; p95** | 0.5 s; 1.4 s | **38 s; 45 s** | **122 s; given up** |
+| Answers wrong, of those checked; undecided | 0 of 40; 0 | 0 of 77; 1 | 0 of 84; 2 |
+| Workers' cores in use | 71 | 245 | 198 |
+
+| ms of a tile: typical; slowest 1% | Of 179 tiles | Of 191 |
+|---|---|---|
+| In all | 705; 22,425 | 849; 18,999 |
+| Planning | 8; 12 | 7; 8 |
+| Waiting for admission | 18; 14,427 | 156; 12,605 |
+| Version and placement | 38; 342 | 55; 269 |
+| Until half of a stage's workers had finished | 90; 4,079 | 131; 1,800 |
+| From half to 90% | 218; 1,567 | 223; 2,293 |
+| From 90% to the last | 327; 1,991 | 271; 2,008 |
+| Between stages, and the result | 6; 7 | 6; 16 |
+| A typical tile's attempts up to the 90%: computing; waiting on the worker; in messages | 5%; 32%; 63% | 5%; 47%; 48% |
+| Workers' CPU for a mean tile | 2,428 | 1,840 |
+
+| Of the workers' machines' time | | |
+|---|---|---|
+| Computing, in Berth | 40% | 35% |
+| The kernel and the tunnels; **MB/s sent** | 18%; **6,225** | 17%; **5,752** |
+| Waiting for a disk | 0% | 0% |
+| Stolen; idle | 14%; 28% | 14%; 35% |
+| The median worker is busy; the eight busiest | 46%; 83 to 91% | 39%; 74 to 79% |
+
+| Why the last was last, by share of all tails | | |
+|---|---|---|
+| More rows | 37% | 26% |
+| A hedge or a retry | 29% | 33% |
+| It waited on its worker | 31% | 29% |
+| Its messages were slow | 3% | 13% |
+| The largest share of any one worker | 8% | 18% |
+
+The sample takes as many tiles from each half second, so it has too few of those that came in a peak.
+
+## What stands in the way
+
+1. **The feed falls behind, and we do not know why.** One session commits each second, so a commit of over a second is a debt that grows. It began at about the time when most copies were ready.
+   The suspects are the giant's voters, which now also send each commit and seal to 29 copies; workers that are four times as busy; and the stolen time. Time a commit's steps, with `berth.read_replicas` on and off, before anything else.
+2. **Workers send 6 GB a second, which is 500 MB a page,** and the median one is 40% busy where the floor is under 1%. We did not measure what is sent. The plans that we read shuffle facts to a large dimension,
+   or send it to every worker as bitmaps. Borrowing its labels would end both.
+3. **The copies take four minutes to come,** and until then half of the pages fail. A restart of the coordinators begins that again, even if the workers still have the copies.
+4. **The gate did not help in those minutes.** It refused 10 tiles early, while 7,000 waited out their 20 s, and about 2 pages a second were in time with it or without. Here three workers were the limit, and not all of them, as in its simulation.
+5. A third of the tail is hedges, and one coordinator sent 12,000 in four minutes. Half of an attempt's time passes outside its worker.
+
+Not run: faults, a refill, jobs and analysts.
+
+**Loads.** In commits of a million rows, which are staged, the same 12 streams loaded 0.5 million rows a second, and a `COPY` took 4 to 13 s. In commits of 120,000 and 24 streams they loaded 1.2 million on those hosts, and the first cluster's 12 streams 1.7.
+A coordinator was two thirds idle in the slow case, so it is the wait for each flush, as was suspected, and not CPU. A stream whose coordinator's machine was replaced waited for good: the driver sets no TCP keepalive.

@@ -222,6 +222,12 @@ class Hunt:
 class NestedHunt(Hunt):
     """Its dashboards group by sale first. Old sales gain lines, on any day, and now and then in another shop."""
 
+    twin = "berth.proven_keys"
+
+    def query(self, keys, measures):
+        sql, settings = super().query(keys, measures)
+        return sql, settings | {self.twin: "always"}
+
     def dashboard(self):
         rng, (keys, measures) = self.rng, self.outputs()
         if rng.random() < 0.25:
