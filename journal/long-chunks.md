@@ -37,7 +37,8 @@ The workers' CPU ms for 380 plain stars of `quick`, with stored results off and 
 | 1 and 2 | 2,359 | 1,929 |
 | All four | 2,537 | 2,214 |
 
-What steps 3 and 4 gain by themselves is within that noise.
+What steps 3 and 4 gain by themselves is within that noise. So is the cost to history's small queries: `bench/run versus` at scale 0.05 gave 0.95 to 1.07 in 21 passes for the seven shapes that had seemed slowest.
+Three passes had given up to 1.9, and eleven 1.5.
 
 ## What failed
 
