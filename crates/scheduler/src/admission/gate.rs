@@ -229,8 +229,10 @@ impl Gate {
         let queue = if is_stalled { 0 } else { self.queue + others.queue };
         self.surge.watch(now, queue, answers, (goal, wait_max));
         // A queue does not grow while it overflows, or while another gate sheds.
-        let overflows =
-            queue > QUEUE_MIN && self.refusals.recent() > self.answers.recent() * REFUSALS_OF_ANSWERS;
+        // A rate is never zero, so before any answer it alone would take every burst for an overflow.
+        let overflows = queue > QUEUE_MIN
+            && self.refusals.sum >= 1.0
+            && self.refusals.recent() > self.answers.recent() * REFUSALS_OF_ANSWERS;
         if overflows || others.is_refusing && !is_stalled {
             self.surge = Surge::Shedding { last_refusal: now };
         }
