@@ -109,7 +109,10 @@ impl Admitted {
 impl Bounds {
     /// If it is still queued then. Its timeout would not tell the client that the cluster is busy.
     pub fn refused_at(&self) -> Instant {
-        self.deadline - self.timeout / 10
+        // A shorter wait is no sign of that, so such a statement is left to its timeout.
+        const BUSY_AFTER_MIN: Duration = Duration::from_millis(100);
+        const NEVER: Duration = Duration::from_secs(3600);
+        if self.timeout < BUSY_AFTER_MIN { self.deadline + NEVER } else { self.deadline - self.timeout / 10 }
     }
 
     pub async fn enforce<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
