@@ -1,12 +1,12 @@
-"""Workers restart while live data fills etcd."""
+"""Live data fills etcd: workers restart all the same, and what can go makes room."""
+
+import random
 
 from cluster import comes_true, wait_until
 from keepers import answer, enlarge_catalog, first_rows
-from known_bugs import expect, known_bug
 from test_etcd import restart_with
 
 
-@known_bug("while etcd stays full, a worker that restarts does not serve")
 def test_a_worker_restarts_beside_a_full_etcd(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
@@ -16,4 +16,23 @@ def test_a_worker_restarts_beside_a_full_etcd(start_cluster):
     wait_until(lambda: answer(cluster, "COMMENT ON TABLE t IS 'full'") == "53100", "etcd to be full")
     assert first_rows(cluster, "TABLE t") == [(1,)]
     cluster.workers[0].restart(wait=False)
-    expect(comes_true(lambda: answer(cluster, "TABLE t") == [(1,)], 15))
+    assert comes_true(lambda: answer(cluster, "TABLE t") == [(1,)], 15)
+
+
+def test_an_etcd_that_the_log_has_filled_makes_room(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    restart_with(cluster, "quota", "8MiB")
+    # More than the quota in all, in far fewer changes than lie between two checkpoints.
+    for number in range(90):
+        view = f"CREATE OR REPLACE VIEW v AS SELECT '{random.Random(number).randbytes(25_000).hex()}' AS x"
+        wait_until(lambda: answer(cluster, view, number % 2) is None, f"room for change {number}", 120)
+
+
+def test_dropping_tables_makes_room_in_a_full_etcd(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    for number in range(3):
+        enlarge_catalog(cluster, f"wide{number}")
+    restart_with(cluster, "quota", "4MiB")
+    wait_until(lambda: answer(cluster, "COMMENT ON TABLE wide0 IS 'full'") == "53100", "etcd to be full")
+    cluster.sql("DROP TABLE wide0, wide1, wide2 PURGE")
+    wait_until(lambda: answer(cluster, "CREATE SCHEMA later") is None, "room", 180)

@@ -680,7 +680,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A coordinator that woke declared a later export finished](woken_export_finishes_a_later_one.md)
 - [EXPLAIN showed the least and greatest of a view's hidden values](explain_shows_hidden_bounds.md)
 - [One cancel across a short cut ended two statements](one_cancel_ends_two_statements.md)
-- [While etcd stays full, a worker that restarts does not serve](restart_beside_a_full_etcd.md)
+- [While etcd stayed full, a worker that restarted did not serve](restart_beside_a_full_etcd.md)
 - [A second restore and swap refused all loads](restored_beside_a_renamed_source.md)
 - [RESUME got 23505 in a copy of a restored table](resume_in_a_copy_of_a_restored_table.md)
 - [The search path did not skip a schema without USAGE](search_path_ignores_usage.md)
@@ -749,7 +749,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A correlated aggregate on a plain `NUMERIC` of a view got `0A000`](subquery_on_a_plain_numeric_is_refused.md)
 - [A query of a system table with a series and a correlated subquery gets `XX000`: still open](system_table_beside_a_series.md)
 - [Any role that may create tables could supply a waiting policy's table](anybody_fills_a_waiting_policy.md)
-- [The catalog's log can fill a small etcd for good: still open](log_fills_a_small_etcd.md)
+- [The catalog's log could fill a small etcd for good](log_fills_a_small_etcd.md)
 - [Four ways to rows that should be hidden](rights_in_old_transactions_and_restores.md)
 - [After 0.2.0, an embedded catalog's coordinator can ask an operator without need: now the rule](upgrade_asks_though_nobody_runs.md)
 - [A full disk was not freed after `DELETE` and `VACUUM`](full_disk_is_not_freed_after_a_vacuum.md)

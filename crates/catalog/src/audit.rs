@@ -12,7 +12,7 @@ use etcd_client::Client;
 
 use crate::format::decode;
 use crate::log::{CHECKPOINT, ENTRIES, Payload, Record, TIP, chunk_key, entry_key};
-use crate::store::for_each_pair;
+use crate::store::{QUOTAS, for_each_pair};
 
 /// The newest version of the catalog as this one member holds it, or None if its copy is not whole.
 pub async fn whole_version(member: &Client) -> Result<Option<Version>, etcd_client::Error> {
@@ -52,6 +52,8 @@ impl Found {
                 let entry = outline().filter(|entry| key == entry_key(entry.position.version))?;
                 self.entries.insert(entry.position.version, entry);
             }
+            // The members write these before there is a catalog.
+            _ if key.starts_with(QUOTAS) => return Some(()),
             _ => {}
         }
         self.keys.insert(key.to_owned());

@@ -30,6 +30,7 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 /// Then a read that is late has waited for the keepers.
 const STORE_ANSWERED_WITHIN: Duration = Duration::from_secs(2);
+const MEASURE_EVERY: Duration = Duration::from_secs(2);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 /// At least. The store keeps those of two checkpoints.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
@@ -117,6 +118,7 @@ impl Catalog {
         tasks.spawn(shared.clone().serve_readers(queue));
         tasks.spawn(shared.clone().keep_renewing());
         tasks.spawn(shared.clone().keep_reading());
+        tasks.spawn(shared.clone().keep_measuring());
         let (appender, appending) = Appender::new(shared.log.clone(), shared.publisher.clone());
         tasks.spawn(appending);
         Ok(Catalog { shared, readers, appender, _tasks: Arc::new(tasks) })
@@ -363,6 +365,13 @@ impl Shared {
                 *self.last_read_began.lock() = Some(began);
             }
             sleep(RENEW_EVERY).await;
+        }
+    }
+
+    async fn keep_measuring(self: Arc<Self>) {
+        loop {
+            self.log.store.measure().await;
+            sleep(MEASURE_EVERY).await;
         }
     }
 

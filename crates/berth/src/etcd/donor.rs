@@ -19,10 +19,10 @@ use tokio::task::spawn_blocking;
 use super::RETRY;
 use super::disk::Disk;
 use super::members::{ABSENT_KEY, Members, in_time, with_quorum};
+use super::metrics::Metrics;
 use super::raft::Entry;
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
-use crate::http;
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -118,9 +118,7 @@ impl Donor {
 
     /// By the metrics, since etcd serves no client until it has had a quorum.
     async fn is_leader(&self) -> Result<bool> {
-        let (_, metrics) = http::get(self.etcd_metrics, "/metrics").await.context("its etcd is silent")?;
-        let value = metrics.lines().find_map(|line| line.strip_prefix("etcd_server_is_leader "));
-        Ok(value.context("its etcd does not say whether it leads")? != "0")
+        Ok(Metrics::read(self.etcd_metrics).await?.value("etcd_server_is_leader")? != 0.0)
     }
 
     async fn read_log(&self, from_index: u64) -> Result<Option<Wal>> {

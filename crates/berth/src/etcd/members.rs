@@ -175,15 +175,22 @@ impl Members {
     }
 
     pub async fn own_status(&self) -> Result<etcd_client::StatusResponse> {
+        self.ask_own(|mut own| async move { own.status().await }).await
+    }
+
+    pub async fn ask_own<T, F>(&self, call: impl FnOnce(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, etcd_client::Error>>,
+    {
         let kept = || self.own_client.lock().unwrap_or_else(PoisonError::into_inner);
         let known = kept().clone();
-        let mut client = match known {
+        let client = match known {
             Some(client) => client,
             None => self.connect(&self.own).await?,
         };
-        let status = in_time(client.status()).await;
-        *kept() = status.is_ok().then_some(client);
-        status
+        let answer = in_time(call(client.clone())).await;
+        *kept() = answer.is_ok().then_some(client);
+        answer
     }
 
     pub async fn connect(&self, member: &Member) -> Result<Client> {

@@ -23,6 +23,7 @@ pub mod disk;
 mod donor;
 mod histories;
 mod members;
+mod metrics;
 mod probe;
 mod raft;
 mod relay;
@@ -90,7 +91,7 @@ pub struct Args {
     /// Override the member's check of its disk, whether it is waiting or yet to start, and exit
     #[arg(long)]
     vouch: Option<Vouch>,
-    /// etcd refuses writes while its database is larger
+    /// How large etcd's database may grow. Commits leave its last 2GiB, or half, to upkeep
     #[arg(long, default_value = "8GiB")]
     quota: ByteSize,
     /// etcd keeps this many entries in memory, and ours can be large
@@ -227,6 +228,7 @@ fn command(
     let listen = |port| format!("{}://{}", members.scheme(), SocketAddr::new(node.listen, port));
     let cluster: Vec<_> =
         args.members.iter().map(|member| format!("{}={}", member.name, members.peer_url(member))).collect();
+    let limit_bytes = space::limit_bytes(args.quota.as_u64(), &Disk(node.data_dir.clone()));
     let mut etcd = Command::new(binary);
     etcd.env_clear().env("GOMAXPROCS", THREADS.to_string()).args([
         format!("--name={}", node.name),
@@ -237,7 +239,7 @@ fn command(
         format!("--initial-advertise-peer-urls={}", members.peer_url(own)),
         format!("--initial-cluster={}", cluster.join(",")),
         format!("--listen-metrics-urls=http://{}", SocketAddr::new(node.listen, args.metrics_port)),
-        format!("--quota-backend-bytes={}", args.quota.as_u64()),
+        format!("--quota-backend-bytes={limit_bytes}"),
         format!("--snapshot-count={}", args.entries_between_snapshots),
         format!("--election-timeout={}", args.election_timeout.as_millis()),
         format!("--heartbeat-interval={}", args.election_timeout.as_millis() / HEARTBEATS_IN_A_TIMEOUT),

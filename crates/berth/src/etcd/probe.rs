@@ -79,8 +79,9 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
         waiting: waiting.clone(),
     };
     tokio::spawn(donor.serve(args.node.bind(args.catch_up_port, "--catch-up-port")?));
-    let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
-    tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
+    let quota = Arc::new(space::OwnQuota::new(members.clone(), etcd_metrics, args.quota.as_u64()));
+    tokio::spawn(space::keep_reserve(quota.clone()));
+    tokio::spawn(space::keep_room(quota.clone()));
     tokio::spawn(space::keep_compacting(members.clone()));
     tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
     tokio::spawn(end_if_given_up(members.clone(), Disk(args.node.data_dir.clone()), waiting.clone()));
@@ -90,6 +91,8 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
         let reason = waiting.borrow().clone().map(|waiting| waiting.reason);
         reason.map_or(Ok(()), |reason| Err(anyhow!(reason)))?;
         members.in_quorum(members.own()).await.context("not a member of a quorum")?;
+        // So a raised quota counts by the time that its member is healthy. A full etcd refuses, and is asked again.
+        let _ = quota.announce().await;
         Ok("ok\n")
     };
     let health = async move || check().await.map_err(unavailable);

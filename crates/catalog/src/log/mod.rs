@@ -10,6 +10,7 @@
 //! | `ballot` | that of the last repair to begin |
 //! | `change` | the ballot and step of the last change of keepers to begin |
 //! | `progress` | a note that changes while a repair copies the catalog |
+//! | `quota/MEMBER` | how large that member of etcd lets its database grow |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
 //!
 //! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
@@ -31,6 +32,7 @@ mod chunks;
 mod erasure;
 mod progress;
 mod terms;
+mod trimming;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -41,6 +43,7 @@ use berth_types::{ClusterId, Code, Error, Result, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 pub(crate) use self::chunks::chunk_key;
 use self::chunks::chunks_key;
@@ -119,6 +122,8 @@ pub(crate) struct Log {
     /// The store's checkpoint, and the log's [weight](Applied::weight) when it was first seen.
     checkpointed: Mutex<(Version, u64)>,
     erasure: Mutex<erasure::Erasure>,
+    /// When a checkpoint was last written for lack of room.
+    squeezed_at: Mutex<Option<Instant>>,
 }
 
 /// For keepers that lag, and for writers that look for their own. The last one is at hand whatever its size.
@@ -186,6 +191,7 @@ impl Log {
             contended: 0.into(),
             checkpointed: Mutex::default(),
             erasure: Mutex::default(),
+            squeezed_at: Mutex::default(),
         };
         let found =
             log.store.transact(Transaction::reading(vec![Read::one(TIP), Read::one(CHECKPOINT)])).await?;
@@ -327,41 +333,6 @@ impl Log {
 
     pub fn key(&self) -> Result<Key> {
         self.key.load().as_deref().copied().ok_or_else(rewritten)
-    }
-
-    /// Writes a checkpoint if the last one is at least `entries` versions old, and trims the log up to that last one.
-    /// So a coordinator that is still loading it, or is a little behind, finds all that it needs.
-    ///
-    /// It also waits for a few changes for each table, so that a change's part of the cost does not grow with the catalog.
-    pub async fn checkpoint(&self, entries: u64) -> Result<()> {
-        let newest = self.newest.load_full();
-        let last = decode::<Record>(&self.read_one(CHECKPOINT).await?)?.position.version;
-        let weight = {
-            let mut checkpointed = self.checkpointed.lock();
-            if checkpointed.0 != last || checkpointed.1 > newest.weight {
-                *checkpointed = (last, newest.weight);
-            }
-            newest.weight - checkpointed.1
-        };
-        let versions = newest.position.version.0.saturating_sub(last.0);
-        let is_short = versions < entries || weight.max(versions) < newest.changes_per_checkpoint();
-        if !self.pursue_erasure(newest.snapshot.erased_at, last).await? && is_short {
-            return Ok(());
-        }
-        // The guard: while a version's entry is in the log, so are all that follow it.
-        let key = entry_key(newest.position.version);
-        let entry = self.read_one(&key).await?;
-        if decode::<Record>(&entry)?.position != newest.position {
-            return Err(rewritten());
-        }
-        let checkpoint = self.store_checkpoint(&newest).await?;
-        let writes = vec![
-            Write::Put(CHECKPOINT.into(), encode(&checkpoint)),
-            Write::Delete(entry_key(Version(0))..entry_key(last)),
-            Write::Delete(chunks_key(Version(0))..chunks_key(last)),
-        ];
-        let (guard, requires) = (Some((key, Some(entry))), checkpoint.last_chunk());
-        self.store.transact(Transaction { requires, guard, writes, reads: Vec::new() }).await.map(drop)
     }
 
     /// Writes its chunks, if it has any.

@@ -1,4 +1,4 @@
-//! Refuses a change that too few keepers have room for. Once it were in the store, it would hold up every later one.
+//! Refuses a change that the store, or too many keepers, have no room for. Once it were in the store, it would hold up every later one.
 
 use berth_protocol::keepers::MakeRoom;
 use berth_types::{Code, Error, Result};
@@ -18,19 +18,26 @@ const RESERVE_BYTES: u64 = 128 << 10;
 const FRAME_BYTES: u64 = 1 << 10;
 
 impl Publisher {
-    /// Goes by what the keepers have last said. It adds to `batch_bytes`.
+    /// Goes by what they have last said. It adds to `batch_bytes`.
     pub fn check_room(&self, change: &Change, batch_bytes: &mut u64) -> Result<()> {
-        if self.site.rooms.lock().values().all(Option::is_none) {
-            return Ok(());
+        let bytes = *batch_bytes + encoded_bytes(change) as u64;
+        if let Some(room) = self.site.log.store.room().filter(|_| !may_take_reserve(change)) {
+            room.check_growth(bytes)?;
         }
-        let (keepers, bytes) = (self.keepers(), *batch_bytes + encoded_bytes(change) as u64);
-        let (needed, rooms) = (bytes + bytes_to_leave(change), self.site.rooms.lock());
+        if self.site.rooms.lock().values().any(Option::is_some) {
+            self.check_keepers_room(bytes + bytes_to_leave(change))?;
+        }
+        *batch_bytes = bytes;
+        Ok(())
+    }
+
+    fn check_keepers_room(&self, needed: u64) -> Result<()> {
+        let (keepers, rooms) = (self.keepers(), self.site.rooms.lock());
         let is_full = |name: &&String| rooms.get(*name).copied().flatten().is_some_and(|room| room < needed);
         let full = keepers.iter().filter(is_full).collect_vec();
         if !full.is_empty() && 2 * full.len() >= keepers.len() {
             return Err(too_full(&full));
         }
-        *batch_bytes = bytes;
         Ok(())
     }
 

@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
+use super::quota::{QUOTAS, Quota, Room, full};
 use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
@@ -50,8 +51,6 @@ const DAMAGED: &str =
 const WENT_BACK: &str = "it went back from revision";
 /// In etcd's refusal while its NOSPACE alarm is raised.
 const NO_SPACE: &str = "database space exceeded";
-const FULL: &str = "the catalog's etcd is full. Members that `berth catalog` runs make room by themselves, so try \
-                    again; if this lasts, raise their `quota` and restart them one at a time";
 
 #[derive(Clone, Default)]
 pub struct EtcdConfig {
@@ -74,6 +73,7 @@ pub(crate) struct Etcd {
     continuity: parking_lot::Mutex<Continuity>,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
+    room: parking_lot::Mutex<Option<Room>>,
 }
 
 /// Disks are put back only under members that have stopped, and the leader that is then elected has a new term. A term's number can
@@ -116,6 +116,7 @@ impl Etcd {
             continuity: Continuity { breaks: 0, term: 0, heard_at: (Instant::now(), SystemTime::now()) }
                 .into(),
             is_full: watch::Sender::new(false),
+            room: None.into(),
         })
     }
 
@@ -222,7 +223,7 @@ impl Etcd {
                         if failure.contains(NO_SPACE) {
                             self.is_full.send_replace(true);
                             if waited >= WAIT_FOR_ROOM_MAX {
-                                return Err(Code::DiskFull.error(FULL));
+                                return Err(full());
                             }
                         }
                         failures[member] = failure;
@@ -260,6 +261,9 @@ impl Store for Etcd {
     async fn transact(&self, transaction: Transaction) -> Result<Reply> {
         let size = |write: &Write| if let Write::Put(_, value) = write { Some(value.len()) } else { None };
         let put_bytes = transaction.writes.iter().filter_map(size).max();
+        if let Some(room) = &mut *self.room.lock() {
+            room.put_bytes += transaction.writes.iter().filter_map(size).sum::<usize>() as u64;
+        }
         self.send(request(transaction), put_bytes).await
     }
 
@@ -271,7 +275,35 @@ impl Store for Etcd {
     async fn wait_for_room(&self) -> Result<()> {
         let mut is_full = self.is_full.subscribe();
         let room = timeout(WAIT_FOR_ROOM_MAX, is_full.wait_for(|is_full| !is_full)).await;
-        room.map(drop).map_err(|_| Code::DiskFull.error(FULL))
+        room.map(drop).map_err(|_| full())?;
+        if self.room().is_some_and(Room::may_be_short) {
+            self.measure().await;
+        }
+        Ok(())
+    }
+
+    fn room(&self) -> Option<Room> {
+        *self.room.lock()
+    }
+
+    async fn measure(&self) {
+        let measuring = async {
+            let quota = Quota::least(&self.glance(vec![Quota::read_all()]).await.ok()?[0])?;
+            let mut member = self.clients.get()[self.preferred.load(Relaxed)].clone();
+            Some(Room {
+                quota,
+                used_bytes: member.status().await.ok()?.raft_used_db_size() as u64,
+                put_bytes: 0,
+            })
+        };
+        let Ok(Some(room)) = timeout(SILENCE_MAX, measuring).await else { return };
+        let had_room =
+            self.room.lock().replace(room).is_none_or(|last| last.used_bytes <= last.quota.growth_max);
+        if let Err(error) = room.check_growth(0)
+            && had_room
+        {
+            tracing::warn!(room.used_bytes, "{error}");
+        }
     }
 
     fn continuity(&self) -> u64 {
@@ -290,6 +322,16 @@ fn connect(endpoint: &str, config: &EtcdConfig) -> Result<Client, AnyError> {
 
 fn kv(member: &Client) -> KvClient {
     member.kv_client().max_decoding_message_size(REPLY_BYTES_MAX)
+}
+
+/// Tells the coordinators the quota of the member that has this name, unless its database says so already.
+pub async fn announce_quota(member: &mut Client, name: &str, quota: Quota) -> Result<(), etcd_client::Error> {
+    let (key, value) = (key(format!("{QUOTAS}{name}")), seal(&quota.record()));
+    let known = member.get(key.as_str(), Some(GetOptions::new().with_serializable())).await?;
+    if known.kvs().first().is_none_or(|pair| pair.value() != value) {
+        member.put(key, value, None).await?;
+    }
+    Ok(())
 }
 
 /// Visits the whole catalog as this one member holds it, at one revision. A value that fails its checksum is None.

@@ -2,6 +2,7 @@
 
 mod embedded;
 mod etcd;
+mod quota;
 
 use std::ops::Range;
 
@@ -9,8 +10,10 @@ use async_trait::async_trait;
 use berth_types::Result;
 
 pub(crate) use embedded::Embedded;
-pub use etcd::EtcdConfig;
 pub(crate) use etcd::{Etcd, for_each_pair};
+pub use etcd::{EtcdConfig, announce_quota};
+pub use quota::Quota;
+pub(crate) use quota::{QUOTAS, Room};
 
 #[async_trait]
 pub(crate) trait Store: Send + Sync {
@@ -27,6 +30,14 @@ pub(crate) trait Store: Send + Sync {
     async fn wait_for_room(&self) -> Result<()> {
         Ok(())
     }
+
+    /// None if it has no known [`Quota`].
+    fn room(&self) -> Option<Room> {
+        None
+    }
+
+    /// Brings that up to date, if it can.
+    async fn measure(&self) {}
 
     /// Takes the values that were deleted or replaced out of its files, if it can.
     async fn drop_deleted(&self) -> Result<()> {
