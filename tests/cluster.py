@@ -1,9 +1,11 @@
 """Real clusters for tests, driven as an operator would: through `berth` and `cluster.json`."""
 
 import contextlib
+import itertools
 import json
 import operator
 import os
+import random
 import select
 import shutil
 import signal
@@ -24,6 +26,9 @@ os.environ.setdefault("BERTH_RESULT_CACHE", "0B")
 # A node without keys for S3 asks its machine's metadata service for some. No test may reach that.
 os.environ["AWS_METADATA_ENDPOINT"] = "http://127.0.0.1:1"
 
+# Between Berth's default ports and those of `berth up`.
+_FIRST_PORT = 7500 + 100 * (int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]) % 25)
+_PORTS = itertools.cycle(random.SystemRandom().sample(range(_FIRST_PORT, _FIRST_PORT + 100), 100))
 _HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -72,8 +77,10 @@ def fetch(url, timeout=10):
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    """One that stays free: below those that the kernel hands out, in a range of this pytest process's own."""
+    for port in _PORTS:
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
 
 
 def fill(cluster):

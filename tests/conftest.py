@@ -14,6 +14,17 @@ def pytest_runtest_setup(item):
         pytest.skip("only root can cut links and mount disks")
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """A failure that comes by chance can only be understood from its nodes' logs, and CI keeps nothing but its output."""
+    report = yield
+    if report.failed and (folder := item.funcargs.get("tmp_path")):
+        for log in sorted([*folder.glob("*.log"), *folder.glob("*/logs/*.log")])[:12]:
+            lines = log.read_text(errors="replace").splitlines()[-4:]
+            report.sections.append((f"end of {log.relative_to(folder)}", "\n".join(line[:250] for line in lines)))
+    return report
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """Four workers and a coordinator, shared by the tests of one file. Do no harm to its nodes."""

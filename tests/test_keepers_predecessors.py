@@ -12,7 +12,31 @@ import pytest
 import releases
 from cluster import BERTH, ask, comes_true, free_port, wait_until
 from faults.machines import cut, dropping
-from keepers import SCHEMA, accept_loss, answer, commit, cut_power, first_rows, paused, snapshot, start, way_on
+from keepers import (
+    SCHEMA,
+    accept_loss,
+    answer,
+    commit,
+    cut_power,
+    first_rows,
+    keepers_of,
+    paused,
+    snapshot,
+    start,
+    way_on,
+)
+
+
+@pytest.fixture
+def start_cluster(start_cluster):
+    """Waits until all three workers are keepers. One that was slow to answer as it joined is healthy before that."""
+
+    def seated(**options):
+        cluster = start_cluster(**options)
+        wait_until(lambda: len(keepers_of(cluster)) == 3, "three keepers")
+        return cluster
+
+    return seated
 
 
 @pytest.fixture
