@@ -50,3 +50,9 @@ and the worker's part of a core swung between 0.4 and 0.7, so the capacity was n
 
 In the second, even the calm 6 a second seem to have been past the capacity. In the third the worker ran or waited for a core all the time, and about 80% and 74% of the answered tiles were those of pages in time (*arithmetic*, from the metrics).
 Nearly every whole page was in time, so what is lost is torn pages. The driver sent tiles up to 73 ms late, which is most of a cohort. A later shutting of the gate should mend some of that, and has not been tried.
+
+## Names that were forgotten
+
+A gate remembered only the cohorts that it had let in, and only while it was holding. So a named page whose tiles were half a second apart was torn one time in six on a real cluster:
+its later tiles were let in after its first had been refused. Now a pass and a refusal are remembered too, for 5 s, and coordinators tell each other of refusals.
+With tiles spread over 2 s, at twice the capacity, the simulation's torn pages went from 23 to 29% of the refused to under 5%, and its goodput from 0.63 to 0.91 to 0.72 to 0.99.

@@ -40,6 +40,8 @@ pub struct GateReport {
     pub answers_a_second: f64,
     /// Those that it has just let in, if it is holding any back.
     pub cohorts: Vec<u64>,
+    /// Those that it has just refused, which need not be begun elsewhere.
+    pub shed: Vec<u64>,
     pub is_refusing: bool,
 }
 

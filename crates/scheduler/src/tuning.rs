@@ -84,6 +84,8 @@ pub(crate) mod gate {
     pub const STALLED_BELOW: f64 = 1.0 / 3.0;
     /// A cohort that is let in is in a few reports, since one may be lost.
     pub const TOLD_FOR: Duration = Duration::from_millis(350);
+    /// What was decided for a cohort holds so long for its later queries. The refused are told to try again after it.
+    pub const DECIDED_FOR: Duration = Duration::from_secs(5);
     pub const COHORTS_MAX: usize = 1024;
 }
 

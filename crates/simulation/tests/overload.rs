@@ -100,6 +100,12 @@ fn named_pages_stay_whole_however_their_tiles_are_spread() {
 }
 
 #[test]
+fn a_name_keeps_its_verdict_for_seconds() {
+    let load = Load { spread: Duration::from_secs(2), are_pages_named: true, ..overload(2.0) };
+    check(load, 10..70, |it| it.refused > 0 && it.torn < 0.1);
+}
+
+#[test]
 fn a_page_is_refused_whole_and_early() {
     check(overload(4.0), 20..70, |it| it.refused > 0 && it.torn < 0.1 && it.p95 < GOAL);
 }

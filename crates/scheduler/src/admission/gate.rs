@@ -7,7 +7,7 @@
 //! What is inside is measured against what has lately been answered in a second. So an error that all estimates share
 //! cancels out, and it does not matter whether workers, planners or disks are the limit. Once the gate has room it stays open until much more is in,
 //! since a page that straddles a cohort's end is lost unless the next goes too. Coordinators tell each other which cohorts
-//! they have let in, and follow.
+//! they have let in or refused, and follow.
 //!
 //! Invariant: whatever the others say, a gate holds nothing while it has room, and they can have it let in only so much more.
 
@@ -21,9 +21,9 @@ use crate::admission::elsewhere::ShareElsewhere;
 use crate::admission::surge::Surge;
 use crate::admission::{Ticket, Verdict, wait_ran_out};
 use crate::tuning::gate::{
-    BEST_RATE_OVER, COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, HIGH_OF_GOAL, INSIDE_MIN, LOW_OF_GOAL,
-    ONE_OF_GOAL_MAX, PASSED_OF_WAIT, QUEUE_MIN, RATE_OVER, REFUSALS_OF_ANSWERS, STALLED_BELOW, TOLD_FOR,
-    TOO_OLD_OF_GOAL,
+    BEST_RATE_OVER, COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, DECIDED_FOR, HIGH_OF_GOAL, INSIDE_MIN,
+    LOW_OF_GOAL, ONE_OF_GOAL_MAX, PASSED_OF_WAIT, QUEUE_MIN, RATE_OVER, REFUSALS_OF_ANSWERS, STALLED_BELOW,
+    TOLD_FOR, TOO_OLD_OF_GOAL,
 };
 
 /// Queries that are let in or refused together, on all coordinators.
@@ -64,8 +64,8 @@ pub struct Gate {
     lingering: BTreeMap<Ticket, Inside>,
     /// Oldest first.
     held: VecDeque<Held>,
-    /// The cohorts whose later queries pass at once, oldest first.
-    begun: VecDeque<(Cohort, Duration)>,
+    /// The cohorts whose later queries pass or are refused at once, oldest first.
+    decided: VecDeque<(Cohort, Decision, Duration)>,
     is_open: bool,
     /// Of queries, and of their estimated costs.
     answers: Rate,
@@ -79,6 +79,14 @@ pub struct Gate {
     queue: usize,
     last_tick: Duration,
     last_shed: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Decision {
+    /// While the gate was idle, which says nothing to other coordinators.
+    Passed,
+    LetIn,
+    Shed,
 }
 
 struct Inside {
@@ -115,13 +123,13 @@ impl Cohort {
 
 impl Gate {
     pub fn new(now: Duration, rules: Rules) -> Gate {
-        let (inside, lingering, held, begun, answers, work, refusals, surge) = Default::default();
+        let (inside, lingering, held, decided, answers, work, refusals, surge) = Default::default();
         Gate {
             rules,
             inside,
             lingering,
             held,
-            begun,
+            decided,
             is_open: false,
             answers,
             work,
@@ -144,10 +152,12 @@ impl Gate {
 
     /// For the other coordinators.
     pub fn report(&self) -> GateReport {
-        let lately = self.begun.iter().filter(|(_, at)| self.last_tick < *at + TOLD_FOR);
-        let cohorts = lately.map(|(cohort, _)| cohort.0).collect();
+        let lately = self.decided.iter().filter(|(.., at)| self.last_tick < *at + TOLD_FOR);
+        let [cohorts, shed] = [Decision::LetIn, Decision::Shed].map(|decision| {
+            lately.clone().filter(|it| it.1 == decision).map(|(cohort, ..)| cohort.0).collect()
+        });
         let is_refusing = self.last_shed.is_some_and(|at| self.last_tick < at + TOLD_FOR);
-        GateReport { queue: self.queue, answers_a_second: self.answers.recent(), cohorts, is_refusing }
+        GateReport { queue: self.queue, answers_a_second: self.answers.recent(), cohorts, shed, is_refusing }
     }
 
     pub fn approach(
@@ -157,7 +167,14 @@ impl Gate {
         cohort: Cohort,
         behind: Behind,
     ) -> Vec<Verdict> {
-        if !self.is_holding() || self.has_begun(cohort) && !self.is_overrun() {
+        let decision = self.decision(cohort);
+        if decision == Some(Decision::Shed) && self.surge.is_shedding() {
+            return vec![(ticket, Err(shed()))];
+        }
+        if !self.is_holding() || decision.is_some_and(|it| it != Decision::Shed) && !self.is_overrun() {
+            if decision.is_none() {
+                self.decide(now, cohort, Decision::Passed);
+            }
             self.inside.insert(ticket, Inside { since: now, cost_us: None });
             return vec![(ticket, Ok(()))];
         }
@@ -201,11 +218,16 @@ impl Gate {
         self.fill(now, behind)
     }
 
-    /// Another coordinator has let these in.
-    pub fn follow(&mut self, now: Duration, cohorts: &[u64]) -> Vec<Verdict> {
+    /// Decides as another coordinator has.
+    pub fn follow(&mut self, now: Duration, report: &GateReport) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
-        for cohort in cohorts.iter().copied().map(Cohort) {
-            if self.is_holding() && !self.has_begun(cohort) && !self.is_overrun() {
+        for cohort in report.shed.iter().copied().map(Cohort) {
+            if self.surge.is_shedding() && self.decision(cohort).is_none() {
+                verdicts.extend(self.refuse(now, cohort, shed()));
+            }
+        }
+        for cohort in report.cohorts.iter().copied().map(Cohort) {
+            if self.is_holding() && self.decision(cohort).is_none() && !self.is_overrun() {
                 verdicts.extend(self.begin(now, cohort));
             }
         }
@@ -219,7 +241,7 @@ impl Gate {
             .into_iter()
             .for_each(|rate| rate.tick(elapsed));
         self.lingering.extend(self.inside.extract_if(.., |_, it| now >= it.since + goal * COUNTS_FOR_GOALS));
-        self.begun.retain(|(_, at)| now < *at + goal);
+        self.decided.retain(|(.., at)| now < *at + DECIDED_FOR);
         self.queue = if self.is_underused(behind) { 0 } else { self.queries() };
         // One gate that held queries back alone would only leave the cores to the others' queries.
         let answers = self.answers.recent() + others.answers_a_second;
@@ -243,8 +265,7 @@ impl Gate {
             } else if !self.is_holding() {
                 self.let_in(now, 0)
             } else if is_shedding && waited >= goal.mul_f64(TOO_OLD_OF_GOAL) {
-                let more = "busy: more queries arrive than the cluster can answer; try again in 5 s";
-                self.refuse_oldest(now, Code::Busy.error(more))
+                self.refuse_oldest(now, shed())
             } else {
                 break;
             });
@@ -257,8 +278,15 @@ impl Gate {
         self.surge.is_holding()
     }
 
-    fn has_begun(&self, cohort: Cohort) -> bool {
-        self.begun.iter().any(|(begun, _)| *begun == cohort)
+    fn decision(&self, cohort: Cohort) -> Option<Decision> {
+        self.decided.iter().rfind(|it| it.0 == cohort).map(|it| it.1)
+    }
+
+    fn decide(&mut self, now: Duration, cohort: Cohort, decision: Decision) {
+        if self.decided.len() == COHORTS_MAX {
+            self.decided.pop_front();
+        }
+        self.decided.push_back((cohort, decision, now));
     }
 
     /// The part of the goal that those inside would take, and none while they are too few to keep the cores busy.
@@ -301,10 +329,7 @@ impl Gate {
     }
 
     fn begin(&mut self, now: Duration, cohort: Cohort) -> Vec<Verdict> {
-        if self.begun.len() == COHORTS_MAX {
-            self.begun.pop_front();
-        }
-        self.begun.push_back((cohort, now));
+        self.decide(now, cohort, Decision::LetIn);
         let at = self.held.iter().rposition(|held| held.cohort == cohort);
         at.map(|at| self.let_in(now, at)).unwrap_or_default()
     }
@@ -318,9 +343,20 @@ impl Gate {
     fn refuse_oldest(&mut self, now: Duration, error: berth_types::Error) -> Vec<Verdict> {
         self.surge.note_refusal(now);
         self.last_shed = self.surge.is_shedding().then_some(now);
-        let tickets = self.held.pop_front().expect("one is held").tickets;
+        self.refuse(now, self.held.front().expect("one is held").cohort, error)
+    }
+
+    fn refuse(&mut self, now: Duration, cohort: Cohort, error: berth_types::Error) -> Vec<Verdict> {
+        self.decide(now, cohort, Decision::Shed);
+        let at = self.held.iter().position(|held| held.cohort == cohort);
+        let tickets = at.and_then(|at| self.held.remove(at)).map(|held| held.tickets).unwrap_or_default();
         tickets.into_iter().map(|ticket| (ticket, Err(error.clone()))).collect()
     }
+}
+
+fn shed() -> berth_types::Error {
+    let again = DECIDED_FOR.as_secs();
+    Code::Busy.error(format!("busy: more queries arrive than the cluster can answer; try again in {again} s"))
 }
 
 impl Rate {

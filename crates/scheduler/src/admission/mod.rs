@@ -292,8 +292,7 @@ impl AdmissionQueue {
 
     /// Takes another coordinator's [`report`](Self::report).
     pub fn observe(&mut self, now: Duration, report: InFlight) -> Vec<Verdict> {
-        let follow =
-            |share: &ShareInFlight| Some(self.gates.get_mut(&share.id)?.follow(now, &share.gate.cohorts));
+        let follow = |share: &ShareInFlight| Some(self.gates.get_mut(&share.id)?.follow(now, &share.gate));
         let verdicts = report.shares.iter().filter_map(follow).flatten().collect();
         self.others.insert(report.coordinator, (now, report));
         self.add_up_reports();
