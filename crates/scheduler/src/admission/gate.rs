@@ -83,7 +83,7 @@ pub struct Gate {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Decision {
-    /// While the gate was idle, which says nothing to other coordinators.
+    /// A named page began while the gate was idle, which says nothing to other coordinators.
     Passed,
     LetIn,
     Shed,
@@ -111,13 +111,19 @@ struct Rate {
 }
 
 impl Cohort {
+    const NAMED: u64 = 1 << 63;
+
     /// A page's tiles come within moments. Clocks that differ cost some pages of an overload, and nothing else.
     pub fn at(since_1970: Duration) -> Cohort {
         Cohort((since_1970.as_micros() / COHORT.as_micros()) as u64)
     }
 
     pub fn named(page: &str) -> Cohort {
-        Cohort(page.bytes().fold(0, |digest, byte| hash::mix(digest ^ u64::from(byte))))
+        Cohort(page.bytes().fold(0, |digest, byte| hash::mix(digest ^ u64::from(byte))) | Self::NAMED)
+    }
+
+    fn is_named(self) -> bool {
+        self.0 & Self::NAMED != 0
     }
 }
 
@@ -172,7 +178,7 @@ impl Gate {
             return vec![(ticket, Err(shed()))];
         }
         if !self.is_holding() || decision.is_some_and(|it| it != Decision::Shed) && !self.is_overrun() {
-            if decision.is_none() {
+            if decision.is_none() && cohort.is_named() {
                 self.decide(now, cohort, Decision::Passed);
             }
             self.inside.insert(ticket, Inside { since: now, cost_us: None });
