@@ -18,7 +18,8 @@ def cluster(tmp_path_factory):
     flags = settings("threads=1", "running-max=2 waiting-max=32")
     with Cluster(tmp_path_factory.mktemp("cluster"), workers=1, flags=flags) as cluster:
         cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT generate_series(1, 400) AS x")
-        cluster.sql("CREATE USER ann PASSWORD 'ann'; GRANT SELECT ON t TO ann")
+        cluster.sql("CREATE TABLE keyed (id int PRIMARY KEY); INSERT INTO keyed VALUES (1)")
+        cluster.sql("CREATE USER ann PASSWORD 'ann'; GRANT SELECT ON t, keyed TO ann")
         cluster.sql("ALTER ROLE ann SET berth.query_cache TO off")
         yield cluster
     assert not cluster.panics()
@@ -42,10 +43,17 @@ def test_an_overload_is_shed_and_answers_stay_right(cluster):
                         shed.set()
                     stop.wait(0.1)
 
-    with ThreadPoolExecutor(CLIENTS) as pool:
+    with ThreadPoolExecutor(CLIENTS) as pool, cluster.connect(user="ann", password="ann") as program:
+        assert ask(program, "SELECT id FROM keyed WHERE id = 1") == [(1,)]
         clients = [pool.submit(client, number) for number in range(CLIENTS)]
         try:
             wait_until(answered.is_set, "an answer beside refusals at the gate", timeout=180)
+            for key in range(2, 8):
+                try:
+                    assert program.execute(f"SELECT id FROM keyed WHERE id = {key}").fetchall() == []
+                except psycopg.errors.InsufficientResources as error:
+                    # Admission, with its room for two, may still refuse it.
+                    assert SHED not in str(error), "the gate has refused a lookup"
             # Another role has a gate of its own.
             assert cluster.sql("SELECT count(*) FROM system.workers") == [(1,)]
         finally:

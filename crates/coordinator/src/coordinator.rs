@@ -30,6 +30,7 @@ use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
 use crate::history_queue::Queue;
+use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 use crate::planners::Planners;
 use crate::plans::Plans;
@@ -104,6 +105,7 @@ pub struct Coordinator {
     pub(crate) proofs: Proofs,
     pub(crate) flights: Flights,
     pub(crate) dashboards: Dashboards,
+    pub(crate) lookups: Lookups,
     health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
@@ -188,6 +190,7 @@ impl Coordinator {
             proofs: Proofs::new(&mut registry),
             flights,
             dashboards: Dashboards::default(),
+            lookups: Lookups::new(),
             descriptions: Descriptions::new(plans_bytes / PLANS_OVER_DESCRIPTIONS),
             plans: Plans::new(
                 planners.clone(),

@@ -26,6 +26,7 @@ mod history;
 mod history_queue;
 mod history_table;
 mod impact;
+mod lookups;
 mod metrics;
 mod overview;
 mod peers;

@@ -101,6 +101,7 @@ impl Coordinator {
             }
             let held_for = pass.as_ref().map_or(Duration::ZERO, |pass| pass.held_for);
             let planned = self.plan(request, &live).await?;
+            self.lookups.note(&planned.0);
             if planned.0.tables().any(|table| table.is_system()) {
                 self.catch_up_query_history().await;
             }

@@ -54,6 +54,9 @@ impl Coordinator {
         if !may_read_tables(&request.source) || share.limits.concurrency.is_some() {
             return Ok(None);
         }
+        if request.settings.page.is_none() && self.lookups.has(request.source.text()) {
+            return Ok(None);
+        }
         let by_time = || Cohort::at(UNIX_EPOCH.elapsed().unwrap_or_default());
         let cohort = request.settings.page.as_deref().map_or_else(by_time, Cohort::named);
         let mut passing = pin!(self.admission.approach(live.id.sequence, (group, share), cohort, refused_at));
