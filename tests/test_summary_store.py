@@ -144,7 +144,7 @@ def test_a_summary_is_corrected_for_a_large_broadcast_and_each_filter_of_that_ha
         f"SELECT line, sum(units) FROM lines JOIN flags USING (id) WHERE day >= '2019-03-01' AND flag <> {flag} GROUP BY 1"
         for flag in (1, 2)
     )
-    assert ("bit_or" in str(mart.db.execute(f"EXPLAIN {one}").fetchall())) == as_bitmaps
+    assert ("key_bitmap" in str(mart.db.execute(f"EXPLAIN {one}").fetchall())) == as_bitmaps
     for sql in one, another:
         mart.warm(sql)
     mart.db.execute("UPDATE flags SET flag = id % 2 + 1 WHERE id % 9999 = 0; DELETE FROM flags WHERE id = 60000")

@@ -109,7 +109,19 @@ def test_every_kind_of_join_is_right_with_bitmaps(db, duckdb):
     for sql, dimension, key in itertools.product(JOINS, ["dense", "sparse", "repeated"], ["f.k", "f.h", "f.h * 2"]):
         db.execute(overrides.statements(overrides.draw(rng) | FORCED))
         plans.append(checked_plan(db, duckdb, sql.format(d=dimension, key=key)))
-    assert sum("bit_or" in plan for plan in plans) > len(plans) / 2
+    assert sum("key_bitmap" in plan for plan in plans) > len(plans) / 2
+
+
+@pytest.mark.parametrize("labels", [1, 3, 15, 16, 255, 256])
+def test_bitmaps_of_any_density_are_right_with_any_number_of_labels_and_when_they_spill(db, duckdb, labels):
+    # Half of the keys have one label. The last block has only a few.
+    label = f"CASE WHEN k % 2 = 0 THEN 0 ELSE k / 2 % {labels} END"
+    dimension = f"(SELECT k, {label} AS label FROM large WHERE k % 11 <> 0 AND k < 196700) d"
+    sql = f"SELECT label, count(*), sum(id) FROM facts LEFT JOIN {dimension} USING (k) WHERE day < 9 GROUP BY 1"
+    duckdb.execute("SET integer_division = true")
+    db.execute(overrides.statements(FORCED))
+    assert "key_bitmap" in checked_plan(db, duckdb, sql)
+    duckdb.execute("RESET integer_division")
 
 
 def test_facts_stay_in_place_beside_a_large_dimension_and_see_its_changes(db, duckdb):
@@ -118,8 +130,8 @@ def test_facts_stay_in_place_beside_a_large_dimension_and_see_its_changes(db, du
         db.execute(change)
         duckdb.execute(change)
         plan = checked_plan(db, duckdb, sql)
-        assert "bit_or" in plan and "bucket shuffle" not in plan, plan
-    assert "bit_or" not in checked_plan(db, duckdb, "SELECT max(name) FROM facts JOIN large USING (k)")
+        assert "key_bitmap" in plan and "bucket shuffle" not in plan, plan
+    assert "key_bitmap" not in checked_plan(db, duckdb, "SELECT max(name) FROM facts JOIN large USING (k)")
 
 
 def test_only_aggregates_of_the_same_rows_are_added_up_from_each_other(db, duckdb):

@@ -26,6 +26,7 @@ mod steps;
 mod waiting;
 
 pub use berth_sql::bounds::meter::on_long_poll;
+pub use berth_sql::functions::aggregate::key_bitmaps;
 pub use fragment_plan::{FragmentPlan, RunContext};
 pub use local::run_locally;
 pub use memory::{FirstInLine, MEMORY_WAIT_MAX, Memory, QueryMemory, Reservation, Transit, Turn};

@@ -168,6 +168,8 @@ pub struct Correction {
 pub enum Subtraction {
     Count,
     CountsByValue,
+    /// A bitmap of keys, each of which only one row has.
+    UniqueKeys,
     /// Or an average. One call counts its terms, and if they are floats, two more have the greatest magnitude
     /// and the number of all that it ever had.
     Sum {

@@ -3,12 +3,12 @@
 use std::num::Wrapping;
 use std::sync::Arc;
 
-use arrow::array::{Array, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{concat_batches, filter_record_batch, take_record_batch};
 use arrow::datatypes::{Field, Schema};
 use arrow::row::{RowConverter, Rows, SortField};
 use berth_columns::{Chunk, Column, Numbers};
-use berth_exec::{Chunks, Reservation};
+use berth_exec::{Chunks, Reservation, key_bitmaps};
 use berth_types::{Error, Result, batch_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
@@ -103,19 +103,20 @@ pub fn differing(both: [&RecordBatch; 2]) -> Result<Vec<RecordBatch>> {
 
 /// The keys that are in just one version of some [bitmaps](berth_types::JoinLink::bitmap), given the rows that differ.
 pub fn flipped_keys(rows: &RecordBatch, upper_bits: usize, bitmap: usize) -> Result<Vec<i64>> {
-    let (mut labels, mut flipped) = (rows.clone(), FxHashMap::<(Digest, i64), i64>::default());
-    let words = integers(&labels.remove_column(bitmap));
-    for (group, word) in digests(&labels, berth_types::hash::seed())?
-        .into_iter()
-        .zip(integers(rows.column(upper_bits)))
-        .zip(words)
-    {
-        *flipped.entry(group).or_default() ^= word;
+    let (mut labels, mut versions) = (rows.clone(), FxHashMap::<(Digest, i64), Vec<&[u8]>>::default());
+    labels.remove_column(bitmap);
+    let groups =
+        digests(&labels, berth_types::hash::seed())?.into_iter().zip(integers(rows.column(upper_bits)));
+    for (group, bytes) in groups.zip(rows.column(bitmap).as_binary::<i32>()) {
+        versions.entry(group).or_default().extend(bytes);
     }
-    let keys = |((_, upper), word): ((Digest, i64), i64)| {
-        (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| upper << 6 | bit)
-    };
-    Ok(flipped.into_iter().flat_map(keys).collect())
+    let mut keys = Vec::new();
+    for ((_, block), own) in versions {
+        key_bitmaps::flipped(own.into_iter(), |at| {
+            keys.push(block << key_bitmaps::BLOCK_BITS | i64::from(at))
+        });
+    }
+    Ok(keys)
 }
 
 /// The values of a column of integers, with any number for a NULL.

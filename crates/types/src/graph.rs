@@ -159,8 +159,8 @@ pub struct JoinLink {
     /// Positions in the two inputs' batches. The integers' widths may differ.
     pub column: usize,
     pub scan_column: usize,
-    /// If a row stands for up to 64 integers: the position of a word that has a bit for each, and serves for nothing else.
-    /// `column` then has their upper bits, and no two rows differ only in their words.
+    /// If a row stands for many integers of one block: the position of their bitmap, which serves for nothing else.
+    /// `column` then has their upper bits, and no two rows differ only in their bitmaps.
     pub bitmap: Option<usize>,
 }
 

@@ -126,7 +126,7 @@ impl Distributor<'_> {
 
     pub(super) fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
-        let keeps_values = |call| listed(call).is_some() || is_of_distinct(call) || counts_by_value(call);
+        let keeps_values = |call| listed(call).is_some() || is_of_distinct(call) || packs_values(call);
         let lists = aggregate.calls.iter().filter(|(_, call)| keeps_values(call)).count();
         let values = distinct_values(&aggregate, &input.tree) + lists as f64 * input.tree.rows();
         let combinations =
@@ -187,8 +187,8 @@ fn listed(call: &Expr) -> Option<&AggregateFunctionParams> {
     (call.func.name() == "array_agg" && !call.params.distinct).then_some(&call.params)
 }
 
-fn counts_by_value(call: &Expr) -> bool {
-    matches!(call, Expr::AggregateFunction(call) if call.func.name() == "counts_by_value")
+fn packs_values(call: &Expr) -> bool {
+    matches!(call, Expr::AggregateFunction(call) if ["counts_by_value", "key_bitmap"].contains(&call.func.name()))
 }
 
 fn needs_sorted_rows(call: &Expr) -> bool {

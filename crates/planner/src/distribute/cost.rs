@@ -101,14 +101,12 @@ impl Costs {
         }
     }
 
-    /// The cost of making `groups` of so many `rows`, in two phases, and of broadcasting those to `reader`.
-    pub fn grouped_broadcast(&self, rows: f64, groups: Volume, reader: &Distribution) -> f64 {
-        let partial =
-            Volume { rows: self.after_runs(self.tables(groups.distribution), rows, groups.rows), ..groups };
+    /// The cost of making `bitmaps` of so many `keys`, in two phases, and of broadcasting those to `reader`.
+    pub fn bitmaps_broadcast(&self, keys: f64, bitmaps: Volume, reader: &Distribution) -> f64 {
+        let rows = self.after_runs(self.tables(bitmaps.distribution), keys, bitmaps.rows);
+        let partial = Volume { rows, row_bytes: bitmaps.row_bytes.min(2.0 * keys / rows), ..bitmaps };
         let shuffle = Route::Partitions { space: Space::Hash, by: Vec::new() };
-        rows * PROBE_ROW_NS
-            + self.bring(partial, Some(&shuffle), reader)
-            + self.bring(groups, Some(&Route::Broadcast), reader)
+        self.bring(partial, Some(&shuffle), reader) + self.bring(bitmaps, Some(&Route::Broadcast), reader)
     }
 
     /// From how many rows of `sent` a broadcast to `reader` costs twice as much as a shuffle of the side that would stay.

@@ -42,7 +42,7 @@ impl Distributor<'_> {
 
         let reduced = [0, 1].map(|side| self.reduced(&join, side, inputs[side].clone()));
         let exchanges = self.choose_exchanges(pairing, [reduced[0].volume(), reduced[1].volume()]);
-        if let Some((join, inputs)) = self.with_key_bitmaps(&join, &inputs, needed, exchanges.cost) {
+        if let Some((join, inputs)) = self.with_key_bitmaps(&join, &inputs, needed, &exchanges) {
             let mut joined = self.join(join, inputs, needed);
             let node = Rc::make_mut(&mut joined.tree);
             node.estimate = estimate.estimate.clone();

@@ -1,52 +1,55 @@
 //! Broadcasts a large dimension as bitmaps of its keys, so that the facts stay where they are (journal/key-bitmaps.md).
 //!
-//! Surrogate keys lie close together. So one row can stand for all of 64 neighbouring keys that have the same *labels*,
+//! Surrogate keys lie close together. So one row can stand for all the keys of a block that have the same *labels*,
 //! which are the dimension's columns that are read above the join.
 //!
 //! ```text
 //!  facts JOIN dimension ON fact_key = key
 //!
-//!  facts JOIN (SELECT labels, key >> 6 AS word, bit_or(1 << key) AS bitmap FROM dimension GROUP BY labels, word)
-//!        ON fact_key >> 6 = word AND (bitmap >> fact_key) & 1 = 1
+//!  facts JOIN (SELECT labels, key >> 16 AS block, key_bitmap(key) AS bitmap FROM dimension GROUP BY labels, block)
+//!        ON fact_key >> 16 = block AND has_key(bitmap, fact_key)
 //! ```
 //!
-//! A shift takes only the low six bits of its count. The executor has a quick way for such a join.
+//! The executor has a way of its own for such a join.
 //!
 //! Invariant: a bitmap forgets how often it has had a key. So the keys are unique, or the join only asks whether one is there.
 
-use berth_sql::functions::number::bits::SHIFT_LEFT;
-use berth_sql::session::SESSION;
-use datafusion::logical_expr::lit;
+use berth_sql::functions::aggregate::key_bitmaps::{DENSE_BYTES, KEY_BITMAP};
 
 use super::cost::Volume;
+use super::join::JoinExchanges;
 use super::{Distributor, Placed, is_exact};
-use crate::tree::key_bitmaps::{has_key, word};
+use crate::JoinStrategy;
+use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
-/// Fewer are broadcast as they are in a few milliseconds. Their keys then also filter the scan of the facts.
-const ROWS_MIN: f64 = 150_000.0;
-/// Every worker holds them all, in about 100 bytes each. If they spilled, so would the facts.
-const BITMAPS_MAX: f64 = 200_000.0;
-/// A fact is tested against the bitmap of each combination of labels.
-const LABELS_MAX: f64 = 8.0;
+/// To all workers together. Fewer are broadcast as they are in a few milliseconds, and then also filter the facts' scan.
+const SENT_ROWS_MIN: f64 = 400_000.0;
+/// With fewer, a bitmap's row costs more than its keys do.
+const KEYS_FOR_EACH_BITMAP_MIN: f64 = 16.0;
+/// What a worker may have to hold of them, unless a query's memory is known. It then may take half of that.
+const BYTES_MAX: u64 = 32 << 20;
+/// Of a bitmap's row in the join's table.
+const ROW_BYTES: f64 = 100.0;
 /// Facts that move also lose their stored forms and their summary, which no cost counts.
-const COST_RATIO_MAX: f64 = 2.0;
+const MOVED_COST_RATIO: f64 = 3.0;
 
 impl Distributor<'_> {
-    /// The same join with one side as broadcast bitmaps, if that takes less than the `cost` of moving rows.
+    /// The same join with one side as broadcast bitmaps, if that takes less than the `usual` exchanges.
     pub(super) fn with_key_bitmaps(
         &mut self,
         join: &Join,
         inputs: &[Placed; 2],
         needed: &ColSet,
-        cost: f64,
+        usual: &JoinExchanges,
     ) -> Option<(Join, [Placed; 2])> {
         let options = self.options;
         let is_forced = options.always_split && options.join_filters == Some(true);
         let is_barred = options.for_export || options.join.is_some() || options.join_filters == Some(false);
         let [(left, right)] = join.key_columns()[..] else { return None };
         let are_integers = [left, right].iter().all(|key| self.columns.kind(*key).is_signed_integer());
-        if is_barred || cost == 0.0 || !are_integers || join.nulls_match || !join.conditions.is_empty() {
+        if is_barred || usual.cost == 0.0 || !are_integers || join.nulls_match || !join.conditions.is_empty()
+        {
             return None;
         }
         let offer = |side: usize| {
@@ -61,37 +64,42 @@ impl Distributor<'_> {
             if !is_right || !is_divided(distribution) || !is_divided(&facts.distribution) {
                 return None;
             }
-            let combinations = dimension.estimate.groups(&labels);
-            let words = dimension.estimate.value(&word([left, right][side])).distinct;
-            let label_bytes: f64 = labels.iter().map(|label| dimension.estimate.column(*label).bytes).sum();
-            let bitmaps = Volume { distribution, rows: combinations * words, row_bytes: 16.0 + label_bytes };
-            let own_cost = self.costs.grouped_broadcast(dimension.rows(), bitmaps, &facts.distribution);
-            let pays = own_cost < COST_RATIO_MAX * cost
-                && dimension.rows() >= ROWS_MIN
-                && bitmaps.rows <= BITMAPS_MAX
-                && combinations <= LABELS_MAX;
+            let (keys, combinations) = (dimension.rows(), dimension.estimate.groups(&labels));
+            let blocks = dimension.estimate.value(&block([left, right][side])).distinct;
+            let rows = combinations * blocks;
+            let bytes_of = |keys: f64| (2.0 * keys).min(rows * DENSE_BYTES as f64);
+            let bitmaps = Volume { distribution, rows, row_bytes: bytes_of(keys) / rows };
+            let own_cost = self.costs.bitmaps_broadcast(keys, bitmaps, &facts.distribution);
+            // If they spilled, so would the facts. Its filters may pass every row.
+            let rank_bits = (combinations + 2.0).log2().log2().ceil().exp2();
+            let held = bytes_of(dimension.largest_scan_rows())
+                + blocks * DENSE_BYTES as f64 * rank_bits
+                + rows * ROW_BYTES;
+            let ratio = if usual.strategy == JoinStrategy::Broadcast { 1.0 } else { MOVED_COST_RATIO };
+            let pays = own_cost < ratio * usual.cost
+                && keys * self.costs.workers >= SENT_ROWS_MIN
+                && keys >= KEYS_FOR_EACH_BITMAP_MIN * rows
+                && held <= options.memory_bytes.map_or(BYTES_MAX, |bytes| bytes / 2) as f64;
             (pays || is_forced).then_some((side, labels, own_cost))
         };
         let (side, labels, _) = (0..2).filter_map(offer).min_by(|a, b| a.2.total_cmp(&b.2))?;
 
         let (key, fact_key) = if side == 0 { (left, right) } else { (right, left) };
         let (mut of_dimension, mut of_facts, mut calls) = (Vec::new(), Vec::new(), Vec::new());
-        let own_word = self.columns.holding(word(key), &mut of_dimension);
-        let fact_word = self.columns.holding(word(fact_key), &mut of_facts);
-        let bit = self.columns.holding(SHIFT_LEFT.call(vec![lit(1i64), key.expr()]), &mut of_dimension);
-        let bitmap = SESSION.aggregate_functions().get("bit_or")?.call(vec![bit.expr()]);
-        let bitmap = self.columns.holding(bitmap, &mut calls);
+        let own_block = self.columns.holding(block(key), &mut of_dimension);
+        let fact_block = self.columns.holding(block(fact_key), &mut of_facts);
+        let bitmap = self.columns.holding(KEY_BITMAP.call(vec![key.expr()]), &mut calls);
 
         let rows = self.compute(inputs[side].clone(), &of_dimension);
         let bitmaps =
-            self.in_two_phases(Aggregate::new([vec![own_word], labels].concat(), calls), rows, vec![]);
+            self.in_two_phases(Aggregate::new([vec![own_block], labels].concat(), calls), rows, vec![]);
         let mut sides =
             [self.send(bitmaps, &Route::Broadcast), self.compute(inputs[1 - side].clone(), &of_facts)];
-        let mut words = [own_word.expr(), fact_word.expr()];
+        let mut blocks = [own_block.expr(), fact_block.expr()];
         sides.swap(0, side);
-        words.swap(0, side);
+        blocks.swap(0, side);
         Some((
-            Join { keys: vec![words.into()], conditions: vec![has_key(bitmap, fact_key)], ..join.clone() },
+            Join { keys: vec![blocks.into()], conditions: vec![has_key(bitmap, fact_key)], ..join.clone() },
             sides,
         ))
     }

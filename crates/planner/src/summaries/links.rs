@@ -2,11 +2,10 @@
 //!
 //! Invariant: every column that is followed here has the key's value or is NULL, and a NULL matches nothing.
 
-use arrow::datatypes::DataType;
 use berth_types::JoinLink;
 
 use super::Path;
-use crate::tree::key_bitmaps::{has_key, word};
+use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase};
 
 impl Path<'_> {
@@ -40,7 +39,7 @@ impl Path<'_> {
                         bitmap: None,
                     }));
                 }
-                links.extend(to_bitmaps(node, side, start + (1 - side) * on_left, &keys, columns));
+                links.extend(to_bitmaps(node, side, start + (1 - side) * on_left, &keys));
             }
             keys.extend(copies);
         }
@@ -49,13 +48,7 @@ impl Path<'_> {
 }
 
 /// If `node` tests one of the scan's `keys` against the bitmaps that `input` has.
-fn to_bitmaps(
-    node: &Node,
-    side: usize,
-    input: usize,
-    keys: &[(Col, usize)],
-    columns: &Columns,
-) -> Option<JoinLink> {
+fn to_bitmaps(node: &Node, side: usize, input: usize, keys: &[(Col, usize)]) -> Option<JoinLink> {
     let (facts, sent) = (&node.inputs[side], &node.inputs[1 - side]);
     let (Op::Join(join), Op::Exchange { .. }) = (&node.op, &sent.op) else { return None };
     let Node {
@@ -68,21 +61,18 @@ fn to_bitmaps(
     };
     let ([(bitmap, _)], [condition]) = (&calls[..], &join.conditions[..]) else { return None };
     let &(key, scan_column) = keys.iter().find(|(key, _)| *condition == has_key(*bitmap, *key))?;
-    let is_word = |column: Col| {
+    let is_block = |column: Col| {
         let computes =
-            |node: &Node| matches!(&node.op, Op::Compute(values) if values.contains(&(column, word(key))));
+            |node: &Node| matches!(&node.op, Op::Compute(values) if values.contains(&(column, block(key))));
         facts.operators().into_iter().any(computes)
     };
-    let words = equalities(join).find(|pair| is_word(pair[side]))?;
-    if *columns.kind(*bitmap) != DataType::Int64 || !columns.kind(words[1 - side]).is_integer() {
-        return None;
-    }
+    let own_block = equalities(join).find(|pair| is_block(pair[side]))?[1 - side];
     let position = |column: &Col| output.iter().position(|own| own == column);
     let is_only_tested = !node.output.contains(bitmap) && join.keys.len() == 1;
-    (is_only_tested && groups.contains(&words[1 - side]) && groups.iter().all(|group| output.contains(group)))
+    (is_only_tested && groups.contains(&own_block) && groups.iter().all(|group| output.contains(group)))
         .then_some(JoinLink {
             input,
-            column: position(&words[1 - side])?,
+            column: position(&own_block)?,
             scan_column,
             bitmap: Some(position(bitmap)?),
         })

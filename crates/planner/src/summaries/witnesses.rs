@@ -47,6 +47,9 @@ impl Path<'_> {
         let term = match (call.func.name(), &call.params.args[..]) {
             ("count", _) => return Some(Subtraction::Count),
             ("counts_by_value", _) => return Some(Subtraction::CountsByValue),
+            ("key_bitmap", [key]) if self.has_each_once(Col::of(key)?, columns) => {
+                return Some(Subtraction::UniqueKeys);
+            }
             ("min" | "max" | "bool_and" | "bool_or", _) => return Some(Subtraction::Extreme),
             ("sum" | "avg", [term]) => term,
             _ => return None,
@@ -67,6 +70,10 @@ impl Path<'_> {
             all.len() - 1
         });
         Some(Subtraction::Sum { terms, bounds: Some(bounds) })
+    }
+
+    fn has_each_once(&self, key: Col, columns: &Columns) -> bool {
+        self.above.last().map_or(self.leaf, |(node, _)| node).is_unique_by(&[key].into(), columns)
     }
 
     /// It may say no where it could say yes. No join on the path extends the scan's rows with NULLs.

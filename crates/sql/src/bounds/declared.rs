@@ -35,7 +35,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical float_bits nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
          fit_varchar fit_char pad_chars cut_varchar cut_char round_timestamps items_at_zone
-         counted_percentile_cont counted_percentile_disc cast_row row_is_null row_is_not_null row_with_chars
+         counted_percentile_cont counted_percentile_disc has_key cast_row row_is_null row_is_not_null row_with_chars
          numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number",
     ),
     (CostBound::Expands, "ask_catalog tell_catalog items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
@@ -88,7 +88,7 @@ const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value 
     bit_and bit_or bit_xor counts_by_value array_agg string_agg median percentile_cont var var_pop stddev stddev_pop covar_samp
     covar_pop corr regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy
     approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
-    sum_in_order sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
+    key_bitmap sum_in_order sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
     row_number rank dense_rank percent_rank cume_dist ntile lag lead lag_by_row lead_by_row nth_value_by_row
     lag_ignoring_nulls lead_ignoring_nulls first_value_ignoring_nulls last_value_ignoring_nulls nth_value_ignoring_nulls";
 

@@ -66,6 +66,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     aggregate::histogram::BINS,
     aggregate::histogram::ENDS,
     aggregate::histogram::STARTS,
+    aggregate::key_bitmaps::HAS_KEY,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,
@@ -192,7 +193,10 @@ pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     let checked = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked);
     checked
         .chain([aggregate::zoned_frame::function(), aggregate::in_order::function()])
-        .chain([aggregate::counts_by_value::COUNTS_BY_VALUE.clone()])
+        .chain([
+            aggregate::counts_by_value::COUNTS_BY_VALUE.clone(),
+            aggregate::key_bitmaps::KEY_BITMAP.clone(),
+        ])
         .chain(aggregate::distinct_numerics::functions())
         .collect()
 }

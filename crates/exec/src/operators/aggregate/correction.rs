@@ -11,7 +11,7 @@ use arrow::compute::kernels::numeric::sub;
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{cast, filter_record_batch, is_null, nullif, take};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use berth_sql::functions::aggregate::counts_by_value;
+use berth_sql::functions::aggregate::{counts_by_value, key_bitmaps};
 use berth_sql::functions::number::arithmetic::Arithmetic;
 use berth_types::NUMERIC;
 use datafusion::error::Result;
@@ -58,6 +58,7 @@ impl Aggregate {
                     Subtraction::Count => Some(minus(all, &gone)?),
                     Subtraction::Bound => continue,
                     Subtraction::CountsByValue => counts_by_value::without(all, &gone)?,
+                    Subtraction::UniqueKeys => Some(key_bitmaps::without(all, &gone)),
                     Subtraction::Extreme => keeps_extremes(all, &gone, &remains).then(|| all.clone()),
                     // It can overflow only if the sum of the remaining rows does, which reading them will tell.
                     Subtraction::Sum { terms, bounds } if let Ok(left) = minus(all, &gone) => {

@@ -1,96 +1,165 @@
-//! A join whose condition asks for one bit of the build row: `(bitmap >> position) & 1 = 1`.
+//! A join whose condition is `has_key(bitmap, key)`, and whose one key is that key's block.
 //!
-//! The planner sends a large dimension in that form. If no two rows with one key have a bit in common, a probe row has
-//! one partner at most, and is looked up. Otherwise the condition is tested pair by pair, as any other is.
+//! The planner sends a large dimension [in that form](berth_sql::functions::aggregate::key_bitmaps). The bitmaps of a block
+//! have no key in common, so they become one *page*, with a few bits for each key: the *rank* among them of the bitmap
+//! that has it, or zero. A probe row then finds its partner with one read of a page.
+//!
+//! ```text
+//!  build rows of the block    a: {1, 4}   b: {0}   c: {3}          its page    2 1 0 3 1 0 0 …
+//! ```
+//!
+//! Such a join never builds on the other side, since its pairs would take a thousand times as long to test. It spills only
+//! when it must, since all the facts then do.
 
-use arrow::datatypes::DataType;
-use berth_columns::{Chunk, simd};
-use berth_sql::functions::number::bits::SHIFT_RIGHT;
-use datafusion::logical_expr::Operator;
+use std::collections::HashMap;
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray};
+use berth_columns::{Numbers, bits, simd};
+use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_KEYS, Bitmap, DENSE_BYTES, HAS_KEY};
+use datafusion::common::internal_err;
+use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::physical_expr::expressions::Column;
 
-use super::columns::{BUILD, Columns, PROBE};
-use super::table::{JoinTable, without_nulls};
+use super::columns::Columns;
+use super::table::without_nulls;
+use crate::memory::Share;
+use crate::operators::Expr;
 use crate::operators::fast_paths::bare;
-use crate::operators::{Expr, whole_number};
+use crate::quantum::pause;
 
-/// Each row of the longest chain costs a pass over all probe rows.
-const CHAIN_MAX: usize = 16;
+/// A block whose bitmaps are smaller still beside its page has its keys in a hash table.
+const PAGE_OVER_BITMAPS_MAX: usize = 32;
+/// Of a hash table, for each byte of a list.
+const HASHED_BYTES: usize = 16;
+const WORD_BITS: usize = u32::BITS as usize;
 
 pub(super) struct Bitmaps {
-    /// By link: a build row's bitmap, and the link after it. A search stays at link zero, which has every bit.
-    bitmaps: Vec<u64>,
-    next: Vec<u32>,
-    longest_chain: usize,
-    /// The probe side's column.
-    positions: usize,
+    /// The first page is all zeros, and stands for every block that has none.
+    pages: Vec<u32>,
+    /// A rank has two to this many bits.
+    width: u32,
+    /// By the link that stands for a block: where its page starts, and where its rows do in `links`.
+    starts: Vec<[u32; 2]>,
+    /// For each block a zero, and then its rows' links by rank.
+    links: Vec<u32>,
+    /// By the link that stands for a block without a page, and a place.
+    hashed: HashMap<(u32, u16), u32>,
 }
 
 impl Bitmaps {
-    /// `table` is of the `build` rows. It asks `may_take` for its bytes.
-    pub fn new(
-        (condition, columns): &(Expr, Columns),
-        build: &Chunk,
-        table: &JoinTable,
-        may_take: impl FnOnce(usize) -> bool,
-    ) -> Option<Bitmaps> {
-        let [(BUILD, at), (PROBE, positions)] = tested_bit(condition)?.map(|at| columns.sources[at]) else {
-            return None;
-        };
-        let bytes = build.rows * (size_of::<u64>() + size_of::<u32>());
-        let values = build.columns[at].to_numbers()?;
-        if values.kind != DataType::Int64 || values.nulls.is_some() || !table.is_dense() || !may_take(bytes) {
-            return None;
-        }
-        let bitmaps = [vec![u64::MAX], values.map(|bitmap| bitmap as u64)].concat();
-        let (mut next, mut longest_chain) = (vec![0; bitmaps.len()], 0);
-        for chain in table.chains() {
-            let (mut seen, mut last) = (0, None);
-            for (link, length) in chain.map(|row| row as usize + 1).zip(1..) {
-                if seen & bitmaps[link] != 0 || length > CHAIN_MAX {
-                    return None;
+    /// `bitmaps` has the build rows' in parts, and `blocks` the link that stands for each row's block, or zero.
+    pub async fn new(bitmaps: &[ArrayRef], blocks: &[u32], share: &mut Share) -> Result<Bitmaps> {
+        let bitmaps = bitmaps.iter().flat_map(|part| part.as_binary::<i32>()).map(Option::unwrap_or_default);
+        let mut rows =
+            Vec::from_iter(blocks.iter().copied().zip(1u32..).zip(bitmaps).filter(|it| it.0.0 != 0));
+        rows.sort_unstable_by_key(|(links, _)| *links);
+        let each = Vec::from_iter(rows.chunk_by(|a, b| a.0.0 == b.0.0));
+        let ranks = each.iter().map(|own| own.len()).max().unwrap_or(1);
+        let width = (ranks.ilog2() + 1).next_power_of_two().ilog2();
+        let bytes_of = |own: &[(_, &[u8])]| own.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        let has_page = |own: &[_]| PAGE_OVER_BITMAPS_MAX * bytes_of(own) >= DENSE_BYTES << width;
+        let (page_words, pages) =
+            ((BLOCK_KEYS << width) / WORD_BITS, 1 + each.iter().filter(|own| has_page(own)).count());
+        let hashed_bytes: usize = each.iter().filter(|own| !has_page(own)).map(|own| bytes_of(own)).sum();
+        share.require(
+            (pages * page_words + 4 * blocks.len()) * size_of::<u32>() + HASHED_BYTES * hashed_bytes,
+        )?;
+
+        let (starts, pages) = (vec![[0; 2]; blocks.len() + 1], vec![0; pages * page_words]);
+        let mut all = Bitmaps { pages, width, starts, links: vec![0], hashed: HashMap::new() };
+        let (mut next_page, mut clashes) = (page_words, u32::try_from(all.pages.len()).is_err());
+        for own in each {
+            let ((block, _), _) = own[0];
+            if has_page(own) {
+                all.starts[block as usize] = [next_page as u32, all.links.len() as u32];
+                all.links.extend([0].into_iter().chain(own.iter().map(|((_, link), _)| *link)));
+                for (rank, (_, bytes)) in (1..).zip(own) {
+                    clashes |= all.mark(next_page..next_page + page_words, Bitmap::of(bytes), rank);
                 }
-                if let Some(before) = last.replace(link) {
-                    next[before] = link as u32;
+                next_page += page_words;
+            } else {
+                for ((_, link), bytes) in own {
+                    Bitmap::of(bytes)
+                        .for_each(|at| clashes |= all.hashed.insert((block, at), *link).is_some());
                 }
-                (seen, longest_chain) = (seen | bitmaps[link], longest_chain.max(length));
             }
+            pause().await;
         }
-        Some(Bitmaps { bitmaps, next, longest_chain, positions })
+        if clashes { internal_err!("two bitmaps of a join have the same key") } else { Ok(all) }
     }
 
-    /// Moves each of `links` from the first build row with its row's key to the one that has its bit, or to zero.
-    pub fn follow(&self, mut links: Vec<u32>, rows: &Chunk) -> Vec<u32> {
-        let positions = rows.columns[self.positions].to_numbers().expect("a shift is by an integer");
-        let shifts = positions.map(|position| position as u8);
-        let mut are_set = vec![false; links.len()];
-        for links_left in (0..self.longest_chain).rev() {
-            simd!({
-                let (bitmaps, next) = (&self.bitmaps[..], &self.next[..self.bitmaps.len()]);
-                let last = bitmaps.len().checked_sub(1).expect("it has link zero");
-                for ((is_set, link), shift) in are_set.iter_mut().zip(&links).zip(&shifts) {
-                    *is_set = bitmaps[(*link as usize).min(last)].wrapping_shr((*shift).into()) & 1 == 1;
-                }
-                for (link, is_set) in links.iter_mut().zip(&are_set) {
-                    let after = if links_left > 0 { next[(*link as usize).min(last)] } else { 0 };
-                    *link = std::hint::select_unpredictable(*is_set, *link, after);
-                }
-            });
+    /// Says whether one of its keys had a rank already.
+    fn mark(&mut self, page: Range<usize>, bitmap: Bitmap, rank: u32) -> bool {
+        let (width, mask, mut clashes, page) = (self.width, self.mask(), 0, &mut self.pages[page]);
+        match bitmap {
+            Bitmap::Dense(words) if width <= 2 => {
+                // Each step moves the upper half of every run of bits away from the lower.
+                let spread = |bits: u32| {
+                    let steps = [(8, 0x00ff_00ff), (4, 0x0f0f_0f0f), (2, 0x3333_3333), (1, 0x5555_5555u32)];
+                    steps.into_iter().fold(bits, |bits, (by, kept)| (bits | bits << by) & kept)
+                };
+                let mut add = |word: &mut u32, ones: u32| {
+                    clashes |= *word & ones.wrapping_mul(mask);
+                    *word |= ones.wrapping_mul(rank);
+                };
+                let bytes = words.as_flattened();
+                simd!(match width {
+                    0 => (page.iter_mut().zip(bytes.as_chunks().0))
+                        .for_each(|(word, bits)| add(word, u32::from_le_bytes(*bits))),
+                    1 => (page.iter_mut().zip(bytes.as_chunks().0))
+                        .for_each(|(word, bits)| add(word, spread(u16::from_le_bytes(*bits).into()))),
+                    _ => page
+                        .iter_mut()
+                        .zip(bytes)
+                        .for_each(|(word, bits)| add(word, spread(spread((*bits).into())))),
+                });
+            }
+            _ => bitmap.for_each(|place| {
+                let bit = usize::from(place) << width;
+                let (word, shift) = (&mut page[bit / WORD_BITS], bit % WORD_BITS);
+                clashes |= *word >> shift & mask;
+                *word |= rank << shift;
+            }),
         }
-        without_nulls(links, &positions.nulls)
+        clashes != 0
+    }
+
+    fn mask(&self) -> u32 {
+        u32::MAX >> (u32::BITS - (1 << self.width))
+    }
+
+    /// The link of each key's partner, or zero. `blocks` has the link that stands for its block.
+    pub fn partners(&self, blocks: Vec<u32>, keys: &Numbers) -> Vec<u32> {
+        let (places, mut partners) = (keys.map(|key| key as u16), vec![0; blocks.len()]);
+        simd!({
+            let (pages, starts, links) = (&self.pages[..], &self.starts[..], &self.links[..]);
+            let (width, mask) = (self.width, self.mask());
+            let last = |count: usize| count.checked_sub(1).expect("each has that of no block");
+            let (last_word, last_block, last_link) =
+                (last(pages.len()), last(starts.len()), last(links.len()));
+            for ((partner, block), place) in partners.iter_mut().zip(&blocks).zip(&places) {
+                let [page, first] = starts[(*block as usize).min(last_block)];
+                let bit = u32::from(*place).wrapping_shl(width);
+                let word = pages[(page.wrapping_add(bit / u32::BITS) as usize).min(last_word)];
+                *partner = links[(first.wrapping_add(word.wrapping_shr(bit) & mask) as usize).min(last_link)];
+            }
+        });
+        if !self.hashed.is_empty() {
+            for row in bits::test(&partners, |link| link == 0).set_indices() {
+                if blocks[row] != 0 && self.starts[blocks[row] as usize][0] == 0 {
+                    partners[row] = self.hashed.get(&(blocks[row], places[row])).copied().unwrap_or(0);
+                }
+            }
+        }
+        without_nulls(partners, &keys.nulls)
     }
 }
 
-/// The columns of the bitmap and of the position.
-fn tested_bit(condition: &Expr) -> Option<[usize; 2]> {
-    fn beside_one(expr: &Expr, operator: Operator) -> Option<&Expr> {
-        let binary = bare(expr).downcast_ref::<BinaryExpr>().filter(|binary| *binary.op() == operator)?;
-        (whole_number(bare(binary.right()).downcast_ref::<Literal>()?.value())? == 1).then(|| binary.left())
-    }
-    let shifted = beside_one(beside_one(condition, Operator::Eq)?, Operator::BitwiseAnd)?;
-    let call =
-        bare(shifted).downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == SHIFT_RIGHT.name)?;
-    let column = |at: usize| Some(call.args()[at].downcast_ref::<Column>()?.index());
+/// The side and the column of the bitmap, and those of the key.
+pub(super) fn tested((condition, columns): &(Expr, Columns)) -> Option<[(usize, usize); 2]> {
+    let call = bare(condition).downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == HAS_KEY.name)?;
+    let column = |at: usize| Some(columns.sources[call.args()[at].downcast_ref::<Column>()?.index()]);
     Some([column(0)?, column(1)?])
 }

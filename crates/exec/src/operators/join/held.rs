@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, NullBufferBuilder, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, NullBufferBuilder, new_empty_array, new_null_array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema};
@@ -53,6 +53,15 @@ pub(super) fn compacted(rows: &Chunk) -> (Chunk, usize) {
 }
 
 impl Held {
+    /// One part for each chunk. It leaves NULLs there.
+    pub fn take_column(&mut self, at: usize) -> Vec<ArrayRef> {
+        let parts = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.columns[at].to_arrow()));
+        for (chunk, part) in self.chunks.iter_mut().zip(&parts) {
+            chunk.columns[at] = Column::Plain(new_null_array(part.data_type(), part.len()));
+        }
+        parts
+    }
+
     /// The values of a column of integers, dates or timestamps, without its NULLs.
     pub fn whole_numbers(&self, at: usize) -> Option<Vec<i64>> {
         let (mut all, mut count) = (vec![0; self.rows], 0);

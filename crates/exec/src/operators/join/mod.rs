@@ -61,7 +61,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Grain};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
-use berth_types::{RuntimeFilter, Test};
+use berth_types::{RuntimeFilter, Test, column_bytes};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
@@ -96,6 +96,8 @@ struct Join {
     /// What a pair with equal keys must also satisfy, and the columns that it reads.
     condition: Option<(Expr, Columns)>,
     bounds: Vec<Bound>,
+    /// If the condition tests [bitmaps]: their column, and the probe side's column of keys.
+    bitmaps: Option<[usize; 2]>,
     output: Columns,
     emits_pairs: bool,
     /// In one batch.
@@ -144,15 +146,18 @@ pub(super) fn compile(
         preserves: step.preserves[side],
         may_reread: step.may_reread[side],
     });
-    Ok(Arc::new(Join {
+    let tested = condition.as_ref().and_then(bitmaps::tested);
+    let join = Join {
         sides,
+        bitmaps: tested.map(|[(_, bitmaps), (_, keys)]| [bitmaps, keys]),
         nulls_match: step.nulls_match,
         bounds: Bound::all(&condition),
         condition,
         output,
         emits_pairs: step.emits_pairs,
         pairs_max,
-    }))
+    };
+    Ok(Arc::new(if matches!(tested, Some([(PROBE, _), _])) { join.swapped() } else { join }))
 }
 
 impl Operator for Join {
@@ -245,12 +250,18 @@ impl Join {
                 }
                 let mut filters_share = run.share();
                 let runtime_filters = self.runtime_filters(&rows, &mut filters_share);
-                if shared.is_none() && rows.rows >= SWAPPED_ROWS_MIN {
+                if shared.is_none() && rows.rows >= SWAPPED_ROWS_MIN && self.bitmaps.is_none() {
                     let probe = self.read(PROBE, run, [for_probe, runtime_filters].concat(), grains);
                     return Box::pin(self.on_smaller_side((rows, probe), run, grains.is_some(), output))
                         .await;
                 }
-                let built = self.index(rows, grains.is_some(), Some(run)).await?.map(|mut built| {
+                let built = match self.bitmaps {
+                    Some([at, _]) => {
+                        Box::pin(self.index_bitmaps((rows, at), grains.is_some(), run, &mut share)).await?
+                    }
+                    None => self.index(rows, grains.is_some(), Some(run)).await?,
+                };
+                let built = built.map(|mut built| {
                     built.shares.extend([share, filters_share]);
                     Arc::new(Built { runtime_filters, ..built })
                 });
@@ -385,10 +396,14 @@ impl Join {
                 + Keys::bytes(&rows, schema, keys, self.nulls_match)
                 + Bound::bytes(&self.bounds, count, own);
             let total = held.bytes + more + JoinTable::bytes(held.rows + count);
+            let mut fits = |bytes| match self.bitmaps {
+                Some(_) => Ok(share.require(bytes).is_ok()),
+                None => share.fits(bytes),
+            };
             if held.rows == 0 && within.is_none() {
                 share.require(total)?;
             } else if total > BUILD_BYTES_MAX
-                || !share.fits(total).or_else(|cause| within.map(|_| false).ok_or(cause))?
+                || !fits(total).or_else(|cause| within.map(|_| false).ok_or(cause))?
             {
                 input.put_back(whole);
                 break;
@@ -416,12 +431,34 @@ impl Join {
             shares.last_mut().is_some_and(|share: &mut Share| share.fits(bytes).unwrap_or(false))
         };
         let table = JoinTable::build(keys, rows.rows, self.nulls_match, &mut may_take).await?;
-        let bitmaps = self.condition.as_ref().and_then(|it| Bitmaps::new(it, &rows, &table, &mut may_take));
         let rows = BuildRows { rows, keeps_forms };
         let only_looks_up =
             self.emits_pairs && self.condition.is_none() && self.sides[BUILD].preserves.is_none();
         let by_key = if only_looks_up { ByKey::new((&rows, &table), &self.output, may_take)? } else { None };
-        Ok(Some(Built { rows, table, bitmaps, by_key, runtime_filters: Vec::new(), shares }))
+        Ok(Some(Built { rows, table, bitmaps: None, by_key, runtime_filters: Vec::new(), shares }))
+    }
+
+    /// The same for `rows` that have bitmaps `at` a position. They are in `share`, and their bitmaps are freed.
+    async fn index_bitmaps(
+        &self,
+        (mut rows, at): (Held, usize),
+        keeps_forms: bool,
+        run: &Run,
+        share: &mut Share,
+    ) -> Result<Option<Built>> {
+        let parts = rows.take_column(at);
+        // Its pages take about the room that was kept for a copy of them.
+        let (bitmaps_bytes, held_bytes) =
+            (parts.iter().map(column_bytes).sum(), rows.bytes + JoinTable::bytes(rows.rows));
+        share.require(held_bytes.saturating_sub(bitmaps_bytes))?;
+        let Some(mut built) = self.index(rows, keeps_forms, Some(run)).await? else { return Ok(None) };
+        let (Built { rows: BuildRows { rows, .. }, table, .. }, mut own) = (&built, run.share());
+        let blocks = self.sides[BUILD].keys.iter().map(|key| rows.columns[*key].clone()).collect();
+        built.bitmaps =
+            Some(Bitmaps::new(&parts, &table.look_up(table.keys_of(blocks, rows.rows)?), &mut own).await?);
+        built.shares.push(own);
+        share.require(held_bytes.saturating_sub(2 * bitmaps_bytes))?;
+        Ok(Some(built))
     }
 
     /// For each key of a plain type, a filter that passes the `build` side's values, if memory allows.

@@ -95,6 +95,7 @@ impl Join {
             |side: &usize| self.sides[1 - side].may_reread && self.sides[1 - side].preserves.is_none();
         let is_promising = first.rows >= PART_ROWS / 2
             && !self.nulls_match
+            && self.bitmaps.is_none()
             && self.sides[BUILD].keys.iter().any(is_in_order);
         [BUILD, PROBE].into_iter().find(may_stream).filter(|_| is_promising)
     }

@@ -166,8 +166,9 @@ impl<'a> Prober<'a> {
             return Ok(if let Some(matched) = matched { all.filter(matched.inner())? } else { Some(all) });
         }
         let (join, mut partners) = (self.join, self.links(rows)?);
-        if let Some(bitmaps) = &self.built.bitmaps {
-            partners = bitmaps.follow(partners, rows);
+        if let Some((bitmaps, [_, keys])) = self.built.bitmaps.as_ref().zip(join.bitmaps) {
+            partners =
+                bitmaps.partners(partners, &rows.columns[keys].to_numbers().expect("they are integers"));
         }
         let must_test = join.condition.is_some() && self.built.bitmaps.is_none();
         let mut matched = bits::test(&partners, |link| link != 0);

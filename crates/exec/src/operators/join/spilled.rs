@@ -47,7 +47,7 @@ impl Join {
         let probe = self.partition(PROBE, (Held::default(), &mut probe), 0, run, &mut share).await?;
         let (mut pending, swapped) = (pairs([build, probe], 1), self.swapped());
         while let Some(Pair { sides, level, is_hot }) = pending.pop() {
-            let is_swapped = weight(&sides[PROBE]) < weight(&sides[BUILD]);
+            let is_swapped = self.bitmaps.is_none() && weight(&sides[PROBE]) < weight(&sides[BUILD]);
             let (join, [build, probe]) =
                 if is_swapped { (&swapped, [&sides[1], &sides[0]]) } else { (self, sides.each_ref()) };
             let (mut rest, mut marks) = (Reader::new(chunks(build.read())), Vec::new());
@@ -68,7 +68,11 @@ impl Join {
             }
             loop {
                 let is_last = !rest.has_more().await?;
-                if let Some(built) = join.index(part, false, None).await? {
+                let built = match join.bitmaps.filter(|_| is_last && marks.is_empty()) {
+                    Some([at, _]) => join.index_bitmaps((part, at), false, run, &mut share).await?,
+                    None => join.index(part, false, None).await?,
+                };
+                if let Some(built) = built {
                     let mut prober = Prober::new(join, built.into()).await?;
                     prober.probe_all(chunks(probe.read()), Some((&mut marks, is_last)), output).await?;
                 }

@@ -144,11 +144,6 @@ impl JoinTable {
         std::iter::successors(link.checked_sub(1), |row| self.next[*row as usize].checked_sub(1))
     }
 
-    /// Whether all the rows of a chain have the same key.
-    pub fn is_dense(&self) -> bool {
-        self.dense.is_some()
-    }
-
     pub fn can_look_up(&self, any_match_will_do: bool) -> bool {
         self.is_unique || any_match_will_do && self.keys.hashes_are_exact()
     }

@@ -13,6 +13,7 @@ mod frames;
 pub mod histogram;
 pub mod in_order;
 mod interval_totals;
+pub mod key_bitmaps;
 mod numerics;
 pub mod sets;
 mod statistics;
