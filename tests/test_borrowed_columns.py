@@ -40,6 +40,14 @@ def test_one_query_leaves_a_column_for_all_others(mart):
     assert set(check(mart, other)) == {"read"}
 
 
+def test_a_lender_that_was_to_join_a_dimension_first_still_lends(mart):
+    sql = """SELECT tier, channel, sum(units) FROM lines l JOIN orders o USING (account, id)
+             JOIN accounts a ON a.account = o.account WHERE units + o.id <> 5 GROUP BY 1, 2"""
+    assert check(mart, sql) == {"read": LINES, "made": LINES}
+    mart.db.execute("UPDATE accounts SET tier = 'another' WHERE account = 7")
+    assert check(mart, sql) == {"read": LINES}
+
+
 def test_only_a_changed_value_has_columns_made_again_and_only_near_its_key(mart):
     check(mart, BY_CHANNEL)
     mart.db.execute("UPDATE orders SET total = 0 WHERE id % 100 = 1")

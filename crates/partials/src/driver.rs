@@ -19,8 +19,8 @@ pub trait Driver: Send + Sync + 'static {
     /// What a scan reads of a bucket, or all that it reads if its table is replicated. `None` if that is nothing.
     fn contents(&self, input: usize, bucket: Bucket) -> Option<&Contents>;
 
-    /// The number of rows in an exchange, or zero for a scan.
-    fn received_rows(&self, input: usize) -> u64;
+    /// The rows and the bytes of an exchange, or zeros for a scan.
+    fn received(&self, input: usize) -> [u64; 2];
 
     /// An input's rows in these buckets, which ascend.
     fn open(&self, request: Request, buckets: &[Bucket]) -> Chunks;

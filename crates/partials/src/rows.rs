@@ -3,12 +3,15 @@
 use std::num::Wrapping;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, RecordBatch, RecordBatchOptions, UInt32Array,
+};
 use arrow::compute::{concat_batches, filter_record_batch, take_record_batch};
 use arrow::datatypes::{Field, Schema};
 use arrow::row::{RowConverter, Rows, SortField};
 use berth_columns::{Chunk, Column, Numbers};
 use berth_exec::{Chunks, Reservation, key_bitmaps};
+use berth_types::hash::seed;
 use berth_types::{Error, Result, batch_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
@@ -71,7 +74,7 @@ pub fn chunks(batches: Vec<RecordBatch>) -> Chunks {
 /// One for each row.
 pub fn digests(batch: &RecordBatch, seed: u64) -> Result<Vec<Digest>> {
     let digest = |bytes: &[u8]| Wrapping(xxh3_128_with_seed(bytes, seed));
-    Ok(match comparable(batch)? {
+    Ok(match comparable(batch, seed)? {
         Some(rows) => rows.iter().map(|row| digest(row.data())).collect(),
         None => vec![digest(&[]); batch.num_rows()],
     })
@@ -83,7 +86,7 @@ pub fn digest(batches: &[RecordBatch], seed: u64) -> Result<Digest> {
 
 /// The rows that one of the two has more often than the other, each at least once.
 pub fn differing(both: [&RecordBatch; 2]) -> Result<Vec<RecordBatch>> {
-    let [Some(old), Some(new)] = &[comparable(both[0])?, comparable(both[1])?] else {
+    let [Some(old), Some(new)] = &[comparable(both[0], seed())?, comparable(both[1], seed())?] else {
         return Ok(both.into_iter().filter(|batch| batch.num_rows() > 0).cloned().collect());
     };
     // Equal rows are counted under the first of them.
@@ -105,8 +108,7 @@ pub fn differing(both: [&RecordBatch; 2]) -> Result<Vec<RecordBatch>> {
 pub fn flipped_keys(rows: &RecordBatch, upper_bits: usize, bitmap: usize) -> Result<Vec<i64>> {
     let (mut labels, mut versions) = (rows.clone(), FxHashMap::<(Digest, i64), Vec<&[u8]>>::default());
     labels.remove_column(bitmap);
-    let groups =
-        digests(&labels, berth_types::hash::seed())?.into_iter().zip(integers(rows.column(upper_bits)));
+    let groups = digests(&labels, seed())?.into_iter().zip(integers(rows.column(upper_bits)));
     for (group, bytes) in groups.zip(rows.column(bitmap).as_binary::<i32>()) {
         versions.entry(group).or_default().extend(bytes);
     }
@@ -141,17 +143,21 @@ pub fn take(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     take_record_batch(batch, &UInt32Array::from(rows)).map_err(Error::internal)
 }
 
-/// `None` without columns.
-fn comparable(batch: &RecordBatch) -> Result<Option<Rows>> {
-    let fields =
-        Vec::from_iter(batch.columns().iter().map(|column| SortField::new(column.data_type().clone())));
-    let convert = || RowConverter::new(fields)?.convert_columns(batch.columns());
+/// `None` without columns. A bitmap takes ten times as long to convert as to digest.
+fn comparable(batch: &RecordBatch, seed: u64) -> Result<Option<Rows>> {
+    let digest = |bytes: Option<&[u8]>| Some(xxh3_128_with_seed(bytes?, seed) as i128);
+    let columns = Vec::from_iter(batch.columns().iter().map(|column| match column.as_binary_opt::<i32>() {
+        Some(bytes) => Arc::new(Decimal128Array::from_iter(bytes.iter().map(digest))) as ArrayRef,
+        None => column.clone(),
+    }));
+    let fields = Vec::from_iter(columns.iter().map(|column| SortField::new(column.data_type().clone())));
+    let convert = || RowConverter::new(fields)?.convert_columns(&columns);
     (batch.num_columns() > 0).then(convert).transpose().map_err(Error::internal)
 }
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, Float64Array};
+    use arrow::array::Float64Array;
 
     use super::*;
 

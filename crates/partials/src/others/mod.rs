@@ -104,7 +104,7 @@ impl Others {
             let links = others.links(input);
             let Input::Scan(scan) = summary.input(input) else {
                 let rows_max = (scan_rows / SCANNED_FOR_EACH_NAMED).clamp(WRITTEN_ROWS_MAX, PIECE_ROWS_MAX);
-                (driver.received_rows(input) <= rows_max).then(|| others.small.push(input))?;
+                (small::as_rows(driver.received(input)) <= rows_max).then(|| others.small.push(input))?;
                 continue;
             };
             let rows_in = |bucket: &Bucket| {

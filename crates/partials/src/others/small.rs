@@ -16,6 +16,13 @@ use crate::summary::{Summary, decode};
 pub const PIECE_ROWS_MAX: u64 = 160_000;
 /// A larger piece goes to disk only when it is met again, since each change would write it anew.
 pub const WRITTEN_ROWS_MAX: u64 = 32_768;
+/// Longer rows, such as bitmaps of keys, count as several.
+const ROW_BYTES: u64 = 64;
+
+/// Of so many rows and bytes.
+pub fn as_rows([rows, bytes]: [u64; 2]) -> u64 {
+    rows.max(bytes / ROW_BYTES)
+}
 
 /// The names of an input's pieces in `buckets`. `None` if they do not fit in memory.
 pub async fn pieces(summary: &Summary, index: usize, buckets: &[Bucket]) -> Result<Option<Vec<Key>>> {
@@ -65,8 +72,10 @@ pub fn keep(
         return Ok(true);
     }
     let piece = piece()?;
-    let is_kept = summary.store.remember(name, summary.shared(input, encode(&piece)?));
-    Ok(is_kept && (piece.num_rows() as u64 > WRITTEN_ROWS_MAX || summary.store.touch(name)))
+    let bytes = encode(&piece)?;
+    let rows = as_rows([piece.num_rows() as u64, bytes.len() as u64]);
+    let is_kept = summary.store.remember(name, summary.shared(input, bytes));
+    Ok(is_kept && (rows > WRITTEN_ROWS_MAX || summary.store.touch(name)))
 }
 
 /// The rows in which two lists of pieces differ. The tiles of a page mostly ask for the same.

@@ -16,6 +16,7 @@ use std::rc::Rc;
 
 use berth_types::{BucketSet, ColumnType, Layout};
 use datafusion::common::JoinType;
+use datafusion::logical_expr::Expr;
 
 use crate::tree::loans::{Lending, scan_below};
 use crate::tree::{Col, ColSet, Columns, Join, Node, Op, Scan, Side, Tree};
@@ -57,13 +58,14 @@ impl Rule<'_> {
         let inputs = Vec::from_iter(tree.inputs.iter().map(|input| self.everywhere(input, done)));
         let is_same = inputs.iter().zip(&tree.inputs).all(|(new, old)| Rc::ptr_eq(new, old));
         let node = if is_same { tree.clone() } else { Rc::new(Node { inputs, ..Node::clone(tree) }) };
-        let node = (0..2).find_map(|side| self.lent_by(&node, side)).unwrap_or(node);
+        let node = (0..2).find_map(|side| self.lent_by(&node, side, 1.0)).unwrap_or(node);
         done.insert(Rc::as_ptr(tree), node.clone());
         node
     }
 
-    /// The same rows as `node`, if that is a join whose input with this number can lend to the other.
-    fn lent_by(&self, node: &Node, side: usize) -> Option<Tree> {
+    /// The same rows as `node`, if that is a join whose input with this number can lend to the other. Joins above it
+    /// leave this `part` of its rows.
+    fn lent_by(&self, node: &Node, side: usize, part: f64) -> Option<Tree> {
         let Op::Join(join @ Join { strategy: Some(JoinStrategy::Colocated), nulls_match: false, .. }) =
             &node.op
         else {
@@ -74,6 +76,9 @@ impl Rule<'_> {
             ..if side == 1 { join.clone() } else { join.swapped() }
         };
         let (facts, lender) = (&node.inputs[1 - side], &node.inputs[side]);
+        if matches!(lender.op, Op::Join(_)) {
+            return self.lent_from_below(node, side, part);
+        }
         let scan = scan_below(lender).filter(|_| lender.is_scan() && lender.is_repeatable(self.columns))?;
         let is_copy = |node: &&Node| match &node.op {
             Op::Compute(values) => values.iter().all(|(_, value)| self.columns.unchanged(value).is_some()),
@@ -88,20 +93,38 @@ impl Rule<'_> {
             return None;
         }
         let needed = node.output.iter().copied().chain(Col::used_by(&join.conditions)).collect();
-        let mut tree = self.sunk(
+        let tree = self.sunk(
             Join { conditions: Vec::new(), ..join.clone() },
             [facts, lender],
             &needed,
-            facts.rows(),
+            part * facts.rows(),
         )?;
-        if !join.conditions.is_empty() {
-            tree = Node::new(Op::Filter(join.conditions), vec![tree]);
+        Some(in_place_of(node, tree, &join.conditions))
+    }
+
+    /// The same where the lender has been joined to a dimension first. That join then comes afterwards.
+    fn lent_from_below(&self, node: &Node, side: usize, part: f64) -> Option<Tree> {
+        let (facts, joined) = (&node.inputs[1 - side], &node.inputs[side]);
+        let (Op::Join(join), Op::Join(own)) = (&node.op, &joined.op) else { return None };
+        let is_movable =
+            |it: &Join| it.kind == JoinType::Inner && it.strategy != Some(JoinStrategy::Borrowed);
+        if !is_movable(join) || !is_movable(own) || !node.is_repeatable(self.columns) {
+            return None;
         }
-        Some(Rc::new(Node {
-            output: node.output.clone(),
-            estimate: node.estimate.clone(),
-            ..Node::clone(&tree)
-        }))
+        let at = usize::from(joined.inputs[0].largest_scan_rows() < joined.inputs[1].largest_scan_rows());
+        let (lender, dimension) = (&joined.inputs[at], &joined.inputs[1 - at]);
+        let lower = through(&if side == 0 { join.clone() } else { join.swapped() }, own, at);
+        // The facts' own keys need not be borrowed.
+        let upper = through(&if at == 0 { own.clone() } else { own.swapped() }, &lower, 1).swapped();
+        if !lender.has(&lower.key_columns().into_iter().map(|(key, _)| key).collect()) {
+            return None;
+        }
+        let needed = node.output.iter().copied().chain(Col::used_by(&join.conditions)).collect();
+        let lower = Op::Join(Join { conditions: Vec::new(), ..lower });
+        let lower = Node::new(lower, vec![lender.clone(), facts.clone()]).keep(&(&needed | &upper.uses()));
+        let lower = self.lent_by(&lower, 0, part * (joined.rows() / lender.rows()).min(1.0))?;
+        let tree = Node::new(Op::Join(upper), vec![dimension.clone(), lower]).keep(&needed);
+        Some(in_place_of(node, tree, &join.conditions))
     }
 
     /// `join` of the two, made as far down in `facts` as their scan. It gives the columns that are `needed`. Where it was
@@ -169,6 +192,14 @@ impl Rule<'_> {
             && keys.iter().all(are_comparable)
             && all.all(|at| !matches!(theirs.columns[at].kind, ColumnType::Decimal { precision: 19.., .. }))
     }
+}
+
+/// The rows of `tree` that pass `conditions`, which are those of `node`.
+fn in_place_of(node: &Node, mut tree: Tree, conditions: &[Expr]) -> Tree {
+    if !conditions.is_empty() {
+        tree = Node::new(Op::Filter(conditions.to_vec()), vec![tree]);
+    }
+    Rc::new(Node { output: node.output.clone(), estimate: node.estimate.clone(), ..Node::clone(&tree) })
 }
 
 /// `join`, with those of its left keys that `own` makes equal to a column of its input `side` replaced by that.

@@ -64,7 +64,7 @@ impl Costs {
     }
 
     /// How many times a table of a broadcast is built.
-    fn tables(&self, reader: &Distribution) -> f64 {
+    pub fn tables(&self, reader: &Distribution) -> f64 {
         self.width(reader, self.workers.max(TABLES_MIN))
     }
 

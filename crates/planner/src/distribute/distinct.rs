@@ -4,7 +4,7 @@
 //! Otherwise, where too many would meet in a few places, each argument is made distinct by a grouping of its
 //! own, and the results are joined on the groups.
 
-use berth_sql::functions::number::bits::SHIFT_RIGHT;
+use berth_sql::functions::aggregate::key_bitmaps::{KEY_BITMAP, KEY_COUNT};
 use berth_sql::session::SESSION;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Case, Expr, when};
@@ -77,7 +77,8 @@ impl Distributor<'_> {
         }
     }
 
-    /// An aggregate with one count of distinct integers, as the sum of their counts in each [slice](Node::slice_of).
+    /// An aggregate with one count of distinct integers, as the sum of the sizes of their bitmaps in each
+    /// [slice](Node::slice_of).
     pub(super) fn distinct_in_slices(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let mut arguments =
             aggregate.calls.iter().filter(|(_, call)| is_distinct(call)).map(|(_, call)| counted(call));
@@ -85,7 +86,6 @@ impl Distributor<'_> {
         if aggregate.sets.is_some()
             || !self.assumptions.are_on()
             || !arguments.all(|other| other == Some(value))
-            || is_sliced(aggregate, input)
         {
             return None;
         }
@@ -94,13 +94,22 @@ impl Distributor<'_> {
         for (column, call) in &aggregate.calls {
             levels.add(*column, call, None, self.columns)?;
         }
+        let mut counts = Vec::new();
+        for (column, call) in levels.below.iter_mut().filter(|(_, call)| is_distinct(call)) {
+            let Expr::AggregateFunction(AggregateFunction { func, params }) = call else { continue };
+            (*func, params.distinct) = (KEY_BITMAP.clone(), false);
+            let bitmap = self.columns.add_for(call).ok()?;
+            counts.push((std::mem::replace(column, bitmap), KEY_COUNT.call(vec![bitmap.expr()])));
+        }
         let finer = [&aggregate.groups[..], &[self.columns.holding(slice, &mut computed)]].concat();
         let slices = Node::new(
             Op::Aggregate(Aggregate::new(finer, levels.below)),
             vec![Node::compute(input.clone(), computed)],
         );
-        let sums =
-            Node::new(Op::Aggregate(Aggregate::new(aggregate.groups.clone(), levels.above)), vec![slices]);
+        let sums = Node::new(
+            Op::Aggregate(Aggregate::new(aggregate.groups.clone(), levels.above)),
+            vec![Node::compute(slices, counts)],
+        );
         Some(Node::compute(sums, levels.results))
     }
 
@@ -124,7 +133,6 @@ impl Distributor<'_> {
         if distinct_values(aggregate, input) <= merged_max.min(fitting)
             || !are_sets_slow
             || aggregate.sets.is_some()
-            || is_sliced(aggregate, input)
             || !input.is_repeatable(self.columns)
         {
             return None;
@@ -213,15 +221,6 @@ fn counted(call: &Expr) -> Option<Col> {
     let Expr::AggregateFunction(call) = call else { return None };
     let ("count", [argument]) = (call.func.name(), &call.params.args[..]) else { return None };
     Col::of(argument)
-}
-
-fn is_sliced(aggregate: &Aggregate, input: &Node) -> bool {
-    let is_slice = |(column, value): &(Col, Expr)| {
-        aggregate.groups.contains(column)
-            && matches!(value, Expr::ScalarFunction(shift) if shift.name() == SHIFT_RIGHT.name
-                && aggregate.calls.iter().any(|(_, call)| counted(call).is_some_and(|it| it.expr() == shift.args[0])))
-    };
-    matches!(&input.op, Op::Compute(values) if values.iter().any(is_slice))
 }
 
 pub fn is_distinct(call: &Expr) -> bool {

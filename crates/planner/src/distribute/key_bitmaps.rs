@@ -24,13 +24,15 @@ use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
 /// To all workers together. Fewer are broadcast as they are in a few milliseconds, and then also filter the facts' scan.
-const SENT_ROWS_MIN: f64 = 400_000.0;
+const SENT_ROWS_MIN: f64 = 600_000.0;
 /// With fewer, a bitmap's row costs more than its keys do.
 const KEYS_FOR_EACH_BITMAP_MIN: f64 = 16.0;
 /// What a worker may have to hold of them, unless a query's memory is known. It then may take half of that.
 const BYTES_MAX: u64 = 32 << 20;
 /// Of a bitmap's row in the join's table.
 const ROW_BYTES: f64 = 100.0;
+/// To put a key in its bitmap, beyond what any join spends on it: without labels, and with some.
+const KEY_NS: [f64; 2] = [3.0, 20.0];
 /// Facts that move also lose their stored forms and their summary, which no cost counts.
 const MOVED_COST_RATIO: f64 = 3.0;
 
@@ -69,7 +71,8 @@ impl Distributor<'_> {
             let rows = combinations * blocks;
             let bytes_of = |keys: f64| (2.0 * keys).min(rows * DENSE_BYTES as f64);
             let bitmaps = Volume { distribution, rows, row_bytes: bytes_of(keys) / rows };
-            let own_cost = self.costs.bitmaps_broadcast(keys, bitmaps, &facts.distribution);
+            let own_cost = self.costs.bitmaps_broadcast(keys, bitmaps, &facts.distribution)
+                + keys * KEY_NS[labels.len().min(1)];
             // If they spilled, so would the facts. Its filters may pass every row.
             let rank_bits = (combinations + 2.0).log2().log2().ceil().exp2();
             let held = bytes_of(dimension.largest_scan_rows())
@@ -77,7 +80,7 @@ impl Distributor<'_> {
                 + rows * ROW_BYTES;
             let ratio = if usual.strategy == JoinStrategy::Broadcast { 1.0 } else { MOVED_COST_RATIO };
             let pays = own_cost < ratio * usual.cost
-                && keys * self.costs.workers >= SENT_ROWS_MIN
+                && keys * self.costs.tables(&facts.distribution) >= SENT_ROWS_MIN
                 && keys >= KEYS_FOR_EACH_BITMAP_MIN * rows
                 && held <= options.memory_bytes.map_or(BYTES_MAX, |bytes| bytes / 2) as f64;
             (pays || is_forced).then_some((side, labels, own_cost))

@@ -72,7 +72,7 @@ impl<'a> Path<'a> {
             let rows = path.scan.rows_read();
             require(rows >= ROWS_MIN, "it reads few rows")?;
             require(
-                values(aggregate, below) * ROWS_PER_VALUE_MIN <= rows,
+                values(aggregate, below, columns) * ROWS_PER_VALUE_MIN <= rows,
                 "it has too many groups or values",
             )?;
         }
@@ -175,12 +175,15 @@ fn has_small_states(call: &Expr) -> bool {
 }
 
 /// About how many groups there are, or different values in them if the states hold those.
-fn values(aggregate: &Aggregate, below: &Node) -> f64 {
+fn values(aggregate: &Aggregate, below: &Node, columns: &Columns) -> f64 {
+    // A dimension's keys take a few bits each, and can be corrected.
+    let is_key = |value: &Expr| Col::of(value).is_some_and(|key| below.is_unique_by(&[key].into(), columns));
     let held = aggregate.calls.iter().filter_map(|(_, call)| match call {
         Expr::AggregateFunction(function)
             if function.params.distinct
                 || is_of_distinct(call)
-                || function.func.name() == "counts_by_value" =>
+                || function.func.name() == "counts_by_value"
+                || function.func.name() == "key_bitmap" && !is_key(&function.params.args[0]) =>
         {
             Some(function.params.args.iter().map(|value| below.estimate.value(value).distinct).product())
         }

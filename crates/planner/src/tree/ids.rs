@@ -1,5 +1,6 @@
 //! *Ids*: a bucketed table's columns of integers, never NULL, of which each value has only a few rows.
 
+use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_BITS, BLOCK_KEYS};
 use berth_sql::functions::number::bits::SHIFT_RIGHT;
 use berth_types::Layout;
 use datafusion::logical_expr::{Expr, lit};
@@ -9,9 +10,8 @@ use super::{Col, Columns, Node, Op, Scan, Side};
 const ROWS_FOR_EACH_ID_MAX: u64 = 32;
 /// Groups of fewer values shrink the rows well, and their summary can be corrected.
 const SLICED_VALUES_MIN: f64 = 100_000.0;
-const SLICE_SPAN: f64 = 65_536.0;
 /// With fewer, a set costs more than their groups do.
-const SLICE_VALUES_MIN: f64 = 128.0;
+const SLICE_VALUES_MIN: f64 = 32.0;
 
 impl Node {
     /// If `column` has only values of a bucketed table's: the scan that they come from, and their position in its batches.
@@ -47,8 +47,8 @@ impl Node {
         let (span, all) =
             (values.range.map(|(low, high)| high - low)?, (groups * values.distinct).min(self.rows()));
         let pays = values.distinct >= SLICED_VALUES_MIN
-            && all >= SLICE_VALUES_MIN * groups * (span / SLICE_SPAN).ceil();
-        let bits = if is_forced { 2 } else { SLICE_SPAN.log2() as i32 };
+            && all >= SLICE_VALUES_MIN * groups * (span / BLOCK_KEYS as f64).ceil();
+        let bits = if is_forced { 2 } else { BLOCK_BITS as i32 };
         // Values of the bucket key need not travel at all.
         (columns.kind(column).is_signed_integer()
             && matches!(&source.op, Op::Scan(scan) if !scan.is_bucketed_within(&[own]))

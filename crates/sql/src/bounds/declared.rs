@@ -35,7 +35,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical float_bits nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
          fit_varchar fit_char pad_chars cut_varchar cut_char round_timestamps items_at_zone
-         counted_percentile_cont counted_percentile_disc has_key cast_row row_is_null row_is_not_null row_with_chars
+         counted_percentile_cont counted_percentile_disc has_key key_count cast_row row_is_null row_is_not_null row_with_chars
          numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number",
     ),
     (CostBound::Expands, "ask_catalog tell_catalog items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident

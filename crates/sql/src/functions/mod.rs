@@ -67,6 +67,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     aggregate::histogram::ENDS,
     aggregate::histogram::STARTS,
     aggregate::key_bitmaps::HAS_KEY,
+    aggregate::key_bitmaps::KEY_COUNT,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,

@@ -88,8 +88,8 @@ impl berth_partials::Driver for Drivers {
         Some(&contents[buckets.binary_search(&if is_replicated { 0 } else { bucket }).ok()?])
     }
 
-    fn received_rows(&self, input: usize) -> u64 {
-        self.inputs[input].rows().map_or(0, |rows| rows.rows())
+    fn received(&self, input: usize) -> [u64; 2] {
+        self.inputs[input].rows().map_or([0; 2], |rows| [rows.rows(), rows.bytes()])
     }
 
     fn open(&self, request: Request, buckets: &[Bucket]) -> Chunks {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use berth_columns::{Chunk, Coded, Column, bits, simd};
 use datafusion::common::cast::as_boolean_array;
@@ -41,7 +41,7 @@ pub(super) struct Prober<'a> {
 struct Dictionary {
     entries: ArrayRef,
     rows_seen: usize,
-    /// Of each entry, once there have been as many rows.
+    /// Of each entry and then of NULL, once there have been as many rows.
     links: Vec<u32>,
 }
 
@@ -225,7 +225,7 @@ impl<'a> Prober<'a> {
     fn links(&mut self, rows: &Chunk) -> Result<Vec<u32>> {
         let table: &JoinTable = &self.built.table;
         let only_key = match self.join.sides[PROBE].keys[..] {
-            [key] if !self.join.nulls_match => Some(&rows.columns[key]),
+            [key] => Some(&rows.columns[key]),
             _ => None,
         };
         match only_key {
@@ -237,14 +237,17 @@ impl<'a> Prober<'a> {
                 *rows_seen += rows.rows;
                 if *rows_seen >= entries.len() {
                     if links.is_empty() {
-                        *links = table
-                            .look_up(table.keys_of(vec![Column::Plain(entries.clone())], entries.len())?);
+                        let of = |keys: ArrayRef| {
+                            table
+                                .keys_of(vec![Column::Plain(keys.clone())], keys.len())
+                                .map(|it| table.look_up(it))
+                        };
+                        *links = [of(entries.clone())?, of(new_null_array(entries.data_type(), 1))?].concat();
                     }
-                    let links = &links[..];
-                    return Ok(super::table::without_nulls(
-                        codes.map(move |code| links[code as usize]),
-                        nulls,
-                    ));
+                    let (links, of_null) = (&links[..], links[entries.len()]);
+                    let mut found = codes.map(move |code| links[code as usize]);
+                    nulls.iter().for_each(|nulls| bits::fill_others(&mut found, nulls.inner(), of_null));
+                    return Ok(found);
                 }
             }
             _ => {}

@@ -103,21 +103,13 @@ impl Exact {
         self.divided(divisor.units.only_value()?, 0, 0)
     }
 
-    /// Of integers, by a constant that is less than the bits of any.
+    /// Of integers, by a constant that is less than the bits in which any is shifted.
     pub fn shifted_right(self, count: Exact) -> Option<Exact> {
-        let by = count.units.only_value().filter(|by| (0..i16::BITS.into()).contains(by))? as u32;
+        let by = count.units.only_value().filter(|by| (0..i32::BITS.into()).contains(by))? as u32;
         let [least, greatest] = [self.units.least >> by, self.units.greatest >> by];
         let units = narrowest!([least, greatest], either_null(&self.units, &count.units), W => {
             self.units.map(move |value| W::of(value.wrapping_shr(by).wrapping_sub(least) as u64))
         });
-        Some(Exact { units, ..self })
-    }
-
-    /// Of a constant bigint.
-    pub fn shifted_left(self, counts: Exact) -> Option<Exact> {
-        let (value, nulls) = (self.units.only_value()?, either_null(&self.units, &counts.units));
-        let offsets = counts.units.map(move |count| value.wrapping_shl(count as u32) as u64).into();
-        let units = Numbers { base: 0, offsets, least: i64::MIN, greatest: i64::MAX, nulls, ..self.units };
         Some(Exact { units, ..self })
     }
 

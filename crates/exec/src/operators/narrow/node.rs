@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Schema};
 use berth_columns::{Coded, Column as Form};
 use berth_sql::bounds::sizes;
 use berth_sql::functions::aggregate::histogram::BIN;
-use berth_sql::functions::number::bits::{SHIFT_LEFT, SHIFT_RIGHT};
+use berth_sql::functions::number::bits::SHIFT_RIGHT;
 use berth_sql::functions::number::casts::{CAST, TO_NUMERIC};
 use berth_sql::functions::number::numerics::FIT;
 use berth_sql::functions::text::bit_strings::AS_INTEGER;
@@ -174,9 +174,6 @@ impl Operation {
                 "*" => (Exact::times, Some(long::times)),
                 "/" if kind.is_integer() && right.is::<Literal>() => (Exact::over, None),
                 _ if name == SHIFT_RIGHT.name && right.is::<Literal>() => (Exact::shifted_right, None),
-                _ if name == SHIFT_LEFT.name && *kind == DataType::Int64 && left.is::<Literal>() => {
-                    (Exact::shifted_left, None)
-                }
                 _ => return None,
             };
             Some(Operation::Arithmetic(

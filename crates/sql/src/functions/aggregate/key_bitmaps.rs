@@ -1,4 +1,4 @@
-//! Sets of integer keys, by which a large dimension travels (journal/key-bitmaps.md). Only the planner calls these.
+//! Sets of integer keys, as which a large dimension or the ids of a distinct count travel (journal/key-bitmaps.md). Only the planner calls these.
 //!
 //! A *block* is 65,536 neighbouring keys, and a key's *place* in it is its low 16 bits. A *bitmap* is some places of one
 //! block: a bit for each, or else a list of two bytes each if that is shorter. Its length tells which.
@@ -7,9 +7,10 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
+use berth_columns::bits;
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -25,7 +26,7 @@ pub const DENSE_BYTES: usize = BLOCK_KEYS / 8;
 const WORDS: usize = BLOCK_KEYS / 64;
 const LISTED_MAX: usize = DENSE_BYTES / size_of::<u16>() - 1;
 /// More are put in order sooner by way of a bit for each.
-const SORTED_MAX: usize = 128;
+const SORTED_MAX: usize = 64;
 
 /// Of the keys' places. Its groups must keep blocks apart.
 pub static KEY_BITMAP: LazyLock<Arc<AggregateUDF>> =
@@ -43,6 +44,17 @@ pub const HAS_KEY: Scalar = Scalar {
         let pairs = arguments[0].as_binary::<i32>().iter().zip(keys.as_primitive::<Int64Type>());
         let has = |(bytes, key): (Option<&[u8]>, Option<i64>)| Some(Bitmap::of(bytes?).has(key? as u16));
         Ok(Arc::new(BooleanArray::from_iter(pairs.map(has))))
+    },
+};
+
+/// How many keys a result of [`KEY_BITMAP`] has.
+pub const KEY_COUNT: Scalar = Scalar {
+    name: "key_count",
+    takes: |kinds| (kinds == [DataType::Binary]).then(|| kinds.to_vec()),
+    gives: |_| DataType::Int64,
+    compute: |arguments| {
+        let count = |bytes: Option<&[u8]>| Some(Bitmap::of(bytes?).count() as i64);
+        Ok(Arc::new(Int64Array::from_iter(arguments[0].as_binary::<i32>().iter().map(count))))
     },
 };
 
@@ -65,6 +77,15 @@ impl<'a> Bitmap<'a> {
         match self {
             Bitmap::Listed(places) => places.iter().for_each(|place| each(u16::from_le_bytes(*place))),
             Bitmap::Dense(words) => list(words.iter().map(|word| u64::from_le_bytes(*word)), each),
+        }
+    }
+
+    fn count(self) -> usize {
+        match self {
+            Bitmap::Listed(places) => places.len(),
+            Bitmap::Dense(words) => {
+                words.iter().map(|word| u64::from_le_bytes(*word).count_ones() as usize).sum()
+            }
         }
     }
 
@@ -173,13 +194,12 @@ impl Places {
             return std::mem::take(places).into_flattened();
         }
         let words = self.dense();
-        let count = words.iter().map(|word| word.count_ones() as usize).sum();
-        if count > LISTED_MAX {
+        if bits::count_ones(words) > LISTED_MAX {
             return words.map(u64::to_le_bytes).as_flattened().to_vec();
         }
-        let mut places = Vec::with_capacity(count);
-        list(words.iter().copied(), |place| places.push(place.to_le_bytes()));
-        places.into_flattened()
+        let mut places = Vec::new();
+        bits::list(0, words, &mut places);
+        Vec::from_iter(places.iter().map(|place| (*place as u16).to_le_bytes())).into_flattened()
     }
 }
 
@@ -286,7 +306,6 @@ impl AggregateUDFImpl for KeyBitmap {
 mod tests {
     use std::collections::BTreeSet;
 
-    use arrow::array::Int64Array;
     use berth_types::hash::mix;
 
     use super::*;
