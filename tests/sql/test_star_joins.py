@@ -113,7 +113,7 @@ def test_every_kind_of_join_is_right_with_bitmaps(db, duckdb):
 
 
 @pytest.mark.parametrize("labels", [1, 3, 15, 16, 255, 256])
-def test_bitmaps_of_any_density_are_right_with_any_number_of_labels_and_when_they_spill(db, duckdb, labels):
+def test_bitmaps_of_any_density_are_right_with_any_number_of_labels(db, duckdb, labels):
     # Half of the keys have one label. The last block has only a few.
     label = f"CASE WHEN k % 2 = 0 THEN 0 ELSE k / 2 % {labels} END"
     dimension = f"(SELECT k, {label} AS label FROM large WHERE k % 11 <> 0 AND k < 196700) d"
@@ -121,7 +121,20 @@ def test_bitmaps_of_any_density_are_right_with_any_number_of_labels_and_when_the
     duckdb.execute("SET integer_division = true")
     db.execute(overrides.statements(FORCED))
     assert "key_bitmap" in checked_plan(db, duckdb, sql)
+    kept = f"SELECT day, sum(id) FROM facts JOIN {dimension} USING (k) WHERE label = {labels - 1} GROUP BY 1"
+    assert "key_bitmap" in checked_plan(db, duckdb, kept)
     duckdb.execute("RESET integer_division")
+
+
+def test_bitmaps_that_do_not_fit_in_memory_spill(db, duckdb):
+    wide = "(k bigint PRIMARY KEY, label int)", f"SELECT n * 9, n % 20 FROM {series(0, 900_000)}"
+    duckdb.execute("CREATE TABLE wide {}; INSERT INTO wide {}".format(*wide))
+    db.execute("CREATE TABLE wide {} WITH (bucket_by = 'k', buckets = 8); INSERT INTO wide {}".format(*wide))
+    db.execute(overrides.statements(FORCED) + "; SET berth.query_memory = '6MB'")
+    sql = "SELECT label, count(*), sum(id) FROM facts LEFT JOIN wide ON wide.k = id * 8 WHERE day < 3 GROUP BY 1"
+    checked_plan(db, duckdb, sql)
+    joins = [line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}") if "has_key" in line]
+    assert "spilled" in joins[0], joins
 
 
 def test_facts_stay_in_place_beside_a_large_dimension_and_see_its_changes(db, duckdb):

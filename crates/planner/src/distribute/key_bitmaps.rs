@@ -33,6 +33,8 @@ const BYTES_MAX: u64 = 32 << 20;
 const ROW_BYTES: f64 = 100.0;
 /// To put a key in its bitmap, beyond what any join spends on it: without labels, and with some.
 const KEY_NS: [f64; 2] = [3.0, 20.0];
+/// For each worker to note the labels of a key that comes in a list.
+const LISTED_KEY_NS: f64 = 6.0;
 /// Facts that move also lose their stored forms and their summary, which no cost counts.
 const MOVED_COST_RATIO: f64 = 3.0;
 
@@ -71,7 +73,11 @@ impl Distributor<'_> {
             let rows = combinations * blocks;
             let bytes_of = |keys: f64| (2.0 * keys).min(rows * DENSE_BYTES as f64);
             let bitmaps = Volume { distribution, rows, row_bytes: bytes_of(keys) / rows };
-            let own_cost = self.costs.bitmaps_broadcast(keys, bitmaps, &facts.distribution)
+            let tables = self.costs.tables(&facts.distribution);
+            let listed =
+                if bitmaps.row_bytes < DENSE_BYTES as f64 && !labels.is_empty() { keys } else { 0.0 };
+            let own_cost = listed * tables * LISTED_KEY_NS
+                + self.costs.bitmaps_broadcast(keys, bitmaps, &facts.distribution)
                 + keys * KEY_NS[labels.len().min(1)];
             // If they spilled, so would the facts. Its filters may pass every row.
             let rank_bits = (combinations + 2.0).log2().log2().ceil().exp2();
@@ -80,7 +86,7 @@ impl Distributor<'_> {
                 + rows * ROW_BYTES;
             let ratio = if usual.strategy == JoinStrategy::Broadcast { 1.0 } else { MOVED_COST_RATIO };
             let pays = own_cost < ratio * usual.cost
-                && keys * self.costs.tables(&facts.distribution) >= SENT_ROWS_MIN
+                && keys * tables >= SENT_ROWS_MIN
                 && keys >= KEYS_FOR_EACH_BITMAP_MIN * rows
                 && held <= options.memory_bytes.map_or(BYTES_MAX, |bytes| bytes / 2) as f64;
             (pays || is_forced).then_some((side, labels, own_cost))

@@ -15,13 +15,15 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray};
+use arrow::buffer::{BooleanBuffer, MutableBuffer};
 use berth_columns::{Numbers, bits, simd};
-use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_KEYS, Bitmap, DENSE_BYTES, HAS_KEY};
+use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_BITS, BLOCK_KEYS, Bitmap, DENSE_BYTES, HAS_KEY};
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 
+use super::by_key::members;
 use super::columns::Columns;
 use super::table::without_nulls;
 use crate::memory::Share;
@@ -34,10 +36,24 @@ const PAGE_OVER_BITMAPS_MAX: usize = 32;
 /// Of a hash table, for each byte of a list.
 const HASHED_BYTES: usize = 16;
 const WORD_BITS: usize = u32::BITS as usize;
+/// The blocks between the first and the last may be this many times those that have keys.
+const SPANNED_BLOCKS_MAX: usize = 4;
 
-pub(super) struct Bitmaps {
+pub(super) enum Bitmaps {
+    /// For a join that only drops the rows without a partner.
+    Members(Members),
+    Pages(Pages),
+}
+
+/// A bit for each key, from the start of the first block.
+pub(super) struct Members {
+    least: i64,
+    words: Vec<u64>,
+}
+
+pub(super) struct Pages {
     /// The first page is all zeros, and stands for every block that has none.
-    pages: Vec<u32>,
+    pages: MutableBuffer,
     /// A rank has two to this many bits.
     width: u32,
     /// By the link that stands for a block: where its page starts, and where its rows do in `links`.
@@ -48,10 +64,39 @@ pub(super) struct Bitmaps {
     hashed: HashMap<(u32, u16), u32>,
 }
 
-impl Bitmaps {
+fn each_of(parts: &[ArrayRef]) -> impl Iterator<Item = &[u8]> {
+    parts.iter().flat_map(|part| part.as_binary::<i32>()).map(Option::unwrap_or_default)
+}
+
+impl Members {
+    /// `bitmaps` has the build rows' in parts. `None` if their keys are too few, or their `blocks` too far apart.
+    pub fn new(bitmaps: &[ArrayRef], blocks: &Numbers, share: &mut Share) -> Result<Option<Members>> {
+        let count = (blocks.greatest.abs_diff(blocks.least) as usize).saturating_add(1);
+        let bytes: usize = each_of(bitmaps).map(<[u8]>::len).sum();
+        let blocks_max =
+            (SPANNED_BLOCKS_MAX * blocks.rows()).min(PAGE_OVER_BITMAPS_MAX * bytes / DENSE_BYTES);
+        if blocks.nulls.is_some() || count > blocks_max.min(i32::MAX as usize / BLOCK_KEYS) {
+            return Ok(None);
+        }
+        share.require(count * DENSE_BYTES)?;
+        let mut words = vec![0; count * DENSE_BYTES / size_of::<u64>()];
+        for (block, bytes) in blocks.values().into_iter().zip(each_of(bitmaps)) {
+            Bitmap::of(bytes).add_to(&mut words.as_chunks_mut().0[block.abs_diff(blocks.least) as usize]);
+        }
+        Ok(Some(Members { least: blocks.least << BLOCK_BITS, words }))
+    }
+
+    pub fn among(&self, keys: &Numbers) -> BooleanBuffer {
+        let (least, end) = (self.least, u64::from(u64::BITS) * self.words.len() as u64);
+        let places = keys.map(move |key| (key.wrapping_sub(least) as u64).min(end) as u32);
+        members(&places, &keys.nulls, &self.words)
+    }
+}
+
+impl Pages {
     /// `bitmaps` has the build rows' in parts, and `blocks` the link that stands for each row's block, or zero.
-    pub async fn new(bitmaps: &[ArrayRef], blocks: &[u32], share: &mut Share) -> Result<Bitmaps> {
-        let bitmaps = bitmaps.iter().flat_map(|part| part.as_binary::<i32>()).map(Option::unwrap_or_default);
+    pub async fn new(bitmaps: &[ArrayRef], blocks: &[u32], share: &mut Share) -> Result<Pages> {
+        let bitmaps = each_of(bitmaps);
         let mut rows =
             Vec::from_iter(blocks.iter().copied().zip(1u32..).zip(bitmaps).filter(|it| it.0.0 != 0));
         rows.sort_unstable_by_key(|(links, _)| *links);
@@ -67,8 +112,9 @@ impl Bitmaps {
             (pages * page_words + 4 * blocks.len()) * size_of::<u32>() + HASHED_BYTES * hashed_bytes,
         )?;
 
-        let (starts, pages) = (vec![[0; 2]; blocks.len() + 1], vec![0; pages * page_words]);
-        let mut all = Bitmaps { pages, width, starts, links: vec![0], hashed: HashMap::new() };
+        let (starts, pages) =
+            (vec![[0; 2]; blocks.len() + 1], MutableBuffer::from(vec![0u32; pages * page_words]));
+        let mut all = Pages { pages, width, starts, links: vec![0], hashed: HashMap::new() };
         let (mut next_page, mut clashes) = (page_words, u32::try_from(all.pages.len()).is_err());
         for own in each {
             let ((block, _), _) = own[0];
@@ -92,7 +138,14 @@ impl Bitmaps {
 
     /// Says whether one of its keys had a rank already.
     fn mark(&mut self, page: Range<usize>, bitmap: Bitmap, rank: u32) -> bool {
-        let (width, mask, mut clashes, page) = (self.width, self.mask(), 0, &mut self.pages[page]);
+        // To store a byte takes no shift, and no wait for its neighbours.
+        if self.width == u8::BITS.ilog2() && cfg!(target_endian = "little") {
+            let (ranks, mut clashes) = (&mut self.pages[size_of::<u32>() * page.start..][..BLOCK_KEYS], 0);
+            bitmap.for_each(|place| clashes |= std::mem::replace(&mut ranks[usize::from(place)], rank as u8));
+            return clashes != 0;
+        }
+        let (width, mask, mut clashes, page) =
+            (self.width, self.mask(), 0, &mut self.pages.typed_data_mut::<u32>()[page]);
         match bitmap {
             Bitmap::Dense(words) if width <= 2 => {
                 // Each step moves the upper half of every run of bits away from the lower.
@@ -134,7 +187,7 @@ impl Bitmaps {
     pub fn partners(&self, blocks: Vec<u32>, keys: &Numbers) -> Vec<u32> {
         let (places, mut partners) = (keys.map(|key| key as u16), vec![0; blocks.len()]);
         simd!({
-            let (pages, starts, links) = (&self.pages[..], &self.starts[..], &self.links[..]);
+            let (pages, starts, links) = (self.pages.typed_data::<u32>(), &self.starts[..], &self.links[..]);
             let (width, mask) = (self.width, self.mask());
             let last = |count: usize| count.checked_sub(1).expect("each has that of no block");
             let (last_word, last_block, last_link) =

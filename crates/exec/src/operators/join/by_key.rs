@@ -54,11 +54,15 @@ impl ByKey {
     pub fn places(&self, keys: &Column) -> Option<UInt32Array> {
         let (Column::Numbers(keys @ Numbers { nulls, .. }), digit) = (keys, self.digit) else { return None };
         let places = keys.map(move |key| digit.of(key) as u32);
-        let mut mask = bits::words(
-            &nulls.as_ref().map_or_else(|| bits::all(true, places.len()), |it| it.inner().clone()),
-        );
-        lanes::keep_members(&places, 0, &self.present, &mut mask);
-        let matched = NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(mask), 0, places.len()));
+        let matched = NullBuffer::new(members(&places, nulls, &self.present));
         Some(UInt32Array::new(places.into(), Some(matched).filter(|it| it.null_count() > 0)))
     }
+}
+
+/// The rows that are not NULL, and whose places are those of set bits in `words`.
+pub(super) fn members(places: &[u32], nulls: &Option<NullBuffer>, words: &[u64]) -> BooleanBuffer {
+    let present = nulls.as_ref().map_or_else(|| bits::all(true, places.len()), |it| it.inner().clone());
+    let mut mask = bits::words(&present);
+    lanes::keep_members(places, 0, words, &mut mask);
+    BooleanBuffer::new(Buffer::from_vec(mask), 0, places.len())
 }

@@ -67,7 +67,7 @@ use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use self::bitmaps::Bitmaps;
+use self::bitmaps::{Bitmaps, Members, Pages};
 use self::by_key::ByKey;
 use self::columns::{BUILD, BuildRows, Columns, PROBE};
 use self::held::{Held, compacted};
@@ -453,9 +453,17 @@ impl Join {
         share.require(held_bytes.saturating_sub(bitmaps_bytes))?;
         let Some(mut built) = self.index(rows, keeps_forms, Some(run)).await? else { return Ok(None) };
         let (Built { rows: BuildRows { rows, .. }, table, .. }, mut own) = (&built, run.share());
-        let blocks = self.sides[BUILD].keys.iter().map(|key| rows.columns[*key].clone()).collect();
-        built.bitmaps =
-            Some(Bitmaps::new(&parts, &table.look_up(table.keys_of(blocks, rows.rows)?), &mut own).await?);
+        let blocks = rows.columns[self.sides[BUILD].keys[0]].clone();
+        let only_drops = self.needs_match() && self.output.sources.iter().all(|(side, _)| *side == PROBE);
+        let members =
+            blocks.to_numbers().filter(|_| only_drops).map(|it| Members::new(&parts, &it, &mut own));
+        built.bitmaps = Some(match members.transpose()?.flatten() {
+            Some(members) => Bitmaps::Members(members),
+            None => {
+                let blocks = table.look_up(table.keys_of(vec![blocks], rows.rows)?);
+                Bitmaps::Pages(Pages::new(&parts, &blocks, &mut own).await?)
+            }
+        });
         built.shares.push(own);
         share.require(held_bytes.saturating_sub(2 * bitmaps_bytes))?;
         Ok(Some(built))

@@ -13,6 +13,7 @@ use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 use futures::TryStreamExt;
 
+use super::bitmaps::Bitmaps;
 use super::columns::{BUILD, BuildRows, PROBE, Picks, of_probe};
 use super::keys::Keys;
 use super::sorted::{Limits, Sorted};
@@ -165,11 +166,15 @@ impl<'a> Prober<'a> {
             let all = self.join.output.gather(&all)?;
             return Ok(if let Some(matched) = matched { all.filter(matched.inner())? } else { Some(all) });
         }
-        let (join, mut partners) = (self.join, self.links(rows)?);
-        if let Some((bitmaps, [_, keys])) = self.built.bitmaps.as_ref().zip(join.bitmaps) {
-            partners =
-                bitmaps.partners(partners, &rows.columns[keys].to_numbers().expect("they are integers"));
-        }
+        let (join, built) = (self.join, self.built.clone());
+        let keys = join.bitmaps.and_then(|[_, keys]| rows.columns[keys].to_numbers());
+        let mut partners = match built.bitmaps.as_ref().map(|it| (it, keys.expect("they are integers"))) {
+            Some((Bitmaps::Members(members), keys)) => {
+                return self.without_build(rows, &members.among(&keys));
+            }
+            Some((Bitmaps::Pages(pages), keys)) => pages.partners(self.links(rows)?, &keys),
+            None => self.links(rows)?,
+        };
         let must_test = join.condition.is_some() && self.built.bitmaps.is_none();
         let mut matched = bits::test(&partners, |link| link != 0);
         if !must_test && join.needs_match() && self.needs_no_partners() {

@@ -80,6 +80,10 @@ impl<'a> Bitmap<'a> {
         }
     }
 
+    pub fn add_to(self, words: &mut [u64; WORDS]) {
+        combine(words, self, |all, own| all | own)
+    }
+
     fn count(self) -> usize {
         match self {
             Bitmap::Listed(places) => places.len(),
@@ -127,7 +131,7 @@ pub fn without(all: &ArrayRef, gone: &ArrayRef) -> ArrayRef {
             continue;
         };
         let mut words = Box::new([0; WORDS]);
-        combine(&mut words, Bitmap::of(all), |all, own| all | own);
+        Bitmap::of(all).add_to(&mut words);
         combine(&mut words, Bitmap::of(gone), |all, own| all & !own);
         left.append_value(Places::Dense(words).into_bytes(false));
     }
@@ -169,14 +173,14 @@ impl Places {
             (Places::Listed(own), Bitmap::Listed(more)) if own.len() + more.len() <= LISTED_MAX => {
                 own.extend_from_slice(more)
             }
-            _ => combine(self.dense(), other, |all, own| all | own),
+            _ => other.add_to(self.dense()),
         }
     }
 
     fn dense(&mut self) -> &mut [u64; WORDS] {
         if let Places::Listed(places) = self {
             let mut words = Box::new([0; WORDS]);
-            combine(&mut words, Bitmap::Listed(places), |all, own| all | own);
+            Bitmap::Listed(places).add_to(&mut words);
             *self = Places::Dense(words);
         }
         let Places::Dense(words) = self else { unreachable!("it has become so") };
