@@ -36,6 +36,11 @@ Of the long ones, summaries had already spared the repeats. And a run of some hu
 
 A label of up to 16 values takes half a byte a fact. Four of them, for 21 million facts and with their tallies, took 76 MB on three workers that store 1,840.
 
+## A lender under a join
+
+With an inner join to the co-located dimension, the planner mostly joined that to the parent first, which then could not lend. The two joins now change places.
+Over 450 pages of `quick`, two thirds of them never seen, the tiles with two tables of facts went from 42.3 ms a page to 37.5, with the making of their columns. That is one run each, and other tiles moved by up to 4%.
+
 ## What failed
 
 - **Borrowing from the small co-located dimension.** Its 780 rows in a bucket are looked up in 2 or 3 ns, and a tile took 26 ms in place of 32 at best. But one changed account outdates its whole bucket. With the first queries,

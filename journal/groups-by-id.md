@@ -27,6 +27,12 @@ With [long chunks](long-chunks.md), and measured as those are. The workers' CPU 
 
 That is far from the interpreter. What is left is the exchange, and the join below the aggregate.
 
+## Sets as bitmaps on the exchange
+
+A count in [slices](proven-keys.md) sent 8 bytes for each value. Its slices are the blocks of [key bitmaps](key-bitmaps.md), so it now uses that aggregate, and counts the bits at the end.
+Five million distinct ids in 14 million rows of `quick`: 39 MB became 4, and the fragments' 270 ms became 92. That is one run each, and the first had the busier host.
+Where drivers are many, each has few ids of a block, and sends a list with its repeats: 118 million rows still sent 221 MB.
+
 ## What failed
 
 At first each row earned its aggregate 32 bytes of bitmaps, and they were listed with the vector kernel of the scan's masks. A count by day, of 92 groups with 1,400 rows each, went from 24 to 37 ms.

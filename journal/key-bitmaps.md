@@ -19,24 +19,42 @@ CPU time with no stored result, and nearly half of that was in joins that read n
 
 The executor knows that condition. If no two rows of a word share a bit, it looks facts up in vectors, and otherwise it tests pairs as ever.
 
-## What it gains
+That first form had a row for 64 keys. A million keys took 8 ms, and 172 tiles of `quick` went from 6,157 ms to 4,976. But at the real size these tiles were still a quarter of the fragments' CPU time:
 
-Workers' CPU ms, in one build with the rule off and on for each query in turn. The host had three times as much work as cores.
+- The dimension is hashed, so each of 24 workers has two or three keys of a word. Nine million keys were 2.9 million partial groups, and took 310 ms.
+- Each worker built a table of 140,000 rows, 200 ms in all. That was also too large a broadcast for the facts to have a summary.
+- A label of more than one value did not fit, and the facts were shuffled.
 
-| | Off | On |
+## Blocks of 65,536 keys
+
+| Option | |
+|---|---|
+| Codes by key that each worker keeps, and brings up from the owners' changes | The floor: a tile would pay only for its lookups. But owners cannot tell the changes since a head that no pin reads, so it needs a digest for each bucket and a protocol of its own. Not built |
+| One value for a block, with a dictionary and a code for each key | The least to send for many labels, and nothing to build. But labels of any type would have to be packed into it, and unpacked by the join. Not built |
+| **The same aggregate and join, with a row for 65,536 keys:** a bit for each, or a list where that is shorter | Labels stay ordinary columns. A worker turns a block's rows into a few bits for each key |
+
+The dimension's own aggregate has a summary where its states are small enough, and a deleted row is taken out of that. A summary of the facts is corrected by the keys whose bits have flipped.
+
+Fragments' CPU ms at the real size, one run of each build. The host had four to five times as much work as cores, and tiles that neither build changes took about a third longer in the second run.
+
+| | 64 keys | 65,536 |
 |---|---|---|
-| 172 tiles that name the dimension, of six seeds | 6,157 | 4,976 |
-| The same by seed, the best and the worst | 1,164; 287 | 726; 288 |
-| Four years by a label of three values | 773 | 455 |
-| A year, with a third of the dimension: the worst loss | 209 | 245 |
-| Four years with no label, `memory = 159MB`. [The other changes](cold-tiles.md) are off and on too | 4,085 | 255 |
+| Nine weeks, with an eighth of the dimension: 18 tiles, the least and the most | 231 to 619 | 111 to 222 |
+| Six months, with two thirds of it: 15 tiles | 547 to 823 | 254 to 645 |
+| The same by a label of 90 values, which shuffled the facts before | 916 to 1,047 | 2,014 to 2,048 |
 
-A million keys become 15,625 rows in 8 ms. A fact then takes 7 ns, and 18 with three labels. The floor is two gathers and the copy of the rows that stay, about 2 ns.
+Four years of `quick` by that label went from 332 ms to 140.
 
-## What it costs, and what is left
+## What failed
 
-- The keys no longer filter the scan of the facts, which is the likely cause of the loss above. So a dimension with under 150,000 rows left is broadcast as before.
-- The whole dimension is read, however few facts there are. A short window is therefore still shuffled.
-- A bitmap takes about 100 bytes in a join's table. The limit was first 500,000 of them. Nine million keys with three labels would then have needed 50 MB, where such a worker spills at 47.
-  It is 200,000, so at the real size only joins without labels gain. That is by arithmetic: the real size was not run.
-- A label of 90 values leaves two or three keys in each bitmap, and such facts are still shuffled. A byte for each key would serve, but needs one dictionary for all workers.
+- **Many labels lost at the real size.** Each worker was sent 12 MB of lists, and took 6 ns for each key to note its label. Ranks are now stored as whole bytes, and the planner counts that time, so such a tile needs about ten million facts.
+- **I left the dimension's own rows out of the cost,** since any join reads them. With labels a key takes 10 to 15 ns more, and a month of `quick` took twice as long as a shuffle.
+- A shift by 16 bits was one more than the quick way for stored forms allowed, and took 4 ns a row.
+- The first lookup went through three tables even where no label is read. Such a join now tests one bitmap.
+
+## What is left
+
+- Each tile sends the dimension again, for about 150 ms at the real size, though all the tiles of a page want the same bitmaps.
+- A worker's share of a block is a list of two bytes for each key, which is too large for a summary. So with many workers the dimension is read each time.
+- The keys do not filter the scan of the facts. So a small dimension is broadcast as before.
+- One key far from the others, such as a sentinel, makes the planner expect many blocks.
