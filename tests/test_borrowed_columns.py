@@ -1,6 +1,7 @@
 """What workers do with the joined columns that they keep beside the facts: share, check, keep and erase them."""
 
 import contextlib
+import re
 from collections import Counter
 
 import psycopg
@@ -46,6 +47,15 @@ def test_a_lender_that_was_to_join_a_dimension_first_still_lends(mart):
     assert check(mart, sql) == {"read": LINES, "made": LINES}
     mart.db.execute("UPDATE accounts SET tier = 'another' WHERE account = 7")
     assert check(mart, sql) == {"read": LINES}
+
+
+def test_a_short_window_that_does_not_borrow_spares_most_of_the_other_table(mart):
+    sql = """SELECT sum(units), max(l.day) FROM lines l JOIN orders o USING (account, id)
+             WHERE l.day >= '2020-02-01' AND l.day < '2020-04-01' AND channel = 'channel 1' AND rep < 9"""
+    assert not check(mart, sql)
+    (scan,) = (line for (line,) in mart.db.execute(f"EXPLAIN ANALYZE {sql}") if "scan mart.orders" in line)
+    matching = mart.db.execute("SELECT count(*) FROM orders WHERE channel = 'channel 1' AND rep < 9").fetchone()[0]
+    assert 0 < int(re.search(r"actual (\d+) rows", scan)[1]) < matching / 5, scan
 
 
 def test_only_a_changed_value_has_columns_made_again_and_only_near_its_key(mart):

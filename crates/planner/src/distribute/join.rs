@@ -121,6 +121,9 @@ impl Distributor<'_> {
         let is_large = |side: &&Placed| {
             side.distribution == Distribution::Replicated && side.tree.rows() > ALWAYS_BUILT_ROWS_MAX
         };
+        if let Some(side) = in_narrower_window(join, [&left.tree, &right.tree]) {
+            return joined(join, &left.tree, &right.tree, side == 0);
+        }
         if join.keys.is_empty() || !sides.iter().any(is_large) {
             return smaller_first(join, &left.tree, &right.tree);
         }
@@ -270,6 +273,32 @@ fn fixed_value<'a>(tree: &'a Node, key: &Expr) -> Option<&'a ScalarValue> {
         }
         _ => None,
     }
+}
+
+/// The side of a join of two tables of facts that had better be read first, though it may be the larger.
+///
+/// Ids mostly grow with time. So the keys of a short window rule out most files of the other table, and the executor still
+/// builds on whichever side is then smaller.
+fn in_narrower_window(join: &Join, sides: [&Tree; 2]) -> Option<usize> {
+    /// To hold a row and to list its keys takes as long as to scan this many.
+    const HELD_OVER_SCANNED: f64 = 6.0;
+    let [Some(left), Some(right)] = sides.map(|side| {
+        let scans = side.leaves().into_iter().filter_map(|leaf| match &leaf.op {
+            Op::Scan(scan) => Some(scan),
+            _ => None,
+        });
+        scans.max_by(|a, b| a.rows().total_cmp(&b.rows())).filter(|it| it.state.table.partitioning.is_some())
+    }) else {
+        return None;
+    };
+    let first = usize::from(right.fraction_read() < left.fraction_read());
+    let (own, other) = if first == 0 { (left, right) } else { (right, left) };
+    let spared = other.rows_read() - other.rows() * own.fraction_read();
+    let more_held = (sides[first].rows() - sides[1 - first].rows()).max(0.0);
+    (join.strategy == Some(JoinStrategy::Colocated)
+        && !Side::of(join.kind)[1 - first].keeps_unmatched
+        && spared > HELD_OVER_SCANNED * more_held + other.rows_read() / 2.0)
+        .then_some(first)
 }
 
 /// A row's entry in the hash table weighs about as much as a few columns.

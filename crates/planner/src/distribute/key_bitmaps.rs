@@ -23,7 +23,9 @@ use crate::JoinStrategy;
 use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
-/// To all workers together. Fewer are broadcast as they are in a few milliseconds, and then also filter the facts' scan.
+/// Fewer are broadcast as they are in a few milliseconds. Their keys then also filter the scan of the facts.
+const ROWS_MIN: f64 = 150_000.0;
+/// The same for all workers together.
 const SENT_ROWS_MIN: f64 = 600_000.0;
 /// With fewer, a bitmap's row costs more than its keys do.
 const KEYS_FOR_EACH_BITMAP_MIN: f64 = 16.0;
@@ -86,7 +88,7 @@ impl Distributor<'_> {
                 + rows * ROW_BYTES;
             let ratio = if usual.strategy == JoinStrategy::Broadcast { 1.0 } else { MOVED_COST_RATIO };
             let pays = own_cost < ratio * usual.cost
-                && keys * tables >= SENT_ROWS_MIN
+                && keys >= ROWS_MIN.min(SENT_ROWS_MIN / tables)
                 && keys >= KEYS_FOR_EACH_BITMAP_MIN * rows
                 && held <= options.memory_bytes.map_or(BYTES_MAX, |bytes| bytes / 2) as f64;
             (pays || is_forced).then_some((side, labels, own_cost))

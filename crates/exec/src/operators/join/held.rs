@@ -20,7 +20,7 @@ use crate::quantum::pause;
 const MARKS_MAX: usize = 512 << 10;
 const MARKS_FOR_EACH_ROW_MAX: usize = 16;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Held {
     pub chunks: Vec<Chunk>,
     pub rows: usize,

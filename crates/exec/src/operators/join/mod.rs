@@ -61,7 +61,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Grain};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
-use berth_types::{RuntimeFilter, Test, column_bytes};
+use berth_types::{Code, RuntimeFilter, Test, column_bytes};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
@@ -81,6 +81,7 @@ use super::{BatchStream, ChunkStream, Expr, Inputs, Operator, Run, column_of, de
 use crate::bounds::expansion::{batch_rows, portions};
 use crate::encoding::Functions;
 use crate::memory::Share;
+use crate::slicing::code_of;
 use crate::steps::{self, Preserved};
 use crate::waiting::picked_bytes;
 
@@ -257,7 +258,24 @@ impl Join {
                 }
                 let built = match self.bitmaps {
                     Some([at, _]) => {
-                        Box::pin(self.index_bitmaps((rows, at), grains.is_some(), run, &mut share)).await?
+                        // Moved here, so that its bitmaps are freed before the probe.
+                        let whole = rows;
+                        match Box::pin(self.index_bitmaps(
+                            (whole.clone(), at),
+                            grains.is_some(),
+                            run,
+                            &mut share,
+                        ))
+                        .await
+                        {
+                            // The pages of sparse keys are larger than their bitmaps.
+                            Err(cause) if code_of(&cause) == Some(Code::OutOfMemory) => {
+                                drop(shared);
+                                return Box::pin(self.spill((whole, input), (run, for_probe), share, output))
+                                    .await;
+                            }
+                            built => built?,
+                        }
                     }
                     None => self.index(rows, grains.is_some(), Some(run)).await?,
                 };
