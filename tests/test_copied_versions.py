@@ -1,5 +1,6 @@
 """A copy of a table with `version_by` remembers what feeds have deleted, or is refused."""
 
+import psycopg
 import pytest
 
 from cluster import ask
@@ -60,12 +61,13 @@ def test_the_documented_copy_keeps_deletes_and_rows_in_other_columns(db, site, e
     ],
 )
 @pytest.mark.parametrize("site", ["coordinator", "workers"])
-def test_a_copy_that_would_forget_deletes_is_refused_but_through_a_view(db, filling, site):
+def test_a_copy_that_would_forget_deletes_is_refused_unless_only_rows_are_asked_for(db, filling, site):
     make_original(db)
-    db.execute(f"SET berth.writes = {site}; CREATE VIEW live AS TABLE old")
-    assert ask(db, f"BEGIN; CREATE TABLE t {VERSIONED}; {filling}") == "0A000"
-    db.execute("ROLLBACK; DROP TABLE IF EXISTS t")
-    db.execute(f"BEGIN; CREATE TABLE t {VERSIONED}; {filling.replace('old', 'live')}; COMMIT")
+    db.execute(f"SET berth.writes = {site}; CREATE VIEW seen AS TABLE old; CREATE VIEW live AS TABLE seen")
+    for source in "old", "live":
+        assert ask(db, f"BEGIN; CREATE TABLE t {VERSIONED}; {filling.replace('old', source)}") == "0A000"
+        db.execute("ROLLBACK; DROP TABLE IF EXISTS t")
+    db.execute(f"SET berth.copy_deletes = off; BEGIN; CREATE TABLE t {VERSIONED}; {filling}; COMMIT")
     copy(db, "t", "MODE upsert", [(1, 1)])
     assert ask(db, "SELECT at FROM t WHERE k = 1") == [(1,)]
 
@@ -80,8 +82,9 @@ def test_a_copy_that_cannot_hold_the_version_of_a_delete_is_refused(db):
 @pytest.mark.parametrize(
     "filling",
     [
-        "INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE live",
-        "INSERT INTO t VALUES (1, 0); COMMIT; BEGIN; INSERT INTO t TABLE live",
+        "SET berth.copy_deletes = off; INSERT INTO t TABLE old",
+        "SET berth.copy_deletes = off; INSERT INTO t VALUES (1, 0); INSERT INTO t TABLE live",
+        "SET berth.copy_deletes = off; INSERT INTO t VALUES (1, 0); COMMIT; BEGIN; INSERT INTO t TABLE live",
         "SAVEPOINT s; INSERT INTO t TABLE old; ROLLBACK TO s",
     ],
 )
@@ -197,5 +200,24 @@ def test_a_table_that_has_had_rows_takes_no_copy_that_would_forget_deletes(db, e
     db.execute(f"CREATE VIEW live AS TABLE old; CREATE TABLE clean {VERSIONED}; INSERT INTO clean VALUES (7, 7)")
     db.execute(f"BEGIN; CREATE TABLE t {VERSIONED}; {earlier}; SAVEPOINT s")
     assert ask(db, "INSERT INTO t TABLE old") == "0A000"
-    db.execute("ROLLBACK TO s; INSERT INTO t TABLE clean; INSERT INTO t TABLE live; COMMIT")
+    db.execute(
+        "ROLLBACK TO s; INSERT INTO t TABLE clean; SET berth.copy_deletes = off; INSERT INTO t TABLE live; COMMIT"
+    )
     assert ask(db, "SELECT k FROM t WHERE k < 9 ORDER BY k") == [(2,), (3,), (7,)]
+
+
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+def test_a_table_with_no_data_is_the_first_step_of_a_copy(db, site):
+    make_original(db)
+    shape = "CREATE TABLE t WITH (primary_key = 'k', version_by = 'at') AS TABLE old WITH NO DATA"
+    db.execute(f"SET berth.writes = {site}; BEGIN; LOCK old; {shape}; INSERT INTO t TABLE old; COMMIT")
+    copy(db, "t", "MODE upsert", [(1, 1)])
+    assert ask(db, "SELECT k FROM t ORDER BY k") == [(2,), (3,)]
+
+
+def test_a_view_neither_passes_deletes_on_nor_names_its_table(db, connect):
+    make_original(db)
+    db.execute("CREATE VIEW live AS TABLE old; CREATE USER copier PASSWORD 'p'; GRANT SELECT ON live TO copier")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match='deleted from "live"') as refusal:
+        connect(user="copier", password="p").execute(f"CREATE TEMP TABLE t {VERSIONED}; INSERT INTO t TABLE live")
+    assert '"old"' not in str(refusal.value)

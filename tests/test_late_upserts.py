@@ -25,7 +25,7 @@ def test_a_new_shop_takes_a_number_that_another_has_deleted(db):
     copy(db, "old", "MODE delete", [(1, 6)])
     wider = "(k INT, at INT, shop INT, PRIMARY KEY (k, shop)) WITH (version_by = 'at')"
     assert ask(db, f"CREATE TABLE t {wider}; INSERT INTO t TABLE old") == "0A000"
-    db.execute(f"CREATE TABLE t {wider}; CREATE VIEW live AS TABLE old; INSERT INTO t TABLE live")
+    db.execute(f"CREATE TABLE t {wider}; SET berth.copy_deletes = off; INSERT INTO t TABLE old")
     copy(db, "t", "MODE upsert", [(1, 4, 9)])
     assert ask(db, "TABLE t") == [(1, 4, 9)]
 

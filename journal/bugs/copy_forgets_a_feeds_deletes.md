@@ -37,3 +37,7 @@ A view stays the way to ask for the rows alone, as in 0.2.1. The carrying of a s
 A policy's subquery counted as the statement's own, so that `INSERT ... VALUES` was refused under a policy that reads a fed table. Now only the statement's own names count.
 A table that `DELETE` has emptied, or that another source has begun to fill, still took a copy without its markers. A nightly `DELETE` and `INSERT` from a fed staging table sends the same requests, so nothing tells the two apart.
 The rule now fails closed, and holds for every statement that adds rows. That job selects through a view.
+
+**A view was no consent.** Whoever copies from a view seldom knows that it asks for anything, as when dbt builds one model from another. A view now counts as the tables under it, and `berth.copy_deletes = off` is the way to ask for the rows alone.
+The records are never carried through a view, whose reader may have no right to the keys. The error names the view, and tells such a reader that some feed has deleted some key.
+`WITH NO DATA` is exempt by its words. A plan that scans nothing would not do, since a table may have records and no rows.

@@ -25,6 +25,8 @@ pub struct Settings {
     pub(crate) page: Option<Arc<str>>,
     /// The snapshot that the session reads.
     pub as_of: Option<AsOf>,
+    /// Its copies take no records of what feeds have deleted.
+    pub copies_only_rows: bool,
     pub(crate) planner: berth_planner::Options,
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
@@ -97,6 +99,11 @@ const ALL: &[Setting] = &[
         name: "berth.query_memory",
         set: |all, value| unless_auto(value, size_bytes).map(|bytes| all.planner.memory_bytes = bytes),
         show: |all| or_auto(all.planner.memory_bytes),
+    },
+    Setting {
+        name: "berth.copy_deletes",
+        set: |all, value| switch(value).map(|on| all.copies_only_rows = !on),
+        show: |all| word_for(!all.copies_only_rows, SWITCH),
     },
     Setting {
         name: "berth.query_cache",
@@ -273,6 +280,7 @@ impl Settings {
         ![
             AS_OF,
             PAGE,
+            "berth.copy_deletes",
             "berth.query_memory",
             "berth.query_cache",
             "berth.view_rewrite",
@@ -297,6 +305,7 @@ impl Settings {
             supervisor,
             never_hedge,
             ref files,
+            copies_only_rows: _,
         } = *self;
         self.planner.query_cache
             && files.is_none()

@@ -295,7 +295,8 @@ pub async fn ingest(
             ..TableSpec::default()
         };
         let if_not_exists = options.if_exists() == TableExistsOption::Append;
-        let create = Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from: None };
+        let create =
+            Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from: None, has_data: false };
         session.run(&create, &Parameters::default(), &session.interrupt()).await?;
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();

@@ -61,9 +61,9 @@ impl Session {
         loop {
             let outcome = match statement {
                 Statement::Change(change) => self.change(change, site.clone(), parameters, cancel).await,
-                Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
+                Statement::CreateTable { spec, if_not_exists, rows_from: Some(query), has_data } => {
                     let source = (query, parameters, site.clone());
-                    self.create_table_as(*spec.clone(), *if_not_exists, source, cancel).await
+                    self.create_table_as(*spec.clone(), (*if_not_exists, *has_data), source, cancel).await
                 }
                 _ => unreachable!("the statement writes no query's rows"),
             };

@@ -248,7 +248,7 @@ impl Session {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
                 Outcome::Rows(self.rows(query, parameters, cancel).await?)
             }
-            Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
+            Statement::CreateTable { spec, if_not_exists, rows_from: None, .. } => {
                 self.create_declared(*spec.clone(), *if_not_exists, cancel).await?
             }
             Statement::Change(_) | Statement::CreateTable { .. } => {

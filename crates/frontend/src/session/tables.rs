@@ -265,12 +265,14 @@ impl Session {
     pub(super) async fn create_table_as(
         &mut self,
         spec: TableSpec,
-        if_not_exists: bool,
+        (if_not_exists, has_data): (bool, bool),
         source: (&Query, &Parameters, Site),
         cancel: &CancellationToken,
     ) -> Result<Option<Outcome>> {
-        let (edits, made) =
-            (self.edits().len(), self.create_and_fill(&spec, if_not_exists, source, cancel).await);
+        let (edits, made) = (
+            self.edits().len(),
+            self.create_and_fill(&spec, (if_not_exists, has_data), source, cancel).await,
+        );
         // In PostgreSQL no row is computed for a role that may not create the table.
         if made.as_ref().is_err_and(|error| error.code.sqlstate().starts_with("22"))
             && self.edits().len() == edits
@@ -285,7 +287,7 @@ impl Session {
     async fn create_and_fill(
         &mut self,
         spec: &TableSpec,
-        if_not_exists: bool,
+        (if_not_exists, has_data): (bool, bool),
         (query, parameters, site): (&Query, &Parameters, Site),
         cancel: &CancellationToken,
     ) -> Result<Option<Outcome>> {
@@ -311,8 +313,9 @@ impl Session {
         };
         let names = column_names(&columns, spec.columns.iter().map(|column| &column.name))?;
         let like = columns.fields().iter().zip(names).map(|(output, name)| column_like(output, &name));
+        let estimated_rows = if has_data { estimated_rows } else { 0 };
         let spec = TableSpec { columns: like.collect::<Result<_>>()?, estimated_rows, ..spec.clone() };
-        let Some(table) = self.create_table(&spec, if_not_exists).await? else {
+        let Some(table) = self.create_table(&spec, if_not_exists).await?.filter(|_| has_data) else {
             return Ok(Some(done("CREATE TABLE AS")));
         };
         // A `char` comes with its padding, which it must lose if its column is text.

@@ -42,15 +42,17 @@ pub fn table(reader: &mut Reader, is_temporary: bool) -> Result<Statement> {
     if is_temporary {
         reader.eat("on commit preserve rows");
     }
-    let mut rows_from = None;
+    let (mut rows_from, mut has_data) = (None, true);
     if spec.columns.is_empty() || has_only_names {
         reader.expect("as")?;
-        rows_from = Some(match split_data_clause(reader.rest()?) {
-            (rows, true) => query(rows)?,
-            (rows, false) => query(&format!("SELECT * FROM ({rows}) AS shape LIMIT 0"))?,
+        let rows;
+        (rows, has_data) = split_data_clause(reader.rest()?);
+        rows_from = Some(match has_data {
+            true => query(rows)?,
+            false => query(&format!("SELECT * FROM ({rows}) AS shape LIMIT 0"))?,
         });
     }
-    Ok(Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from })
+    Ok(Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from, has_data })
 }
 
 /// `SELECT ... INTO [TEMPORARY] [TABLE] name ...`, as the CREATE TABLE AS that it is. `None` for a query without INTO.
@@ -58,11 +60,23 @@ pub fn select_into(sql: &str) -> Option<Result<Statement>> {
     const CLAUSES: &str =
         "from where group having window union intersect except order limit offset fetch for";
     let (mut lexemes, mut depth, mut before) = (skim::lexemes(sql), 0, None);
+    // The first SELECT may be in parentheses.
+    let own = skim::lexemes(sql).take_while(|(lexeme, _)| *lexeme == Lexeme::Symbol(b'(')).count() as i64;
+    let mut is_past_it = false;
     let (_, into) = lexemes.find(|(lexeme, _)| {
         depth += i64::from(*lexeme == Lexeme::Symbol(b'(')) - i64::from(*lexeme == Lexeme::Symbol(b')'));
-        !before.replace(*lexeme).is_some_and(is_label) && depth == 0 && lexeme.is_word("into")
+        let is_own = !before.replace(*lexeme).is_some_and(is_label) && depth <= own;
+        is_past_it |= is_own && ["union", "intersect", "except"].iter().any(|word| lexeme.is_word(word));
+        is_own && lexeme.is_word("into")
     })?;
-    let clause = lexemes.find(|(lexeme, _)| CLAUSES.split(' ').any(|word| lexeme.is_word(word)));
+    if is_past_it || depth < own {
+        return Some(Err(
+            Code::Syntax.error("INTO is only allowed on first SELECT of UNION/INTERSECT/EXCEPT")
+        ));
+    }
+    let clause = lexemes.find(|(lexeme, _)| {
+        *lexeme == Lexeme::Symbol(b')') || CLAUSES.split(' ').any(|word| lexeme.is_word(word))
+    });
     let end = clause.map_or(sql.len(), |(_, place)| place.start);
     let statement = || {
         let target = &sql[into.end..end];
@@ -80,7 +94,7 @@ pub fn select_into(sql: &str) -> Option<Result<Statement>> {
         }
         let spec = Box::new(TableSpec { name, schema, ..TableSpec::default() });
         let rows_from = Some(query(&format!("{} {}", &sql[..into.start], &sql[end..]))?);
-        Ok(Statement::CreateTable { spec, if_not_exists: false, rows_from })
+        Ok(Statement::CreateTable { spec, if_not_exists: false, rows_from, has_data: true })
     };
     Some(statement())
 }

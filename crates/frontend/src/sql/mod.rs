@@ -56,6 +56,8 @@ pub enum Statement {
         spec: Box<TableSpec>,
         if_not_exists: bool,
         rows_from: Option<Query>,
+        /// Unless it says WITH NO DATA, for which the query has been given no rows.
+        has_data: bool,
     },
     DropTables {
         kind: RelationKind,

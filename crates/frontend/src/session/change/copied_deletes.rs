@@ -1,5 +1,5 @@
 //! A statement that adds rows to a table with `version_by` also gives it the records of what feeds have deleted in the
-//! tables that it names, or fails. Without them, a late upsert would bring a key back in the copy.
+//! tables that it names, itself or by a view, or fails. Without them, a late upsert would bring a key back in the copy.
 
 use std::sync::Arc;
 
@@ -15,16 +15,27 @@ use tokio_util::sync::CancellationToken;
 
 use crate::session::{Parameters, Session};
 
-/// The tables with `version_by` that a statement reads by name.
+/// The tables with `version_by` that a statement reads, but not for a policy.
 pub(in crate::session) struct Sources<'a> {
-    tables: Vec<Arc<Table>>,
+    /// Each with what the statement names: itself, or a view of it.
+    tables: Vec<(Arc<Table>, Arc<Table>)>,
     original: Option<&'a Original>,
     view: Option<View>,
 }
 
 impl<'a> Sources<'a> {
     pub fn of(answer: &Answer, original: Option<&'a Original>) -> Sources<'a> {
-        let tables = answer.named.iter().filter(|table| table.version_by.is_some()).cloned().collect();
+        let mut tables = Vec::from_iter(answer.named.iter().map(|it| (it.clone(), it.clone())));
+        let mut opened = 0;
+        while let Some((view, named)) = tables.get(opened).cloned() {
+            for source in view.sources().filter_map(|key| answer.tables.iter().find(|it| it.name == key)) {
+                if !tables.iter().any(|(known, _)| known.id == source.id) {
+                    tables.push((source.clone(), named.clone()));
+                }
+            }
+            opened += 1;
+        }
+        tables.retain(|(table, _)| table.version_by.is_some());
         Sources { tables, original, view: answer.view.clone() }
     }
 }
@@ -38,8 +49,8 @@ impl Session {
         parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<()> {
-        tables.retain(|table| table.id != copy.id);
-        if copy.version_by.is_none() || tables.is_empty() {
+        tables.retain(|(table, _)| table.id != copy.id);
+        if copy.version_by.is_none() || tables.is_empty() || self.settings.query.copies_only_rows {
             return Ok(());
         }
         // In a table that has other rows, the records could delete those. And some of a table's rows are no copy of it,
@@ -65,7 +76,7 @@ impl Session {
             true => Err(Code::Cancelled.error("canceling statement due to user request")),
             false => Ok(()),
         };
-        for table in tables {
+        for (table, named) in tables {
             let from = view.snapshot().visible_table(table.id).ok_or_else(|| {
                 Code::Conflict.error(
                     "a table was replaced while it was being copied; nothing was committed, so try again",
@@ -73,9 +84,9 @@ impl Session {
             })?;
             let mapping = original.filter(|it| it.table == table.id).zip(gained.as_deref());
             let arrange = |markers| {
-                let (original, gained) = mapping.ok_or_else(|| would_forget(&table, copy))?;
+                let (original, gained) = mapping.ok_or_else(|| would_forget(&named, copy))?;
                 arranged(&markers, [&from.table, copy], &original.columns, gained, &zone)
-                    .ok_or_else(|| would_forget(&table, copy))
+                    .ok_or_else(|| would_forget(&named, copy))
             };
             writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
         }
@@ -117,8 +128,8 @@ fn would_forget(from: &Table, copy: &Table) -> Error {
     let (from, copy) = (from.local_name(), copy.local_name());
     Code::Unsupported.error(format!(
         "\"{copy}\" would not know which keys a feed has deleted from \"{from}\", so a late upsert could bring them back. \
-         To keep them deleted: in one transaction, LOCK \"{from}\", create \"{copy}\", and INSERT the same key and version \
-         into it, with no join or subquery, in types that hold them exactly. To copy only the rows: let the feed catch up, and select through a view"
+         To keep them deleted: in one transaction, LOCK the fed table, create \"{copy}\", and INSERT the same key and version \
+         into it, with no view, join or subquery, in types that hold them exactly. To copy only the rows: let the feed catch up, and SET berth.copy_deletes = off"
     ))
 }
 
