@@ -221,3 +221,16 @@ def test_a_table_leads_no_role_out_of_its_place(cluster, db, create, tmp_path):
         assert read(ann, table) == [(1,)]
         table.add_files([str(parquet(tmp_path / "elsewhere.parquet", {"n": [2]}))])
         assert (read(ann, table), read(db, table)) == ("42501", [(1,), (2,)])
+
+
+def test_a_location_is_taken_as_its_catalog_spells_it(db, cluster, create):
+    location = create(pa.table({"id": [1]})).metadata_location
+    assert location.startswith("file:///")
+    for spelt in location, location.replace("///", "/"):
+        assert ask(db, f"SELECT * FROM read_iceberg('{spelt}')") == [(1,)]
+    db.execute("CREATE TABLE located (id BIGINT); CREATE USER stranger PASSWORD 'p'")
+    for _ in range(2):
+        db.execute(f"COPY located FROM '{location}' (FORMAT iceberg, RESUME located_files)")
+    assert ask(db, "TABLE located") == [(1,)]
+    with cluster.connect(user="stranger", password="p") as stranger:
+        assert ask(stranger, f"SELECT * FROM read_iceberg('{location}')") == "42501"

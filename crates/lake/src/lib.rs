@@ -28,6 +28,7 @@ mod threads;
 pub use berth_objects::place::{Bounds, Place};
 pub use file::{File, Opened};
 pub use files::Files;
+pub use iceberg::address_of as address_in_iceberg;
 pub use leftovers::list_data;
 pub use listing::would_list;
 pub use reading::{BadRows, REJECTS};

@@ -8,7 +8,7 @@ use berth_catalog::Privileges;
 use berth_coordinator::{Charge, StatementFiles};
 use berth_lake::export::Export;
 use berth_lake::{Bounds, Files, Memory, Place};
-use berth_types::{Code, FileCall, Result};
+use berth_types::{Code, FileCall, FileFormat, Result};
 use tokio_util::sync::CancellationToken;
 
 use super::{Outcome, Parameters, Session};
@@ -87,7 +87,9 @@ impl Session {
                 if rights.is_admin { Bounds::AnyPlace } else { Bounds::Granted(rights.places(needed)) }
             }
         };
-        let FileCall { place, mut options, .. } = call.clone();
+        let FileCall { place, mut options, format } = call.clone();
+        let place =
+            berth_lake::address_in_iceberg(&place).filter(|_| format == FileFormat::Iceberg).unwrap_or(place);
         berth_lake::apart(move |_| Ok((Place::new(&place, &mut options, bounds)?, options))).await
     }
 

@@ -93,16 +93,8 @@ impl Table {
     /// That of a path in its files.
     pub fn address(&self, path: &str) -> Result<String> {
         let moved = self.moved_to.as_ref().zip(path.strip_prefix(&self.location));
-        Ok(match (moved, path.split_once(":/")) {
-            (Some((folder, rest)), _) => format!("{folder}/{rest}"),
-            _ if path.starts_with('/') => path.to_owned(),
-            (_, Some(("file", rest))) => format!("/{}", rest.trim_start_matches('/')),
-            (_, Some(("s3" | "s3a" | "s3n", rest))) => format!("s3://{}", rest.trim_start_matches('/')),
-            _ => {
-                return Err(unsupported(format_args!(
-                    "a file that is neither in S3 nor in a folder, such as {path},"
-                )));
-            }
+        moved.map(|(folder, rest)| format!("{folder}/{rest}")).or_else(|| address_of(path)).ok_or_else(|| {
+            unsupported(format_args!("a file that is neither in S3 nor in a folder, such as {path},"))
         })
     }
 
@@ -175,4 +167,14 @@ impl Table {
 
 fn damaged(why: &str) -> berth_types::Error {
     Code::BadCopyFormat.error(format!("the table's metadata is damaged: {why}"))
+}
+
+/// Of a location as Iceberg's writers and catalogs spell it.
+pub fn address_of(location: &str) -> Option<String> {
+    match location.split_once(":/") {
+        _ if location.starts_with('/') => Some(location.to_owned()),
+        Some(("file", rest)) => Some(format!("/{}", rest.trim_start_matches('/'))),
+        Some(("s3" | "s3a" | "s3n", rest)) => Some(format!("s3://{}", rest.trim_start_matches('/'))),
+        _ => None,
+    }
 }

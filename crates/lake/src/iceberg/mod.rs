@@ -15,6 +15,7 @@ use berth_types::{Code, Error, Result, Value};
 
 use self::manifests::{Entry, Manifest};
 use self::metadata::Table;
+pub use self::metadata::address_of;
 use crate::fields::Field;
 use crate::file::{File, Reach};
 use crate::listing::check_count;
