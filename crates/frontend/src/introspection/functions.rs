@@ -415,6 +415,15 @@ fn check_unlisted(id_or_name: &str, missing: Code) -> Result<()> {
 
 fn has_on_table(facts: &Facts, arguments: &[&str], part: Part) -> Result<Option<String>> {
     name_in(arguments[arguments.len() - if part == Part::NamedColumn { 3 } else { 2 }])?;
+    if let (Part::NamedColumn, [.., table, column, _]) = (part, arguments)
+        && let Some(table) = relation(facts, table)
+        && !column.is_empty()
+        && column.parse::<i16>().is_err()
+        && table.columns.index_of(column).is_err()
+    {
+        let message = format!("column \"{column}\" of relation \"{}\" does not exist", table.name);
+        return Err(Code::UndefinedColumn.error(message));
+    }
     has_privilege(facts, arguments, part, Code::UndefinedTable, |held, id_or_name| {
         let table = relation(facts, id_or_name).map(|table| held.table(&table.schema, &table.name));
         table.or(is_of_catalog(id_or_name).then_some(None))
