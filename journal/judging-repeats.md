@@ -22,6 +22,10 @@ A label records the ids that it wrote. A table records its earlier ids, when SQL
   Refusing only if SQL has also added rows misses `DELETE ... NOT IN (restored)`, and dropping the exception stops nightly jobs after every restore in place. So a restore under another name ends it, until the owner's `ALLOW LABELS`.
 - **A table's labels are those of every name that it has had.** They were found by its earlier ids, which a `TRUNCATE` cleared and which labels from before feature version 8 lack, so a rename hid them from `BACKUP TABLE` and from `RESUME`.
   Keeping the ids would have lasted 64 truncations. A name may also bring a later table's labels, which only causes refusals.
+- **A namesake's parts do not count once a part has found the table empty.** They made `RESUME` refuse after a restore, though the table was new. Their ids do not show that it lacks their rows, which a copy or a dump may have brought.
+  So a table records the part that found it empty, and the first rows since that were no part's.
+- **A single table brings every earlier label that may be its own.** A label from before feature version 8 does not list what it wrote, so only those of `RESUME` came along, lest a repeat be skipped for a table that stayed behind.
+  But then a repeat on another cluster was stored twice. Now a label stays behind only if it names one other table, and one that was brought is skipped only for the tables that came in its commit.
 - **The release before still traces rows,** and this build had stopped telling it of copies. Until the upgrade ends, each commit that fills a table from others names all that it has read, if any table was ever restored.
   Marking the restored table as unknown was less code, but missed a copy that the old build then renames.
 - **A new, empty table truly lacks every load,** and I first meant to store repeats there. But a job that makes its table anew each day would then put yesterday's rows in place of today's on a late retry.
@@ -71,6 +75,10 @@ Labels stay each role's own, so that none can block another's. The record also h
 The columns' summaries, which each commit has anyway, would have covered loads from files for free. But they take in defaults such as `now()`, and a short text has only about ten bits in them.
 So rows are hashed: a client's as they are decoded, and those of files by the worker that encodes them, whose receipt has the sum. Only accepted attempts' receipts count, and only labelled loads pay.
 At first files counted by their addresses and versions, so the same rows by another route were stored again. To refuse whenever the routes differ would have let a role block a load by its label alone.
+
+The digest then took the columns that a statement names, and one without a list names all. So `now()` went in after all if a file lacked its column, and the repeat was stored.
+Asking the files for their columns would not do: each file, and each line of JSON, may lack others. The table now decides: a column counts unless its default is no literal. NULLs and columns that were added with a default
+count for nothing, so `ADD COLUMN` between two tries changes no digest. The price is that a role which guesses a label need not guess the values of the other columns.
 
 ## After an accepted loss
 

@@ -78,3 +78,47 @@ def test_a_very_old_label_is_repeated(db):
     for number in [*range(10_001), 0]:
         copy(db, "t", f"LABEL 'load {number}'", [] if number else [(1,)])
     assert ask(db, "TABLE t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "lacked",
+    [
+        "TEXT",
+        "INT DEFAULT -1",
+        "TIMESTAMPTZ DEFAULT now()",
+        "TEXT DEFAULT 'by ' || current_user",
+        "FLOAT DEFAULT random()",
+    ],
+)
+def test_another_roles_repeat_is_refused_whatever_columns_it_lacks(db, connect, tmp_path, lacked):
+    [(role,)] = ask(db, "SELECT current_schema")
+    db.execute(f"CREATE TABLE t (k INT, other {lacked}); CREATE USER {role} PASSWORD 'p'; GRANT INSERT ON t TO {role}")
+    db.execute(f"GRANT SELECT ON PLACE '{tmp_path}' TO {role}")
+    relief = connect(user=role, password="p")
+    (tmp_path / "rows.csv").write_text("k\n1\n")
+    (tmp_path / "rows.json").write_text('{"k": 1}\n')
+    assert load(db, role, [1]) is None
+    for change in "", "ALTER TABLE t ADD note TEXT", "ALTER TABLE t ADD kind INT DEFAULT 7":
+        db.execute(change)
+        for place in "rows.csv' (FORMAT csv, HEADER", "rows.json' (FORMAT json":
+            assert ask(relief, f"COPY t FROM '{tmp_path}/{place}, LABEL '{role}')") == "42710"
+        assert load(relief, role, [1]) == "42710"
+    assert (load(relief, role, [2]), ask(db, "SELECT k FROM t ORDER BY k")) == (None, [(1,), (2,)])
+
+
+@pytest.mark.parametrize(
+    ("column", "mode"),
+    [
+        ("INT DEFAULT 0", "insert"),
+        ("BIGINT DEFAULT -1", "insert"),
+        ("NUMERIC(5, 1) DEFAULT 0.5", "insert"),
+        ("VARCHAR(9) DEFAULT 'now()'", "insert"),
+        ("INT DEFAULT random() * 9", "upsert"),
+    ],
+)
+def test_a_column_with_a_default_tells_two_roles_loads_apart(db, connect, column, mode):
+    [(role,)] = ask(db, "SELECT current_schema")
+    db.execute(f"CREATE TABLE t (k {column} PRIMARY KEY); CREATE USER {role} PASSWORD 'p'; GRANT ALL ON t TO {role}")
+    for k, loader in enumerate([connect(user=role, password="p"), db], 1):
+        copy(loader, "t", f"MODE {mode}, LABEL '{role}'", [(k,)])
+    assert ask(db, "SELECT count(*) FROM t") == [(2,)]

@@ -369,6 +369,32 @@ def test_a_load_from_before_the_restore_is_not_doubled_if_it_was_copied_over(db,
     assert (t.load(1), t.rows()) == ("42710", [1])
 
 
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("fresh_start", ["DROP TABLE t, done PURGE; CREATE TABLE t (n INT)", "TRUNCATE t, done"])
+def test_resume_goes_on_after_a_restore_though_a_trial_was_thrown_away(db, tmp_path, source, fresh_start):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), db.execute(fresh_start)
+    t.load(1), t.save(source, "a"), t.load(2), db.execute("INSERT INTO t VALUES (9)"), t.restore(source, "a")
+    assert [(t.load(2), t.rows()) for _ in range(2)] == [(None, [1, 2])] * 2
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+@pytest.mark.parametrize("back", ["before the first part", "by SQL", "by a label"])
+def test_resume_is_refused_after_a_restore_if_a_trials_rows_may_have_come_back(db, tmp_path, source, back):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), (tmp_path / "in/1.csv").unlink(), db.execute("DROP TABLE t, done PURGE; CREATE TABLE t (n INT)")
+    if back == "before the first part":
+        db.execute("INSERT INTO t VALUES (1)")
+    t.load(2)
+    if back == "by SQL":
+        db.execute("INSERT INTO t VALUES (1)")
+    if back == "by a label":
+        with db.cursor().copy(f"COPY t FROM STDIN (LABEL '{t.schema}')") as copy:
+            copy.write_row([1])
+    t.save(source, "a"), db.execute("DELETE FROM t WHERE n = 1"), t.load(1), t.restore(source, "a")
+    assert (t.load(1), t.rows()) == ("42710", [1, 2])
+
+
 @known_bug("after a restore, RESUME is refused if the table has had parts that its list lacks")
 def test_resume_goes_on_after_a_restore_though_old_files_were_archived(db, tmp_path):
     t = Loads(db, tmp_path, "resume")

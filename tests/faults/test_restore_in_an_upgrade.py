@@ -1,6 +1,13 @@
 """A backup of a later cluster is restored during an upgrade, and the release before reads what it brings."""
 
-from cluster import ask
+import itertools
+
+import pytest
+
+import upgrade
+from cluster import BERTH, ask, wait_until
+from nemesis import RECOVERY_MAX_S, attempt
+from test_feed_limits import load
 from test_upgrade import earlier, half_upgraded  # noqa: F401
 
 LATER = {
@@ -22,3 +29,47 @@ def test_a_later_backup_is_restored_and_every_build_reads_it(start_cluster, half
         assert [len(ask(db, f"TABLE {name}")) for name in [*LATER, "plain"]] == [0, 0, 0, 0, 1, 1]
         assert ask(db, "SELECT relname FROM pg_class WHERE relrowsecurity") == [("secured",)]
         assert ask(db, "SELECT has_column_privilege('public', 'by_column', 'k', 'SELECT')") == [(True,)]
+
+
+@pytest.mark.parametrize("taken", ["by the release before", "whole", "alone"])
+def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster, earlier, tmp_path_factory, taken):  # noqa: F811
+    (source, _), folder = earlier, tmp_path_factory.mktemp("backup")
+    others = "CREATE TABLE u (k INT); CREATE TABLE v (k INT)"
+
+    def jobs(db):
+        errors = []
+        for label, tables, after in [
+            ("one", "t", ""),
+            ("two", "tu", ""),
+            ("sql", "t", "INSERT INTO u VALUES (0)"),
+            ("other", "v", ""),
+        ]:
+            db.execute("BEGIN")
+            failures = [load(db, label, [len(errors) + 2], table) for table in tables]
+            errors.append(next(filter(None, failures), None) or ask(db, f"{after}; COMMIT"))
+            db.execute("ROLLBACK")
+        return errors
+
+    def finishes():
+        with source.connect() as db:
+            return ask(db, "FINISH UPGRADE") is None
+
+    with source.connect() as db:
+        db.execute(others)
+        assert jobs(db) == [None] * 4
+    if taken != "by the release before":
+        for node in itertools.chain(*upgrade.steps(source)):
+            node.stop()
+            node.argv[0] = str(BERTH)
+            node.start()
+        wait_until(lambda: attempt(finishes), "the end of the upgrade", RECOVERY_MAX_S)
+    source.sql(f"BACKUP {'TABLE t' * (taken == 'alone')} TO '{folder}'")
+    with start_cluster(workers=1).connect() as db:
+        db.execute(others)
+        db.execute(f"RESTORE TABLE t FROM '{folder}'")
+        assert jobs(db) == [None, "42710", "42710", None]
+        assert [ask(db, f"SELECT k FROM {table} ORDER BY k") for table in "tuv"] == [
+            [(1,), (2,), (3,), (4,)],
+            [],
+            [(5,)],
+        ]

@@ -49,16 +49,22 @@ pub struct TableLabels<'a> {
 }
 
 impl BackupLabels {
-    /// Leaves only those of the loads under any name that these tables have had. Gives the places that the remaining earlier ones had.
+    /// Leaves only those that may be of loads under any name that these tables have had. `all` are of their cluster.
+    /// Gives the places that the remaining earlier ones had.
     pub fn keep_those_of<'a>(
         &mut self,
         tables: impl Iterator<Item = (&'a Table, &'a Holdings)>,
+        all: impl Iterator<Item = &'a Table>,
     ) -> Vec<usize> {
         let names = tables.flat_map(|(table, it)| it.names.iter().copied().chain([digest_of(&table.name)]));
         let names = HashSet::<u64>::from_iter(names);
         self.loads = self.loads.only(|load| load.kind().written.iter().any(|(name, _)| names.contains(name)));
-        // Only a part's is known to have loaded no other table.
-        self.keep_earlier(|label| label.is_of_a_part() && label.3.is_some_and(|name| names.contains(&name)))
+        // An earlier one has a single digest of all that it loaded, which tells only if that was one table, as for a part.
+        let all = HashSet::<u64>::from_iter(all.map(|table| digest_of(&table.name)));
+        self.keep_earlier(|label| match label.3 {
+            Some(name) if label.is_of_a_part() || all.contains(&name) => names.contains(&name),
+            _ => true,
+        })
     }
 
     fn keep_earlier(&mut self, is_kept: impl Fn(&Label) -> bool) -> Vec<usize> {
@@ -118,17 +124,18 @@ impl Snapshot {
         self.origin(&saved, (Moment { cluster: self.cluster, version }, version), &[], times)
     }
 
-    /// The earlier labels that a restore must add, and the origin of each of its `tables`.
-    pub fn origins_in(
+    /// The earlier labels that a restore must add, and the origin of each of its `tables`. Those may be `chosen_from`
+    /// the backup's.
+    pub fn origins_in<'a>(
         &self,
         mut backup: BackupLabels,
-        (tables, is_whole): (&[TableLabels], bool),
+        (tables, chosen_from): (&[TableLabels<'a>], Option<impl Iterator<Item = &'a Table>>),
         times: RestoreTimes,
     ) -> Result<(Vec<Label>, Vec<Origin>)> {
         let known = HashSet::<Label>::from_iter(self.labels());
         let own = self.own_version_of(&backup);
         let selected =
-            (!is_whole).then(|| backup.keep_those_of(tables.iter().map(|it| (it.table, it.holdings))));
+            chosen_from.map(|all| backup.keep_those_of(tables.iter().map(|it| (it.table, it.holdings)), all));
         let places = backup.keep_earlier(|label| !known.contains(label)).into_iter();
         let places = Vec::from_iter(places.map(|at| selected.as_ref().map_or(at, |all| all[at])));
         // A history that this cluster has left counts as another cluster's.

@@ -217,7 +217,11 @@ impl Snapshot {
             return None;
         }
         // The table may have the same files by parts that have left the list.
-        if is_newly_undone && unlisted.values().any(|(_, holding)| *holding != Holding::Lacked) {
+        let holdings = self.labels.holdings_of(table.id);
+        let may_have = |&(part, holding): &(Try, Holding)| {
+            holding != Holding::Lacked && !holdings.has_only_parts_after(self.moment_of(part))
+        };
+        if is_newly_undone && unlisted.values().any(may_have) {
             return None;
         }
         // A list that went back to the same moment was right about all that it had then.

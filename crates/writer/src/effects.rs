@@ -83,9 +83,17 @@ impl Effects {
 }
 
 /// By these `columns`. Those of all batches add up to the same in any order, and wherever the rows were read.
+/// A NULL counts for nothing, so that a new column changes none.
 pub fn digest_of_rows(rows: &RecordBatch, columns: &[usize]) -> Result<u64> {
-    let columns = Vec::from_iter(columns.iter().map(|at| rows.column(*at).clone()));
-    Ok(hash::rows(&columns, rows.num_rows())?.into_iter().map(hash::mix).fold(0, u64::wrapping_add))
+    let mut digests = vec![1; rows.num_rows()];
+    for &at in columns {
+        let values = rows.column(at);
+        let hashes = hash::rows(std::slice::from_ref(values), values.len())?;
+        for (row, digest) in digests.iter_mut().enumerate().filter(|(row, _)| values.is_valid(*row)) {
+            *digest = hash::mix(*digest ^ hashes[row]).wrapping_add(at as u64);
+        }
+    }
+    Ok(digests.into_iter().map(hash::mix).fold(0, u64::wrapping_add))
 }
 
 pub(crate) fn no_deletes(rows: &RecordBatch) -> BooleanArray {

@@ -145,7 +145,9 @@ impl Snapshot {
     /// Without a restore that concerns it, a commit counts as held whatever has become of its rows.
     pub(crate) fn holding(&self, restores: Option<&Restores>, table: Option<&Table>, commit: Try) -> Holding {
         let at = self.moment_of(commit);
-        if restores.map_or(at.cluster == self.cluster, |it| !it.concern(at)) {
+        // It was not committed here, and may have written to tables that have not come with it.
+        let is_brought = matches!(commit, Try::Earlier(entry) if self.labels.lineages.is_brought(entry.2));
+        if !is_brought && restores.map_or(at.cluster == self.cluster, |it| !it.concern(at)) {
             return Holding::Whole;
         }
         let Some(table) = table else { return Holding::Unknown };
@@ -155,7 +157,7 @@ impl Snapshot {
                 holdings.of(own, at, |id| entry.kind().written.iter().any(|it| it.1 == id))
             }
             Try::Earlier(entry) if self.surely_holds(table.id, entry) => Holding::Whole,
-            Try::Earlier(entry) if self.labels.lineages.is_brought(entry.2) => Holding::Unknown,
+            Try::Earlier(_) if is_brought => Holding::Unknown,
             Try::Earlier(_) => holdings.of(own, at, |_| false),
         }
     }

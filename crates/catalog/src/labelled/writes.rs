@@ -8,7 +8,7 @@ use berth_types::TableId;
 use crate::labels::digest_of;
 use crate::labels::holdings::{Restored, Restores};
 use crate::labels::loads::Moment;
-use crate::{Commit, Edit, Origin, Snapshot, Writes};
+use crate::{Commit, Edit, Label, Origin, Snapshot, Writes};
 
 impl Snapshot {
     pub(crate) fn moment(&self) -> Moment {
@@ -48,6 +48,12 @@ impl Snapshot {
                 _ => {}
             }
         }
+        // A restore's own rows are those that its holdings tell of.
+        let others = commit.tables.iter().filter(|delta| !restores(delta.table) || commit.label.is_some());
+        let is_part = commit.label.is_some_and(Label::is_of_a_part) && by_sql.is_some_and(|it| !it.add);
+        others.for_each(|delta| {
+            self.note_parts(delta.table, delta.buckets.iter().map(|it| it.rows).sum(), is_part)
+        });
         if self.labels.holdings.len() > 2 * self.retained.len() {
             let kept =
                 self.labels.holdings.clone().into_iter().filter(|it| self.retained.contains_key(&it.0));
@@ -62,6 +68,16 @@ impl Snapshot {
             let saved = self.saved.versions.iter().map(|it| it.last_version());
             let holdings = Arc::make_mut(&mut self.labels).holdings.entry(table).or_default();
             Arc::make_mut(holdings).note(writes, self.version, saved);
+        }
+    }
+
+    /// The table has just got so many `rows`.
+    fn note_parts(&mut self, table: TableId, rows: u64, is_part: bool) {
+        let (at, was_empty) = (self.moment(), self.table(table).is_some_and(|it| it.rows == rows));
+        let had_only_parts = || self.labels.holdings.get(&table).is_some_and(|it| it.has_only_parts());
+        if rows > 0 && if is_part { was_empty } else { had_only_parts() } {
+            let holdings = Arc::make_mut(Arc::make_mut(&mut self.labels).holdings.entry(table).or_default());
+            if is_part { holdings.begin_parts(at) } else { holdings.end_parts(at.version) }
         }
     }
 

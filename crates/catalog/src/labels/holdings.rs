@@ -35,6 +35,12 @@ pub struct Holdings {
     /// When it first got rows that may be of those commits.
     #[serde(skip_serializing_if = "Option::is_none")]
     mixed_at: Option<Version>,
+    /// A part of a RESUME found it empty then, so it has no rows of earlier parts, even by a copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_part: Option<Moment>,
+    /// When it then first got rows that were no part's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    only_parts_until: Option<Version>,
     /// Those that made it, or took their rows from it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) restores: Option<Restores>,
@@ -161,7 +167,29 @@ impl Holdings {
         }
         earlier.drain(..earlier.len().saturating_sub(EARLIER_IDS_MAX));
         let (names, restores) = (self.names.clone(), self.restores.clone());
-        Holdings { earlier, names, sources, restores, ..Holdings::default() }
+        let first_part = self.first_part.filter(|it| {
+            (it.cluster != then.cluster || it.version <= then.version)
+                && self.only_parts_until.is_none_or(|at| at > then.version)
+        });
+        Holdings { earlier, names, sources, first_part, restores, ..Holdings::default() }
+    }
+
+    /// Whether all its rows are of parts that came after this commit.
+    pub(crate) fn has_only_parts_after(&self, commit: Moment) -> bool {
+        self.has_only_parts()
+            && self.first_part.is_some_and(|it| it.cluster == commit.cluster && commit.version < it.version)
+    }
+
+    pub(crate) fn has_only_parts(&self) -> bool {
+        self.first_part.is_some() && self.only_parts_until.is_none()
+    }
+
+    pub(crate) fn begin_parts(&mut self, at: Moment) {
+        (self.first_part, self.only_parts_until) = (Some(at), None);
+    }
+
+    pub(crate) fn end_parts(&mut self, at: Version) {
+        self.only_parts_until = self.only_parts_until.or(self.first_part.and(Some(at)));
     }
 
     /// It lacks all that came after `source`.
@@ -181,7 +209,7 @@ impl Holdings {
     pub(crate) fn change_cluster(&mut self, change: impl Fn(&mut ClusterId)) {
         let oldest = self.restores.iter_mut().flat_map(|it| &mut it.oldest_source);
         let moments = self.earlier.iter_mut().map(|it| &mut it.until).chain(&mut self.sources).chain(oldest);
-        moments.for_each(|it| change(&mut it.cluster));
+        moments.chain(&mut self.first_part).for_each(|it| change(&mut it.cluster));
     }
 
     pub(crate) fn has_gone_back(&self) -> bool {
@@ -198,6 +226,9 @@ impl Holdings {
 
     /// `saved` are the versions of the snapshots.
     pub(crate) fn note(&mut self, writes: Writes, at: Version, saved: impl Iterator<Item = Version>) {
+        if writes.add {
+            self.end_parts(at);
+        }
         if writes.add && self.has_gone_back() {
             self.mixed_at.get_or_insert(at);
         }

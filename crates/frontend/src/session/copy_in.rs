@@ -10,6 +10,7 @@ use berth_types::{Code, Column, Constant, Error, Name, Result, Table};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Session;
+use super::defaults::compared_columns;
 use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
 use crate::sql::Reads;
 
@@ -81,8 +82,9 @@ impl Session {
             is_repeat = self.writes().skips_change_of(table.id);
         }
         let columns = target.columns().len();
-        let given = (0..input.columns.len()).filter(|at| !target.left_out().any(|other| other == *at));
-        let digested = label.is_some().then(|| given.collect());
+        // A feed sends its key, whatever default that has.
+        let key = table.primary_key.iter().copied().filter(|_| *mode != Mode::Insert);
+        let digested = label.is_some().then(|| key.chain(compared_columns(&input)).collect());
         Ok(CopyIn {
             table,
             mode: mode.clone(),

@@ -5,7 +5,6 @@
 
 mod ledger;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_catalog::{Label, Privileges};
@@ -14,6 +13,7 @@ use berth_lake::{BadRows, Files, REJECTS};
 use berth_planner::Type;
 use berth_types::{Code, Column, Error, FileCall, Name, Result, Table};
 
+use super::defaults::compared_columns;
 use super::{Outcome, Parameters, Session};
 use crate::interrupt::Interrupt;
 use crate::sql::{FileLoad, parse_off_thread, quote, quote_table};
@@ -55,8 +55,7 @@ impl Session {
             }
         }
         let names = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
-        let given = BTreeSet::from_iter(columns.iter().filter_map(|column| table.position(&column.name)));
-        let digested = load.label.as_ref().map(|_| (table.id, Vec::from_iter(given)));
+        let digested = load.label.as_ref().map(|_| (table.id, compared_columns(&table)));
         let all = table.visible_columns().map(|(_, column)| column.name.clone());
         let unlisted = all.filter(|name| !load.columns.contains(name)).collect();
         let (columns, zone) =

@@ -15,7 +15,7 @@ pub(super) struct Labelled {
     /// Those that were loaded under it.
     tables: Vec<Arc<Table>>,
     digest_of_rows: u64,
-    /// While files are loaded: their table, and the columns that they fill.
+    /// While files are loaded: their table, and the columns that count for the digest.
     pub digested: Option<(TableId, Vec<usize>)>,
 }
 
