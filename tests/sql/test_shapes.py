@@ -98,6 +98,27 @@ def test_random_queries_with_other_constants(cluster, seed):
     assert cluster.coordinators[0].metric(KEPT) - before > 10
 
 
+def test_times_of_each_type_against_constants_of_each_type(cluster, db):
+    rng, before = random.Random(1), cluster.coordinators[0].metric(KEPT)
+    # Sao Paulo's clocks skipped the second midnight.
+    days = ["1969-12-31", "2017-10-15", "2018-03-25"]
+    moments = [f"{day} {time}" for day in days for time in ["00:00", "00:00:00.000001", "02:30", "23:59:59.999999"]]
+    db.execute(
+        """CREATE TABLE timed AS SELECT n, m::timestamp::date AS day, m::timestamp AS seen, m::timestamptz AS at
+           FROM unnest(%s::text[]) WITH ORDINALITY AS given(m, n)""",
+        [[*moments, None]],
+    )
+    answered = 0
+    for _ in range(400):
+        db.execute(f"SET TimeZone = '{rng.choice(ZONES)}'")
+        column = rng.choice(["day", "seen", "at"]) + rng.choice(["", "", "::timestamp", "::timestamptz"])
+        constant = f"'{rng.choice(moments)}'::timestamp::{rng.choice(['date', 'timestamp', 'timestamptz'])}"
+        test = f"{column} {rng.choice(['<', '<=', '=', '<>', '>', '>='])} {constant}"
+        answered += bool(compare(db, f"SELECT n FROM timed WHERE {rng.choice([test, f'NOT {test}'])}"))
+    assert answered > 250
+    assert cluster.coordinators[0].metric(KEPT) - before > 100
+
+
 def test_a_shape_follows_its_tables_and_its_session(db):
     db.execute(
         "CREATE TABLE shaped (k INT NOT NULL, at TIMESTAMPTZ); INSERT INTO shaped VALUES (1, '2024-01-01 23:00Z')"

@@ -1,13 +1,55 @@
 //! Plans that serve more than one query: those of one shape, and those of one period of the clock.
 
+use std::sync::Arc;
+
 use berth_planner::{Options, Plan, Shapes, plan_with_views};
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
+use berth_types::{Partitioning, Program};
 
 use crate::catalog::tables;
 
 fn plan(sql: &str, shapes: Option<&Shapes>, options: &Options) -> Plan {
     plan_with_views(sql, &[], (&tables(), &[]), shapes, options).unwrap()
+}
+
+fn fragments(plan: Plan) -> Vec<(String, Partitioning, Arc<Program>)> {
+    Vec::from_iter(plan.graph.fragments.into_iter().map(|it| (it.outline, it.partitioning, it.program)))
+}
+
+#[test]
+fn a_first_query_leaves_a_template_where_its_constants_cannot_matter() {
+    let options = Options { workers: 8, times: Some(Times::now()), ..Options::default() };
+    let left = "s LEFT JOIN claims c ON c.customer_id = s.customer_id";
+    for (rest, is_evident) in [
+        ("WHERE customer_id IN (1, 2) AND status <> 'new' AND booked_on >= current_date - 7", true),
+        ("WHERE customer_id IN (1, 1) AND containers NOT IN (1, 2) HAVING count(*) > 0", true),
+        (&format!("{left} WHERE s.customer_id IN (1, 2, 3, 4) AND c.reason = 'loss'"), true),
+        ("a JOIN shipments b USING (customer_id, booked_on) WHERE a.booked_on < now()", true),
+        ("WHERE customer_id = 1 AND status IS NOT NULL", false),
+        ("WHERE status LIKE 'a%' AND customer_id = 1", false),
+        ("WHERE containers + 1 = 2", false),
+        ("WHERE containers IN (SELECT port_id FROM ports WHERE port_id > 1)", false),
+        (", (WITH w AS (SELECT * FROM ports LIMIT 5) SELECT 1 FROM w a, w b WHERE a.port_id = 1) p", false),
+        (", (SELECT 1 AS kind FROM ports UNION ALL SELECT 2 FROM claims) b WHERE kind = 1", false),
+    ] {
+        let (shapes, sql) = (Shapes::new(16 << 20), format!("SELECT count(*) FROM shipments {rest}"));
+        let [first, fresh] = [Some(&shapes), None].map(|shapes| fragments(plan(&sql, shapes, &options)));
+        assert_eq!((first, shapes.count_templates()), (fresh, usize::from(is_evident)), "{sql}");
+    }
+}
+
+#[test]
+fn a_window_has_one_shape_however_its_ends_are_written() {
+    let (shapes, options) =
+        (Shapes::new(16 << 20), Options { times: Some(Times::now()), ..Options::default() });
+    for end in ["DATE '2024-03-01'", "TIMESTAMP '2024-03-01 12:00'", "TIMESTAMPTZ '1960-03-01'", "now()"] {
+        for operator in ["<", "<=", ">", ">="] {
+            let sql = format!("SELECT count(*) FROM shipments WHERE booked_on {operator} {end}");
+            let [kept, fresh] = [Some(&shapes), None].map(|shapes| fragments(plan(&sql, shapes, &options)));
+            assert_eq!((kept, shapes.count_templates()), (fresh, 1), "{sql}");
+        }
+    }
 }
 
 #[test]
@@ -29,11 +71,6 @@ fn a_kept_shape_gives_the_fragments_of_a_fresh_plan() {
             let sql = format!("SELECT count(*) FROM shipments {rest}");
             let [kept, fresh] = [Some(&shapes), None].map(|shapes| plan(&sql, shapes, &options));
             assert_eq!(kept.is_from_shape, number != 5, "{sql}");
-            let fragments = |plan: Plan| {
-                Vec::from_iter(
-                    plan.graph.fragments.into_iter().map(|it| (it.outline, it.partitioning, it.program)),
-                )
-            };
             assert_eq!(fragments(kept), fragments(fresh), "{sql}");
         }
     }

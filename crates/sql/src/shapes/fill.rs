@@ -10,10 +10,9 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conj
 use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::OptimizerContext;
 
-use super::folds::Folds;
 use super::slot::{Slot, Test};
 use crate::once::SubqueryCall;
-use crate::optimise::{Optimised, Optimiser};
+use crate::optimise::Optimised;
 use crate::search::any_expression;
 use crate::session::SESSION;
 
@@ -21,16 +20,31 @@ use crate::session::SESSION;
 const RULES_OF_CONSTANTS: [&str; 2] = ["simplify_expressions", "compare_as_dates"];
 const PASSES_MAX: usize = 3;
 
+/// One query's constants.
 pub struct Filler {
-    tests: Vec<Test>,
-    reads_clock: bool,
+    /// For each slot. They are folded.
+    pub tests: Vec<Test>,
+    pub reads_clock: bool,
 }
 
 impl Filler {
-    pub fn new(tests: Vec<Test>, optimiser: &Optimiser, folds: &Folds) -> Result<Filler> {
-        let folded = tests.into_iter().map(|test| folds.folded(test, optimiser));
-        let (tests, read_clock): (_, Vec<_>) = folded.collect::<Result<_>>()?;
-        Ok(Filler { tests, reads_clock: read_clock.contains(&true) })
+    /// Whether it has slots, each is a term of a condition on a column, and no such condition has any other term. The
+    /// optimiser moves those by their columns alone, and keeps their order, so it would do the same with the constants.
+    /// What it does with subqueries and shared queries depends on their conditions, so it must have neither.
+    pub fn is_evident_in(&self, plan: &Optimised) -> Result<bool> {
+        let is_evident = |term: &Expr| matches!(Slot::of(term), Some((slot, Expr::Column(_))) if self.tests[slot.number].is_like_its_slot());
+        let (mut has_slots, mut are_evident) = (false, plan.shared.is_empty());
+        map_operators(plan.clone(), &mut |mut operator| {
+            are_evident &= !matches!(operator, LogicalPlan::Subquery(_))
+                && !any_expression(&operator, |part| SubqueryCall::of(part).is_some())?;
+            if any_expression(&operator, is_slot)? {
+                has_slots = true;
+                are_evident &= condition(&mut operator)
+                    .is_some_and(|all| split_conjunction(all).into_iter().all(is_evident));
+            }
+            Ok(operator)
+        })?;
+        Ok(has_slots && are_evident)
     }
 
     pub fn fill(&self, template: &Optimised) -> Result<Optimised> {

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use berth_types::{Column, Table, TableState};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, TableReference};
+use datafusion::common::{DFSchemaRef, ExprSchema, Result, TableReference};
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 
+use super::fill::Filler;
+use super::folds::Folds;
 use super::slot::{Test, each_part, has_zone, own_bytes};
 use crate::literals::Zone;
 use crate::once::SubqueryCall;
+use crate::optimise::Optimiser;
 use crate::search::any_operator;
 use crate::source::Source;
 
@@ -31,8 +34,13 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// With the test of each slot. `None` for a plan that is not to be kept.
-    pub fn of(plan: &LogicalPlan, zone: &Zone, bytes_max: usize) -> Result<Option<(Shape, Vec<Test>)>> {
+    /// With the tests of its slots. `None` for a plan that is not to be kept. A constant that is NULL or fails is an error.
+    pub fn of(
+        plan: &LogicalPlan,
+        optimiser: &Optimiser,
+        folds: &Folds,
+        bytes_max: usize,
+    ) -> Result<Option<(Shape, Filler)>> {
         let (mut operators, mut tables) = (0, Vec::new());
         let is_unfit = any_operator(plan, |operator| {
             if let LogicalPlan::TableScan(scan) = operator {
@@ -45,10 +53,11 @@ impl Shape {
         if is_unfit || tables.is_empty() {
             return Ok(None);
         }
-        let mut tests = Vec::new();
+        let mut lifter = Lifter { optimiser, folds, tests: Vec::new(), reads_clock: false };
         let plan = plan.clone().transform_up_with_subqueries(|operator| match operator {
             LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
-                operator.map_expressions(|expr| expr.transform_down(|part| Ok(lifted(part, &mut tests))))
+                let inputs = Vec::from_iter(operator.inputs().iter().map(|input| input.schema().clone()));
+                operator.map_expressions(|expr| expr.transform_down(|part| lifter.lifted(part, &inputs)))
             }
             other => Ok(Transformed::no(other)),
         });
@@ -57,9 +66,10 @@ impl Shape {
             zones.extend(has_zone(part));
             reads_clock |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
         })?;
-        let shape = Shape { plan, tables, zones, session_zone: zone.clone() };
+        let shape = Shape { plan, tables, zones, session_zone: optimiser.zone().clone() };
+        let tests = lifter.tests.into_iter().map(|(_, test)| test).collect();
         Ok((!reads_clock && bytes <= bytes_max)
-            .then(|| (shape, tests.into_iter().map(|(_, test)| test).collect())))
+            .then_some((shape, Filler { tests, reads_clock: lifter.reads_clock })))
     }
 
     /// They are large and soon outdated, and only the planner reads them, from the tables as they are then.
@@ -91,15 +101,37 @@ impl Hash for Shape {
     }
 }
 
-/// Equal tests share a slot, so that the optimiser can still take one out of all the arms of an OR.
-fn lifted(mut part: Expr, tests: &mut Vec<(Expr, Test)>) -> Transformed<Expr> {
-    let Some((subject, test)) = (tests.len() < SLOTS_MAX).then(|| Test::split(&mut part)).flatten() else {
-        return Transformed::no(part);
-    };
-    let known = tests.iter().position(|(own, other)| *own == subject && *other == test);
-    let slot = test.slot(known.unwrap_or(tests.len()), subject.clone());
-    tests.extend(known.is_none().then_some((subject, test)));
-    Transformed::new(slot, true, TreeNodeRecursion::Jump)
+struct Lifter<'a> {
+    optimiser: &'a Optimiser,
+    folds: &'a Folds,
+    /// Each with its subject.
+    tests: Vec<(Expr, Test)>,
+    reads_clock: bool,
+}
+
+impl Lifter<'_> {
+    /// Equal tests share a slot, so that the optimiser can still take one out of all the arms of an OR.
+    fn lifted(&mut self, mut part: Expr, inputs: &[DFSchemaRef]) -> Result<Transformed<Expr>> {
+        let Some((mut subject, test)) =
+            (self.tests.len() < SLOTS_MAX).then(|| Test::split(&mut part)).flatten()
+        else {
+            return Ok(Transformed::no(part));
+        };
+        let (mut test, reads_clock) = self.folds.folded(test, self.optimiser)?;
+        self.reads_clock |= reads_clock;
+        // So a window has one shape, whether its ends are dates, timestamps or instants.
+        if let Expr::Cast(cast) = &mut subject
+            && let Expr::Column(column) = &*cast.expr
+            && let Some(form) = inputs.iter().find_map(|input| input.data_type(column).ok())
+            && let Some(bare) = test.before_cast([form, cast.field.data_type()], self.optimiser.zone())
+        {
+            (subject, test) = (std::mem::take(&mut *cast.expr), bare);
+        }
+        let known = self.tests.iter().position(|(own, other)| *own == subject && *other == test);
+        let slot = test.slot(known.unwrap_or(self.tests.len()), subject.clone());
+        self.tests.extend(known.is_none().then_some((subject, test)));
+        Ok(Transformed::new(slot, true, TreeNodeRecursion::Jump))
+    }
 }
 
 /// About how much memory it takes.

@@ -6,7 +6,9 @@
 //! account IN (7, 8) AND day >= current_date - 30          slot_0(account) AND slot_1(day)
 //! ```
 //!
-//! A shape that comes a second time is optimised as it is, and kept. Later queries put their own tests in its slots.
+//! A shape is optimised as it is, and kept as a *template*. Each query puts its own tests in the slots of that.
+//! Unless it is [evident](Filler::is_evident_in) that the optimiser needs no constant, the first query is optimised with
+//! its own, and the second keeps a template only if that gives the first one's plan.
 //!
 //! Invariant: nothing that is kept has seen a slot's constants. Every query is still bound and lowered with its own, so
 //! whatever they decide there is in the shape. The planner gets them too, to prune, estimate and match views by.
@@ -46,12 +48,9 @@ enum Entry {
     Kept { shape: Box<Shape>, template: Box<Optimised>, bytes: usize },
 }
 
-/// What the optimiser made of a shape when it saw the constants. Some of its rules need them, so a template is only
-/// kept if it gives that very plan.
+/// What the optimiser made of a shape when it saw the constants.
 struct Sample {
-    tests: Vec<Test>,
-    /// With its clock.
-    optimiser: Optimiser,
+    filler: Filler,
     outline: (Vec<Vec<u64>>, u64),
 }
 
@@ -70,17 +69,25 @@ impl Shapes {
         Shapes { entries, plan_bytes_max: bytes / PLANS_MIN, folds: Folds::new() }
     }
 
-    /// What `optimiser` makes of a whole statement's plan, and whether that came from a kept one.
+    pub fn count_templates(&self) -> usize {
+        self.entries.iter().filter(|(_, entry)| matches!(**entry, Entry::Kept { .. })).count()
+    }
+
+    /// What `optimiser` makes of a whole statement's plan, and whether that came from an earlier query's.
     pub fn optimise(&self, plan: LogicalPlan, optimiser: &Optimiser) -> Result<(Optimised, bool)> {
-        let shape = Shape::of(&plan, optimiser.zone(), self.plan_bytes_max)?;
-        let (Some((shape, tests)), RuleSet::All) = (shape, optimiser.rules) else {
+        let shape = || Shape::of(&plan, optimiser, &self.folds, self.plan_bytes_max).ok()?;
+        let Some((shape, filler)) = (optimiser.rules == RuleSet::All).then(shape).flatten() else {
             return Ok((optimiser.optimise(plan, false)?, false));
         };
         let key = digest(&shape);
         let mut entry = self.entries.get(&key);
-        if let Some(Entry::Seen { sample: Some(sample), .. }) = entry.as_deref()
-            && let Ok(Some(kept)) = keep(&shape, sample, &self.folds)
-        {
+        let is_known = entry.is_some();
+        let kept = match entry.as_deref() {
+            None => keep_if_evident(&shape, &filler, optimiser),
+            Some(Entry::Seen { sample: Some(sample), .. }) => keep_if_like(&shape, sample, optimiser),
+            Some(_) => Ok(None),
+        };
+        if let Ok(Some(kept)) = kept {
             self.entries.insert(key, entry.insert(Arc::new(kept)).clone());
         }
         let times = match entry.as_deref() {
@@ -88,11 +95,8 @@ impl Shapes {
             Some(Entry::Kept { shape: own, .. }) if **own != shape => 1,
             Some(Entry::Seen { times, .. }) => times.wrapping_add(1),
             Some(Entry::Kept { template, .. }) => {
-                // A constant that is NULL or that fails fits no slot.
-                return match Filler::new(tests, optimiser, &self.folds)
-                    .and_then(|filler| filler.fill(template))
-                {
-                    Ok(filled) => Ok((filled, true)),
+                return match filler.fill(template) {
+                    Ok(filled) => Ok((filled, is_known)),
                     Err(_) => Ok((optimiser.optimise(plan, false)?, false)),
                 };
             }
@@ -101,30 +105,46 @@ impl Shapes {
         // A sample may have been an odd one, so a shape is tried again, ever more rarely.
         let is_sample = times.is_power_of_two() && times.ilog2().is_multiple_of(2);
         let outline = is_sample.then(|| outline(&optimised)).transpose()?;
-        let sample = outline.map(|outline| Sample { tests, optimiser: optimiser.clone(), outline });
+        let sample = outline.map(|outline| Sample { filler, outline });
         self.entries.insert(key, Arc::new(Entry::Seen { times, sample }));
         Ok((optimised, false))
     }
 }
 
-fn keep(shape: &Shape, sample: &Sample, folds: &Folds) -> Result<Option<Entry>> {
-    let shape = shape.without_statistics()?;
-    let filler = Filler::new(sample.tests.clone(), &sample.optimiser, folds)?;
-    // The optimiser puts cheap terms first, and takes a slot for a dear one.
-    let template =
-        filler.in_order(sample.optimiser.optimise(shape.plan.clone(), false)?, &sample.outline.0)?;
-    if !template.reusable || outline(&filler.fill(&template)?)? != sample.outline {
+fn keep_if_evident(shape: &Shape, filler: &Filler, optimiser: &Optimiser) -> Result<Option<Entry>> {
+    if !filler.is_evident_in(&Optimised { plan: shape.plan.clone(), shared: Vec::new(), reusable: true })? {
         return Ok(None);
     }
+    let shape = shape.without_statistics()?;
+    let template = optimiser.optimise(shape.plan.clone(), false)?;
+    (template.reusable && filler.is_evident_in(&template)?).then(|| kept(shape, template)).transpose()
+}
+
+fn keep_if_like(
+    shape: &Shape,
+    Sample { filler, outline: wanted }: &Sample,
+    optimiser: &Optimiser,
+) -> Result<Option<Entry>> {
+    let shape = shape.without_statistics()?;
+    // The optimiser puts cheap terms first, and takes a slot for a dear one.
+    let template = filler.in_order(optimiser.optimise(shape.plan.clone(), false)?, &wanted.0)?;
+    (template.reusable && outline(&filler.fill(&template)?)? == *wanted)
+        .then(|| kept(shape, template))
+        .transpose()
+}
+
+fn kept(shape: Shape, template: Optimised) -> Result<Entry> {
     let plans = template.shared.iter().chain([&template.plan, &shape.plan]);
     let bytes = plans.map(bytes_of).sum::<Result<usize>>()? + shape.bytes_of_tables();
-    Ok(Some(Entry::Kept { shape: shape.into(), template: template.into(), bytes }))
+    Ok(Entry::Kept { shape: shape.into(), template: template.into(), bytes })
 }
 
 impl Weighter<u64, Arc<Entry>> for ByBytes {
     fn weight(&self, _: &u64, entry: &Arc<Entry>) -> u64 {
         let own = match &**entry {
-            Entry::Seen { sample, .. } => sample.iter().flat_map(|it| &it.tests).map(Test::bytes).sum(),
+            Entry::Seen { sample, .. } => {
+                sample.iter().flat_map(|it| &it.filler.tests).map(Test::bytes).sum()
+            }
             Entry::Kept { bytes, .. } => *bytes,
         };
         (2 * size_of::<Entry>() + own) as u64

@@ -1,15 +1,23 @@
 //! A test of a value against constants, and the call that stands for it in a shape.
 
-use arrow::datatypes::{DataType, Field, FieldRef};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use berth_types::UTC;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err, not_impl_err};
+use datafusion::logical_expr::expr::InList;
+use datafusion::logical_expr::utils::disjunction;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
-    ScalarUDFImpl, Signature, Volatility,
+    ScalarUDFImpl, Signature, Volatility, binary_expr, lit,
 };
+use datafusion::optimizer::simplify_expressions::THRESHOLD_INLINE_INLIST;
 
 use crate::bounds::needs_bound;
 use crate::failure::SLOT;
+use crate::functions::datetime::time::as_dates;
+use crate::literals::Zone;
 use crate::once::SubqueryCall;
 
 /// A comparison, an IN list or a LIKE, without its *subject*: the value that it tests. Unless a constant is NULL, it is
@@ -19,7 +27,7 @@ pub struct Test {
     expr: Expr,
     /// That of the subject, and of each constant.
     form: DataType,
-    /// Those of the literals that its constants are computed from. Instants are equal whatever their zones.
+    /// Until it is folded, those of the literals that a comparison's constant is computed from. Instants are equal whatever their zones.
     zones: Vec<bool>,
 }
 
@@ -46,7 +54,10 @@ impl Test {
             return None;
         }
         let no_columns = DFSchema::empty();
-        let mut forms = constants.iter().map(|constant| constant.get_type(&no_columns).ok());
+        let mut forms = constants.iter().map(|constant| match constant.as_literal() {
+            Some(value) => Some(value.data_type()),
+            None => constant.get_type(&no_columns).ok(),
+        });
         let form = forms.next()??;
         // Other values are compared by keys, or have two zeros.
         let is_as_written =
@@ -56,7 +67,9 @@ impl Test {
         }
         let (subject, expr) = (std::mem::take(subject), std::mem::take(expr));
         let mut zones = Vec::new();
-        each_part(&expr, |part| zones.extend(has_zone(part)));
+        if matches!(expr, Expr::BinaryExpr(_)) {
+            each_part(&expr, |part| zones.extend(has_zone(part)));
+        }
         Some((subject, Test { expr, form, zones }))
     }
 
@@ -70,7 +83,32 @@ impl Test {
                 return not_impl_err!("this constant in a slot");
             }
         }
-        Ok(self)
+        Ok(Test { zones: Vec::new(), ..self })
+    }
+
+    /// If its subject is a cast from `form` to `cast`, the same test of the time that is cast. It must be folded.
+    pub fn before_cast(&self, [form, cast]: [&DataType; 2], session: &Zone) -> Option<Test> {
+        let Expr::BinaryExpr(BinaryExpr { op, right, .. }) = &self.expr else { return None };
+        let ScalarValue::TimestampMicrosecond(Some(micros), zone) = right.as_literal()? else { return None };
+        let is_as_written = |zone: &Option<Arc<str>>| {
+            zone.as_deref().is_none_or(|it| it == UTC && *session == Zone::default())
+        };
+        let expr = match form {
+            _ if *cast != self.form || !is_as_written(zone) => return None,
+            DataType::Date32 => as_dates(&Expr::default(), *op, *micros)?,
+            DataType::Timestamp(TimeUnit::Microsecond, own) if is_as_written(own) => binary_expr(
+                Expr::default(),
+                *op,
+                lit(ScalarValue::TimestampMicrosecond(Some(*micros), own.clone())),
+            ),
+            _ => return None,
+        };
+        Some(Test { expr, form: form.clone(), zones: Vec::new() })
+    }
+
+    /// Whether the optimiser treats it as it does its slot, as a term of a condition on a column.
+    pub fn is_like_its_slot(&self) -> bool {
+        !matches!(self.expr, Expr::Like(_))
     }
 
     /// The whole of it, if it compares with one constant that is no literal.
@@ -80,18 +118,28 @@ impl Test {
     }
 
     pub fn of(&self, subject: Expr) -> Expr {
+        if let (Some(items), Expr::Column(_)) = (self.short_list(), &subject) {
+            return disjunction(items.iter().map(|item| subject.clone().eq(item.clone())))
+                .expect("it has an item");
+        }
         let mut test = self.expr.clone();
         *operands(&mut test).expect("it is a test").0 = subject;
         test
     }
 
-    /// Whether no rule changes it, as a term of a condition on a column.
+    /// Whether no rule changes what [`Test::of`] gives, as a term of a condition on a column.
     pub fn is_simplest(&self) -> bool {
-        use datafusion::optimizer::simplify_expressions::THRESHOLD_INLINE_INLIST;
         match &self.expr {
-            Expr::InList(test) => test.list.len() > THRESHOLD_INLINE_INLIST,
+            Expr::InList(test) => test.list.len() > THRESHOLD_INLINE_INLIST || self.short_list().is_some(),
             other => matches!(other, Expr::BinaryExpr(_)),
         }
+    }
+
+    /// Its items, if the optimiser would just write a comparison with each.
+    fn short_list(&self) -> Option<&[Expr]> {
+        let Expr::InList(InList { list, negated: false, .. }) = &self.expr else { return None };
+        let is_new = |(at, item)| !list[..at].contains(item);
+        (list.len() <= THRESHOLD_INLINE_INLIST && list.iter().enumerate().all(is_new)).then_some(list)
     }
 
     pub fn slot(&self, number: usize, subject: Expr) -> Expr {
@@ -126,7 +174,7 @@ fn is_plain(value: &Expr, has_columns: bool) -> bool {
         Expr::ScalarFunction(_) => part.is_volatile_node() || SubqueryCall::of(part).is_some(),
         _ => true,
     };
-    !value.exists(|part| Ok(is_other(part))).unwrap_or(true)
+    value.as_literal().is_some() || !value.exists(|part| Ok(is_other(part))).unwrap_or(true)
 }
 
 pub fn has_zone(part: &Expr) -> Option<bool> {

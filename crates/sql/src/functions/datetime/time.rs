@@ -283,7 +283,7 @@ fn as_instants(instant: &Expr, operator: Operator, day: i32, zone: &Option<Arc<s
     })
 }
 
-fn as_dates(date: &Expr, operator: Operator, micros: i64) -> Option<Expr> {
+pub fn as_dates(date: &Expr, operator: Operator, micros: i64) -> Option<Expr> {
     let at_midnight = micros % DAY_US == 0;
     let operator = match operator {
         Operator::Eq | Operator::NotEq | Operator::Lt | Operator::GtEq if at_midnight => operator,
