@@ -20,6 +20,8 @@ const SLACK_BYTES_MIN: usize = 96 << 20;
 const HUGE_PAGES_BYTES_MIN: usize = 256 << 20;
 /// Pages of rows. For anything larger, jemalloc has a common arena of its own.
 const POOLED_BYTES: Range<usize> = 128 << 10..8 << 20;
+/// jemalloc takes longer to find that so small a block cannot grow in place than to hand out another.
+const MOVED_BYTES_MAX: usize = 1 << 10;
 
 thread_local! {
     static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) };
@@ -89,11 +91,17 @@ impl Thrifty {
     }
 
     /// Small allocations count too: the states of thousands of aggregates are all small.
+    #[inline]
     fn before_taking(&self, bytes: usize) {
         let bytes = UNCOUNTED_BYTES.get() + bytes;
         if bytes < THREAD_BYTES_MAX {
             return UNCOUNTED_BYTES.set(bytes);
         }
+        self.count(bytes);
+    }
+
+    #[cold]
+    fn count(&self, bytes: usize) {
         UNCOUNTED_BYTES.set(0);
         // Several threads take pages faster than one gives them back, and that one may be starved.
         drop(self.purging.lock());
@@ -142,6 +150,17 @@ unsafe impl GlobalAlloc for Thrifty {
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        if layout.size().max(new_size) <= MOVED_BYTES_MAX {
+            // SAFETY: the caller vouches for the size, and both blocks have the bytes that are copied.
+            return unsafe {
+                let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
+                    self.dealloc(pointer, layout);
+                }
+                moved
+            };
+        }
         self.before_taking(new_size);
         match self.pooled(new_size, layout) {
             Some(flags) => unsafe { rallocx(pointer.cast(), new_size, flags).cast() },

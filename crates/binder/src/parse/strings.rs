@@ -104,7 +104,11 @@ fn parts(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
 }
 
 fn tokenised(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
-    Tokenizer::new(&Postgres::with_steps(usize::MAX), sql).tokenize_with_location()
+    /// Room for a usual statement's, at two bytes each.
+    const RESERVED_MAX: usize = 4096;
+    let mut tokens = Vec::with_capacity(RESERVED_MAX.min(sql.len() / 2));
+    Tokenizer::new(&Postgres::with_steps(usize::MAX), sql).tokenize_with_location_into_buf(&mut tokens)?;
+    Ok(tokens)
 }
 
 /// With `''` for each `\'` of such a second part, so that the tokeniser finds its end. Nothing moves.

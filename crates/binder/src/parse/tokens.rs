@@ -22,8 +22,8 @@ pub const THE_LIMIT: &str = "\0limit";
 
 /// Also drops the white space.
 pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut done = Done(Vec::with_capacity(tokens.len()));
     let mut rest = tokens.into_iter().filter(|each| !matches!(each.token, Token::Whitespace(_))).peekable();
-    let mut done = Done(Vec::new());
     while let Some(TokenWithSpan { token, span }) = rest.next() {
         let ahead = rest.peek();
         let next = ahead.map_or(&Token::EOF, |next| &next.token);

@@ -140,7 +140,14 @@ impl Outline<'_> {
     }
 
     fn expr(&self, expr: &Expr) -> String {
-        self.columns.show(expr)
+        match expr {
+            // The line ends before the rest.
+            Expr::InList(test) if test.list.len() > LONGEST_LINE / 3 => {
+                let first = test.list[..LONGEST_LINE / 3].to_vec();
+                self.columns.show(&test.expr.clone().in_list(first, test.negated))
+            }
+            _ => self.columns.show(expr),
+        }
     }
 
     fn conditions(&self, conditions: &[Expr]) -> String {

@@ -17,16 +17,27 @@ pub fn matching(scan: &Scan, conditions: &[Expr], columns: &Columns) -> BucketSe
     let Layout::Bucketed { key, buckets } = &scan.state.table.layout else { return BucketSet::All };
     let finder = Finder { scan, key, columns };
     let keys = conditions.iter().fold(finder.any(), |keys, condition| both(keys, finder.keys(condition)));
-    let bucket = |key: Key| {
-        let values = key.into_iter().map(|value| value?.to_array().ok()).collect::<Option<Vec<_>>>()?;
+    let bucket = |key: &Key| {
+        let values = key.iter().map(|value| (*value)?.to_array().ok()).collect::<Option<Vec<_>>>()?;
         Some(hash::bucket(hash::rows(&values, 1).ok()?[0], *buckets))
     };
-    let Some(mut found) = keys.into_iter().map(bucket).collect::<Option<Vec<_>>>() else {
+    let Some(mut found) = together(&keys, *buckets).or_else(|| keys.iter().map(bucket).collect()) else {
         return BucketSet::All;
     };
     found.sort_unstable();
     found.dedup();
     BucketSet::Only(found)
+}
+
+/// The bucket of each, if each part of the key has values of one type.
+fn together(keys: &[Key], buckets: u32) -> Option<Vec<u32>> {
+    let column = |part: usize| {
+        let kind = keys[0][part]?.data_type();
+        let values = keys.iter().map(|key| key[part].filter(|value| value.data_type() == kind).cloned());
+        ScalarValue::iter_to_array(values.collect::<Option<Vec<_>>>()?).ok()
+    };
+    let columns = (0..keys.first()?.len()).map(column).collect::<Option<Vec<_>>>()?;
+    Some(hash::rows(&columns, keys.len()).ok()?.into_iter().map(|hash| hash::bucket(hash, buckets)).collect())
 }
 
 struct Finder<'a> {
@@ -72,6 +83,10 @@ impl<'a> Finder<'a> {
 }
 
 fn both<'a>(a: Vec<Key<'a>>, b: Vec<Key<'a>>) -> Vec<Key<'a>> {
+    let is_any = |keys: &[Key]| matches!(keys, [only] if only.iter().all(Option::is_none));
+    if is_any(&a) && b.len() <= KEYS_MAX || is_any(&b) && a.len() <= KEYS_MAX {
+        return if is_any(&a) { b } else { a };
+    }
     if a.len() * b.len() > KEYS_MAX {
         return if a.len() < b.len() { a } else { b };
     }

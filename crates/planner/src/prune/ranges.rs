@@ -80,8 +80,9 @@ impl Finder<'_> {
             };
         }
         if let Some((subject, values)) = membership(condition) {
-            let points = values.into_iter().map(|value| self.compared(subject, Operator::Eq, value));
-            return points.reduce(|a, b| Some(hull(a?, b?)))?;
+            let points = values.into_iter().map(|value| Some(stored(value, self.kind)?.0));
+            let points: Vec<_> = self.is_of(subject).then(|| points.collect::<Option<_>>())??;
+            return Some((Included(points.iter().min()?.clone()), Included(points.iter().max()?.clone())));
         }
         let (subject, op, value) = with_constant(condition)?;
         self.compared(subject, op, value)
@@ -94,11 +95,12 @@ impl Finder<'_> {
             && (op != Operator::Eq || stored(value, self.kind).is_some_and(|(_, is_exact)| is_exact))
     }
 
+    fn is_of(&self, subject: &Expr) -> bool {
+        self.columns.unchanged(subject) == Some(self.column)
+    }
+
     fn compared(&self, subject: &Expr, op: Operator, value: &ScalarValue) -> Option<Range> {
-        if self.columns.unchanged(subject) != Some(self.column) {
-            return None;
-        }
-        let (floor, is_exact) = stored(value, self.kind)?;
+        let (floor, is_exact) = self.is_of(subject).then(|| stored(value, self.kind))??;
         Some(match (op, is_exact) {
             (Operator::Eq, _) => (Included(floor.clone()), Included(floor)),
             (Operator::GtEq, true) => (Included(floor), Unbounded),

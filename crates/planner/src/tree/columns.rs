@@ -159,9 +159,11 @@ impl Columns {
 
     /// `expr` in words, for EXPLAIN.
     pub fn show(&self, expr: &Expr) -> String {
-        let labelled = substitute(expr, |column| Expr::Column(Column::new_unqualified(self.label(column))));
-        // DataFusion would show a timestamp as a count of microseconds.
-        let readable = labelled.transform_up(|part| match &part {
+        let readable = expr.clone().transform_up(|part| match &part {
+            _ if let Some(column) = Col::of(&part) => {
+                Ok(Transformed::yes(Expr::Column(Column::new_unqualified(self.label(column)))))
+            }
+            // DataFusion would show a timestamp as a count of microseconds.
             Expr::Literal(value, _) if matches!(value.data_type(), DataType::Timestamp(..)) => Ok(value
                 .cast_to(&DataType::Utf8)
                 .map_or(Transformed::no(part.clone()), |text| Transformed::yes(lit(text)))),

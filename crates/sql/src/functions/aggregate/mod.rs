@@ -173,6 +173,12 @@ impl AggregateUDFImpl for Aggregate {
             return Ok(vec![NUMERIC]);
         }
         if self.kind == Kind::Sum {
+            // DataFusion's own way words an error for each signature that it passes over.
+            match kinds {
+                [DataType::Int16 | DataType::Int32 | DataType::Int64] => return Ok(vec![DataType::Int64]),
+                [DataType::Decimal128(..) | DataType::Float64] => return Ok(kinds.to_vec()),
+                _ => {}
+            }
             let fields =
                 Vec::from_iter(kinds.iter().map(|kind| Arc::new(Field::new("", kind.clone(), true))));
             return Ok(fields_with_udf(&fields, self.builtin.as_ref())?
