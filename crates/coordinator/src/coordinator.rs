@@ -20,6 +20,7 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
 use crate::admission::Admission;
+use crate::authors::Authors;
 use crate::callers::Callers;
 use crate::client_memory::{Quota, Quotas};
 use crate::coalescing::Flights;
@@ -47,6 +48,7 @@ const MEMORY_OVER_VIEWS: usize = 16;
 const MEMORY_OVER_PLANS: usize = 16;
 const PLANS_BYTES_MAX: usize = 256 << 20;
 const PLANS_OVER_DESCRIPTIONS: usize = 16;
+const PLANS_OVER_SHARED: usize = 8;
 
 pub struct Config {
     pub name: String,
@@ -174,6 +176,15 @@ impl Coordinator {
             move || reserved.used_bytes() as f64,
         );
         let history_queue = Queue::new(limits.keeps_query_history, &mut registry);
+        let (descriptions_bytes, authors_bytes) =
+            (plans_bytes / PLANS_OVER_DESCRIPTIONS, plans_bytes / PLANS_OVER_SHARED);
+        let authors = Authors::new(
+            planners.clone(),
+            catalog.clone(),
+            (network.clone(), advertise),
+            authors_bytes,
+            &mut registry,
+        );
         let coordinator = Arc::new(Coordinator {
             incarnation,
             address: advertise,
@@ -191,12 +202,12 @@ impl Coordinator {
             flights,
             dashboards: Dashboards::default(),
             lookups: Lookups::new(),
-            descriptions: Descriptions::new(plans_bytes / PLANS_OVER_DESCRIPTIONS),
+            descriptions: Descriptions::new(descriptions_bytes),
             plans: Plans::new(
-                planners.clone(),
+                (planners.clone(), authors.clone()),
                 compilations.clone(),
                 compute.clone(),
-                plans_bytes - plans_bytes / PLANS_OVER_DESCRIPTIONS,
+                plans_bytes - descriptions_bytes - authors_bytes,
                 &mut registry,
             ),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),
@@ -225,6 +236,7 @@ impl Coordinator {
         coordinator.controller.route(&mut router);
         coordinator.route_peers(&mut router);
         coordinator.route_views(&mut router);
+        authors.route(&mut router);
         crate::proxy_fetches::route(coordinator.fleet.clone(), coordinator.memory.clone(), &mut router);
         tokio::spawn(server.serve(router));
         tokio::spawn(coordinator.controller.clone().run());

@@ -5,6 +5,7 @@ mod admission;
 mod admitted;
 mod advice;
 mod as_of;
+mod authors;
 mod callers;
 mod client_memory;
 mod coalescing;

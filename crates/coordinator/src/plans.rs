@@ -22,9 +22,10 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Source;
+use crate::authors::Authors;
 use crate::compilations::{Compilation, Compilations, Offered};
 use crate::costs::{Costs, QueryShapes};
-use crate::planners::{Job, Planners, Reply};
+use crate::planners::{self, Job, Planners, Reply};
 use crate::repeats::Fingerprint;
 use crate::shape::shape;
 use crate::writing::WritePlan;
@@ -54,7 +55,7 @@ pub struct Planned {
     pub has_run: AtomicBool,
     /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
-    /// Their [`modest_floats`] then.
+    /// Their [`planners::modest_floats`] then.
     modest_floats: Vec<Vec<bool>>,
     /// The keys of those that its statement names itself.
     pub named: Vec<String>,
@@ -84,6 +85,7 @@ pub struct Plans {
     cache: Cache<Key, Arc<Planned>, ByBytes>,
     shapes: Arc<QueryShapes>,
     planners: Arc<Planners>,
+    authors: Arc<Authors>,
     compilations: Arc<Compilations>,
     compute: Handle,
     made: Counter,
@@ -123,7 +125,7 @@ impl Key {
 
 impl Plans {
     pub fn new(
-        planners: Arc<Planners>,
+        (planners, authors): (Arc<Planners>, Arc<Authors>),
         compilations: Arc<Compilations>,
         compute: Handle,
         cache_bytes: usize,
@@ -138,6 +140,7 @@ impl Plans {
             cache: Cache::with_weighter(8192, cache_bytes as u64, ByBytes),
             shapes: Arc::new(QueryShapes::new()),
             planners,
+            authors,
             compilations,
             compute,
         }
@@ -264,7 +267,7 @@ impl Plans {
         if let Job::Plan { views, .. } = job {
             Offered { views: *views, awaited } = self.compilations.offer(snapshot, tables).await;
         }
-        let reply = self.planners.run(user, job, tables).await;
+        let reply = self.authors.run(user, job, tables).await;
         let is_too_complex = |error: &Error| matches!(error.code, Code::TooComplex | Code::Internal);
         let has_failed = reply
             .as_ref()
@@ -313,7 +316,7 @@ impl Planned {
                 .then(|| FragmentPlan::decode(&result.program.plan).map(Arc::new))
                 .transpose()?,
             tables: plan.tables.iter().map(|table| (shared(table), rows(table))).collect(),
-            modest_floats: plan.tables.iter().map(|table| modest_floats(table, snapshot).collect()).collect(),
+            modest_floats: plan.tables.iter().map(|table| modest_floats(table, snapshot)).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             awaited: Vec::new(),
             notes: plan.notes,
@@ -407,7 +410,7 @@ impl Planned {
         let mut views = self.tables.iter().zip(&self.views);
         let mut floats = self.tables().zip(&self.modest_floats);
         !self.tables.iter().any(has_doubled)
-            && floats.all(|(table, then)| modest_floats(table, snapshot).eq(then.iter().copied()))
+            && floats.all(|(table, then)| modest_floats(table, snapshot) == *then)
             && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
             && self.awaited.iter().all(|compilation| compilation.outcome().is_none())
     }
@@ -450,11 +453,8 @@ impl crate::Settings {
     }
 }
 
-/// For each of its float columns, whether a plan may sum it before a join drops its rows, and not risk an overflow.
-fn modest_floats<'a>(table: &'a Table, snapshot: &'a Snapshot) -> impl Iterator<Item = bool> + 'a {
-    let statistics = snapshot.table(table.id).into_iter().flat_map(|state| &state.columns);
-    let floats = table.columns.iter().zip(statistics).filter(|(column, _)| column.kind.arrow().is_floating());
-    floats.map(|(_, statistics)| berth_sql::failure::are_modest(statistics.range))
+fn modest_floats(table: &Table, snapshot: &Snapshot) -> Vec<bool> {
+    snapshot.table(table.id).into_iter().flat_map(|state| planners::modest_floats(state)).collect()
 }
 
 impl Weighter<Key, Arc<Planned>> for ByBytes {

@@ -121,6 +121,12 @@ const ALL: &[Setting] = &[
         set: |all, value| switch(value).map(|on| all.planner.uses_shapes = on),
         show: |all| word_for(all.planner.uses_shapes, SWITCH),
     },
+    // `off` spares a new text one round trip, and has each coordinator plan it. See journal/shared-plans.md.
+    Setting {
+        name: "berth.shared_plans",
+        set: |all, value| switch(value).map(|on| all.planner.shares_plans = on),
+        show: |all| word_for(all.planner.shares_plans, SWITCH),
+    },
     // `always` lets a test's small tables meet the plans that rest on keys, and proves those whatever it costs. `off`
     // only makes plans slower. Use it to check an answer. See journal/proven-keys.md.
     Setting {
@@ -133,6 +139,12 @@ const ALL: &[Setting] = &[
         name: "berth.optional_rules",
         set: |all, value| switch(value).map(|on| all.planner.optional_rules = on),
         show: |all| word_for(all.planner.optional_rules, SWITCH),
+    },
+    // `off` only makes planning slower. Use it to check a plan. See journal/outside-the-workers.md.
+    Setting {
+        name: "berth.skip_idle_rules",
+        set: |all, value| switch(value).map(|on| all.planner.skips_idle_rules = on),
+        show: |all| word_for(all.planner.skips_idle_rules, SWITCH),
     },
     // Forcing a strategy lets a test reach each on small data; no gain was measured. Off, since it ignores
     // what the join costs. Force one in tests, or to check the planner's choice. See

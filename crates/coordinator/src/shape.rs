@@ -6,8 +6,17 @@ use berth_binder::parse::skim::{self, Lexeme};
 
 /// A digest of a query without its constants, or the commas between them.
 pub fn shape(sql: &str) -> u64 {
+    digest(skim::lexemes(sql).map(|(lexeme, _)| lexeme))
+}
+
+/// The same of what precedes its first WHERE, which stays when a window is written another way or a filter is added.
+pub fn family(sql: &str) -> u64 {
+    digest(skim::lexemes(sql).map(|(lexeme, _)| lexeme).take_while(|lexeme| !lexeme.is_word("where")))
+}
+
+fn digest<'a>(lexemes: impl Iterator<Item = Lexeme<'a>>) -> u64 {
     let mut shape = DefaultHasher::new();
-    for (lexeme, _) in skim::lexemes(sql) {
+    for lexeme in lexemes {
         match lexeme {
             Lexeme::Word(word) | Lexeme::Quoted(word) => word.hash(&mut shape),
             Lexeme::Symbol(b',' | b'-') | Lexeme::Literal | Lexeme::Parameter(_) => {}

@@ -41,8 +41,12 @@ pub struct Options {
     pub doubted: Vec<Claim>,
     /// Whether it may use the plan that is kept for its [shape](berth_sql::shapes).
     pub uses_shapes: bool,
+    /// Whether another coordinator may plan it.
+    pub shares_plans: bool,
     /// Whether the optimiser runs the rules that a plan could do without.
     pub optional_rules: bool,
+    /// Whether it leaves out those that can find nothing to do.
+    pub skips_idle_rules: bool,
     /// The text is from the catalog, and may be what only an earlier build would take from a client.
     pub stored_text: bool,
     /// A query's limit on each worker, if its session has set one.
@@ -81,7 +85,9 @@ impl Default for Options {
             keys: KeyUse::WhereTheyPay,
             doubted: Vec::new(),
             uses_shapes: true,
+            shares_plans: true,
             optional_rules: true,
+            skips_idle_rules: true,
             stored_text: false,
             memory_bytes: None,
             time_zone: Zone::default(),
@@ -150,7 +156,11 @@ impl Options {
             parameters: self.parameters.clone(),
             files: self.files.clone(),
             has_stored_text: self.stored_text,
-            rule_set: if self.optional_rules { RuleSet::All } else { RuleSet::Required },
+            rule_set: match (self.optional_rules, self.skips_idle_rules) {
+                (true, true) => RuleSet::All,
+                (true, false) => RuleSet::AllInFull,
+                (false, _) => RuleSet::Required,
+            },
             ..Environment::new(tables)
         }
     }

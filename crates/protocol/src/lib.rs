@@ -1,6 +1,6 @@
 //! The messages that nodes send each other, and nothing that acts on them.
 //!
-//! Those of `query` and `rollups` pass only between nodes of one build, and may change freely. All others are *portable*: nodes of
+//! Those of `query`, `planning` and `rollups` pass only between nodes of one build, and may change freely. All others are *portable*: nodes of
 //! two releases exchange them during an upgrade. Their types may gain a field that has `#[serde(default)]`, but nothing
 //! may be renamed or removed. A new call, a new variant, or a field that must not be passed over is sent only once the
 //! cluster's [feature version](berth_types::FEATURE_VERSION) says that every node knows it.
@@ -11,6 +11,7 @@ pub mod counts;
 pub mod data;
 pub mod keepers;
 pub mod members;
+pub mod planning;
 pub mod proxied;
 pub mod query;
 pub mod readout;

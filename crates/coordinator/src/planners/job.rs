@@ -1,6 +1,6 @@
 //! What a coordinator and a planner send each other. Each message follows its length, in eight bytes.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use berth_catalog::{Snapshot, Subject};
@@ -65,7 +65,8 @@ pub struct Introspector {
 pub type Request<J> = (J, Vec<(String, Option<Arc<TableState>>)>);
 
 /// The encoded outcome of a job.
-pub struct Reply(pub(super) Vec<u8>);
+#[derive(Clone)]
+pub struct Reply(pub Bytes);
 
 impl Job {
     pub fn plan(source: &Source, options: &Options) -> Result<Job> {
@@ -107,6 +108,7 @@ impl Job {
     pub fn may_name(&self, tables: &Tables) -> Tables {
         /// A longer word may be cut short to make a name.
         const NAME_BYTES_MAX: usize = 63;
+        const USUAL_WORDS: usize = 200;
         let is_letter = |c: char| c.is_ascii_alphabetic() || c == '_';
         let is_plain = |name: &str| {
             name.len() < NAME_BYTES_MAX
@@ -118,7 +120,8 @@ impl Job {
         let is_hidden = |name: &str| hides_all || !is_plain(name);
         let text = self.text().to_ascii_lowercase();
         let is_break = |c: char| !is_letter(c) && !c.is_ascii_digit();
-        let words: BTreeSet<&str> = text.split(is_break).collect();
+        let mut words = HashSet::with_capacity(USUAL_WORDS);
+        words.extend(text.split(is_break).filter(|word| !word.is_empty()));
         let is_named = |name: &str| words.contains(name) || is_hidden(name);
         let is_written = |schema: &str| {
             let mut own = schema.split(is_break).filter(|word| !word.is_empty());
@@ -270,6 +273,13 @@ impl Reply {
         let (outcome, position): (Result<T>, _) = postcard::from_bytes(&self.0).map_err(Error::internal)?;
         outcome.map_err(|error| Error { position, ..error })
     }
+}
+
+/// For each of its float columns, whether a plan may sum it before a join drops its rows, and not risk an overflow.
+pub fn modest_floats(state: &TableState) -> impl Iterator<Item = bool> {
+    let all = state.table.columns.iter().zip(&state.columns);
+    let floats = all.filter(|(column, _)| column.kind.arrow().is_floating());
+    floats.map(|(_, statistics)| berth_sql::failure::are_modest(statistics.range))
 }
 
 pub fn encode_parameters(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {

@@ -27,13 +27,14 @@ use berth_planner::Tables;
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::client_memory::{Quotas, crowded_out};
-use crate::shape::shape;
+use crate::shape::family;
 
 pub use child::serve;
-pub use job::{Introspector, Job, Reply, encode_parameters};
+pub use job::{Introspector, Job, Reply, encode_parameters, modest_floats};
 use process::{Process, ResourceUse};
 use slots::{Pool, Slot};
 
@@ -52,7 +53,11 @@ const MEMORY_OVER_POOL: usize = 4;
 /// A planner that takes 2 GB a second overshoots by 20 MB.
 const WATCH_EVERY: Duration = Duration::from_millis(10);
 const IDLE_MAX: Duration = Duration::from_secs(60);
-const HOMES_MAX: usize = 16_384;
+/// A statement waits so long for the planner that has its family's shapes. Another would take about as much longer.
+const OWN_PLANNER_WAIT: Duration = Duration::from_millis(4);
+/// A family that comes more often soon has its shapes everywhere, and might be too much for one planner.
+pub const BUSY_FAMILY_GAP: Duration = Duration::from_millis(50);
+const FAMILIES_MAX: usize = 16_384;
 
 pub struct Planners {
     program: PathBuf,
@@ -69,8 +74,9 @@ pub struct Planners {
     /// Each with the time since which it has been idle. The last is used first, so that those in excess stay idle
     /// and are ended.
     idle: Mutex<Vec<(Process, Instant)>>,
-    /// For the [`shape`] of a text, the process that is likely to keep its plan.
-    homes: Cache<u64, u32>,
+    /// For the [`family`] of a text, the process that is likely to keep its shapes, and when that was last given one.
+    last_planners: Cache<u64, (u32, Instant)>,
+    has_idle: Notify,
 }
 
 /// A statement that is being planned, with its slot.
@@ -78,7 +84,8 @@ struct Statement<'a> {
     user: &'a str,
     text_bytes: usize,
     is_slow: bool,
-    is_background: bool,
+    /// Whether it may go on in a slow slot that is free.
+    may_go_on: bool,
     /// The most that its planner was seen to hold.
     peak_bytes: usize,
     _slot: Slot,
@@ -113,16 +120,49 @@ impl Planners {
             quotas,
             wait_max,
             idle: Mutex::default(),
-            homes: Cache::new(HOMES_MAX),
+            last_planners: Cache::new(FAMILIES_MAX),
+            has_idle: Notify::new(),
         })
     }
 
     /// Dropping the future kills the planner that works on it.
     pub async fn run(&self, user: &str, job: &Job, tables: &Tables) -> Result<Reply> {
-        let (text_bytes, mut deadline) = (job.text().len(), Instant::now() + self.wait_max);
+        self.run_on(user, job, &job.may_name(tables)).await
+    }
+
+    /// The same, for a caller that has found the tables which it [may name](Job::may_name).
+    pub async fn run_on(&self, user: &str, job: &Job, named: &Tables) -> Result<Reply> {
+        self.run_within(user, job, named, None).await
+    }
+
+    /// For another coordinator, which has planners of its own: it waits for so long, and has only the quick budget.
+    pub async fn run_for_another(
+        &self,
+        user: &str,
+        job: &Job,
+        named: &Tables,
+        wait: Duration,
+    ) -> Result<Reply> {
+        self.run_within(user, job, named, Some(wait)).await
+    }
+
+    async fn run_within(
+        &self,
+        user: &str,
+        job: &Job,
+        named: &Tables,
+        quickly: Option<Duration>,
+    ) -> Result<Reply> {
+        let (text_bytes, mut deadline) =
+            (job.text().len(), Instant::now() + quickly.unwrap_or(self.wait_max));
         let (mut is_slow, mut was_lost, is_background) =
             (false, false, matches!(job, Job::CompileView { .. }));
-        let shape = matches!(job, Job::Plan { .. }).then(|| shape(job.text()));
+        let family = matches!(job, Job::Plan { .. }).then(|| family(job.text()));
+        let may_go_on = !is_background && quickly.is_none();
+        let last = family.and_then(|it| self.last_planners.get(&it));
+        if let Some((pid, _)) = last.filter(|(_, at)| at.elapsed() > BUSY_FAMILY_GAP) {
+            _ = timeout(OWN_PLANNER_WAIT, self.until_idle(pid)).await;
+        }
         loop {
             let mut _turn = None;
             if is_background {
@@ -134,12 +174,12 @@ impl Planners {
                 Code::Busy.error("too many statements are waiting to be planned: try again later")
             })?;
             let mut statement =
-                Statement { user, text_bytes, is_slow, is_background, peak_bytes: 0, _slot: slot };
-            let mut process = self.process(shape.and_then(|shape| self.homes.get(&shape)))?;
+                Statement { user, text_bytes, is_slow, may_go_on, peak_bytes: 0, _slot: slot };
+            let mut process = self.process(last.map(|(pid, _)| pid))?;
             let pid = process.pid();
-            shape.inspect(|shape| self.homes.insert(*shape, pid));
+            family.inspect(|it| self.last_planners.insert(*it, (pid, Instant::now())));
             let outcome = tokio::select! {
-                outcome = process.ask(job, tables) => outcome,
+                outcome = process.ask(job, named) => outcome,
                 stop = self.watch(pid, &mut statement, slow_cpu(job)) => Err(stop),
             };
             match outcome {
@@ -148,10 +188,12 @@ impl Planners {
                     if statement.peak_bytes <= QUICK.bytes / 2 + child::SHAPES_BYTES && process.is_reusable()
                     {
                         self.idle.lock().push((process, Instant::now()));
+                        self.has_idle.notify_waiters();
                     }
                     return Ok(reply);
                 }
                 Err(Stop::Failed(error)) => return Err(error),
+                Err(Stop::Slow) if quickly.is_some() => return Err(too_complex("the quick budget")),
                 Err(Stop::Slow) => is_slow = true,
                 Err(Stop::Lost) if !was_lost => was_lost = true,
                 Err(Stop::Lost) => {
@@ -164,6 +206,16 @@ impl Planners {
     /// Ends the planners that have been idle for long.
     pub fn trim(&self) {
         self.idle.lock().retain(|(_, since)| since.elapsed() < IDLE_MAX);
+    }
+
+    async fn until_idle(&self, pid: u32) {
+        loop {
+            let has_idle = self.has_idle.notified();
+            if self.idle.lock().iter().any(|(process, _)| process.pid() == pid) {
+                return;
+            }
+            has_idle.await;
+        }
     }
 
     fn process(&self, preferred: Option<u32>) -> Result<Process> {
@@ -191,7 +243,7 @@ impl Planners {
             statement.peak_bytes = statement.peak_bytes.max(bytes);
             if !statement.is_slow && (cpu > QUICK.cpu || bytes > QUICK.bytes) {
                 let slot = self.slow.try_enter(statement.user, statement.text_bytes);
-                let Some(slot) = slot.filter(|_| !statement.is_background) else {
+                let Some(slot) = slot.filter(|_| statement.may_go_on) else {
                     return Stop::Slow;
                 };
                 (statement._slot, statement.is_slow) = (slot, true);

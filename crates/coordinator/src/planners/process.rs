@@ -77,8 +77,8 @@ impl Process {
     }
 
     /// The process is of no more use unless this succeeds.
-    pub(super) async fn ask(&mut self, job: &Job, tables: &Tables) -> Result<Reply, Stop> {
-        let news = job.may_name(tables).into_iter().map(|(name, state)| (name, self.if_new(state)));
+    pub(super) async fn ask(&mut self, job: &Job, named: &Tables) -> Result<Reply, Stop> {
+        let news = named.iter().map(|(name, state)| (name.clone(), self.if_new(state.clone())));
         let request: Request<&Job> = (job, news.collect());
         match self.exchange(&message(&request).map_err(Stop::Failed)?).await {
             Ok(Some(reply)) => Ok(reply),
@@ -99,7 +99,7 @@ impl Process {
         }
         let mut reply = vec![0; length];
         self.socket.read_exact(&mut reply).await?;
-        Ok(Some(Reply(reply)))
+        Ok(Some(Reply(reply.into())))
     }
 
     /// A process aborts when an allocation is refused or its stack overflows.

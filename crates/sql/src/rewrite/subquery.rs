@@ -139,7 +139,7 @@ impl<'a> Hider<'a> {
             _ => false,
         };
         if is_simple
-            && self.rules == RuleSet::All
+            && self.rules != RuleSet::Required
             // DataFusion names the answer of its join after a column of the subquery.
             && !subquery.subquery.schema().fields().is_empty()
             && nesting(&subquery.subquery)? < SHOWN_NESTING_MAX

@@ -41,6 +41,8 @@ type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
 pub enum RuleSet {
     #[default]
     All,
+    /// The same, and each runs even where it can find nothing to do. Tests compare the plans of the two.
+    AllInFull,
     /// Those without which a plan could not run. Tests compare the answers of both sets.
     Required,
 }
@@ -107,9 +109,13 @@ pub fn rules() -> Vec<Shared> {
 pub fn run(plan: LogicalPlan, set: RuleSet, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
     let (mut audit, present) = Audit::of(&plan)?;
     let present = Arc::new(AtomicU32::new(present.0));
-    let chosen = RULES.iter().filter(|rule| rule.is_required || set == RuleSet::All);
-    let turn =
-        |rule: &Arc<Rule>| Turn { rule: rule.clone(), present: present.clone(), settled: Mutex::default() };
+    let chosen = RULES.iter().filter(|rule| rule.is_required || set != RuleSet::Required);
+    let turn = |rule: &Arc<Rule>| Turn {
+        rule: rule.clone(),
+        may_skip: set != RuleSet::AllInFull,
+        present: present.clone(),
+        settled: Mutex::default(),
+    };
     let turns = Vec::from_iter(chosen.map(turn).map(Arc::new));
     let optimiser = Optimizer::with_rules(turns.iter().map(|turn| turn.clone() as Shared).collect());
     let (mut in_turn, mut verdict) = (turns.iter().cycle(), Ok(()));
@@ -126,6 +132,7 @@ pub fn run(plan: LogicalPlan, set: RuleSet, config: &dyn OptimizerConfig) -> Res
 #[derive(Debug)]
 struct Turn {
     rule: Arc<Rule>,
+    may_skip: bool,
     /// The [`Subjects`] of the plan as the last rule left it.
     present: Arc<AtomicU32>,
     /// The digests of the expressions of operators that it has left as they were.
@@ -197,7 +204,8 @@ impl OptimizerRule for Rule {
 
 impl Turn {
     fn has_subject(&self) -> bool {
-        self.rule.subject.is_none_or(|subject| Subjects(self.present.load(Relaxed)).has(subject))
+        !self.may_skip
+            || self.rule.subject.is_none_or(|subject| Subjects(self.present.load(Relaxed)).has(subject))
     }
 }
 
@@ -214,7 +222,7 @@ impl OptimizerRule for Turn {
         if !self.has_subject() {
             return Ok(Transformed::no(plan));
         }
-        if !self.rule.is_of_expressions {
+        if !self.may_skip || !self.rule.is_of_expressions {
             return self.rule.rewrite(plan, config);
         }
         let settled = || self.settled.lock().unwrap_or_else(PoisonError::into_inner);
