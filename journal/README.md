@@ -38,6 +38,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Stored definitions](stored-definitions.md): why views and defaults are kept as printed SQL, and how an earlier build's keep their meaning.
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
 - [Outside the workers](outside-the-workers.md): what etcd, planners and coordinators cost a page, and why the version is still read from etcd.
+- [One coordinator plans for all](shared-plans.md): why each plan of a page is made, and how coordinators share them.
 - [One plan for a shape](plan-shapes.md): which constants can be lifted out, and what is still planned each time.
 - [Equivalent forms](equivalent-forms.md): the forms of one query that cost far more than their neighbours.
 - [Grouping before dimensions](grouping-before-dimensions.md): when that beats a lookup for each row.

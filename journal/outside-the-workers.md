@@ -51,7 +51,7 @@ Lists of hundreds of accounts were a fifth of the plans and 30% of the time. A t
 | A rule runs only while the plan has its subject. The audit looks for subqueries only if there were some. Expressions that the simplifier has left alone are not shown to it again | 6.89 |
 | And all code on huge pages, as an experiment | 6.69 |
 
-All 1,109 distinct tiles kept their plans. An idle planner also read its own memory from `/proc` ten times a second, which was half of its 10 ms a second.
+All 1,109 distinct tiles kept their plans, and `tests/sql/test_idle_rules.py` holds random queries to the same. An idle planner also read its own memory from `/proc` ten times a second, which was half of its 10 ms a second.
 
 ## What we got wrong
 

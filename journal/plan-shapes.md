@@ -71,6 +71,25 @@ A planner keeps 16 MiB of shapes, which count against each statement's budget, a
 
 We expected most from narrow scans, since history's table has 64 columns. They gave 7%.
 
+## A template from the first query
+
+A shape was optimised twice before it paid, and that took a third of the planners' time. The sample is only needed where a rule might read a constant. So a template is now kept at once where it is *evident* that none does:
+every slot is a term on a bare column, its condition has no other kind of term, and there is no subquery or shared query. That is asked before the optimiser and after it. Other shapes still have their sample.
+
+Tests are also folded before they are lifted, and lose the cast that a date or an instant puts on their column. A window then has one shape, however its ends are written.
+
+**We first allowed shared queries.** A view that is read twice is narrowed by its readers' comparisons, and that rule took no slot for one. The view was then computed for a day on which it divides by zero. An existing test found it.
+
+| 1,752 recorded requests, replayed to one planner | ms for each, in two runs |
+|---|---|
+| Before | 3.08, 3.59 |
+| With this, and the small savings below | 2.66, 2.90 |
+
+The small savings were each one or two parts in a hundred of the profile, and were not timed apart. A list's keys are hashed together, and its outline stops where the line does. `sum` no longer words an error for each signature
+that it passes over. A small block is moved without asking jemalloc to grow it. All 1,752 replies were the same bytes as before, with shapes and without, and with [idle rules](outside-the-workers.md#planning) and without.
+
+With [shared plans](shared-plans.md), planners took 15.6 ms of a `quick` page where they had taken 23.6. Those are single runs on a busy host, in which the workers' 100 ms became 111 with no change to them.
+
 ## An unread output that mattered
 
 Dropping a subquery's unread outputs also dropped `r.meter` from `LATERAL (SELECT r.meter, gen_random_uuid())`. The subquery was then uncorrelated, and gave
