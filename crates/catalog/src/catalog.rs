@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use berth_types::{ClusterId, Code, Error, Result, Version, WorkerId};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::appender::{Appender, Condition, Dater};
 use crate::format::{self, decode, encode};
@@ -357,9 +357,15 @@ impl Shared {
         Err(self.publisher.refuse(error.message))
     }
 
-    /// Keeps the cached snapshot fresh, and finishes an append whose coordinator has left it half done.
+    /// Keeps the cached snapshot fresh, and finishes an append whose coordinator has left it half done. Queries' reads
+    /// usually make that needless, and they cost the store no write.
     async fn keep_reading(self: Arc<Self>) {
         loop {
+            if let Some(began) = self.publisher.followed_at().filter(|began| began.elapsed() < RENEW_EVERY) {
+                *self.last_read_began.lock() = Some(began);
+                sleep_until(began + RENEW_EVERY).await;
+                continue;
+            }
             let began = Instant::now();
             if self.noted(self.publisher.follow_store().await).is_ok() {
                 *self.last_read_began.lock() = Some(began);

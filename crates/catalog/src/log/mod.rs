@@ -115,6 +115,8 @@ pub(crate) struct Log {
     /// The ballot and the outer key of the last term that was read.
     last_term: Mutex<(Ballot, Option<OuterKey>)>,
     newest: ArcSwap<Applied>,
+    /// The highest version that the store has been seen with, published or not.
+    highest_stored: AtomicU64,
     /// Names this process as a contender.
     id: u64,
     /// The last version for which another is known to have lost a CAS.
@@ -187,6 +189,7 @@ impl Log {
             key: ArcSwapOption::empty(),
             last_term: Mutex::default(),
             newest: ArcSwap::default(),
+            highest_stored: 0.into(),
             id: rand::random(),
             contended: 0.into(),
             checkpointed: Mutex::default(),
@@ -240,6 +243,11 @@ impl Log {
 
     pub fn published(&self) -> Arc<Applied> {
         self.newest.load_full()
+    }
+
+    /// Whether the store has been seen with an entry that is not published here.
+    pub fn has_unpublished_entry(&self) -> bool {
+        self.highest_stored.load(Relaxed) > self.newest.load().position.version.0
     }
 
     /// A cluster that no worker has joined gives way to any other.
@@ -376,6 +384,7 @@ impl Log {
                 chosen = tip.clone();
             }
             if tip.position == end {
+                self.highest_stored.fetch_max(end.version.0, Relaxed);
                 if let Some(record) = &tail.term {
                     tip.snapshot.check_may_have_keepers()?;
                     self.note_keys(record);

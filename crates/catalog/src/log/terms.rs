@@ -113,6 +113,23 @@ mod tests {
     use crate::{Catalog, Change};
 
     #[tokio::test]
+    async fn an_entry_that_a_glance_has_passed_over_is_not_forgotten() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = Log::open(Box::new(Embedded::new(dir.path()))).await.unwrap();
+        assert!(!log.has_unpublished_entry());
+        let raise = Change::RaiseFeatureVersion(6);
+        let proposal =
+            log.propose(log.published(), &raise, log.cached().then(&raise).unwrap()).await.unwrap();
+        // As another coordinator would, which then dies.
+        log.store.transact(proposal.cas).await.unwrap();
+        let found = log.glance().await.unwrap().unwrap();
+        log.publish(&found.chosen);
+        assert!(log.has_unpublished_entry());
+        log.publish(&found.tip);
+        assert!(!log.has_unpublished_entry());
+    }
+
+    #[tokio::test]
     async fn of_old_catalogs_with_keepers_only_one_that_is_halfway_up_is_refused() {
         for (version, has_keepers, opens) in [(5, false, true), (5, true, false), (6, true, true)] {
             let dir = tempfile::tempdir().unwrap();

@@ -94,6 +94,8 @@ struct State {
     silent_until: Option<Instant>,
     /// When the keepers last took an entry from here.
     kept_at: Option<Instant>,
+    /// When the last read began that the keepers bore out.
+    borne_out_at: Option<Instant>,
     oldest_kept: Option<Version>,
     /// The last of this coordinator's outer keys that the keepers were found to have.
     last_key_kept: Option<Key>,
@@ -195,6 +197,13 @@ impl Publisher {
     /// The same for every change in the store, with one try.
     pub async fn follow_store(&self) -> Result<()> {
         self.settle(true, Instant::now()).await
+    }
+
+    /// When the last read began, if it has left nothing for [`Publisher::follow_store`] to do.
+    pub fn followed_at(&self) -> Option<Instant> {
+        let is_in_order =
+            self.check().is_ok() && self.obstacle().is_none() && !self.site.log.has_unpublished_entry();
+        self.state.lock().borne_out_at.filter(|_| is_in_order)
     }
 
     /// Called before an append, so that no outcome is in doubt for a fault that is known already.
@@ -352,7 +361,7 @@ impl Publisher {
         if !is_confirmed && log.store.is_exclusive() || seen > published.position.version && !has_had_rival {
             return Ok(Some(Ballot::default()));
         }
-        let (continuity, began) = (log.store.continuity(), Expiry::of_store());
+        let (continuity, began, began_at) = (log.store.continuity(), Expiry::of_store(), Instant::now());
         match read(&self.site, term.as_ref().map(|term| (term, published.position)), to_tip).await? {
             Reading::Fresh(_, read) if read.position.version < seen => return Ok(Some(Ballot::default())),
             Reading::Fresh(_, read) if !self.is_still_stored(&read, began).await? => {
@@ -361,6 +370,7 @@ impl Publisher {
             Reading::Fresh(term, catalog) => {
                 self.publish(Some(term), &catalog);
                 *self.site.borne_out.lock() = Some(continuity);
+                self.state.lock().borne_out_at = Some(began_at);
             }
             Reading::NeedsRepair(promised) => return Ok(Some(promised)),
             Reading::Unkept(Found { tip, .. })
