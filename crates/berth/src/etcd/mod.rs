@@ -65,6 +65,8 @@ const REMINDER: Duration = Duration::from_secs(10);
 const HEARTBEATS_IN_A_TIMEOUT: u128 = 6;
 /// With one for each core, Go wakes several for every message. Coordinators batch their changes, so two are plenty.
 const THREADS: usize = 2;
+/// While any of them works, Go's monitor wakes every 20 µs and this much. More would slow commits: see journal/cold-code.md.
+const TIMER_SLACK_NS: u64 = 500_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -144,6 +146,7 @@ pub async fn run(args: Args) -> Result<()> {
         Ok(etcd)
     };
     prepare(&args, &members, &disk, &probe, &etcd).await?;
+    _ = rustix::thread::set_current_timer_slack(TIMER_SLACK_NS.try_into().ok());
     let error = etcd(args.port)?.exec();
     bail!("cannot run {}: {error}", binary.display())
 }
