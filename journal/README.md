@@ -39,6 +39,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
 - [Outside the workers](outside-the-workers.md): what etcd, planners and coordinators cost a page, and why the version is still read from etcd.
 - [One coordinator plans for all](shared-plans.md): why each plan of a page is made, and how coordinators share them.
+- [Cold code](cold-code.md): huge pages for coordinators and planners, etcd's timers, and the cheaper reads of the version that were weighed.
 - [One plan for a shape](plan-shapes.md): which constants can be lifted out, and what is still planned each time.
 - [Equivalent forms](equivalent-forms.md): the forms of one query that cost far more than their neighbours.
 - [Grouping before dimensions](grouping-before-dimensions.md): when that beats a lookup for each row.

@@ -37,7 +37,7 @@ No setting brings a linearizable read under 1.6 ms, since it wakes all three mem
 | All keepers answer from the runs that the term names, with no later promise or entry | 15 ms | It proves freshness unless a repair has done without every one of those runs. One may: after all keepers have moved or been replaced, while the old ones still run and only this coordinator reaches them. etcd is then the only node that both sides meet |
 | The same, and such a repair waits a second, in which the reader must have heard etcd | 15 ms | A clock would decide an answer |
 | The same, and such a repair waits for every coordinator's word | 15 ms | A cluster that crashes and comes back at new addresses would wait for an operator |
-| A serializable read of one member, and such a repair waits until every member has its ballot | 9 ms | It needs no clock, and costs availability only if a member is silent just then. But a coordinator may not know all members, and reads would go on for a while without a majority of them. It is the one to take up |
+| A serializable read of one member, and such a repair waits until every member has its ballot | 9 ms | It needs no clock, and costs availability only if a member is silent just then. But a coordinator may not know all members, and reads would go on for a while without a majority of them. [We weighed it later](cold-code.md#the-version-is-still-read-from-etcd) |
 | A page's tiles wait for each other's planning, and share a read | None one at a time; a fifth of the reads otherwise | With two coordinators, each has only three of a page's tiles |
 
 ## Planning

@@ -57,6 +57,15 @@ pub fn forbid_huge_pages() {
     _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
+/// Those that `work` has mapped stay. The heap may get a few meanwhile.
+pub fn allowing_huge_pages<T>(work: impl FnOnce() -> T) -> T {
+    let were_forbidden = rustix::thread::transparent_huge_pages_are_disabled().unwrap_or(true);
+    _ = rustix::thread::disable_transparent_huge_pages(false);
+    let outcome = work();
+    _ = rustix::thread::disable_transparent_huge_pages(were_forbidden);
+    outcome
+}
+
 /// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's
 /// limits. From now on they are given back at once whenever the process is well over `limit_bytes`.
 pub fn keep_within(limit_bytes: usize) {

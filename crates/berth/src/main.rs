@@ -88,6 +88,7 @@ fn run() -> Result<()> {
         Command::Catalog(args) => block_on(etcd::run(args)),
         Command::Credentials(args) => credentials::run(args),
         Command::Planner { bytes_max } => {
+            huge_code::map_if_roomy(bytes_max);
             Ok(berth_coordinator::serve_as_planner(bytes_max, berth_frontend::INTROSPECTOR)?)
         }
     }

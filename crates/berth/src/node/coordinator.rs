@@ -120,6 +120,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     };
     crate::allocator::keep_within(memory_bytes);
     crate::allocator::pool_large_blocks();
+    crate::huge_code::map_if_roomy(memory_bytes);
     let home = format!("{} {} {advertise}", host::name(), server.address());
     let word = founding::Word::in_folder(&node.data_dir);
     let catalog = open_catalog(&args, network.clone(), home, word.clone()).await?;
