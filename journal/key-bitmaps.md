@@ -50,11 +50,10 @@ Four years of `quick` by that label went from 332 ms to 140.
 - **Many labels lost at the real size.** Each worker was sent 12 MB of lists, and took 6 ns for each key to note its label. Ranks are now stored as whole bytes, and the planner counts that time, so such a tile needs about ten million facts.
 - **I left the dimension's own rows out of the cost,** since any join reads them. With labels a key takes 10 to 15 ns more, and a month of `quick` took twice as long as a shuffle.
 - A shift by 16 bits was one more than the quick way for stored forms allowed, and took 4 ns a row.
-- The first lookup went through three tables even where no label is read. Such a join now tests one bitmap.
+- The first lookup went through three tables even where no label is read. Such a join now tests one bitmap, which also filters the scan of the facts.
 
 ## What is left
 
 - Each tile sends the dimension again, for about 150 ms at the real size, though all the tiles of a page want the same bitmaps.
 - A worker's share of a block is a list of two bytes for each key, which is too large for a summary. So with many workers the dimension is read each time.
-- The keys do not filter the scan of the facts. So a small dimension is broadcast as before.
 - One key far from the others, such as a sentinel, makes the planner expect many blocks.

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 
 import pytest
 
@@ -124,6 +125,15 @@ def test_bitmaps_of_any_density_are_right_with_any_number_of_labels(db, duckdb, 
     kept = f"SELECT day, sum(id) FROM facts JOIN {dimension} USING (k) WHERE label = {labels - 1} GROUP BY 1"
     assert "key_bitmap" in checked_plan(db, duckdb, kept)
     duckdb.execute("RESET integer_division")
+
+
+@pytest.mark.parametrize("label", ["day", "risk"])
+def test_a_filter_on_the_dimension_reaches_the_scan_of_the_facts(db, duckdb, label):
+    sql = f"SELECT {label}, sum(greatest(amount, length({label}::text))) FROM facts JOIN large USING (k) WHERE name LIKE '%7' GROUP BY 1"
+    db.execute(overrides.statements(FORCED) + "; SET berth.query_cache = off")
+    assert "key_bitmap" in checked_plan(db, duckdb, sql)
+    (scan,) = (line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}") if "scan facts" in line)
+    assert 0 < int(re.search(r"actual (\d+) rows", scan)[1]) < FACTS / 5, scan
 
 
 def test_bitmaps_that_do_not_fit_in_memory_spill(db, duckdb):

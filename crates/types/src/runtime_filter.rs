@@ -272,6 +272,13 @@ impl KeySet {
         Some(set)
     }
 
+    /// From a bit for each number from `least` on. There must be a word.
+    pub fn of_bitmap(least: i64, mut words: Vec<u64>) -> KeySet {
+        let span = u64::from(u64::BITS) * words.len() as u64 - 1;
+        words.resize(words.len().next_power_of_two(), 0);
+        KeySet { least, span, words: words.into(), listed: None, sorted: None }
+    }
+
     /// One that a scan applies exactly.
     pub fn exactly(mut keys: Vec<i64>) -> Option<KeySet> {
         let set = KeySet::of(&keys)?;

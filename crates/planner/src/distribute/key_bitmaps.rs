@@ -23,12 +23,14 @@ use crate::JoinStrategy;
 use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
-/// Fewer are broadcast as they are in a few milliseconds. Their keys then also filter the scan of the facts.
+/// Fewer are broadcast as they are in a few milliseconds.
 const ROWS_MIN: f64 = 150_000.0;
 /// The same for all workers together.
 const SENT_ROWS_MIN: f64 = 600_000.0;
 /// With fewer, a bitmap's row costs more than its keys do.
 const KEYS_FOR_EACH_BITMAP_MIN: f64 = 16.0;
+/// Fewer are looked up in a hash table, and do not filter the scan of the facts.
+const KEYS_FOR_EACH_BLOCK_MIN: f64 = 256.0;
 /// What a worker may have to hold of them, unless a query's memory is known. It then may take half of that.
 const BYTES_MAX: u64 = 32 << 20;
 /// Of a bitmap's row in the join's table.
@@ -89,7 +91,7 @@ impl Distributor<'_> {
             let ratio = if usual.strategy == JoinStrategy::Broadcast { 1.0 } else { MOVED_COST_RATIO };
             let pays = own_cost < ratio * usual.cost
                 && keys >= ROWS_MIN.min(SENT_ROWS_MIN / tables)
-                && keys >= KEYS_FOR_EACH_BITMAP_MIN * rows
+                && keys >= (KEYS_FOR_EACH_BITMAP_MIN * rows).max(KEYS_FOR_EACH_BLOCK_MIN * blocks)
                 && held <= options.memory_bytes.map_or(BYTES_MAX, |bytes| bytes / 2) as f64;
             (pays || is_forced).then_some((side, labels, own_cost))
         };

@@ -13,11 +13,13 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::buffer::{BooleanBuffer, MutableBuffer};
 use berth_columns::{Numbers, bits, simd};
 use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_BITS, BLOCK_KEYS, Bitmap, DENSE_BYTES, HAS_KEY};
+use berth_types::KeySet;
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
@@ -46,10 +48,7 @@ pub(super) enum Bitmaps {
 }
 
 /// A bit for each key, from the start of the first block.
-pub(super) struct Members {
-    least: i64,
-    words: Vec<u64>,
-}
+pub(super) struct Members(pub Arc<KeySet>);
 
 pub(super) struct Pages {
     /// The first page is all zeros, and stands for every block that has none.
@@ -70,26 +69,31 @@ fn each_of(parts: &[ArrayRef]) -> impl Iterator<Item = &[u8]> {
 
 impl Members {
     /// `bitmaps` has the build rows' in parts. `None` if their keys are too few, or their `blocks` too far apart.
+    /// Or if they are in long lists, which would take longer to mark than a filter could save.
     pub fn new(bitmaps: &[ArrayRef], blocks: &Numbers, share: &mut Share) -> Result<Option<Members>> {
         let count = (blocks.greatest.abs_diff(blocks.least) as usize).saturating_add(1);
         let bytes: usize = each_of(bitmaps).map(<[u8]>::len).sum();
         let blocks_max =
             (SPANNED_BLOCKS_MAX * blocks.rows()).min(PAGE_OVER_BITMAPS_MAX * bytes / DENSE_BYTES);
-        if blocks.nulls.is_some() || count > blocks_max.min(i32::MAX as usize / BLOCK_KEYS) {
+        if blocks.nulls.is_some()
+            || count > blocks_max.min(i32::MAX as usize / BLOCK_KEYS / 2)
+            || bytes > count * BLOCK_KEYS
+        {
             return Ok(None);
         }
-        share.require(count * DENSE_BYTES)?;
+        share.require(count.next_power_of_two() * DENSE_BYTES)?;
         let mut words = vec![0; count * DENSE_BYTES / size_of::<u64>()];
         for (block, bytes) in blocks.values().into_iter().zip(each_of(bitmaps)) {
             Bitmap::of(bytes).add_to(&mut words.as_chunks_mut().0[block.abs_diff(blocks.least) as usize]);
         }
-        Ok(Some(Members { least: blocks.least << BLOCK_BITS, words }))
+        Ok(Some(Members(KeySet::of_bitmap(blocks.least << BLOCK_BITS, words).into())))
     }
 
     pub fn among(&self, keys: &Numbers) -> BooleanBuffer {
-        let (least, end) = (self.least, u64::from(u64::BITS) * self.words.len() as u64);
+        let (least, words) = (self.0.least(), self.0.bitmap().expect("it was made from one"));
+        let end = u64::from(u64::BITS) * words.len() as u64;
         let places = keys.map(move |key| (key.wrapping_sub(least) as u64).min(end) as u32);
-        members(&places, &keys.nulls, &self.words)
+        members(&places, &keys.nulls, words)
     }
 }
 

@@ -257,11 +257,11 @@ impl Join {
                         .await;
                 }
                 let built = match self.bitmaps {
-                    Some([at, _]) => {
+                    Some(tested) => {
                         // Moved here, so that its bitmaps are freed before the probe.
                         let whole = rows;
                         match Box::pin(self.index_bitmaps(
-                            (whole.clone(), at),
+                            (whole.clone(), tested),
                             grains.is_some(),
                             run,
                             &mut share,
@@ -281,7 +281,8 @@ impl Join {
                 };
                 let built = built.map(|mut built| {
                     built.shares.extend([share, filters_share]);
-                    Arc::new(Built { runtime_filters, ..built })
+                    built.runtime_filters.extend(runtime_filters);
+                    Arc::new(built)
                 });
                 shared.into_iter().for_each(|mut shared| *shared = Some((for_build.clone(), built.clone())));
                 built
@@ -456,33 +457,41 @@ impl Join {
         Ok(Some(Built { rows, table, bitmaps: None, by_key, runtime_filters: Vec::new(), shares }))
     }
 
-    /// The same for `rows` that have bitmaps `at` a position. They are in `share`, and their bitmaps are freed.
+    /// The same for `rows` that have bitmaps, with the columns that are `tested`. They are in `share`, and their bitmaps
+    /// are freed.
     async fn index_bitmaps(
         &self,
-        (mut rows, at): (Held, usize),
+        (mut rows, tested): (Held, [usize; 2]),
         keeps_forms: bool,
         run: &Run,
         share: &mut Share,
     ) -> Result<Option<Built>> {
-        let parts = rows.take_column(at);
+        let parts = rows.take_column(tested[BUILD]);
         // Its pages take about the room that was kept for a copy of them.
         let (bitmaps_bytes, held_bytes) =
             (parts.iter().map(column_bytes).sum(), rows.bytes + JoinTable::bytes(rows.rows));
         share.require(held_bytes.saturating_sub(bitmaps_bytes))?;
         let Some(mut built) = self.index(rows, keeps_forms, Some(run)).await? else { return Ok(None) };
-        let (Built { rows: BuildRows { rows, .. }, table, .. }, mut own) = (&built, run.share());
-        let blocks = rows.columns[self.sides[BUILD].keys[0]].clone();
-        let only_drops = self.needs_match() && self.output.sources.iter().all(|(side, _)| *side == PROBE);
-        let members =
-            blocks.to_numbers().filter(|_| only_drops).map(|it| Members::new(&parts, &it, &mut own));
-        built.bitmaps = Some(match members.transpose()?.flatten() {
-            Some(members) => Bitmaps::Members(members),
-            None => {
-                let blocks = table.look_up(table.keys_of(vec![blocks], rows.rows)?);
-                Bitmaps::Pages(Pages::new(&parts, &blocks, &mut own).await?)
+        let (rows, table) = (&built.rows.rows, &built.table);
+        let ([mut of_members, mut of_pages], blocks) =
+            ([run.share(), run.share()], &rows.columns[self.sides[BUILD].keys[0]]);
+        let numbers = blocks.to_numbers().filter(|_| self.needs_match());
+        let members = numbers.map(|it| Members::new(&parts, &it, &mut of_members)).transpose()?.flatten();
+        let filter = |Members(keys): &Members| RuntimeFilter {
+            column: tested[PROBE],
+            test: Test::Among(keys.clone()),
+        };
+        built.runtime_filters.extend(members.iter().map(filter));
+        built.bitmaps = Some(match members {
+            Some(members) if self.output.sources.iter().all(|(side, _)| *side == PROBE) => {
+                Bitmaps::Members(members)
+            }
+            _ => {
+                let blocks = table.look_up(table.keys_of(vec![blocks.clone()], rows.rows)?);
+                Bitmaps::Pages(Pages::new(&parts, &blocks, &mut of_pages).await?)
             }
         });
-        built.shares.push(own);
+        built.shares.extend([of_members, of_pages]);
         share.require(held_bytes.saturating_sub(2 * bitmaps_bytes))?;
         Ok(Some(built))
     }

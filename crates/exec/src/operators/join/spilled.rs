@@ -69,7 +69,7 @@ impl Join {
             loop {
                 let is_last = !rest.has_more().await?;
                 let built = match join.bitmaps.filter(|_| is_last && marks.is_empty()) {
-                    Some([at, _]) => join.index_bitmaps((part, at), false, run, &mut share).await?,
+                    Some(tested) => join.index_bitmaps((part, tested), false, run, &mut share).await?,
                     None => join.index(part, false, None).await?,
                 };
                 if let Some(built) = built {

@@ -27,6 +27,8 @@ const WORDS: usize = BLOCK_KEYS / 64;
 const LISTED_MAX: usize = DENSE_BYTES / size_of::<u16>() - 1;
 /// More are put in order sooner by way of a bit for each.
 const SORTED_MAX: usize = 64;
+const SAMPLED_RUNS: usize = 8;
+const RUN_ROWS_MIN: usize = 16;
 
 /// Of the keys' places. Its groups must keep blocks apart.
 pub static KEY_BITMAP: LazyLock<Arc<AggregateUDF>> =
@@ -232,10 +234,25 @@ impl GroupsAccumulator for Groups {
         self.all.resize(count, Places::Listed(Vec::new()));
         self.keys += groups.len();
         let keys = cast(&values[0], &DataType::Int64)?;
-        let rows = keys.as_primitive::<Int64Type>().values().iter().zip(groups);
+        let (values, are_all) =
+            (keys.as_primitive::<Int64Type>().values(), wanted.is_none() && keys.null_count() == 0);
+        // Sorted keys come in long runs of one block.
+        if are_all
+            && groups.chunk_by(usize::eq).take(SAMPLED_RUNS).map(<[_]>::len).sum::<usize>()
+                >= SAMPLED_RUNS * RUN_ROWS_MIN
+        {
+            let places = Vec::from_iter(values.iter().map(|key| (*key as u16).to_le_bytes()));
+            let mut rest = &places[..];
+            for run in groups.chunk_by(usize::eq) {
+                self.all[run[0]]
+                    .merge(Bitmap::Listed(rest.split_off(..run.len()).expect("each row has a group")));
+            }
+            return Ok(());
+        }
+        let rows = values.iter().zip(groups);
         let mut add = |(key, group): (&i64, &usize)| self.all[*group].add(*key as u16);
         let counts = |row| keys.is_valid(row) && wanted.is_none_or(|it| it.is_valid(row) && it.value(row));
-        match wanted.is_none() && keys.null_count() == 0 {
+        match are_all {
             true => rows.for_each(add),
             false => rows.enumerate().filter(|(row, _)| counts(*row)).for_each(|(_, row)| add(row)),
         }
