@@ -27,7 +27,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [Cold tiles](cold-tiles.md): what a query costs when no summary serves it.
 - [Borrowed columns](borrowed-columns.md): joined labels beside the facts, exact by one digest.
-- [Key bitmaps](key-bitmaps.md): a large dimension as bitmaps of its keys.
+- [Key bitmaps](key-bitmaps.md): a large dimension as bitmaps of its keys, and why a word was too short for many workers.
 - [Proven keys](proven-keys.md): a verdict for each version that an id is unique or local, and the plans that it allows.
 - [Local keys](local-keys.md): groups for each id, and what else kept summaries from paying.
 - [Paths and samples](paths-and-samples.md): JSON paths, `TABLESAMPLE` and `IGNORE NULLS`.

@@ -80,3 +80,9 @@ and a reader copies stretches of numbers without making arrays of them. Numbers 
 
 A fifth is not enough for twice DuckDB's time. A row is still concatenated, sorted, gathered, packed, encrypted, unpacked and gathered, at Arrow's width. `memmove` stays at 13% of the samples.
 Blocks in stored forms, and fetching text only for the rows that a join keeps, were not tried.
+
+## Which side is read first
+
+The planner read the side with fewer rows first. With a label's filter on the parent and eight weeks of its children, that was the parent, and all five years of it were scanned: 156 of a tile's 310 ms at the real size.
+Where the other order was chosen by chance, that scan took 51. So of two co-located tables that are partitioned by time, the one with the far shorter window now goes first, and its keys rule out most files of the other.
+This trusts ids to grow with time. Where they do not, the cost is that of holding the window's rows. It was not measured by itself on whole pages.

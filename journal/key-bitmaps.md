@@ -35,25 +35,27 @@ That first form had a row for 64 keys. A million keys took 8 ms, and 172 tiles o
 
 The dimension's own aggregate has a summary where its states are small enough, and a deleted row is taken out of that. A summary of the facts is corrected by the keys whose bits have flipped.
 
-Fragments' CPU ms at the real size, one run of each build. The host had four to five times as much work as cores, and tiles that neither build changes took about a third longer in the second run.
+Fragments' CPU ms at the real size, summed over the same tiles, in one run of each build. The host had two to five times as much work as cores.
 
 | | 64 keys | 65,536 |
 |---|---|---|
-| Nine weeks, with an eighth of the dimension: 18 tiles, the least and the most | 231 to 619 | 111 to 222 |
-| Six months, with two thirds of it: 15 tiles | 547 to 823 | 254 to 645 |
-| The same by a label of 90 values, which shuffled the facts before | 916 to 1,047 | 2,014 to 2,048 |
+| 36 tiles of nine weeks, with an eighth of the dimension | 11,822 | 3,144 |
+| 15 tiles of six months, with two thirds of it | 9,967 | 3,579 |
+| 3 of those with a further filter, which leaves a tenth of the rows that the planner expects. They were shuffled before | 234 | 502 |
+| 3 by a label of 90 values, which are still shuffled | 2,904 | 2,637 |
+| 108 others, most of which this does not change | 14,363 | 13,177 |
 
 Four years of `quick` by that label went from 332 ms to 140.
 
 ## What failed
 
-- **Many labels lost at the real size.** Each worker was sent 12 MB of lists, and took 6 ns for each key to note its label. Ranks are now stored as whole bytes, and the planner counts that time, so such a tile needs about ten million facts.
+- **Many labels lost at the real size,** with 2,000 ms a tile against 950. Each worker was sent 12 MB of lists, and took 6 ns for each key to note its label. Ranks are now stored as whole bytes, and the planner counts that time, so such a tile needs about ten million facts.
 - **I left the dimension's own rows out of the cost,** since any join reads them. With labels a key takes 10 to 15 ns more, and a month of `quick` took twice as long as a shuffle.
 - A shift by 16 bits was one more than the quick way for stored forms allowed, and took 4 ns a row.
 - The first lookup went through three tables even where no label is read. Such a join now tests one bitmap, which also filters the scan of the facts.
 
 ## What is left
 
-- Each tile sends the dimension again, for about 150 ms at the real size, though all the tiles of a page want the same bitmaps.
+- Each tile sends the dimension again, for about 100 ms at the real size, though all the tiles of a page want the same bitmaps.
 - A worker's share of a block is a list of two bytes for each key, which is too large for a summary. So with many workers the dimension is read each time.
 - One key far from the others, such as a sentinel, makes the planner expect many blocks.
