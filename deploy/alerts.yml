@@ -25,6 +25,23 @@ groups:
         labels: {severity: page}
         annotations:
           summary: etcd has no quorum, so no query can pin a version.
+      - alert: BerthCatalogLeaderReplaced
+        expr: increase(berth_catalog_leaders_challenged_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} stood against a leader of etcd whose disk or network is bad ({{ $labels.fault }}). Its log names that member."
+      - alert: BerthCatalogDiskSlow
+        expr: rate(etcd_disk_wal_fsync_duration_seconds_sum{job="berth"}[5m]) / rate(etcd_disk_wal_fsync_duration_seconds_count{job="berth"}[5m]) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}. If another member fails, every commit waits for that."
+      - alert: BerthCoordinatorCutOff
+        expr: berth_catalog_out_of_reach > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} hears no quorum of etcd, and sends new clients away."
       - alert: BerthQueriesSlow
         expr: histogram_quantile(0.95, sum by (le) (rate(berth_query_seconds_bucket[5m]))) > 3
         for: 5m

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use berth_types::{ClusterId, Code, Error, Result, Version, WorkerId};
+use futures::FutureExt;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -18,7 +19,7 @@ use crate::log::{Log, Progress};
 use crate::pins::Pins;
 use crate::publisher::Publisher;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
-use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
+use crate::store::{self, Contact, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{
     CasOutcome, Change, EtcdConfig, KeepersConfig, Presence, Reach, SessionId, SessionList, Snapshot,
     VersionGuard,
@@ -283,6 +284,21 @@ impl Catalog {
     /// An error unless the cached snapshot has been found to be no older than what the workers know.
     pub fn check(&self) -> Result<()> {
         self.shared.publisher.check()
+    }
+
+    /// Whether a member of etcd that has a leader has been heard in the last two seconds.
+    pub fn contact(&self) -> Contact {
+        *self.shared.log.store.contact().borrow()
+    }
+
+    /// Like [`Catalog::sync`], but it waits no longer once contact is lost.
+    pub async fn sync_unless_cut_off(&self) -> Result<Arc<Snapshot>> {
+        let mut contact = self.shared.log.store.contact();
+        tokio::select! {
+            biased;
+            true = contact.wait_for(|contact| contact.is_lost).map(|lost| lost.is_ok()) => Err(Contact::error()),
+            snapshot = self.sync() => snapshot,
+        }
     }
 
     /// Takes note of a worker's heartbeat, with what its disk remembers. An error if it must not be answered.

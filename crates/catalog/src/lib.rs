@@ -113,7 +113,7 @@ pub use site::KeepersConfig;
 pub use snapshot::{
     Found, Group, Loss, Member, MemberState, Registration, Schema, SealState, Snapshot, Start,
 };
-pub use store::{EtcdConfig, Quota, announce_quota};
+pub use store::{Contact, EtcdConfig, Quota, announce_quota};
 pub use summary::ColumnSummary;
 pub use system_schema::HISTORY_MARK;
 pub use zones::ZoneShortage;

@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use berth_catalog::{Catalog, Presence};
 use berth_controller::Controller;
 use berth_exec::Memory;
+use berth_protocol::coordinators::HasServedFor;
 use berth_rpc::{Network, Router, Server};
 use berth_scheduler::admission::AdmissionLimits;
 use berth_scheduler::placement::Health;
@@ -290,10 +291,28 @@ impl Coordinator {
             false => self
                 .controller
                 .check()
+                .and(self.catalog.contact().check())
                 .and(self.check_reach())
                 .and(self.check_build())
                 .and_then(|()| self.health_check.check()),
         }
+    }
+
+    /// Fails if a client that logs in should try another coordinator. An operator may have come to see what is wrong, and is
+    /// sent on only if another has had the catalog for as long as this one has not.
+    pub async fn check_welcome(&self, is_operator: bool) -> Result<()> {
+        let contact = self.catalog.contact();
+        if !contact.is_lost {
+            return if is_operator { Ok(()) } else { self.check_reach() };
+        }
+        if is_operator && !self.ask_others(&HasServedFor(contact.since.elapsed())).await.any(|has| has) {
+            return Ok(());
+        }
+        contact.check()
+    }
+
+    pub(crate) fn has_served_for(&self, time: Duration) -> bool {
+        self.ready().is_ok() && self.catalog.contact().since.elapsed() > time
     }
 
     /// Renewals are the first to find that the workers are back. The controller's probes also span builds.
@@ -373,6 +392,10 @@ fn register_gauges(
         "Buckets with most of their replicas in one zone",
         move || shortage.lock().count(&layout.cached()) as f64,
     );
+    let contact = catalog.clone();
+    gauge(registry, "berth_catalog_out_of_reach", "1 while no quorum of etcd is heard here", move || {
+        (!contact.contact().is_heard).into()
+    });
     let features = catalog.clone();
     gauge(registry, "berth_feature_version", "The cluster's, which FINISH UPGRADE raises", move || {
         features.cached().feature_version.into()

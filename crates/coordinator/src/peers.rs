@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
-    Activity, Cancel, CancelRequest, CancelSession, DescribeBuild, Detail, FindQueries, InFlight,
-    ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord,
-    RelayCancel, RelayedCancel, SealedQuestion, SessionKey, SignalSession,
+    Activity, Cancel, CancelRequest, CancelSession, DescribeBuild, Detail, FindQueries, HasServedFor,
+    InFlight, ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements,
+    QueryRecord, RelayCancel, RelayedCancel, SealedQuestion, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_types::{Code, ReplicaKey, Result, WorkerId};
@@ -136,6 +136,8 @@ impl Coordinator {
         router.on(move |question: SealedQuestion| ready(this.answer_by_detour(question, &answered)));
         let this = self.clone();
         router.on(move |list: ListDashboards| ready(this.dashboards.list(&list)));
+        let this = self.clone();
+        router.on(move |HasServedFor(time)| ready(this.has_served_for(time)));
         let controller = self.controller.clone();
         router.on(move |_: ListLagging| ready(controller.lagging()));
         let this = self.clone();

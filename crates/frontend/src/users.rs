@@ -1,6 +1,6 @@
 //! Who may log in: the users of this coordinator's own file, and the catalog's roles.
 //!
-//! Those of the file are admins, or may read everything. They can log in while the catalog is out of reach.
+//! Those of the file are admins, or may read everything. Its admins can log in while the catalog is out of reach.
 
 use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
@@ -181,7 +181,7 @@ impl Users {
         if let Some(account) = self.of_file.get(name) {
             return Ok(account.clone());
         }
-        let snapshot = self.catalog.sync().await?;
+        let snapshot = self.catalog.sync_unless_cut_off().await?;
         let is_valid = |until_us| chrono::Utc::now().timestamp_micros() < until_us;
         let role = snapshot.access.roles.get(name);
         let verifier = role.filter(|role| !is_provided(role)).and_then(|role| role.verifier.as_ref());

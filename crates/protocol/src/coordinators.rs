@@ -275,6 +275,11 @@ pub struct Second {
 pub struct ListLagging;
 call!(15, Bulk, ListLagging => Vec<(WorkerId, ReplicaKey)>);
 
+/// Asks whether a coordinator is ready, and has heard etcd for all of this time. Only one of the same build answers.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct HasServedFor(pub std::time::Duration);
+call!(217, Control, HasServedFor => bool, false);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryRecord {
     pub id: QueryId,

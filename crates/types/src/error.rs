@@ -136,6 +136,8 @@ pub enum Code {
     InvalidSubstring,
     ProgramLimit,
     UndefinedDatabase,
+    /// Only for a login. Unlike after any other code, libpq then tries its next host.
+    CannotConnectNow,
 }
 
 impl Code {
@@ -203,6 +205,7 @@ impl Code {
             Code::Cancelled => "57014",
             Code::Unavailable => "58000",
             Code::Stopping => "57P01",
+            Code::CannotConnectNow => "57P03",
             Code::Conflict => "40001",
             Code::OutcomeUnknown => "40003",
             Code::Internal => "XX000",

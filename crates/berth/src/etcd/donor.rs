@@ -1,4 +1,5 @@
-//! Gives a member that is starting what this one has on its disk, whether or not etcd is running here.
+//! Gives a member that is starting what this one has on its disk, whether or not etcd is running here. Any member may ask for its
+//! [vitals](super::vitals).
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use super::disk::Disk;
 use super::members::{ABSENT_KEY, Members, in_time, with_quorum};
 use super::metrics::Metrics;
 use super::raft::Entry;
+use super::vitals::{Syncs, lost_dials};
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 
@@ -72,6 +74,10 @@ impl Donor {
                 tracing::warn!(error = format!("{error:#}"), "could not give a copy to another member");
             }),
             Request::TrialPort => wire.send(&self.trial_port()).await,
+            Request::Syncs => wire.send(&Syncs::read(self.etcd_metrics).await?).await,
+            Request::LostDials(name) => {
+                wire.send(&lost_dials(&self.members, self.members.other_named(&name)?).await?).await
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use berth_rpc::{Security, Stream};
 use etcd_client::Client;
 use futures::FutureExt;
 use futures::future::select_ok;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use super::Args;
@@ -91,6 +91,16 @@ impl Members {
         &self.others
     }
 
+    pub fn other_named(&self, name: &str) -> Result<&Member> {
+        self.others.iter().find(|member| member.name == name).context("no such member")
+    }
+
+    /// One of the others, by etcd's id for it.
+    pub async fn with_id(&self, id: u64) -> Result<&Member> {
+        let list = self.ask_own(|mut own| async move { own.member_list().await }).await?;
+        self.other_named(list.members().iter().find(|it| it.id() == id).context("no such member")?.name())
+    }
+
     pub fn scheme(&self) -> &'static str {
         if self.dialling.tls.is_some() { "https" } else { "http" }
     }
@@ -133,15 +143,22 @@ impl Members {
         *self.narrow.lock().unwrap_or_else(PoisonError::into_inner) = member.map(|it| it.name.clone());
     }
 
+    pub async fn donor_addresses(&self, member: &Member) -> Result<Vec<SocketAddr>> {
+        Ok(lookup_host(format!("{}:{}", member.host, self.catch_up_port)).await?.collect())
+    }
+
+    pub fn socket_for(&self, to: SocketAddr) -> std::io::Result<TcpSocket> {
+        berth_rpc::socket_for(self.dialling.from.unwrap_or(std::net::Ipv4Addr::UNSPECIFIED.into()), to)
+    }
+
     /// Sends `request` to the member's donor.
     pub async fn ask(&self, member: &Member, request: &Request) -> Result<Wire> {
         let open = async {
-            let from = self.dialling.from.unwrap_or(std::net::Ipv4Addr::UNSPECIFIED.into());
-            let addresses = lookup_host(format!("{}:{}", member.host, self.catch_up_port)).await?;
+            let addresses = self.donor_addresses(member).await?.into_iter();
             let is_narrow =
                 self.narrow.lock().unwrap_or_else(PoisonError::into_inner).as_ref() == Some(&member.name);
             let dial = |to| async move {
-                let socket = berth_rpc::socket_for(from, to)?;
+                let socket = self.socket_for(to)?;
                 if is_narrow {
                     socket.set_recv_buffer_size(1)?;
                 }

@@ -18,9 +18,11 @@
 //! Members keep their ids for good, so there is no change of membership for a second fault to interrupt. A crash
 //! while catching up leaves the disk no worse than before. The database, kept or copied, also has to pass a [`trial`].
 
+mod ailing;
 mod catch_up;
 pub mod disk;
 mod donor;
+mod election;
 mod histories;
 mod members;
 mod metrics;
@@ -32,6 +34,7 @@ mod reports;
 mod space;
 mod stall;
 mod trial;
+mod vitals;
 mod wal;
 mod wire;
 

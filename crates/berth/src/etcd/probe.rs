@@ -1,5 +1,5 @@
 //! A small child of an etcd member, which lives exactly as long. It does what the wrapper cannot once that
-//! has become etcd: it is the [`Donor`], keeps [room](space), replaces a leader that has [stalled](stall),
+//! has become etcd: it is the [`Donor`], keeps [room](space), replaces a leader that has [stalled](stall) or is [ailing],
 //! ends a member whose history was given up, and serves `/healthz` and `/metrics` as other nodes do.
 
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
@@ -18,8 +18,9 @@ use tokio::sync::watch;
 
 use super::disk::Disk;
 use super::donor::{Donor, Waiting};
+use super::election::Candidacy;
 use super::members::Members;
-use super::{Args, histories, relay, space, stall};
+use super::{Args, ailing, histories, relay, space, stall};
 use crate::http;
 
 const COMPARE_HISTORIES_EVERY: Duration = Duration::from_secs(2);
@@ -83,7 +84,9 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     tokio::spawn(space::keep_reserve(quota.clone()));
     tokio::spawn(space::keep_room(quota.clone()));
     tokio::spawn(space::keep_compacting(members.clone()));
-    tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
+    let candidacy = Arc::new(Candidacy::new(etcd_peers));
+    tokio::spawn(stall::replace_stalled_leaders(members.clone(), candidacy.clone()));
+    tokio::spawn(ailing::replace_ailing_leaders(members.clone(), candidacy.clone()));
     tokio::spawn(end_if_given_up(members.clone(), Disk(args.node.data_dir.clone()), waiting.clone()));
 
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
@@ -96,7 +99,10 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
         Ok("ok\n")
     };
     let health = async move || check().await.map_err(unavailable);
-    let metrics = async move || http::get(etcd_metrics, "/metrics").await.map_err(unavailable);
+    let metrics = async move || {
+        let of_etcd = http::get(etcd_metrics, "/metrics").await;
+        of_etcd.map(|(status, text)| (status, text + &candidacy.metrics())).map_err(unavailable)
+    };
     let routes = axum::Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
     Ok(axum::serve(args.node.bind(args.http_port, "--http-port")?, routes).await?)
 }

@@ -1,10 +1,9 @@
 //! Replaces a leader whose heartbeats arrive and whose entries do not, as on a link that drops large packets.
 //!
 //! etcd sends the two on separate connections, so such a leader is never deposed, and commits nothing. It cannot hand
-//! over either, since that takes a follower with its whole log. So a follower's probe has its own etcd stand for election.
-//! Raft allows any member that at any time, and the votes are given and saved as in any other election.
+//! over either, since that takes a follower with its whole log. So a follower's probe has its own etcd [stand for election](super::election).
 //!
-//! A slow leader must be left alone, so time is no proof. A linearizable read is: it takes a round of heartbeats, and waits
+//! A leader that is only slow is [another matter](super::ailing), so time is no proof. A linearizable read is: it takes a round of heartbeats, and waits
 //! for the disks and the CPU as a write does, but needs no entry. A leader has *stalled* if read after read overtakes a write,
 //! and nothing is committed. The read also shows that this member has every committed entry, and so can win.
 //! A leader that was elected in its stall answers no read either, and only a much longer time can tell that.
@@ -13,19 +12,17 @@
 //! the above under a sound leader, and would depose it again and again.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use etcd_client::{Client, StatusResponse};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use prost::Message;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::members::{ABSENT_KEY, ANSWER_TIMEOUT, Members, in_time};
+use super::election::{Candidacy, Fault};
+use super::members::{ABSENT_KEY, Members, in_time};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
@@ -59,16 +56,16 @@ impl View {
     }
 }
 
-pub async fn replace_stalled_leaders(members: Arc<Members>, etcd_peers: SocketAddr) {
+pub async fn replace_stalled_leaders(members: Arc<Members>, candidacy: Arc<Candidacy>) {
     loop {
         sleep(LOOK_EVERY).await;
-        if let Err(error) = watch(&members, etcd_peers).await {
+        if let Err(error) = watch(&members, &candidacy).await {
             tracing::debug!(error = format!("{error:#}"), "cannot watch etcd's leader");
         }
     }
 }
 
-async fn watch(members: &Members, etcd_peers: SocketAddr) -> Result<()> {
+async fn watch(members: &Members, candidacy: &Candidacy) -> Result<()> {
     let mut own = members.connect(members.own()).await?;
     loop {
         let view = View::ask(&mut own).await?;
@@ -88,12 +85,7 @@ async fn watch(members: &Members, etcd_peers: SocketAddr) -> Result<()> {
                 sleep(TURN * turn).await;
                 let status = in_time(own.status()).await?;
                 if View::of(&status) == view {
-                    tracing::warn!(
-                        leader = format!("{:x}", view.leader),
-                        "etcd's leader is heard, but its entries do not arrive: standing for election. Check its network"
-                    );
-                    let standing = timeout(ANSWER_TIMEOUT, stand(members, etcd_peers, &status)).await;
-                    standing.context("no answer in time")??;
+                    candidacy.stand(members, &status, Fault::Stall).await?;
                 }
             }
             sleep(TURN).await;
@@ -151,34 +143,4 @@ async fn turn(members: &Members, own: View, earlier: &[View]) -> Result<Option<u
         }
     }
     Ok(Some(turn))
-}
-
-/// The message with which a leader hands over, by the tags of etcd's protocol buffers. It names no term, so it changes none.
-#[derive(Message)]
-struct TimeoutNow {
-    #[prost(int32, tag = 1)]
-    kind: i32,
-    #[prost(uint64, tag = 2)]
-    to: u64,
-    #[prost(uint64, tag = 3)]
-    from: u64,
-}
-
-async fn stand(members: &Members, etcd_peers: SocketAddr, own: &StatusResponse) -> Result<()> {
-    const TIMEOUT_NOW: i32 = 14;
-    let header = own.header().context("no header")?;
-    let body = TimeoutNow { kind: TIMEOUT_NOW, to: header.member_id(), from: own.leader() }.encode_to_vec();
-    let head = format!(
-        "POST /raft HTTP/1.0\r\nX-Etcd-Cluster-ID: {:x}\r\nX-Server-Version: {}\r\nContent-Length: {}\r\n\r\n",
-        header.cluster_id(),
-        own.version(),
-        body.len()
-    );
-    let mut etcd = BufReader::new(members.dial_as_peer(etcd_peers).await?);
-    etcd.write_all(&[head.as_bytes(), &body].concat()).await?;
-    etcd.flush().await?;
-    let mut answer = String::new();
-    etcd.read_line(&mut answer).await?;
-    ensure!(answer.contains(" 204 "), "etcd answers {}", answer.trim());
-    Ok(())
 }

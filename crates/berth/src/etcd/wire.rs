@@ -1,4 +1,4 @@
-//! What a member that is starting asks of a [donor](super::donor), one request to a connection.
+//! What a member asks of another's [donor](super::donor), one request to a connection.
 
 use std::time::Duration;
 
@@ -30,6 +30,10 @@ pub enum Request {
     TrialPort,
     /// As `Report`, which a leader that has [stalled](super::stall) refuses.
     ReportDespiteStall,
+    /// For its [`Syncs`](super::vitals::Syncs). A build that does not know this request, or the next, hangs up.
+    Syncs,
+    /// For how many of its [dials](super::vitals::lost_dials) to the member of this name are lost.
+    LostDials(String),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
+use super::contact::{Contact, Hearing};
 use super::quota::{QUOTAS, Quota, Room, full};
 use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
 
@@ -74,6 +75,7 @@ pub(crate) struct Etcd {
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
     room: parking_lot::Mutex<Option<Room>>,
+    hearing: Hearing,
 }
 
 /// Disks are put back only under members that have stopped, and the leader that is then elected has a new term. A term's number can
@@ -117,6 +119,7 @@ impl Etcd {
                 .into(),
             is_full: watch::Sender::new(false),
             room: None.into(),
+            hearing: Hearing::default(),
         })
     }
 
@@ -152,7 +155,10 @@ impl Etcd {
                 FuturesUnordered::from_iter(self.clients.get().to_vec().into_iter().map(has_leader));
             let mut led = 0;
             while let Some(has_leader) = answers.next().await {
-                led += usize::from(has_leader);
+                if has_leader {
+                    self.hearing.hear();
+                    led += 1;
+                }
                 if self.is_most(led) {
                     return;
                 }
@@ -201,7 +207,7 @@ impl Etcd {
         let (mut repeat_at, mut repeat_after) = (Instant::now(), REPEAT_AFTER_FIRST * slowness);
         // Added up from the waits and not read off the clock, so that a paused process does not blame etcd.
         let (mut waited, mut wait_max) = (Duration::ZERO, WAIT_MAX);
-        let mut leader_found = pin!(self.leader_found());
+        let (mut leader_found, mut listener) = (pin!(self.leader_found()), self.hearing.listen());
         asked.push(self.ask(member, request.clone()));
         unanswered[member] += 1;
         repeat_at += repeat_after;
@@ -217,6 +223,7 @@ impl Etcd {
                         if has_put {
                             self.is_full.send_replace(false);
                         }
+                        self.hearing.hear();
                         return Ok(reply);
                     }
                     Err(failure) => {
@@ -251,7 +258,9 @@ impl Etcd {
                 }
             }
             waited += began.elapsed().min(2 * REPEAT_AFTER_MAX * slowness);
+            listener.wait(began.elapsed().min(2 * REPEAT_AFTER_MAX));
         }
+        listener.give_up();
         Err(self.out_of_reach(&failures))
     }
 }
@@ -304,6 +313,10 @@ impl Store for Etcd {
         {
             tracing::warn!(room.used_bytes, "{error}");
         }
+    }
+
+    fn contact(&self) -> watch::Receiver<Contact> {
+        self.hearing.contact.subscribe()
     }
 
     fn continuity(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! All that the catalog asks of a database: one kind of transaction over ordered keys.
 
+mod contact;
 mod embedded;
 mod etcd;
 mod quota;
@@ -8,7 +9,9 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use berth_types::Result;
+use tokio::sync::watch;
 
+pub use contact::Contact;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, for_each_pair};
 pub use etcd::{EtcdConfig, announce_quota};
@@ -42,6 +45,10 @@ pub(crate) trait Store: Send + Sync {
     /// Takes the values that were deleted or replaced out of its files, if it can.
     async fn drop_deleted(&self) -> Result<()> {
         Ok(())
+    }
+
+    fn contact(&self) -> watch::Receiver<Contact> {
+        watch::channel(Contact::default()).1
     }
 
     /// Stays the same only for as long as the store cannot have gone back.

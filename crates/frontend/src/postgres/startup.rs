@@ -26,7 +26,7 @@ use crate::session::Session;
 use crate::settings::Settings;
 use crate::socket::{GREETING_TIMEOUT, Socket, is_on_this_machine};
 use crate::tls::acceptor;
-use crate::users::{Account, Login, refused};
+use crate::users::{Account, Login, Role, refused};
 
 pub struct Security {
     /// If TLS is set up, sessions from other machines must use it.
@@ -80,7 +80,10 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
                 wire.send(BackendKeyData::new(registration.key.id, SecretKey::I32(registration.key.secret)));
                 Some(Connection::new(wire, session, registration))
             }
-            Err(error) => {
+            Err(mut error) => {
+                if error.code == Code::Unavailable {
+                    error.code = Code::CannotConnectNow;
+                }
                 wire.broken = true;
                 wire.send_error(&error);
                 wire.close().await;
@@ -138,6 +141,7 @@ async fn start(
 async fn open_session(frontend: &Arc<Frontend>, login: Login, startup: &Startup) -> Result<Session> {
     let database = startup.parameters.get("database").filter(|name| !name.is_empty());
     database.map_or(Ok(()), |name| Name::check_database(name))?;
+    frontend.coordinator.check_welcome(login.role == Role::Admin && login.principal.is_none()).await?;
     if let Some(role) = &login.principal {
         crate::seats::check_cluster(role, &frontend.coordinator).await?;
     }
