@@ -125,6 +125,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
 - [etcd members](etcd-members.md): why every start catches up from all the others, after a witness file lost commits; and a full etcd.
+- [Nodes that half work](half-working-nodes.md): a slow or lossy leader of etcd, and a coordinator that is cut off.
 - [Outages of the keepers](outages-of-keepers.md): which can be mended, and which would lose a commit.
 - [Reading files together](one-reading.md): each file is read by its own evidence, and the closest name wins.
 

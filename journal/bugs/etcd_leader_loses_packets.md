@@ -12,4 +12,4 @@
 
 **What failed.** Nothing. Deposing a slow leader was not tried: on a loaded host every leader is slow, and each change drops the requests in flight.
 
-**Left.** A leader whose heartbeats arrived for over 18 s, and none of whose entries did, still failed statements. It is [now replaced](etcd_leader_commits_nothing.md).
+**Left.** A leader whose heartbeats arrived for over 18 s, and none of whose entries did, still failed statements. It is [now replaced](etcd_leader_commits_nothing.md), and so is [one that only loses packets](../half-working-nodes.md).

@@ -52,9 +52,9 @@ def test_the_files_admin_is_sent_on_only_to_a_coordinator_that_is_known_to_serve
     cluster = start_cluster(workers=1, coordinators=2)
     first, second = cluster.coordinators
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS n")
-    wait_until(
-        lambda: cluster.sql("SELECT count(*) FROM system.coordinators") == [(2,)], "the first to know the second"
-    )
+    with second.connect(application_name="there"):
+        there = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'there'"
+        wait_until(lambda: cluster.sql(there), "the first to know of the second")
 
     def is_sent_on():
         with machines.cut([first], cluster.catalogs):

@@ -1,7 +1,7 @@
 //! Who leads. Each coordinator's session says which workers it cannot reach, and all read the same sessions.
 
 use berth_catalog::{Presence, Reach, Snapshot};
-use berth_types::{Code, Result, WorkerId};
+use berth_types::{Code, Error, Result, WorkerId};
 
 use crate::Controller;
 
@@ -19,7 +19,7 @@ impl Controller {
         {
             return Ok(());
         }
-        Err(Code::Unavailable.error("this coordinator is cut off from most workers: connect to another"))
+        Err(cut_off_from_workers())
     }
 
     /// For each other coordinator that says so, the workers that it cannot reach.
@@ -30,6 +30,10 @@ impl Controller {
         };
         self.catalog.sessions().reaches().into_iter().filter_map(missed).collect()
     }
+}
+
+pub fn cut_off_from_workers() -> Error {
+    Code::Unavailable.error("this coordinator is cut off from most workers: connect to another")
 }
 
 fn reaches_most(snapshot: &Snapshot, away: &[WorkerId]) -> bool {

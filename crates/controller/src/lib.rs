@@ -34,6 +34,7 @@ use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
 use berth_writer::Clock;
 use parking_lot::Mutex;
 
+pub use self::leader::cut_off_from_workers;
 pub use self::sealing::SealBacklog;
 
 const TEND_KEEPERS_EVERY: Duration = Duration::from_millis(250);

@@ -10,12 +10,11 @@ use arrow::array::RecordBatch;
 use berth_catalog::{Catalog, Presence};
 use berth_controller::Controller;
 use berth_exec::Memory;
-use berth_protocol::coordinators::HasServedFor;
 use berth_rpc::{Network, Router, Server};
 use berth_scheduler::admission::AdmissionLimits;
 use berth_scheduler::placement::Health;
 use berth_telemetry::gauge;
-use berth_types::{Code, Error, Incarnation, Result};
+use berth_types::{Error, Incarnation, Result};
 use berth_writer::Writer;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
@@ -109,7 +108,7 @@ pub struct Coordinator {
     pub(crate) flights: Flights,
     pub(crate) dashboards: Dashboards,
     pub(crate) lookups: Lookups,
-    health_check: Arc<HealthCheck>,
+    pub(crate) health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
     pub(crate) history_queue: Arc<Queue>,
@@ -123,7 +122,9 @@ pub struct Coordinator {
     quotas: Arc<Quotas>,
     writer: Writer,
     registry: Registry,
-    is_draining: AtomicBool,
+    pub(crate) is_draining: AtomicBool,
+    /// From most workers, which another coordinator reaches.
+    pub(crate) is_cut_off: AtomicBool,
     pub(crate) stands_aside: AtomicBool,
 }
 
@@ -218,6 +219,7 @@ impl Coordinator {
             callers: Callers::default(),
             sessions: Sessions::default(),
             is_draining: AtomicBool::new(false),
+            is_cut_off: AtomicBool::new(false),
             stands_aside: AtomicBool::new(false),
             network,
             catalog,
@@ -246,6 +248,7 @@ impl Coordinator {
         tokio::spawn(coordinator.clone().share_admission());
         tokio::spawn(coordinator.clone().shut_out_old_builds());
         tokio::spawn(coordinator.clone().watch_builds());
+        tokio::spawn(coordinator.clone().watch_reach());
         tokio::spawn(coordinator.clone().keep_history());
         tokio::spawn(coordinator.clone().keep_query_history());
         tokio::spawn(coordinator.clone().keep_views_compiled());
@@ -282,45 +285,6 @@ impl Coordinator {
 
     pub fn metrics(&self) -> String {
         berth_telemetry::render(&self.registry)
-    }
-
-    /// Whether new clients should come here.
-    pub fn ready(&self) -> Result<()> {
-        match self.is_draining.load(Relaxed) {
-            true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
-            false => self
-                .controller
-                .check()
-                .and(self.catalog.contact().check())
-                .and(self.check_reach())
-                .and(self.check_build())
-                .and_then(|()| self.health_check.check()),
-        }
-    }
-
-    /// Fails if a client that logs in should try another coordinator. An operator may have come to see what is wrong, and is
-    /// sent on only if another has had the catalog for as long as this one has not.
-    pub async fn check_welcome(&self, is_operator: bool) -> Result<()> {
-        let contact = self.catalog.contact();
-        if !contact.is_lost {
-            return if is_operator { Ok(()) } else { self.check_reach() };
-        }
-        if is_operator && !self.ask_others(&HasServedFor(contact.since.elapsed())).await.any(|has| has) {
-            return Ok(());
-        }
-        contact.check()
-    }
-
-    pub(crate) fn has_served_for(&self, time: Duration) -> bool {
-        self.ready().is_ok() && self.catalog.contact().since.elapsed() > time
-    }
-
-    /// Renewals are the first to find that the workers are back. The controller's probes also span builds.
-    fn check_reach(&self) -> Result<()> {
-        match 2 * self.fleet.count(Health::Up) >= self.catalog.cached().active_members().count() {
-            true => Ok(()),
-            false => self.controller.check_reach(),
-        }
     }
 
     /// Stops being ready, and returns when its queries have ended.

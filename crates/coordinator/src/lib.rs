@@ -39,6 +39,7 @@ mod proving;
 mod proxy_fetches;
 mod query;
 mod read_replicas;
+mod readiness;
 mod recent;
 mod records;
 mod renewal;

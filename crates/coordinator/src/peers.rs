@@ -11,7 +11,7 @@ use berth_catalog::Presence;
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelRequest, CancelSession, DescribeBuild, Detail, FindQueries, HasServedFor,
     InFlight, ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements,
-    QueryRecord, RelayCancel, RelayedCancel, SealedQuestion, SessionKey, SignalSession,
+    QueryRecord, ReachesMostWorkers, RelayCancel, RelayedCancel, SealedQuestion, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_types::{Code, ReplicaKey, Result, WorkerId};
@@ -138,6 +138,8 @@ impl Coordinator {
         router.on(move |list: ListDashboards| ready(this.dashboards.list(&list)));
         let this = self.clone();
         router.on(move |HasServedFor(time)| ready(this.has_served_for(time)));
+        let this = self.clone();
+        router.on(move |_: ReachesMostWorkers| ready(this.reaches_most_workers()));
         let controller = self.controller.clone();
         router.on(move |_: ListLagging| ready(controller.lagging()));
         let this = self.clone();

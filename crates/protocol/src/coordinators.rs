@@ -280,6 +280,11 @@ call!(15, Bulk, ListLagging => Vec<(WorkerId, ReplicaKey)>);
 pub struct HasServedFor(pub std::time::Duration);
 call!(217, Control, HasServedFor => bool, false);
 
+/// Only a coordinator of the same build answers.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ReachesMostWorkers;
+call!(218, Control, ReachesMostWorkers => bool, false);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryRecord {
     pub id: QueryId,
