@@ -6,7 +6,7 @@ An outside check of clients' records found it. 0.2.0 has it too.
 **Cause.** A worker serves only once its start is in the catalog, and counts as a keeper only after a repair. Both are writes, and a full etcd takes none.
 
 **Fix.** A reserve (`catalog/src/store/quota.rs`). Each member keeps two numbers under a key of its own: where growth must stop, and where etcd refuses writes. A coordinator reads them and the database's size
-every 2 s, and before each append once half of the room may be gone. It refuses the changes that a full keeper would get refused, and lets the rest take the reserve.
+every 2 s, and before an append if etcd has had an election or half of the room may be gone. It refuses the changes that a full keeper would get refused, and lets the rest take the reserve.
 A member that starts with more than its quota allows runs etcd with a limit of its present size and a whole reserve, or lowering the quota would lock the cluster.
 
 | Not chosen | Why |
@@ -17,6 +17,8 @@ A member that starts with more than its quota allows runs etcd with a limit of i
 
 Serving without the record is no way out. A transaction's rows are synced on w0 and w1, and w1 restarts with an old disk. Once etcd has room, the commit would count w1's earlier sync, and be confirmed with one copy.
 That loses it with w0's disk.
+
+**What failed.** At first an election did not count. A commit then got in just after the quota had been lowered, and a test found that.
 
 **Test.** `tests/test_full_etcd.py`. As an expected failure it once passed, on a busy machine. Six more runs did not show that again, and its cause is not known.
 

@@ -8,7 +8,7 @@
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -75,6 +75,8 @@ pub(crate) struct Etcd {
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
     room: parking_lot::Mutex<Option<Room>>,
+    /// The term before that was measured. Quotas change as the members restart in turn, which brings a new one.
+    measured_in: AtomicU64,
     hearing: Hearing,
 }
 
@@ -119,6 +121,7 @@ impl Etcd {
                 .into(),
             is_full: watch::Sender::new(false),
             room: None.into(),
+            measured_in: 0.into(),
             hearing: Hearing::default(),
         })
     }
@@ -285,7 +288,8 @@ impl Store for Etcd {
         let mut is_full = self.is_full.subscribe();
         let room = timeout(WAIT_FOR_ROOM_MAX, is_full.wait_for(|is_full| !is_full)).await;
         room.map(drop).map_err(|_| full())?;
-        if self.room().is_some_and(Room::may_be_short) {
+        let term = self.continuity.lock().term;
+        if self.measured_in.load(Relaxed) != term || self.room().is_some_and(Room::may_be_short) {
             self.measure().await;
         }
         Ok(())
@@ -296,16 +300,18 @@ impl Store for Etcd {
     }
 
     async fn measure(&self) {
+        let term = self.continuity.lock().term;
         let measuring = async {
-            let quota = Quota::least(&self.glance(vec![Quota::read_all()]).await.ok()?[0])?;
+            let Some(quota) = Quota::least(&self.glance(vec![Quota::read_all()]).await.ok()?[0]) else {
+                return Some(None);
+            };
             let mut member = self.clients.get()[self.preferred.load(Relaxed)].clone();
-            Some(Room {
-                quota,
-                used_bytes: member.status().await.ok()?.raft_used_db_size() as u64,
-                put_bytes: 0,
-            })
+            let used_bytes = member.status().await.ok()?.raft_used_db_size() as u64;
+            Some(Some(Room { quota, used_bytes, put_bytes: 0 }))
         };
         let Ok(Some(room)) = timeout(SILENCE_MAX, measuring).await else { return };
+        self.measured_in.store(term, Relaxed);
+        let Some(room) = room else { return };
         let had_room =
             self.room.lock().replace(room).is_none_or(|last| last.used_bytes <= last.quota.growth_max);
         if let Err(error) = room.check_growth(0)
