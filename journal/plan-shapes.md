@@ -61,7 +61,7 @@ Milliseconds of CPU a query, with the range of three runs, or two for the pages.
 With the clock, 2,407 of the pages' queries took a kept result, where 1,378 had. With three clients, in single runs, sending a shape to the planner that last had it raised its hits from 1,047 to 1,282.
 Keeping computed constants saved 7% on the tiles. Keeping descriptions saved only 3% on the drills with untyped parameters, where we had expected a fifth.
 
-## What is left
+## What was left then
 
 **We aimed at five times, and have 1.8.** What a hit still costs is flat. For the tiles a fifth goes to fragments, a sixth each to parsing with binding and to importing with distribution, and a seventh to lowering.
 Only the first option removes those, and it needs a planner whose pruning, estimates and views work on slots.
@@ -88,7 +88,40 @@ Tests are also folded before they are lifted, and lose the cast that a date or a
 The small savings were each one or two parts in a hundred of the profile, and were not timed apart. A list's keys are hashed together, and its outline stops where the line does. `sum` no longer words an error for each signature
 that it passes over. A small block is moved without asking jemalloc to grow it. All 1,752 replies were the same bytes as before, with shapes and without, and with [idle rules](outside-the-workers.md#planning) and without.
 
-With [shared plans](shared-plans.md), planners took 15.6 ms of a `quick` page where they had taken 23.6. Those are single runs on a busy host, in which the workers' 100 ms became 111 with no change to them.
+## Stencils
+
+A query with a template still spent two fifths of its time on being parsed, bound, lowered and lifted, only to find that template.
+
+| Option | Why it is right |
+|---|---|
+| Key on the tokens without their literals, and match those to the slots by value | Only if the binder never decides by a literal, and it does: by a number's digits, an interval's unit, `'today'` |
+| **Cut each test of a column out of the text, and bind the rest and each test apart** | Neither part sees the other, but for the column's type |
+
+The second also covers a window that is written another way, and a page's tiles share their tests. The hole is `<> $n`, from which nothing is inferred, and has no brackets of its own.
+So if the skim cuts where the parser would not, as after the AND of a BETWEEN, the hole's subject is no bare column, and the query is planned whole.
+
+One hole on a float, a numeric or a padded text makes the whole stencil unfit, and so does a parameter outside the tests. Such queries still have their shapes.
+
+Replayed side by side, in two runs of two recordings, the later three fifths of the requests took 11 to 17% less. The first two fifths, which are mostly new, took 2% less to 5% more. All replies kept their bytes.
+
+## Whole pages
+
+Milliseconds of CPU for a page of `quick`, one tile at a time. Each is one run on a busy host. No change here touches the workers, so their column shows the noise.
+
+| | Planners | Coordinators | Workers | Never seen: planners | Coordinators | Workers |
+|---|---|---|---|---|---|---|
+| Before | 23.6, 29.7 | 23.4, 26.5 | 100, 114 | 47.1 | 30.9 | 141 |
+| [Shared plans](shared-plans.md), first templates and the small savings | 15.6, 15.6 | 26.9, 26.5 | 111, 113 | 42.2 | 32.2 | 146 |
+| And stencils | 13.7 | 28.2 | 120 | 39.7 | 30.2 | 143 |
+
+**We aimed at a quarter, and have a half.** Of a plan from a stencil, nearly half is now fragments, and nearly as much is import and distribution. No function has over 5%.
+
+| Not built | Why |
+|---|---|
+| Patching a kept graph with a new window | Ranges, spelt-out days, rewrites of times, views, summaries and every estimate read the window. It would still need a graph for each size of window |
+| Keeping compiled steps by their bytes | 5% of a planner's time |
+| A list as one array in a fragment | 3%, and some on the workers |
+| Link-time optimisation | **Untried,** for lack of a free machine. Calls between crates that only check the stack or pass an allocation on are 6% of the profile. It would need a profile of its own, since each test's program would be linked so too |
 
 ## An unread output that mattered
 

@@ -37,7 +37,7 @@ The same scattering happened inside a coordinator, since a page's tiles arrive t
 
 ## Results
 
-Of 4.29 plans for a page, 2.05 came from the other coordinator, and 0.88 were kept replies, which no planner saw. The calls cost coordinators about 1 ms a page.
-We did not time this apart from [the templates of first queries](plan-shapes.md#a-template-from-the-first-query), which has the figures of both.
+Of 4.29 plans for a page, 2.05 came from the other coordinator, and 0.88 were kept replies, which no planner saw. The calls cost coordinators up to 1 ms a page.
+We did not time this apart from [the templates of first queries](plan-shapes.md#whole-pages), where the figures of both are.
 
 A run with real distances between coordinators was not made. A new text then takes one more round trip.

@@ -59,7 +59,8 @@ def test_answers_are_those_of_a_coordinators_own_plans(cluster):
     with cluster.connect(0) as a, cluster.connect(1) as b, cluster.connect(2) as c:
 
         def answer(db, shares, first, sql):
-            db.execute(f"BEGIN; SET berth.shared_plans = {shares}; SET berth.query_cache = {shares}; {first}")
+            twins = (f"SET berth.{name} = {shares}" for name in ("shared_plans", "plan_shapes", "query_cache"))
+            db.execute("; ".join(["BEGIN", *twins, first]))
             outcome = ask(db, sql)
             db.execute("ROLLBACK")
             return outcome

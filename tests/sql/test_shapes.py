@@ -16,7 +16,7 @@ from random_dashboards import KINDS, ZONES, Dashboards
 from tape import Tape
 
 SEEDS = range(int(os.environ.get("BERTH_SEEDS", "3")))
-KEPT = "berth_plans_from_shapes_total"
+KEPT, FROM_STENCILS = "berth_plans_from_shapes_total", "berth_plans_from_stencils_total"
 
 
 def outcome(db, sql, parameters=None):
@@ -117,6 +117,67 @@ def test_times_of_each_type_against_constants_of_each_type(cluster, db):
         answered += bool(compare(db, f"SELECT n FROM timed WHERE {rng.choice([test, f'NOT {test}'])}"))
     assert answered > 250
     assert cluster.coordinators[0].metric(KEPT) - before > 100
+
+
+# By column: its type, and constants, some of which are of other types or fail.
+TESTED = {
+    "small": ("SMALLINT", ["1", "2", "-1", "40000", "'2'", "1.5", "2 - 1", "1 / 0", "NULL", "abs(big)", "(SELECT 2)"]),
+    "big": ("BIGINT", ["1", "3000000000", "'1'", "2::int2", "2.0", "1e30", "CASE WHEN 1 < 2 AND true THEN 1 END"]),
+    "word": ("TEXT", ["'a'", "''", "'a '", "'a '::char(3)", "'a'::name", "lower('A')", "current_user", "1", "$$a$$"]),
+    "short": ("VARCHAR(3)", ["'a'", "'a '", "'a '::char(3)", "'abcd'", "'a' || ' '", "'a'::text"]),
+    "padded": ("CHAR(3)", ["'a'", "'a '", "'a '::text"]),
+    "day": ("DATE", ["'2020-01-01'", "TIMESTAMP '2020-01-01 01:00'", "now()", "current_date - 1", "'today'", "'x'"]),
+    "at": ("TIMESTAMPTZ", ["'2020-01-01'", "DATE '2020-01-01'", "TIMESTAMP '2020-01-01 00:00'", "now()"]),
+    "price": ("NUMERIC(6,2)", ["1", "1.5", "1.505"]),
+}
+FORMS = [
+    "SELECT n FROM tested t WHERE @",
+    "SELECT n FROM tested t WHERE (@) AND (@ AND @) ORDER BY 1 LIMIT 99",
+    "SELECT n FROM tested t WHERE @ OR @ AND @",
+    "SELECT n FROM tested t WHERE NOT @ AND n IS NOT NULL AND @",
+    "SELECT n FROM tested t WHERE true BETWEEN false AND @",
+    "SELECT count(*) FILTER (WHERE @) FROM tested t WHERE @ HAVING count(*) > 0",
+    "SELECT n FROM (SELECT * FROM tested t WHERE @) t WHERE @ UNION ALL SELECT -n FROM tested t WHERE @",
+    "WITH w AS (SELECT * FROM tested t WHERE @) SELECT t.n FROM w t LEFT JOIN w u USING (n) WHERE t.n > 2",
+    "SELECT n, (SELECT count(*) FROM (VALUES (1)) v WHERE @) FROM tested t",
+]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_stencils_with_other_tests(cluster, db, seed):
+    rng, before, answered = random.Random(seed), cluster.coordinators[0].metric(FROM_STENCILS), 0
+    columns = ", ".join(f"{name} {kind}" for name, (kind, _) in TESTED.items())
+    db.execute(
+        f"""CREATE SCHEMA stencils{seed}; SET search_path = stencils{seed}; CREATE TABLE tested (n INT, {columns});
+            INSERT INTO tested SELECT n, nullif(n % 4, 0), nullif(n % 3, 0), w, w, w, d, d, n % 3 * 0.75
+            FROM generate_series(1, 60) n, LATERAL (SELECT (ARRAY['a', 'a ', '', 'b'])[n % 5] AS w,
+                (ARRAY['2020-01-01', '2019-12-31', '2999-01-01'])[n % 7 / 2]::date AS d) made"""
+    )
+
+    def test(column, values):
+        def constant():
+            if rng.random() < 0.1:
+                values.append(rng.choice(["1", "a", "2020-01-01", 2, None]))
+                return "%s"
+            return rng.choice(TESTED[column.split(".")[-1]][1][: rng.choice([2, 4, None])])
+
+        match rng.choice(["=", "<>", "!=", "<", ">=", "IN", "NOT IN", "BETWEEN"]):
+            case "BETWEEN":
+                return f"{column} BETWEEN {constant()} AND {constant()}"
+            case "IN" | "NOT IN" as operator:
+                return f"{column} {operator} ({', '.join(constant() for _ in range(rng.randint(1, 5)))})"
+            case operator:
+                return f"{column} {operator} {constant()}"
+
+    for form in FORMS * 4:
+        names = [rng.choice(["", "t."]) + rng.choice([*TESTED]) for _ in range(form.count("@"))]
+        db.execute(f"SET TimeZone = '{rng.choice(ZONES)}'")
+        for _ in range(12):
+            values, left = [], iter(names)
+            sql = re.sub("@", lambda _, left=left, values=values: test(next(left), values), form)
+            answered += bool(compare(db, sql, values or None))
+    assert answered > 100
+    assert cluster.coordinators[0].metric(FROM_STENCILS) - before > 10
 
 
 def test_a_shape_follows_its_tables_and_its_session(db):

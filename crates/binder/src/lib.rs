@@ -22,6 +22,7 @@ pub mod parse;
 pub mod plan;
 pub mod print;
 mod session_values;
+pub mod stencils;
 pub mod stored;
 pub mod tree;
 pub mod types;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use berth_types::{Column, Table, TableState};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, ExprSchema, Result, TableReference};
-use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Volatility};
 
 use super::fill::Filler;
 use super::folds::Folds;
@@ -61,14 +61,15 @@ impl Shape {
             }
             other => Ok(Transformed::no(other)),
         });
-        let (plan, mut zones, mut reads_clock) = (plan.data()?, Vec::new(), false);
+        let (plan, mut zones, mut varies) = (plan.data()?, Vec::new(), false);
         let bytes = survey(&plan, &mut |part| {
             zones.extend(has_zone(part));
-            reads_clock |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
+            varies |= matches!(part, Expr::Placeholder(_));
+            varies |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
         })?;
         let shape = Shape { plan, tables, zones, session_zone: optimiser.zone().clone() };
         let tests = lifter.tests.into_iter().map(|(_, test)| test).collect();
-        Ok((!reads_clock && bytes <= bytes_max)
+        Ok((!varies && bytes <= bytes_max)
             .then_some((shape, Filler { tests, reads_clock: lifter.reads_clock })))
     }
 
@@ -101,6 +102,14 @@ impl Hash for Shape {
     }
 }
 
+/// The test of a filter that has only one, and that on a bare column. Also says whether it has read the clock.
+pub fn only_test(filter: &Filter, optimiser: &Optimiser, folds: &Folds) -> Option<(Test, bool)> {
+    let mut lifter = Lifter { optimiser, folds, tests: Vec::new(), reads_clock: false };
+    lifter.lifted(filter.predicate.clone(), &[filter.input.schema().clone()]).ok()?;
+    let (subject, test) = lifter.tests.pop()?;
+    (matches!(subject, Expr::Column(_)) && test.is_like_its_slot()).then_some((test, lifter.reads_clock))
+}
+
 struct Lifter<'a> {
     optimiser: &'a Optimiser,
     folds: &'a Folds,
@@ -117,7 +126,10 @@ impl Lifter<'_> {
         else {
             return Ok(Transformed::no(part));
         };
-        let (mut test, reads_clock) = self.folds.folded(test, self.optimiser)?;
+        let (mut test, reads_clock) = match (test.hole(), &subject) {
+            (Some(_), Expr::Column(_)) => (test, false),
+            _ => self.folds.folded(test, self.optimiser)?,
+        };
         self.reads_clock |= reads_clock;
         // So a window has one shape, whether its ends are dates, timestamps or instants.
         if let Expr::Cast(cast) = &mut subject
