@@ -10,7 +10,7 @@ A request is *bad* if it fails or takes over 3 s.
 | It loses a fifth of its packets | 9 | Up to 4.4, 10. In the mean 0.9, 3.9 | Up to 0.8, 1. In the mean 0.1, 0.2 | 7.6 s | 3.9 s |
 | A coordinator is cut off from etcd | 1 | 7.2, 7, and more for as long as it lasts | 0.2, 1, all in its first 3 s | | |
 
-The two builds ran at the same time on a busy machine, and the new one was not optimised.
+The two builds ran at the same time on a busy machine, and the new one was not optimised. A later run of the new one alone gave 0.2 and 1 for the disk, with a slowest request of 3.1 s, 0 and 0 for the packets, and 0.8 and 0 for the coordinator.
 
 ## A leader of etcd that ails
 
