@@ -47,6 +47,9 @@ Fragments' CPU ms at the real size, summed over the same tiles, in one run of ea
 
 Four years of `quick` by that label went from 332 ms to 140.
 
+**Whole pages of `quick` gain nothing that can be measured,** by this and the other changes to joins and distinct counts together. Two pairs of 300 pages took 171 and 148 ms before, and 179 and 147 after.
+With dashboards never seen it was 293 and 229, against 269 and 226. With three workers the old words were nearly full, and these tiles a tenth of a page. The 82 queries of `shapes` are unchanged in their geometric mean.
+
 ## What failed
 
 - **Many labels lost at the real size,** with 2,000 ms a tile against 950. Each worker was sent 12 MB of lists, and took 6 ns for each key to note its label. Ranks are now stored as whole bytes, and the planner counts that time, so such a tile needs about ten million facts.
