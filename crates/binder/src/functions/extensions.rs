@@ -16,6 +16,7 @@ const INT8S: Slot = Slot::Is(Type::INT8.array());
 pub const LINES: &[&[Function]] = &[GENERAL, TIMES, ARRAYS, VECTORS];
 
 const GENERAL: &[Function] = &extensions([
+    aggregate("all_distinct", &[INT8], BOOL, by_name),
     aggregate("any_value", &[ELEMENT], ELEMENT, by_name),
     aggregate("approx_distinct", &[ANY], INT8, |call| by_name(call.with(0, key)?)),
     scalar("arrow_typeof", &[ANY], TEXT, |call| Ok(Value::text(&call.arguments[0].form.to_string()))),
@@ -23,6 +24,7 @@ const GENERAL: &[Function] = &extensions([
     same("bits_as_integer", &[TEXT, INT4, INT4], INT8),
     same("contains", &[TEXT, TEXT], BOOL),
     aggregate("count_if", &[BOOL], INT8, count_if),
+    aggregate("determines", &[INT8, INT8], BOOL, by_name),
     same("digest", &[TEXT, TEXT], BYTEA),
     same("digest", &[BYTEA, TEXT], BYTEA),
     same("ends_with", &[TEXT, TEXT], BOOL),

@@ -33,6 +33,8 @@ const RANGE_ROWS_MIN: f64 = 4096.0;
 const TEXT_RANGE_ROWS: f64 = (1 << 18) as f64;
 /// Of one query, which shuffles them. A claim that is plainly false fails on the first few.
 const TESTED_ROWS: [i128; 2] = [1 << 20, 1 << 27];
+/// So many are compared within a core's cache.
+const GROUP_ROWS: i128 = 1 << 15;
 /// Each has a scan of its own.
 const SPANS_MAX: usize = 8;
 
@@ -53,9 +55,10 @@ struct Sql {
     table: String,
     /// The claim's own, and then the others that it reads.
     columns: Vec<String>,
-    own: usize,
     /// The first column, or its hash.
     ordinal: String,
+    /// An aggregate that says whether the claim holds of some rows.
+    test: String,
 }
 
 impl Ranges {
@@ -88,7 +91,9 @@ impl Ranges {
                 return Ok(true);
             }
             let numbers = Vec::from_iter(lot.iter().filter_map(|(number, _)| **number));
-            let broken = integers(&ask(sql.broken_ranges(&numbers, self.shift), false).await?)?;
+            let fullest = lot.iter().map(|(_, own)| own[0]).max().unwrap_or(0);
+            let group_shift = self.shift.saturating_sub((fullest / GROUP_ROWS).max(1).ilog2());
+            let broken = integers(&ask(sql.broken_ranges(&numbers, self.shift, group_shift), false).await?)?;
             for (own, fingerprint) in lot {
                 tested_rows.inc_by(fingerprint[0] as u64);
                 self.tested.insert(*own, (*fingerprint, broken.iter().all(|row| number(row) != *own)));
@@ -155,28 +160,34 @@ fn spans(numbers: &[i64]) -> Vec<(i64, i64)> {
 
 impl Sql {
     fn new(claim: &Claim, TableState { table, .. }: &TableState) -> Sql {
-        let columns = Vec::from_iter(claim.read(table).iter().map(|at| identifier(&table.columns[*at].name)));
-        let ordinal = match table.columns[claim.columns[0]].kind.arrow().is_integer() {
-            true => format!("{}::bigint", columns[0]),
-            false => format!("xxh3({}, 0)", columns[0]),
+        let read = claim.read(table);
+        let columns = Vec::from_iter(read.iter().map(|at| identifier(&table.columns[*at].name)));
+        // An integer stands for itself, and a text is a digest of 128 bits.
+        let integers = |at: usize| match table.columns[read[at]].kind.arrow().is_integer() {
+            true => vec![format!("{}::bigint", columns[at])],
+            false => Vec::from([0, 1].map(|seed| hash_of(&columns[at..=at], seed))),
         };
+        let (ordinal, own) = (integers(0).remove(0), claim.columns.len());
+        // If two keys share a hash, a true claim is doubted. No false one is believed.
+        let id = if own == 1 { ordinal.clone() } else { hash_of(&columns[..own], 0) };
+        let owners = (own..read.len()).flat_map(integers).map(|owner| format!("determines({id}, {owner})"));
+        let test = owners.reduce(|a, b| format!("{a} AND {b}")).unwrap_or(format!("all_distinct({id})"));
         let table = format!("{}.{}", identifier(table.schema_name()), identifier(table.local_name()));
-        Sql { table, columns, ordinal, own: claim.columns.len() }
+        Sql { table, columns, ordinal, test }
     }
 
     fn fingerprints(&self, shift: u32) -> String {
         let Sql { table, columns, ordinal, .. } = self;
-        let [one, other] = [1, 2]
-            .map(|seed| columns.iter().fold(seed.to_string(), |seed, it| format!("xxh3({it}, {seed})")));
+        let [one, other] = [1, 2].map(|seed| hash_of(columns, seed));
         format!(
             "SELECT {ordinal} >> {shift}, count(*), sum({one}), sum({other}) FROM {table} GROUP BY 1 LIMIT {}",
             RANGES_MAX + 1
         )
     }
 
-    /// Gives those of the ranges of which the claim does not hold.
-    fn broken_ranges(&self, numbers: &[i64], shift: u32) -> String {
-        let (Sql { table, ordinal, .. }, all) = (self, self.columns.join(", "));
+    /// Gives those of the ranges of which the claim does not hold. Each is tested in groups, of a smaller shift.
+    fn broken_ranges(&self, numbers: &[i64], shift: u32, group_shift: u32) -> String {
+        let (Sql { table, ordinal, test, .. }, all) = (self, self.columns.join(", "));
         let scan = |(first, last): (i64, i64)| {
             let (low, high) = (first << shift, (last << shift) | !(-1 << shift));
             let own =
@@ -188,15 +199,16 @@ impl Sql {
             format!("SELECT {all} FROM {table} WHERE {ordinal} BETWEEN {low} AND {high}{chosen}")
         };
         let rows = Vec::from_iter(spans(numbers).into_iter().map(scan)).join(" UNION ALL ");
-        let (own, others) = self.columns.split_at(self.own);
-        let differ =
-            others.iter().map(|it| format!("min({it}) <> max({it})")).reduce(|a, b| format!("{a} OR {b}"));
-        let is_broken = differ.unwrap_or("count(*) > 1".into());
+        let finer = shift - group_shift;
         format!(
-            "SELECT DISTINCT {ordinal} >> {shift} FROM ({rows}) tested GROUP BY {} HAVING {is_broken}",
-            own.join(", ")
+            "SELECT DISTINCT part >> {finer} FROM \
+             (SELECT {ordinal} >> {group_shift} AS part FROM ({rows}) tested GROUP BY 1 HAVING NOT ({test})) broken"
         )
     }
+}
+
+fn hash_of(columns: &[String], seed: u32) -> String {
+    columns.iter().fold(seed.to_string(), |seed, it| format!("xxh3({it}, {seed})"))
 }
 
 fn number(row: &[Option<i128>]) -> Number {

@@ -188,7 +188,8 @@ fn listed(call: &Expr) -> Option<&AggregateFunctionParams> {
 }
 
 fn packs_values(call: &Expr) -> bool {
-    matches!(call, Expr::AggregateFunction(call) if ["counts_by_value", "key_bitmap"].contains(&call.func.name()))
+    let Expr::AggregateFunction(call) = call else { return false };
+    ["counts_by_value", "key_bitmap", "all_distinct", "determines"].contains(&call.func.name())
 }
 
 fn needs_sorted_rows(call: &Expr) -> bool {

@@ -170,8 +170,16 @@ fn is_grouped_early(node: &Node) -> bool {
 fn has_small_states(call: &Expr) -> bool {
     let Expr::AggregateFunction(function) = call else { return false };
     function.params.order_by.is_empty()
-        && !["array_agg", "string_agg", "nth_value", "first_value", "last_value"]
-            .contains(&function.func.name())
+        && ![
+            "array_agg",
+            "string_agg",
+            "nth_value",
+            "first_value",
+            "last_value",
+            "all_distinct",
+            "determines",
+        ]
+        .contains(&function.func.name())
 }
 
 /// About how many groups there are, or different values in them if the states hold those.

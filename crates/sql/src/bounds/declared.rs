@@ -87,7 +87,7 @@ const SCALARS: &[(CostBound, &str)] = &[
 const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value nth_value grouping bool_and bool_or
     bit_and bit_or bit_xor counts_by_value array_agg string_agg median percentile_cont var var_pop stddev stddev_pop covar_samp
     covar_pop corr regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy
-    approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
+    approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight all_distinct determines
     key_bitmap sum_in_order sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
     row_number rank dense_rank percent_rank cume_dist ntile lag lead lag_by_row lead_by_row nth_value_by_row
     lag_ignoring_nulls lead_ignoring_nulls first_value_ignoring_nulls last_value_ignoring_nulls nth_value_ignoring_nulls";

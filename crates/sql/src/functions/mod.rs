@@ -199,6 +199,7 @@ pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
             aggregate::key_bitmaps::KEY_BITMAP.clone(),
         ])
         .chain(aggregate::distinct_numerics::functions())
+        .chain(aggregate::keys::functions())
         .collect()
 }
 

@@ -14,6 +14,7 @@ pub mod histogram;
 pub mod in_order;
 mod interval_totals;
 pub mod key_bitmaps;
+pub mod keys;
 mod numerics;
 pub mod sets;
 mod statistics;
