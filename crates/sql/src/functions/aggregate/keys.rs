@@ -110,12 +110,7 @@ impl Rows {
 impl Groups {
     fn new(call: &AccumulatorArgs, groups: usize) -> Groups {
         let all = Vec::from_iter(std::iter::repeat_with(Rows::default).take(groups));
-        Groups {
-            all,
-            has_owners: call.exprs.len() > 1 || call.is_distinct,
-            heap_bytes: 0,
-            recent: Vec::new(),
-        }
+        Groups { all, has_owners: call.exprs.len() > 1, heap_bytes: 0, recent: Vec::new() }
     }
 
     fn take(&mut self, emit: EmitTo) -> Vec<Rows> {
@@ -138,7 +133,6 @@ impl GroupsAccumulator for Groups {
         if self.has_owners {
             self.recent.resize(RECENT_PAIRS, [0; 3]);
         }
-        // With DISTINCT, an id is its own owner.
         let [ids, owners] = [0, columns.len() - 1].map(|at| columns[at].as_primitive::<Int64Type>().values());
         let nulls = columns.iter().map(|column| column.nulls()).chain([filter.and_then(Array::nulls)]);
         let masks = nulls.flatten().map(|nulls| nulls.inner()).chain(filter.map(BooleanArray::values));
