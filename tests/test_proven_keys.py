@@ -290,8 +290,17 @@ def test_queries_pay_for_a_proof_which_then_tests_only_what_has_changed(shop):
     assert check(db, DISTINCT) == {UNIQUE} and (proofs(), tested()) == before
     db.execute("UPDATE orders SET units = 9 WHERE id % 1000 = 0")
     assert check(db, DISTINCT) == {UNIQUE} and (proofs(), tested()) == (before[0] + 1, before[1])
+    db.execute("DELETE FROM orders WHERE id IN (30000, 90000)")
+    assert check(db, DISTINCT) == {UNIQUE} and (proofs(), tested()) == (before[0] + 2, before[1])
     # The second is so far off that a bitmap would not reach it.
     db.execute(
         "DELETE FROM orders WHERE id = 50000; INSERT INTO orders VALUES (1, 90000000000, '2024-01-01', '', 1, 1, 1, 1)"
     )
     assert check(db, DISTINCT) == {UNIQUE} and 0 < tested() - before[1] <= 8192
+    # Two rows go and a twin comes, so that a range has one row less, and the sum of its ids names one that it had.
+    db.execute(
+        "DELETE FROM orders WHERE id IN (70001, 70005); INSERT INTO orders VALUES (99, 70003, '2024-01-01', '', 1, 1, 1, 1)"
+    )
+    assert UNIQUE not in check(db, DISTINCT)
+    db.execute("DELETE FROM orders WHERE id = 70003 AND account = 99")
+    assert check(db, DISTINCT) == {UNIQUE}

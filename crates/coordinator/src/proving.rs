@@ -24,8 +24,6 @@ use crate::proofs::{Decision, Proofs, Record};
 use crate::records::Sender;
 use crate::{Coordinator, Request, Settings, Source, explain};
 
-/// How long a query waits for a proof that should be quick, beyond the time that it would save.
-const PATIENCE: Duration = Duration::from_millis(500);
 /// Of each of a proof's queries, which hold their version back.
 const QUERY_TIME_MAX: Duration = Duration::from_secs(300);
 /// What one of them costs a coordinator.
@@ -94,9 +92,12 @@ impl Coordinator {
         let heads =
             xxh3_128(&Vec::from_iter(state.buckets.iter().map(|it| it.head.0.to_le_bytes())).concat());
         let is_forced = request.settings.planner.keys == KeyUse::Always;
-        let (decision, has_held) = {
+        let (decision, patience) = {
             let mut ledger = record.ledger.lock();
-            (ledger.decide(heads, *saved_us, is_forced), ledger.has_held)
+            (
+                ledger.decide(heads, *saved_us, is_forced),
+                ledger.patience(*saved_us, version.snapshot().workers.len()),
+            )
         };
         let mut verdict = match decision {
             Decision::Doubt => return false,
@@ -119,8 +120,7 @@ impl Coordinator {
                 verdict
             }
         };
-        let saved = Duration::from_micros(saved_us / version.snapshot().workers.len().max(1) as u64);
-        let patience = if is_forced { QUERY_TIME_MAX } else { saved + PATIENCE * u32::from(has_held) };
+        let patience = if is_forced { QUERY_TIME_MAX } else { patience };
         matches!(timeout(patience, verdict.wait_for(Option::is_some)).await, Ok(Ok(holds)) if *holds == Some(true))
     }
 }

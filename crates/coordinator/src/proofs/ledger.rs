@@ -1,11 +1,17 @@
 //! When a claim is worth proving: once the queries of a version would save what its last proof has cost.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tokio::sync::watch;
 
-/// The first proof costs about a hundred times this. But it is made only once, and dashboards come again.
+/// The first proof costs about thirty times this. But it is made only once, and dashboards come again.
 const FIRST_NS_PER_ROW: u64 = 1;
+/// A query that saves this much for each row waits even for the first proof.
+const AWAITED_NS_PER_ROW: u64 = 8;
+/// How long a query waits for a proof that should be quick: for as long as the CPU time that it saves, within these bounds.
+/// On a busy cluster the proof is late, but so would the plan without it be, which also adds to the load.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(3)];
 /// A claim that is false saves nothing, so it is tried this much less often.
 const FAILURE_OVER_SUCCESS: u64 = 8;
 /// What the queries of other versions have missed counts for a little, or one costly proof would be the last.
@@ -23,7 +29,7 @@ pub struct Ledger {
     missed_us: u64,
     is_new: bool,
     /// Whether the last proof showed that the claim holds, so that the next should be quick.
-    pub has_held: bool,
+    has_held: bool,
     /// The last to be asked for first.
     versions: VecDeque<Wanted>,
 }
@@ -77,6 +83,13 @@ impl Ledger {
         let (sender, verdict) = watch::channel(None);
         (wanted.verdict, self.missed_us) = (Some(verdict), 0);
         Decision::Prove(sender)
+    }
+
+    /// How long a query waits for a verdict, if it would save so much on so many workers.
+    pub fn patience(&self, saved_us: u64, workers: usize) -> Duration {
+        let saved = Duration::from_micros(saved_us);
+        let is_quick = self.has_held || self.is_new && saved_us / AWAITED_NS_PER_ROW >= self.price_us;
+        saved / workers.max(1) as u32 + saved.clamp(PATIENCE[0], PATIENCE[1]) * u32::from(is_quick)
     }
 
     pub fn end(&mut self, holds: bool, cpu_us: u64) {

@@ -7,7 +7,8 @@
 //!  tested again               └─────────────┘
 //! ```
 //!
-//! A *fingerprint* is a count and two sums of hashes. An update that keeps the key leaves it as it is.
+//! A *fingerprint* is a count and two sums of hashes. An update that keeps the key leaves it as it is. It also has the sums of
+//! the values, if they are integers. So where one row has gone, the difference says which, and the hashes confirm that.
 //!
 //! Invariant: what is remembered is true of a set of values, and not of a version. So no commit, seal, restore or lost
 //! worker outdates it, and versions may be proved in any order.
@@ -21,6 +22,7 @@ use berth_planner::Claim;
 use berth_sql::functions::text::quoting::identifier;
 use berth_types::{Error, Result, TableState};
 use prometheus_client::metrics::counter::Counter;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Every worker sends a row for each.
 const RANGES: f64 = 4096.0;
@@ -34,13 +36,14 @@ const TEXT_RANGE_ROWS: f64 = (1 << 18) as f64;
 /// Of one query, which shuffles them. A claim that is plainly false fails on the first few.
 const TESTED_ROWS: [i128; 2] = [1 << 20, 1 << 27];
 /// So many are compared within a core's cache.
-const GROUP_ROWS: i128 = 1 << 15;
+const GROUP_ROWS: f64 = (1 << 18) as f64;
 /// Each has a scan of its own.
 const SPANS_MAX: usize = 8;
+const SEEDS: [u32; 2] = [1, 2];
 
 /// The number of a range. NULL has one of its own.
 type Number = Option<i64>;
-type Fingerprint = [i128; 3];
+type Fingerprint = Vec<i128>;
 
 #[derive(Default)]
 pub struct Ranges {
@@ -57,6 +60,8 @@ struct Sql {
     columns: Vec<String>,
     /// The first column, or its hash.
     ordinal: String,
+    /// The aggregates of a fingerprint, after its count.
+    sums: String,
     /// An aggregate that says whether the claim holds of some rows.
     test: String,
 }
@@ -72,14 +77,19 @@ impl Ranges {
     ) -> Result<bool> {
         let sql = Sql::new(claim, state);
         let present = self.fingerprints(claim, state, |shift| ask(sql.fingerprints(shift), true)).await?;
-        self.tested.retain(|number, (fingerprint, _)| present.get(number) == Some(fingerprint));
+        self.tested.retain(|number, (before, holds)| {
+            let Some(now) = present.get(number) else { return false };
+            let is_known = now == before || *holds && has_lost_one_row(before, now);
+            before.clone_from(now);
+            is_known
+        });
         let mut untested =
             present.iter().filter(|(number, _)| !self.tested.contains_key(number)).collect::<Vec<_>>();
         if let Some((_, nulls)) = untested.first().copied().filter(|(number, _)| number.is_none()) {
-            self.tested.insert(None, (*nulls, nulls[0] <= 1));
+            self.tested.insert(None, (nulls.clone(), nulls[0] <= 1));
             untested.remove(0);
         }
-        let mut rows_max = TESTED_ROWS[0];
+        let mut rows_max = TESTED_ROWS[usize::from(self.tested.len() > untested.len())];
         while self.tested.values().all(|(_, holds)| *holds) {
             let mut rows = 0;
             let fitting = untested.iter().take_while(|(_, own)| {
@@ -92,11 +102,16 @@ impl Ranges {
             }
             let numbers = Vec::from_iter(lot.iter().filter_map(|(number, _)| **number));
             let fullest = lot.iter().map(|(_, own)| own[0]).max().unwrap_or(0);
-            let group_shift = self.shift.saturating_sub((fullest / GROUP_ROWS).max(1).ilog2());
-            let broken = integers(&ask(sql.broken_ranges(&numbers, self.shift, group_shift), false).await?)?;
+            let wider = (GROUP_ROWS / fullest as f64).log2().floor() as i32;
+            let group_shift = self.shift.saturating_add_signed(wider).min(SHIFT_MAX);
+            let test = |group_shift| ask(sql.broken_ranges(&numbers, self.shift, group_shift), false);
+            let mut broken = integers(&test(group_shift).await?)?;
+            if !broken.is_empty() && group_shift > self.shift {
+                broken = integers(&test(self.shift).await?)?;
+            }
             for (own, fingerprint) in lot {
                 tested_rows.inc_by(fingerprint[0] as u64);
-                self.tested.insert(*own, (*fingerprint, broken.iter().all(|row| number(row) != *own)));
+                self.tested.insert(*own, (fingerprint.clone(), broken.iter().all(|row| number(row) != *own)));
             }
             rows_max = TESTED_ROWS[1];
         }
@@ -121,7 +136,8 @@ impl Ranges {
         }
         loop {
             let rows = integers(&ask(self.shift).await?)?;
-            let fingerprint = |row: &[Option<i128>]| [1, 2, 3].map(|at| row[at].unwrap_or(0));
+            let fingerprint =
+                |row: &[Option<i128>]| Vec::from_iter(row[1..].iter().map(|sum| sum.unwrap_or(0)));
             let fullest = rows.iter().filter(|row| row[0].is_some()).map(|row| fingerprint(row)[0]).max();
             let excess = (fullest.unwrap_or(0) as f64 / rows_each).log2() as u32;
             if rows.len() > RANGES_MAX {
@@ -141,10 +157,22 @@ impl Ranges {
         let more = more.min(SHIFT_MAX - self.shift);
         self.shift += more;
         for (number, (own, holds)) in std::mem::take(&mut self.tested) {
-            let sum = self.tested.entry(number.map(|it| it >> more)).or_insert(([0; 3], true));
-            *sum = ([0, 1, 2].map(|at| sum.0[at] + own[at]), sum.1 && holds);
+            let sum = self.tested.entry(number.map(|it| it >> more)).or_insert((vec![0; own.len()], true));
+            sum.0.iter_mut().zip(own).for_each(|(sum, own)| *sum += own);
+            sum.1 &= holds;
         }
     }
+}
+
+/// No claim is broken by that. A feed's few deletes of old rows would otherwise have nearly all files read for each version.
+fn has_lost_one_row(before: &Fingerprint, now: &Fingerprint) -> bool {
+    let lost = Vec::from_iter(before.iter().zip(now).map(|(before, now)| before - now));
+    let [1, one, other, values @ ..] = &lost[..] else { return false };
+    let hash = |seed: u32| {
+        let chained = |seed, value: &i128| xxh3_64_with_seed(&(*value as i64).to_le_bytes(), seed);
+        i128::from(values.iter().fold(seed.into(), chained).cast_signed())
+    };
+    !values.is_empty() && SEEDS.map(hash) == [*one, *other]
 }
 
 /// The first and the last of each. They cover all the ascending `numbers`, and leave out the widest gaps between those.
@@ -173,19 +201,22 @@ impl Sql {
         let owners = (own..read.len()).flat_map(integers).map(|owner| format!("determines({id}, {owner})"));
         let test = owners.reduce(|a, b| format!("{a} AND {b}")).unwrap_or(format!("all_distinct({id})"));
         let table = format!("{}.{}", identifier(table.schema_name()), identifier(table.local_name()));
-        Sql { table, columns, ordinal, test }
+        let are_integers = (0..read.len()).all(|at| integers(at).len() == 1);
+        let values = (0..read.len()).flat_map(integers).filter(|_| are_integers);
+        let summed = SEEDS.into_iter().map(|seed| hash_of(&columns, seed)).chain(values);
+        let sums = Vec::from_iter(summed.map(|it| format!("sum({it})"))).join(", ");
+        Sql { table, columns, ordinal, sums, test }
     }
 
     fn fingerprints(&self, shift: u32) -> String {
-        let Sql { table, columns, ordinal, .. } = self;
-        let [one, other] = [1, 2].map(|seed| hash_of(columns, seed));
+        let Sql { table, ordinal, sums, .. } = self;
         format!(
-            "SELECT {ordinal} >> {shift}, count(*), sum({one}), sum({other}) FROM {table} GROUP BY 1 LIMIT {}",
+            "SELECT {ordinal} >> {shift}, count(*), {sums} FROM {table} GROUP BY 1 LIMIT {}",
             RANGES_MAX + 1
         )
     }
 
-    /// Gives those of the ranges of which the claim does not hold. Each is tested in groups, of a smaller shift.
+    /// Gives those of the ranges of which the claim does not hold. If its groups are wider than those, it gives the groups.
     fn broken_ranges(&self, numbers: &[i64], shift: u32, group_shift: u32) -> String {
         let (Sql { table, ordinal, test, .. }, all) = (self, self.columns.join(", "));
         let scan = |(first, last): (i64, i64)| {
@@ -199,7 +230,7 @@ impl Sql {
             format!("SELECT {all} FROM {table} WHERE {ordinal} BETWEEN {low} AND {high}{chosen}")
         };
         let rows = Vec::from_iter(spans(numbers).into_iter().map(scan)).join(" UNION ALL ");
-        let finer = shift - group_shift;
+        let finer = shift.saturating_sub(group_shift);
         format!(
             "SELECT DISTINCT part >> {finer} FROM \
              (SELECT {ordinal} >> {group_shift} AS part FROM ({rows}) tested GROUP BY 1 HAVING NOT ({test})) broken"

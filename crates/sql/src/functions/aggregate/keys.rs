@@ -1,15 +1,14 @@
 //! `all_distinct(id)` and `determines(id, owner)`, which test a key without a group for each id (journal/proven-keys.md).
 //!
 //! A group only lists its rows. Its state is those lists, packed, and they are compared when its value is asked for. That
-//! is quickest for some ten thousand ids that lie close together.
+//! is quickest for some hundred thousand ids that lie close together.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array};
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use berth_columns::bits;
 use berth_types::Code;
-use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
@@ -25,7 +24,9 @@ use crate::error::wrap;
 /// Ids that lie further apart are sorted, and not looked up in a table of their range.
 const SPAN_FOR_EACH_ROW_MAX: u64 = 16;
 /// An id's rows are mostly near each other, so most repeats of a pair are among this many.
-const RECENT_PAIRS: usize = 2048;
+const RECENT_PAIRS: usize = 4096;
+/// So many are sorted by group within a core's cache.
+const LOOSE_ROWS: usize = 16 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 struct KeyTest {
@@ -34,20 +35,24 @@ struct KeyTest {
 }
 
 /// As an [`Accumulator`] it has one group.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Groups {
-    all: Vec<Rows>,
+    /// Of each group: *pieces*, each a count of rows, their ids, and their owners if there are any.
+    packed: Vec<Vec<u8>>,
+    packed_bytes: usize,
     /// Otherwise no id may come twice.
     has_owners: bool,
-    heap_bytes: usize,
-    /// By the id's low bits: a group's number plus one, an id and its owner.
-    recent: Vec<[i64; 3]>,
+    /// The rows of all groups that have yet to be packed.
+    loose: Vec<Row>,
+    /// By an id's low bits, where in those it may be.
+    recent: Vec<u32>,
 }
 
-#[derive(Debug, Default)]
-struct Rows {
-    ids: Vec<i64>,
-    owners: Vec<i64>,
+#[derive(Debug, Default, Clone, Copy)]
+struct Row {
+    group: usize,
+    id: i64,
+    owner: i64,
 }
 
 pub fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
@@ -57,67 +62,99 @@ pub fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
     })
 }
 
-impl Rows {
-    fn bytes(&self) -> usize {
-        (self.ids.capacity() + self.owners.capacity()) * size_of::<i64>()
+/// `None` without a row. Without `owners`, each row is its own.
+fn holds(ids: &[i64], owners: &[i64]) -> Result<Option<bool>> {
+    let (Some(least), Some(greatest)) = (ids.iter().copied().min(), ids.iter().copied().max()) else {
+        return Ok(None);
+    };
+    let (span, rows) = (greatest.abs_diff(least), ids.len());
+    let owner = |row: usize| owners.get(row).copied().unwrap_or(row as i64);
+    if span / SPAN_FOR_EACH_ROW_MAX > rows as u64 || u32::try_from(rows).is_err() {
+        meter::admit(rows * size_of::<(i64, i64)>(), rows as f64)?;
+        let mut pairs = Vec::from_iter(ids.iter().zip(0..).map(|(id, row)| (*id, owner(row))));
+        pairs.sort_unstable_by_key(|(id, _)| *id);
+        return Ok(Some(pairs.windows(2).all(|two| two[0].0 != two[1].0 || two[0] == two[1])));
     }
-
-    /// `None` without a row.
-    fn holds(&self) -> Result<Option<bool>> {
-        let (Some(least), Some(greatest)) = (self.ids.iter().min(), self.ids.iter().max()) else {
-            return Ok(None);
-        };
-        let (span, rows) = (greatest.abs_diff(*least), self.ids.len());
-        // Without owners, each row is its own.
-        let owner = |row: usize| self.owners.get(row).copied().unwrap_or(row as i64);
-        if span / SPAN_FOR_EACH_ROW_MAX > rows as u64 || u32::try_from(rows).is_err() {
-            meter::admit(rows * size_of::<(i64, i64)>(), rows as f64)?;
-            let mut pairs = Vec::from_iter(self.ids.iter().zip(0..).map(|(id, row)| (*id, owner(row))));
-            pairs.sort_unstable_by_key(|(id, _)| *id);
-            return Ok(Some(pairs.windows(2).all(|two| two[0].0 != two[1].0 || two[0] == two[1])));
-        }
-        meter::admit(span as usize * size_of::<u32>(), rows as f64)?;
-        let (mut last_rows, place) = (vec![0u32; span as usize + 1], |id: &i64| id.abs_diff(*least) as usize);
-        self.ids.iter().enumerate().for_each(|(row, id)| last_rows[place(id)] = row as u32);
-        Ok(Some(
-            self.ids.iter().enumerate().all(|(row, id)| owner(last_rows[place(id)] as usize) == owner(row)),
-        ))
-    }
-
-    fn packed(&self) -> Vec<u8> {
-        let mut bytes = Vec::from(self.ids.len().to_le_bytes());
-        for list in [&self.ids, &self.owners].into_iter().filter(|list| !list.is_empty()) {
-            berth_packing::write(&Int64Array::from(list.clone()), &mut bytes);
-        }
-        bytes
-    }
-
-    fn add_packed(&mut self, bytes: &[u8], has_owners: bool) -> Result<()> {
-        let (rows, mut rest) =
-            bytes.split_first_chunk().ok_or_else(|| internal_datafusion_err!("a short state"))?;
-        let rows = usize::from_le_bytes(*rows);
-        meter::admit(rows * size_of::<[i64; 2]>(), rows as f64)?;
-        for list in [&mut self.ids, &mut self.owners].into_iter().take(1 + usize::from(has_owners)) {
-            if rows > 0 {
-                let values = berth_packing::read(&mut rest, DataType::Int64, rows).map_err(wrap)?;
-                list.extend_from_slice(values.as_primitive::<Int64Type>().values());
-            }
-        }
-        Ok(())
-    }
+    meter::admit(span as usize * size_of::<u32>(), rows as f64)?;
+    let (mut last_rows, place) = (vec![0u32; span as usize + 1], |id: &i64| id.wrapping_sub(least) as usize);
+    ids.iter().enumerate().for_each(|(row, id)| last_rows[place(id)] = row as u32);
+    Ok(Some(ids.iter().enumerate().all(|(row, id)| owner(last_rows[place(id)] as usize) == owner(row))))
 }
 
 impl Groups {
-    fn new(call: &AccumulatorArgs, groups: usize) -> Groups {
-        let all = Vec::from_iter(std::iter::repeat_with(Rows::default).take(groups));
-        Groups { all, has_owners: call.exprs.len() > 1, heap_bytes: 0, recent: Vec::new() }
+    fn new(has_owners: bool, groups: usize) -> Groups {
+        Groups { packed: vec![Vec::new(); groups], has_owners, ..Groups::default() }
     }
 
-    fn take(&mut self, emit: EmitTo) -> Vec<Rows> {
-        let taken = emit.take_needed(&mut self.all);
-        self.heap_bytes -= taken.iter().map(Rows::bytes).sum::<usize>();
-        self.recent.clear();
+    fn lists(&self) -> usize {
+        1 + usize::from(self.has_owners)
+    }
+
+    /// Without a branch, which would be taken at random.
+    fn drop_repeats(&mut self, first: usize) {
+        self.recent.resize(RECENT_PAIRS, 0);
+        let (recent, rows, mut kept) = (&mut self.recent[..RECENT_PAIRS], &mut self.loose[..], first);
+        for at in first..rows.len() {
+            let (own, place) = (rows[at], &mut recent[rows[at].id as usize % RECENT_PAIRS]);
+            let other = rows[(*place as usize).min(at)];
+            let differ = (own.id ^ other.id) | (own.owner ^ other.owner) | (own.group ^ other.group) as i64;
+            let is_new = (differ != 0) | (*place as usize >= kept);
+            (rows[kept], *place) = (own, std::hint::select_unpredictable(is_new, kept as u32, *place));
+            kept = kept.wrapping_add(is_new.into());
+        }
+        self.loose.truncate(kept);
+    }
+
+    fn pack(&mut self) {
+        let (mut ends, rows) = (vec![0usize; self.packed.len()], self.loose.len());
+        self.loose.iter().for_each(|row| ends[row.group] += 1);
+        ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let [mut ids, mut owners] = [vec![0; rows], vec![0; rows]];
+        for row in self.loose.drain(..) {
+            let at = ends[row.group];
+            (ids[at], owners[at], ends[row.group]) = (row.id, row.owner, at.wrapping_add(1));
+        }
+        let (lists, mut start, mut piece) = ([ids, owners].map(Int64Array::from), 0, Vec::new());
+        for (group, end) in ends.into_iter().enumerate() {
+            if end > start {
+                piece.clear();
+                piece.extend((end - start).to_le_bytes());
+                for list in &lists[..self.lists()] {
+                    berth_packing::write(&list.slice(start, end - start), &mut piece);
+                }
+                self.append(group, &piece);
+            }
+            start = end;
+        }
+    }
+
+    fn append(&mut self, group: usize, pieces: &[u8]) {
+        let own = &mut self.packed[group];
+        self.packed_bytes -= own.capacity();
+        own.extend_from_slice(pieces);
+        self.packed_bytes += own.capacity();
+    }
+
+    fn take(&mut self, emit: EmitTo) -> Vec<Vec<u8>> {
+        self.pack();
+        let taken = emit.take_needed(&mut self.packed);
+        self.packed_bytes -= taken.iter().map(Vec::capacity).sum::<usize>();
         taken
+    }
+
+    fn test(&self, mut pieces: &[u8]) -> Result<Option<bool>> {
+        let mut lists = [Vec::new(), Vec::new()];
+        while let Some((rows, rest)) = pieces.split_first_chunk() {
+            let rows = usize::from_le_bytes(*rows);
+            // Each list doubles as it grows.
+            meter::admit(2 * (lists[0].len() + rows) * self.lists() * size_of::<i64>(), rows as f64)?;
+            pieces = rest;
+            for list in &mut lists[..self.lists()] {
+                let values = berth_packing::read(&mut pieces, DataType::Int64, rows).map_err(wrap)?;
+                list.extend_from_slice(values.as_primitive::<Int64Type>().values());
+            }
+        }
+        holds(&lists[0], &lists[1])
     }
 }
 
@@ -129,73 +166,56 @@ impl GroupsAccumulator for Groups {
         filter: Option<&BooleanArray>,
         count: usize,
     ) -> Result<()> {
-        self.all.resize_with(count, Rows::default);
-        if self.has_owners {
-            self.recent.resize(RECENT_PAIRS, [0; 3]);
-        }
+        self.packed.resize(count, Vec::new());
         let [ids, owners] = [0, columns.len() - 1].map(|at| columns[at].as_primitive::<Int64Type>().values());
         let nulls = columns.iter().map(|column| column.nulls()).chain([filter.and_then(Array::nulls)]);
         let masks = nulls.flatten().map(|nulls| nulls.inner()).chain(filter.map(BooleanArray::values));
-        let mut wanted = bits::bytes(&masks.fold(bits::all(true, ids.len()), |all, mask| &all & mask));
-        if let Some(recent) = self.recent.first_chunk_mut::<RECENT_PAIRS>() {
-            // Without a branch, which would be taken at random.
-            for (((wanted, id), owner), group) in wanted.iter_mut().zip(ids).zip(owners).zip(groups) {
-                let own = [(*group as i64 + 1) * i64::from(*wanted != 0), *id, *owner];
-                let last = std::mem::replace(&mut recent[*id as usize % RECENT_PAIRS], own);
-                *wanted &= 0u8.wrapping_sub(u8::from(
-                    (last[0] ^ own[0]) | (last[1] ^ own[1]) | (last[2] ^ own[2]) != 0,
-                ));
-            }
+        let (wanted, first) =
+            (masks.fold(bits::all(true, ids.len()), |all, mask| &all & mask), self.loose.len());
+        for (start, end) in wanted.set_slices() {
+            let rows = groups[start..end].iter().zip(&ids[start..end]).zip(&owners[start..end]);
+            self.loose.extend(rows.map(|((&group, &id), &owner)| Row { group, id, owner }));
         }
-        let rows = bits::positions(&bits::test(&wanted, |wanted| wanted != 0));
-        for same in rows.chunk_by(|a, b| groups[*a as usize] == groups[*b as usize]) {
-            let own = &mut self.all[groups[same[0] as usize]];
-            self.heap_bytes -= own.bytes();
-            own.ids.extend(same.iter().map(|row| ids[*row as usize]));
-            if self.has_owners {
-                own.owners.extend(same.iter().map(|row| owners[*row as usize]));
-            }
-            self.heap_bytes += own.bytes();
+        if self.has_owners {
+            self.drop_repeats(first);
+        }
+        if self.loose.len() >= LOOSE_ROWS.max(count) {
+            self.pack();
         }
         Ok(())
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
-        self.all.resize_with(count, Rows::default);
-        for (bytes, group) in states[0].as_binary::<i32>().iter().zip(groups) {
-            let own = &mut self.all[*group];
-            self.heap_bytes -= own.bytes();
-            let added = bytes.map_or(Ok(()), |bytes| own.add_packed(bytes, self.has_owners));
-            self.heap_bytes += own.bytes();
-            added?;
-        }
+        self.packed.resize(count, Vec::new());
+        let each = states[0].as_binary::<i32>().iter().zip(groups);
+        each.for_each(|(pieces, group)| self.append(*group, pieces.unwrap_or_default()));
         Ok(())
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        Ok(Arc::new(self.take(emit).into_iter().map(|rows| rows.holds()).collect::<Result<BooleanArray>>()?))
+        let each = self.take(emit).into_iter().map(|pieces| self.test(&pieces));
+        Ok(Arc::new(each.collect::<Result<BooleanArray>>()?))
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        let mut states = BinaryBuilder::new();
-        for packed in self.take(emit).into_iter().map(|rows| rows.packed()) {
-            if states.values_slice().len() + packed.len() > i32::MAX as usize {
-                return Err(wrap(Code::OutOfMemory.error("a key is tested on too many rows at once")));
-            }
-            states.append_value(packed);
+        let all = self.take(emit);
+        if all.iter().map(Vec::len).sum::<usize>() > i32::MAX as usize {
+            return Err(wrap(Code::OutOfMemory.error("a key is tested on too many rows at once")));
         }
-        Ok(vec![Arc::new(states.finish())])
+        Ok(vec![Arc::new(BinaryArray::from_iter_values(all))])
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let mut each = Groups { all: Vec::new(), heap_bytes: 0, recent: Vec::new(), ..*self };
-        let rows = Vec::from_iter(0..columns[0].len());
+        let (mut each, rows) = (Groups::new(self.has_owners, 0), Vec::from_iter(0..columns[0].len()));
         GroupsAccumulator::update_batch(&mut each, columns, &rows, filter, rows.len())?;
         GroupsAccumulator::state(&mut each, EmitTo::All)
     }
 
     fn size(&self) -> usize {
-        self.all.capacity() * size_of::<Rows>() + self.heap_bytes + size_of_val(&self.recent[..])
+        self.packed.capacity() * size_of::<Vec<u8>>()
+            + self.packed_bytes
+            + self.loose.capacity() * size_of::<Row>()
+            + size_of_val(&self.recent[..])
     }
 }
 
@@ -209,11 +229,13 @@ impl Accumulator for Groups {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        self.all[0].holds().map(ScalarValue::Boolean)
+        self.pack();
+        self.test(&self.packed[0]).map(ScalarValue::Boolean)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![ScalarValue::Binary(Some(self.all[0].packed()))])
+        self.pack();
+        Ok(vec![ScalarValue::Binary(Some(self.packed[0].clone()))])
     }
 
     fn size(&self) -> usize {
@@ -239,7 +261,7 @@ impl AggregateUDFImpl for KeyTest {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Groups::new(&call, 1)))
+        Ok(Box::new(Groups::new(call.exprs.len() > 1, 1)))
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -251,7 +273,7 @@ impl AggregateUDFImpl for KeyTest {
     }
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Groups::new(&call, 0)))
+        Ok(Box::new(Groups::new(call.exprs.len() > 1, 0)))
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
