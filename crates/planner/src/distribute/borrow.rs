@@ -22,8 +22,8 @@ use crate::tree::loans::{Lending, scan_below};
 use crate::tree::{Col, ColSet, Columns, Join, Node, Op, Scan, Side, Tree};
 use crate::{JoinStrategy, Options};
 
-/// With fewer, checking a bucket's columns against what the feed has changed takes as long as the join.
-const BUCKET_ROWS_MIN: f64 = 8192.0;
+/// Fewer are mostly those of the newest row group, whose columns a feed has made again after every commit.
+const BUCKET_ROWS_MIN: f64 = 32_768.0;
 /// The table of a smaller one stays in a core's cache, and is looked up about as fast as a column is read.
 const LENDER_BUCKET_ROWS_MIN: f64 = 4096.0;
 /// Columns are made and read for all the facts in the window, whereas a join gets only those that the filters leave.
