@@ -1,11 +1,11 @@
-//! When a claim is worth proving: once the queries of a version would save what its last proof has cost.
+//! When a claim is worth proving: once the queries of a version would save what its last proofs have cost.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::sync::watch;
 
-/// The first proof costs about thirty times this. But it is made only once, and dashboards come again.
+/// The first proof costs about fifty times this. But it is made only once, and dashboards come again.
 const FIRST_NS_PER_ROW: u64 = 1;
 /// A query that saves this much for each row waits even for the first proof.
 const AWAITED_NS_PER_ROW: u64 = 8;
@@ -25,6 +25,8 @@ pub type Verdict = watch::Receiver<Option<bool>>;
 
 pub struct Ledger {
     price_us: u64,
+    /// What the last proof took, if it held and was not the first.
+    last_us: u64,
     /// Since the last proof began.
     missed_us: u64,
     is_new: bool,
@@ -49,7 +51,14 @@ pub enum Decision {
 impl Ledger {
     pub fn new(rows: u64) -> Ledger {
         let price_us = rows.saturating_mul(FIRST_NS_PER_ROW) / 1000;
-        Ledger { price_us, missed_us: 0, is_new: true, has_held: false, versions: VecDeque::new() }
+        Ledger {
+            price_us,
+            last_us: 0,
+            missed_us: 0,
+            is_new: true,
+            has_held: false,
+            versions: VecDeque::new(),
+        }
     }
 
     /// For a query that would save so much, if the claim holds of the rows whose `heads` have this digest.
@@ -96,7 +105,8 @@ impl Ledger {
         self.price_us = match (holds, std::mem::take(&mut self.is_new)) {
             // It says nothing of the next, which tests only what has changed.
             (true, true) => 0,
-            (true, false) => cpu_us,
+            // Nor does one costly proof, which may have made its summary again or caught up with a load.
+            (true, false) => cpu_us.min(std::mem::replace(&mut self.last_us, cpu_us)),
             (false, _) => cpu_us.saturating_mul(FAILURE_OVER_SUCCESS),
         };
         self.has_held = holds;
@@ -127,6 +137,16 @@ mod tests {
         assert!((3..10).contains(&proofs(0, 1, true, 10_000)));
         assert!((2..10).contains(&proofs(0, 1, false, 1500)));
         assert_eq!(proofs(30_000_000_000, 1, true, 900), 0);
+    }
+
+    #[test]
+    fn one_costly_proof_does_not_put_off_the_next() {
+        let mut ledger = Ledger::new(0);
+        for (heads, cpu_us) in (0..).zip([900_000, 500, 900_000, 500, 900_000, 900_000]) {
+            assert!(matches!(ledger.decide(heads, 1000, false), Decision::Prove(_)), "{heads}");
+            ledger.end(true, cpu_us);
+        }
+        assert!(matches!(ledger.decide(9, 1000, false), Decision::Doubt));
     }
 
     #[test]

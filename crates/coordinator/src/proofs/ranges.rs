@@ -34,7 +34,10 @@ const RANGE_ROWS_MIN: f64 = 4096.0;
 /// Texts go by the first bits of a hash, so any test reads them all. This only divides the rows that it groups.
 const TEXT_RANGE_ROWS: f64 = (1 << 18) as f64;
 /// Of one query, which shuffles them. A claim that is plainly false fails on the first few.
-const TESTED_ROWS: [i128; 2] = [1 << 20, 1 << 27];
+const FIRST_TESTED_ROWS: i128 = 1 << 20;
+/// So many are seldom spilled. But each query may scan the whole table, so a large one takes more at a time.
+const TESTED_ROWS: [u64; 2] = [1 << 25, 1 << 27];
+const TESTS: u64 = 32;
 /// So many are compared within a core's cache.
 const GROUP_ROWS: f64 = (1 << 18) as f64;
 /// Each has a scan of its own.
@@ -89,7 +92,8 @@ impl Ranges {
             self.tested.insert(None, (nulls.clone(), nulls[0] <= 1));
             untested.remove(0);
         }
-        let mut rows_max = TESTED_ROWS[usize::from(self.tested.len() > untested.len())];
+        let usual_rows = (state.rows / TESTS).clamp(TESTED_ROWS[0], TESTED_ROWS[1]).into();
+        let mut rows_max = if self.tested.len() > untested.len() { usual_rows } else { FIRST_TESTED_ROWS };
         while self.tested.values().all(|(_, holds)| *holds) {
             let mut rows = 0;
             let fitting = untested.iter().take_while(|(_, own)| {
@@ -113,7 +117,7 @@ impl Ranges {
                 tested_rows.inc_by(fingerprint[0] as u64);
                 self.tested.insert(*own, (fingerprint.clone(), broken.iter().all(|row| number(row) != *own)));
             }
-            rows_max = TESTED_ROWS[1];
+            rows_max = usual_rows;
         }
         Ok(false)
     }
