@@ -220,10 +220,6 @@ impl Filter {
         self.checks.iter().any(Check::is_condition)
     }
 
-    pub fn lacking(&self, columns: &Columns) -> impl Iterator<Item = usize> {
-        self.wanted.columns().filter(|column| !columns.is_cached(*column))
-    }
-
     /// About how much of a segment's `bytes` the wanted columns of one row group are.
     pub fn share_of(&self, segment: &Segment, bytes: u64) -> u64 {
         let columns = segment.shape.kinds.len();

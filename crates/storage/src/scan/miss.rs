@@ -53,10 +53,9 @@ pub(super) struct Reader {
     /// These two spare each miss its allocations, and the zeroing of what it reads into.
     spare_columns: OwnColumns,
     spare_buffers: Vec<Vec<u8>>,
-    /// These three are added to the store's counts now and then, since all cores share those.
+    /// These two are added to the store's counts now and then, since all cores share those.
     read_bytes: u64,
     decoded_columns: u64,
-    decoded_bytes: u64,
 }
 
 #[derive(Default)]
@@ -109,7 +108,6 @@ impl Reader {
             last_opened: LastOpened::default(),
             read_bytes: 0,
             decoded_columns: 0,
-            decoded_bytes: 0,
         }
     }
 
@@ -119,7 +117,6 @@ impl Reader {
         if self.read_bytes > 0 || self.decoded_columns > 0 {
             self.cache.disk.read_bytes.fetch_add(take(&mut self.read_bytes), Relaxed);
             self.cache.misses.fetch_add(take(&mut self.decoded_columns), Relaxed);
-            self.cache.missed_bytes.fetch_add(take(&mut self.decoded_bytes), Relaxed);
         }
     }
 
@@ -205,12 +202,8 @@ impl Miss {
                 let rows = overlap(filter.fenced(part, group, directory), self.indexed_rows.clone());
                 filter.begin_window();
                 let bytes = filter.share_of(segment, segment.arrow_bytes) as usize;
-                let is_admitted = reader.cache.admits(
-                    (segment, group),
-                    filter.lacking(&columns),
-                    (rows.len(), bytes),
-                    &mut reader.draws,
-                );
+                let is_admitted =
+                    reader.cache.admits(segment, (rows.len(), group.rows), bytes, &mut reader.draws);
                 Progress {
                     rows: Selection::of(rows),
                     is_exact: true,
@@ -382,9 +375,7 @@ impl Step<'_> {
                     true => self.pages.decode(segment, directory, column, &rows)?,
                     false => filter.definitions.missing(in_table(column), rows.span())?,
                 };
-                let bytes = decoded.bytes();
-                self.reader.decoded_bytes += bytes as u64;
-                self.reader.tally.add(bytes.saturating_sub(text_bytes))?;
+                self.reader.tally.add(decoded.bytes().saturating_sub(text_bytes))?;
                 visit.selected.columns.add(column, decoded);
             }
             if self.is_admitted || visit.selected.columns.is_cached(column) {

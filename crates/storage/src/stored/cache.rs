@@ -1,9 +1,8 @@
 //! Keeps what is in the row groups' [slots](super::slots) within a number of bytes: the CLOCK hand that evicts, and the
 //! policy that admits.
 //!
-//! A full cache admits a column that is missed again so soon that it would have been a hit. That time is counted in
-//! *rounds*, in each of which misses decode a part of the cache's size. Of other misses it admits one in so many (bimodal
-//! insertion). So what dashboards keep reading is in at its second use, while a scan of five years displaces little.
+//! A full cache admits only one miss in so many (bimodal insertion). A column that dashboards keep reading is in
+//! after a few of them, while a scan of five years displaces a small part of what it reads.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -13,8 +12,8 @@ use berth_types::hash::mix;
 use berth_types::{Code, ReplicaKey, Result};
 use parking_lot::Mutex;
 
+use super::Segment;
 use super::slots::{Cached, Slots};
-use super::{Group, Segment};
 use crate::bloom::Bloom;
 use crate::decoded::{Days, Decoded};
 use crate::disk::Disk;
@@ -23,9 +22,6 @@ use crate::segment::directory::Directory;
 
 /// journal/cache-misses.md compares other rates.
 const ADMITS_ONE_IN: u64 = 32;
-const ROUNDS_IN_CAPACITY: u64 = 8;
-/// Fewer than that, since what keeps hitting takes room too.
-const SOON_ROUNDS_MAX: u64 = 4;
 /// As Arrow. Commits make such small segments, and dashboards want the newest rows most.
 const ALWAYS_ADMITTED_BYTES: u64 = 16 << 10;
 
@@ -35,8 +31,6 @@ pub(crate) struct Cache {
     /// The part of that which replicas themselves take.
     pub replicas_bytes: AtomicUsize,
     pub misses: AtomicU64,
-    /// What those have decoded.
-    pub missed_bytes: AtomicU64,
     /// The most that upkeep may take to read one row.
     pub row_bytes_max: AtomicU64,
     /// Where a miss goes.
@@ -88,7 +82,6 @@ impl Cache {
             used_bytes,
             replicas_bytes,
             misses,
-            missed_bytes: 0.into(),
             row_bytes_max: u64::MAX.into(),
             disk,
             readers,
@@ -114,23 +107,20 @@ impl Cache {
     }
 
     /// Whether a miss is to decode its columns whole, and insert them. It wants `rows_wanted` of a row group's `rows`, in
-    /// columns that would take about `bytes`, and is `lacking` some of those.
+    /// columns that would take about `bytes`.
     pub fn admits(
         &self,
-        (segment, group): (&Segment, &Group),
-        lacking: impl Iterator<Item = usize>,
-        (rows_wanted, bytes): (usize, usize),
+        segment: &Segment,
+        (rows_wanted, rows): (usize, usize),
+        bytes: usize,
         draws: &mut Draws,
     ) -> bool {
         draws.0 += 1;
-        let round =
-            self.missed_bytes.load(Relaxed) / (self.capacity_bytes as u64 / ROUNDS_IN_CAPACITY).max(1);
-        let one_in = if group.slots.miss(lacking, round, SOON_ROUNDS_MAX) { 1 } else { ADMITS_ONE_IN };
         // The fewer rows are wanted, the less a hit would save, and the more it costs to decode them all.
         segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES.min(self.capacity_bytes as u64)
             || self.has_room(bytes)
             || bytes <= self.capacity_bytes
-                && mix(draws.0) % (one_in * group.rows as u64) < rows_wanted as u64
+                && mix(draws.0) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
     }
 
     /// Hold no row group's columns meanwhile, nor for any other insertion.

@@ -15,8 +15,6 @@ use crate::segment::directory::Directory;
 /// Bits of [`Slots::recent_others`].
 const DIRECTORY: u64 = 1;
 const BLOOMS: u64 = 2;
-/// The low bits of [`Slots::missed`]. The others have the round.
-const MISSED_COLUMNS: usize = 40;
 
 #[derive(Default)]
 pub(crate) struct Slots {
@@ -24,8 +22,6 @@ pub(crate) struct Slots {
     /// What was read since the cache's hand last passed.
     recent_columns: AtomicU64,
     recent_others: AtomicU64,
-    /// The columns that misses have lacked lately, and the [round](super::cache) of the last.
-    missed: AtomicU64,
 }
 
 #[derive(Default)]
@@ -212,17 +208,6 @@ impl Slots {
             cached.directory = None;
         }
         (before - cached.bytes(), !cached.is_empty())
-    }
-
-    /// Says whether all these columns have been missed before, with no gap of more than so many rounds since.
-    pub(super) fn miss(&self, columns: impl Iterator<Item = usize>, round: u64, rounds_max: u64) -> bool {
-        let own = columns.fold(0, |all, column| all | 1 << (in_table(column) % MISSED_COLUMNS));
-        let (before, round) = (self.missed.load(Relaxed), round << MISSED_COLUMNS);
-        let lately = before % (1 << MISSED_COLUMNS);
-        let lately =
-            if round.wrapping_sub(before - lately) >> MISSED_COLUMNS <= rounds_max { lately } else { 0 };
-        self.missed.store(round | lately | own, Relaxed);
-        lately & own == own
     }
 
     pub fn touch_all(&self, wanted: &Wanted) {

@@ -478,12 +478,6 @@ fn a_long_scan_leaves_most_of_what_dashboards_read() {
     assert_eq!(misses(recent), 32);
     let later: Vec<_> = history.chunks(10).map(|years| (misses(years), misses(recent)).1).collect();
     assert!(later.iter().sum::<u64>() < 32, "{later:?}");
-    // Nor does one that is repeated, since it would not fit.
-    let later = Vec::from_iter((0..6).map(|_| (misses(&history[..10]), misses(recent)).1));
-    assert!(later.iter().sum::<u64>() < 32, "{later:?}");
-    // What they turn to next is in after two reads.
-    let next = [(); 3].map(|()| misses(&history[30..33]));
-    assert!(next[0] > 16 && next[2] < 4, "{next:?}");
 }
 
 /// Hundreds of drivers may each be paused in a scan, and no query has reserved what it has read ahead.
