@@ -12,6 +12,7 @@ use berth_catalog::{Pinned, Snapshot};
 use berth_planner::{Assumed, Claim, KeyUse};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
+use berth_scheduler::placement::Width;
 use berth_types::{DEFAULT_GROUP, Error, Result, Share, TableId, TableState};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
@@ -20,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::execution::QueryExecution;
 use crate::plans::Planned;
-use crate::proofs::{Decision, Proofs, Record};
+use crate::proofs::{Decision, Proofs, Query, Record};
 use crate::records::Sender;
 use crate::{Coordinator, Request, Settings, Source, explain};
 
@@ -133,7 +134,7 @@ impl Proof {
             .ranges
             .lock()
             .await
-            .prove(claim, &self.state, |sql, recurs| self.ask(sql, recurs), tested_rows)
+            .prove(claim, &self.state, |sql, query| self.ask(sql, query), tested_rows)
             .await;
         made.inc();
         record.ledger.lock().end(outcome == Ok(true), self.cpu_us.load(Relaxed));
@@ -141,11 +142,14 @@ impl Proof {
     }
 
     /// It reads all rows, whoever the user is. So it is listed only for admins, and only while it runs.
-    async fn ask(&self, sql: String, recurs: bool) -> Result<Vec<RecordBatch>> {
+    async fn ask(&self, sql: String, query: Query) -> Result<Vec<RecordBatch>> {
         let mut settings = Settings::default();
         let options = &mut settings.planner;
         (options.keys, options.view_rewrite, options.query_cache) =
-            (KeyUse::Never, false, recurs && !self.is_of_snapshot);
+            (KeyUse::Never, false, query == Query::Fingerprints && !self.is_of_snapshot);
+        if query == Query::LargeTest {
+            settings.placement.width = Width::Widest;
+        }
         let (coordinator, cancel) = (&self.coordinator, CancellationToken::new());
         let sender =
             Sender { user: "", role: None, application: "key proof", resource_group: None, deadline: None };

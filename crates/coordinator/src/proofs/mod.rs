@@ -14,6 +14,7 @@ use quick_cache::sync::Cache;
 
 pub use self::ledger::Decision;
 use self::ledger::Ledger;
+pub use self::ranges::Query;
 use self::ranges::Ranges;
 
 /// One of a large table takes about 400 kB.

@@ -38,6 +38,7 @@ const FIRST_TESTED_ROWS: i128 = 1 << 20;
 /// So many are seldom spilled. But each query may scan the whole table, so a large one takes more at a time.
 const TESTED_ROWS: [u64; 2] = [1 << 25, 1 << 27];
 const TESTS: u64 = 32;
+const LARGE_TEST_ROWS: i128 = 1 << 22;
 /// So many are compared within a core's cache.
 const GROUP_ROWS: f64 = (1 << 18) as f64;
 /// Each has a scan of its own.
@@ -47,6 +48,16 @@ const SEEDS: [u32; 2] = [1, 2];
 /// The number of a range. NULL has one of its own.
 type Number = Option<i64>;
 type Fingerprint = Vec<i128>;
+
+/// Which of a proof's queries one is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Query {
+    /// It will come again.
+    Fingerprints,
+    Test,
+    /// Its states are few and long, so their rows would have one worker take them all.
+    LargeTest,
+}
 
 #[derive(Default)]
 pub struct Ranges {
@@ -70,16 +81,18 @@ struct Sql {
 }
 
 impl Ranges {
-    /// Whether the claim holds of `state`, which is what `ask` reads. That is told whether its query will come again.
+    /// Whether the claim holds of `state`, which is what `ask` reads.
     pub async fn prove<F: Future<Output = Result<Vec<RecordBatch>>>>(
         &mut self,
         claim: &Claim,
         state: &TableState,
-        ask: impl Fn(String, bool) -> F,
+        ask: impl Fn(String, Query) -> F,
         tested_rows: &Counter,
     ) -> Result<bool> {
         let sql = Sql::new(claim, state);
-        let present = self.fingerprints(claim, state, |shift| ask(sql.fingerprints(shift), true)).await?;
+        let present = self
+            .fingerprints(claim, state, |shift| ask(sql.fingerprints(shift), Query::Fingerprints))
+            .await?;
         self.tested.retain(|number, (before, holds)| {
             let Some(now) = present.get(number) else { return false };
             let is_known = now == before || *holds && has_lost_one_row(before, now);
@@ -108,7 +121,9 @@ impl Ranges {
             let fullest = lot.iter().map(|(_, own)| own[0]).max().unwrap_or(0);
             let wider = (GROUP_ROWS / fullest as f64).log2().floor() as i32;
             let group_shift = self.shift.saturating_add_signed(wider).min(SHIFT_MAX);
-            let test = |group_shift| ask(sql.broken_ranges(&numbers, self.shift, group_shift), false);
+            let is_large = lot.iter().map(|(_, own)| own[0]).sum::<i128>() >= LARGE_TEST_ROWS;
+            let query = if is_large { Query::LargeTest } else { Query::Test };
+            let test = |group_shift| ask(sql.broken_ranges(&numbers, self.shift, group_shift), query);
             let mut broken = integers(&test(group_shift).await?)?;
             if !broken.is_empty() && group_shift > self.shift {
                 broken = integers(&test(self.shift).await?)?;

@@ -11,10 +11,6 @@ use berth_types::{
 use crate::placement::{Affinity, Work};
 use crate::tuning::read_replicas::COPIED_BYTES_MAX;
 
-/// A row's cost covers so many bytes. A longer one, such as a set or a list, takes at least this long for each of the others.
-const ROW_BYTES: u64 = 256;
-const US_PER_BYTE: f32 = 0.002;
-
 /// What is known of a query's size before it runs.
 #[derive(Debug, Clone, Default)]
 pub struct Sizes {
@@ -61,8 +57,6 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
     let mean_shuffled =
         shuffled.rows.saturating_sub(shuffled.heavy.values().sum()) as f32 / all_partitions as f32;
     let us_per_row = ns_per_row as f32 / 1000.0;
-    let long_bytes = shuffled.bytes.saturating_sub(shuffled.rows.saturating_mul(ROW_BYTES));
-    let least_us = long_bytes as f32 * US_PER_BYTE / all_partitions as f32;
     let work_of = |partition: Partition| {
         let scanned = tables
             .iter()
@@ -74,7 +68,7 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
         (rows > 0 || shuffled.rows > 0).then_some(Work {
             partition,
             skew_split: None,
-            cost_us: least_us.max((rows as f32 + mean_shuffled) * us_per_row),
+            cost_us: (rows as f32 + mean_shuffled) * us_per_row,
             may_be_copied: bytes <= COPIED_BYTES_MAX,
         })
     };
