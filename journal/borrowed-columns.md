@@ -50,6 +50,8 @@ Over 450 pages of `quick`, two thirds of them never seen, the tiles with two tab
 - **Making a column took three joins' time,** and I had guessed under one. No step was over an eighth of it: widening each key to 64 bits, growing vectors, a table for whole blocks, and a digest for each row.
   With those first two rules missing too, the tiles that borrowed took 1.1 to 1.2 times as long as with none.
 - **The size of a block** was rounded from the statistics. With dense ids and 32, 128 or 512 buckets it lay exactly on a step, where one deleted row would have had all columns made again.
+- **Borrowing for a short window under a feed.** At `monday`'s size, 90 days are mostly the newest row group, which each commit outdates. Such a tile took 440 to 1,070 ms after a commit and 180 to 290 once all replicas
+  had its columns, where the join took 240 to 840. A window must now have 32,768 rows in a bucket, and not 8,192. The operators of the two pages that this changed went from 6.3 s to 5.2, in one pair of runs.
 - A summary may be over either side of an inner join. If it slices the lender, the join is not borrowed. The random test found that at once.
 
 ## What is left

@@ -64,6 +64,14 @@ Nothing made a difference beyond the noise, not even giving up. A query goes to 
 replicas. The months that dashboards read are then several times its cache, in any form. A cached page also saves less than it seems to: it is
 not in the processor's caches, while one that the kernel has just copied is.
 
+## Admitting at the second miss
+
+At [Monday's real size](little-memory.md), ten times the cache about halves the scans' time. So we tried admitting a column when it is missed again before misses have decoded half of the cache's size,
+with one miss in 32 for the rest. The commit "Admit a column to a full cache when it is missed again soon" has it.
+
+Over 150 pages, with both builds side by side on a busy host, a worker's misses went from 196,000 to 145,000. But the scans of tiles that are not trends took 271 ms a page, where they had taken 261, and those of trends 277 in place of 290.
+We think that an admission, which decodes every wanted column whole, costs what its few hits save. It was taken out again.
+
 ## A top N
 
 A cutoff skipped nothing for `ORDER BY time DESC LIMIT n`, the commonest case, because a scan met ever later rows. It now takes the best files first, and reads them

@@ -75,6 +75,22 @@ Decompressing floats is 13% of that profile, and the kernel's reads 11%.
 
 LZ4 would be a new format, and is not built.
 
+## With proven keys, borrowed columns and long chunks
+
+Seed 901, 100 pages after 50, on a host with three times as much work as cores. The workers took 1,855 ms a page, of which 1,243 were in fragments. No function is over 4% of their profile, and repeated pages are 60%.
+
+| ms a page, which overlap | |
+|---|---|
+| 350 | Scans. Ten times the cache about halves them, and [another rule of admission](cache-misses.md#admitting-at-the-second-miss) does not |
+| 320 | Joins of two tables of facts that miss their summaries, mostly under new filter values |
+| 310 | Tiles that join the large dimension |
+| 190 | Groups by an id that are shuffled, two thirds of them for want of [a proof](proven-keys.md#at-the-real-size) |
+| 180 | [Borrowed joins](borrowed-columns.md), with their scans |
+| 175 | Exchanges within fragments. About as much again is on the I/O threads |
+| 160 | Joins of two tables of facts that hit, wholly or in part |
+
+Only three tiles of 618 were hedged. Idle, all 24 workers take 0.08 of a core, of which the scrub is about half.
+
 ## What is left
 
 The same 40 pages went from 7,050 ms a page to about 5,200, with borrowed columns and joins in parts, on a host that was overloaded both times. That is far from 850.

@@ -65,12 +65,37 @@ So the plan joins three times the rows that should be enough, and all of them on
 - **A verdict went by the table's state,** which every seal replaces. It now goes by the heads.
 - **Looker's `LIMIT` lies between a total and its difference,** so most of its symmetric tiles were not matched at first.
 
+## At the real size
+
+`monday --singly --pages 100`, seed 901, with `EXPLAIN ANALYZE` of every tile, on a host with three to five times as much work as cores. Each figure is one run.
+
+Proofs took 69 s of the workers' CPU, of which 7.7 s came after the warm-up. So they are about 4% of a page, and not the whole of [its loss](page-figures.md).
+The larger cost was a proof that came too late. The costliest tile of all groups two years of lines by booking. It took 13 s without the verdict, and paid for the proof too.
+
+| Change | All proofs, s | |
+|---|---|---|
+| A group for each id | 69 | A later proof of the lines tested 7 million rows, in 1.4 s |
+| `all_distinct` and `determines`, with a list for each group | 51 | |
+| Flat lists that are packed by group, wider groups, a vectorised hash, and no test of a range that has only lost a row | 45 | Not measured apart. That later proof took 4.6 s once, probably since its summary had moved |
+| Tests of 33 million rows at a time, and a price that is the cheaper of the last two | 41 | A later proof of the lines tested 5 million rows, in 0.5 to 0.9 s. That tile had its verdict both times |
+
+A query now also waits for as long as it would save, since a busy cluster is as late with the other plan. Large tests were afterwards spread over all workers, which was not measured.
+
+| Option for the test | |
+|---|---|
+| A bitmap for each range | Each worker has ids of every range, so 24 bitmaps are more bytes than the ids, and 600 far more. Nor does a bit say whose the id is. Not built |
+| `count(DISTINCT id)` against the count | It cannot show that an id is local |
+| **Packed lists of ids and owners, compared by way of a table of their range** | Chosen. Texts and keys of several columns go by a hash, whose collision can only doubt a true claim |
+
+- **We expected 10 ns a row, and it is about 40.** A driver has a bucket or two, and so a few hundred ids of each group. The exchange copies long states many times over, and the fingerprints alone take 30 to 45.
+- **One costly proof set the price,** and no query could then afford the next.
+- **Readers costed by their bytes** would have spread the test's last stage, which ran on one worker. That changes every query with long rows, so it was taken out again.
+
 ## What is left
 
-- **The first proof groups every id, at about 100 ns a row, on each coordinator.** In one run of 200 pages, three tiles that probably began such proofs took a tenth of all the CPU.
-  The first now begins at 1 ns of wanted savings a row, and not 10. That makes it sooner, and no cheaper. A bitmap for each range would take about 5 ns, and coordinators could share what they have tested.
-- **A whole page was not measured in pairs.** Nor was any table larger than `quick`'s.
+- The first proof is still about ten times its floor, and coordinators could share what they have tested.
+- Fingerprints' sums of 64 bits go through Arrow's decimals.
 - Under a feed, a tile that saves less than a proof costs runs as written, and is planned twice. With the old test, those of 50,000 groups and more were local.
-- A delete makes its range be tested again, though it cannot break a claim.
+- Two deletes make their range be tested again, though they cannot break a claim. Under a feed that is all the recent ranges.
 - A name under a `LEFT JOIN` is still shuffled, since its NULLs are in every bucket. A `row_number()` that only picks a top N still sorts all the groups.
 - Groups by an id take 25 ns a row, which is now most of those tiles.
