@@ -79,7 +79,10 @@ The larger cost was a proof that came too late. The costliest tile of all groups
 | Flat lists that are packed by group, wider groups, a vectorised hash, and no test of a range that has only lost a row | 45 | Not measured apart. That later proof took 4.6 s once, probably since its summary had moved |
 | Tests of 33 million rows at a time, and a price that is the cheaper of the last two | 41 | A later proof of the lines tested 5 million rows, in 0.5 to 0.9 s. That tile had its verdict both times |
 
-A query now also waits for as long as it would save, since a busy cluster is as late with the other plan. Large tests were afterwards spread over all workers, which was not measured.
+A query now also waits for as long as it would save, since a busy cluster is as late with the other plan. With large tests spread over all workers, and on a quieter host, all proofs took 34 s.
+
+**Whole pages show no gain beyond the noise.** In turn on five cores, beside other work, a page took 2,009 and 1,875 ms before, and 1,611 and 1,902 after. The later build also had the higher threshold of
+[borrowing](borrowed-columns.md), and a [rule for the cache](cache-misses.md#admitting-at-the-second-miss) that was then taken out.
 
 | Option for the test | |
 |---|---|
