@@ -57,6 +57,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Materialized views](materialized-views.md): a rollup beside each file, in place of a table that every commit keeps up.
 - [Cached partials](cached-partials.md): not reading history again with nothing declared, and what a key must name.
 - [Summaries](summaries.md): why they are by-products of queries, and not cubes.
+- [What a summary costs](cost-of-a-summary.md): lighter hits and misses, splits by key, and why summaries still go by files and not by version.
 - [The store of summaries](summary-store.md): corrections for deletes and joins, and why they save less than the model said.
 - [Bounds on functions](function-bounds.md): why no call can end a node or outlive its cancel, and when a query is blamed for deaths.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.

@@ -60,7 +60,7 @@ A first run split the giant's bucket, which left no summary. So the second misse
 
 Five years of lines by month and charge: the second run takes 40 ms in all, and 4 on its busiest worker.
 
-It applies only where one table is divided by rows. **A join of two tables of facts is split by its keys, and still misses once on one core,** for 700 to 1,000 ms.
+It applies only where one table is divided by rows. A join of two tables of facts is split by its keys, and [each such split now has a summary too](cost-of-a-summary.md#splits-by-key).
 
 ## What a miss costs
 

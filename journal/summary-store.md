@@ -72,7 +72,8 @@ And in a run of 1,625 pages, trends that can have no summary took a third of all
 
 ## What is left
 
-- A skew split neither takes nor leaves a partial, so the run that fills a giant bucket's reads it on one core.
+[What a summary costs](cost-of-a-summary.md) has later work and figures.
+
 - Only the replica that ran a query has its partials. When a worker is lost, the others keep theirs, and its buckets are cold for one run of each summary.
 - A set of many distinct values is spoiled by any deleted row under it. Matching that row with its new version in the tail would save most of those.
 - A hit could visit far fewer files if all summaries shared the newly deleted rows themselves, and not only their positions.

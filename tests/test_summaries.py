@@ -42,6 +42,11 @@ def warm(db, sql):
         ("max(id), min(id)", "-2, -4, 8", "corrected"),
         ("max(id)", "-1", "spoiled by deleted rows"),
         ("sum(tip)", "-1", "spoiled by deleted rows"),
+        ("max(tip)", "-1, -4", "corrected"),
+        ("min(tip)", "-1", "spoiled by deleted rows"),
+        # The greatest is shown as either 3 or 3.00.
+        ("max(CASE id WHEN -2 THEN 3.00 ELSE tip END)", "-2", "spoiled by deleted rows"),
+        ("max(CASE id WHEN -2 THEN 3.00 ELSE tip END)", "-3", "spoiled by deleted rows"),
     ],
 )
 def test_deleted_rows_are_taken_out_only_where_that_is_exact(db, sales, measure, deleted, outcome):

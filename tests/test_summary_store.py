@@ -165,6 +165,26 @@ def test_a_first_run_joins_a_large_bucket_one_unit_at_a_time_and_so_does_not_spi
     assert spills()
 
 
+def test_a_huge_file_has_a_partial_for_each_section(start_cluster):
+    def used(since):
+        sql = f"SELECT kind, count(*), sum(id) FROM events WHERE id >= {since} GROUP BY 1 ORDER BY 1"
+        before = Counter({name: worker.metric(f"berth_partial_{name}_total") for name in names})
+        assert db.execute(sql).fetchall() == plain.execute(sql).fetchall()
+        return Counter({name: worker.metric(f"berth_partial_{name}_total") for name in names}) - before
+
+    cluster, names = start_cluster(workers=1), ["hit_rows", "misses", "corrected_rows"]
+    [worker] = cluster.workers
+    cluster.sql("""CREATE TABLE events (id INT PRIMARY KEY, kind INT) WITH (buckets = 1);
+        INSERT INTO events SELECT n, n % 3 FROM generate_series(1, 2500000) g(n)""")
+    cluster.vacuum("events")
+    options = "-c berth.query_memory=1GB -c berth.skew_splitting=off"
+    with cluster.connect(options=options) as db, cluster.connect(options="-c berth.query_cache=off") as plain:
+        wait_until(lambda: (counts := used(10))["hit_rows"] and not counts["misses"], "nothing but hits")
+        db.execute("DELETE FROM events WHERE id % 250000 = 77")
+        assert (counts := used(10))["corrected_rows"] == 10 and not counts["misses"], counts
+        assert 0 < used(700_000)["hit_rows"] < 1_800_000
+
+
 def test_no_trace_is_left_of_a_deleted_group_or_of_a_huge_float(mart):
     odd = "(1, -1, '2020-02-02', 'rare', 1), (1, -2, '2021-02-02', 'channel 0', 1e30), (1, -3, '2021-03-03', 'channel 0', -1e30)"
     mart.db.execute(f"INSERT INTO orders (account, id, day, channel, weight) VALUES {odd}")

@@ -278,7 +278,16 @@ class BitmapHunt(Hunt):
         return self.rng.choices([super().change(), *own], [4, 3, 1, 1])[0]
 
 
-KINDS = {"plain": Hunt, "nested": NestedHunt, "bitmaps": BitmapHunt}
+class SplitHunt(Hunt):
+    """Its dashboards join the sales, and their buckets are split by that join's keys."""
+
+    def dashboard(self):
+        keys, measures = self.outputs()
+        sql, settings = self.query([*keys[:1], "o.channel"], measures)
+        return sql, settings | {"berth.skew_splitting": "always", "berth.join": "auto"}
+
+
+KINDS = {"plain": Hunt, "nested": NestedHunt, "bitmaps": BitmapHunt, "splits": SplitHunt}
 
 
 def run_seeds(cluster, seeds, jobs=4, kind=Hunt):

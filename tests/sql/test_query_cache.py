@@ -135,7 +135,7 @@ def test_skew_splits_by_rows_take_no_partial_twice(db, sales):
         assert sum(map(int, re.findall(r"hits for (\d+) rows", plan))) <= len(YEARS) * ROWS_A_YEAR
 
 
-def test_skew_splits_by_a_key_neither_take_partials_nor_leave_any(cluster, db, sales):
+def test_skew_splits_by_a_key_take_only_partials_of_their_own(cluster, db, sales):
     layout = "buckets = 2, bucket_by = 'id', colocate_with = 'sold'"
     db.execute(f"CREATE TABLE sold WITH ({layout}) AS SELECT * FROM sales")
     db.execute(f"CREATE TABLE returned WITH ({layout}) AS SELECT id, at FROM sales WHERE units > 0")
@@ -143,7 +143,13 @@ def test_skew_splits_by_a_key_neither_take_partials_nor_leave_any(cluster, db, s
     cluster.vacuum("returned")
     sql = "SELECT item, count(*), max(id) FROM sold JOIN returned USING (id, at) GROUP BY 1 ORDER BY 1"
     db.execute("SET berth.borrowed_columns = off")
-    assert not any("cached partials" in plan for plan in plans_in_splits(db, sql))
+    assert all("skew splits" in plan for plan in plans_in_splits(db, sql))
+    db.execute("SET berth.skew_splitting = 'always'; SET berth.query_memory = '1GB'")
+    for change in "DELETE FROM returned WHERE id % 999 = 1", "UPDATE sold SET item = 12 WHERE id % 999 = 2":
+        # Each run draws its number of splits, and their workers.
+        wait_until(lambda: assert_exact(db, sql) and analyse(db, sql)[0], "a split to hit")
+        db.execute(change)
+    wait_until(lambda: assert_exact(db, sql) and analyse(db, sql)[0], "a split to hit")
 
 
 def test_groups_that_hardly_shrink_the_rows_are_not_kept(db, sales):

@@ -5,7 +5,7 @@ import pytest
 import random_summaries
 
 
-@pytest.mark.parametrize(("kind", "seeds"), [("plain", 6), ("nested", 4), ("bitmaps", 3)])
+@pytest.mark.parametrize(("kind", "seeds"), [("plain", 6), ("nested", 4), ("bitmaps", 3), ("splits", 3)])
 def test_summaries_change_no_answer(start_cluster, kind, seeds):
     counts, reports = random_summaries.run_seeds(
         start_cluster(workers=3), range(seeds), kind=random_summaries.KINDS[kind]

@@ -14,18 +14,22 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_exec::{Open, Reservation};
-use berth_types::{KeySet, Result, RuntimeFilter, Test, batch_bytes};
+use berth_exec::{Open, Request, Reservation};
+use berth_types::{Error, KeySet, Result, RuntimeFilter, Test, batch_bytes};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::deletions::Since;
 use crate::driver::Slice;
+use crate::file::File;
 use crate::others::{Changed, Others, Past};
 use crate::partial::{Partial, Wanted};
 use crate::rows;
 use crate::summary::Summary;
 use crate::units::Unit;
+
+/// A larger rest gains more from its stored forms and the scan's filters than it loses by being read again.
+const HELD_REST_ROWS_MAX: u64 = 16 << 10;
 
 pub struct Corrected {
     pub pages: Vec<Bytes>,
@@ -46,13 +50,13 @@ struct Affected {
     after: Vec<RecordBatch>,
 }
 
-/// One for each of `stale`, or `None` where it must be computed again. With them come the states of `rest`, since a run
+/// One for each of `stale`, or `None` where it must be computed again. With them come the states of `rest`, which has about so many rows, since a run
 /// takes long to find scattered keys in a large input, and hardly longer for more of them.
 pub async fn correct(
     summary: &Arc<Summary>,
     others: &Arc<Others>,
     stale: &[(Wanted, Partial)],
-    rest: Option<Arc<Open>>,
+    rest: (Vec<Slice>, u64),
 ) -> Result<(Vec<Option<Corrected>>, Vec<RecordBatch>)> {
     let (mut memory, mut corrected) = (summary.driver.reserve(), Vec::from_iter(stale.iter().map(|_| None)));
     let batches = batches(summary, others, stale, &mut memory).await?;
@@ -62,7 +66,8 @@ pub async fn correct(
             [opener(unit.before.clone()).filter(|_| past.is_empty()), opener(unit.after.clone())]
         })
     });
-    let with_present = Vec::from_iter(with_present.chain([rest]));
+    let mut with_present = Vec::from_iter(with_present);
+    with_present.push(rest_opener(summary, others, rest, &mut memory).await?);
     let mut of_present = states(summary, others, with_present, &Past::new(), &mut memory).await?.into_iter();
     for Batch { past, units } in batches {
         let before = |unit: &Affected| opener(unit.before.clone()).filter(|_| !past.is_empty());
@@ -95,7 +100,7 @@ async fn batches(
         }
     }
     for team in Vec::from_iter(keyed.chunk_by(|a, b| Arc::ptr_eq(&a.unit.team, &b.unit.team))) {
-        all.extend(rows_of_keys(summary, others, team, memory).await?.unwrap_or_default());
+        all.extend(rows_of_keys(summary, others, team, memory).await?);
     }
     let mut batches = Vec::<Batch>::new();
     for (past, unit) in all {
@@ -119,8 +124,8 @@ async fn affected(
     memory: &mut Reservation,
 ) -> Result<Option<[Vec<RecordBatch>; 2]>> {
     let (scan, rows_max) = (summary.decomposable.scan, unit.rows / summary.rules.correction_gain_min);
-    let Some(since) = Since::of(summary, scan, &unit.parts, &old.basis).await? else { return Ok(None) };
-    let gone = summary.scan(scan, &unit.slice_of(since.gone(&unit.parts)), Vec::new());
+    let Some(since) = Since::of(summary, scan, &unit.files, &old.basis).await? else { return Ok(None) };
+    let gone = summary.scan(scan, &unit.narrowed(since.gone(summary, &unit.files)), Vec::new());
     let Some(gone) = rows::collect(gone, rows_max, memory, Ok).await? else { return Ok(None) };
     let touched = touched(summary, unit, changes, unit.rows / summary.rules.touched_gain_min, memory).await?;
     Ok(touched.map(|touched| [[gone, touched.clone()].concat(), touched]))
@@ -132,6 +137,7 @@ struct ChangedKeys<'a> {
     unit: &'a Unit,
     /// Its position in the scan's batches.
     key: usize,
+    /// Ascending.
     keys: Vec<i64>,
     of_scan: Option<Arc<Changed>>,
     /// Of the other inputs.
@@ -152,46 +158,62 @@ impl<'a> ChangedKeys<'a> {
             touched(summary, unit, &past, unit.rows / summary.rules.correction_gain_min, memory).await?;
         Ok(touched.map(|touched| {
             let changed = touched.iter().chain(of_scan.iter().flat_map(|changed| &changed.rows));
-            let keys = changed.flat_map(|batch| rows::integers(batch.column(key))).collect();
+            let mut keys = Vec::from_iter(changed.flat_map(|batch| rows::integers(batch.column(key))));
+            keys.sort_unstable();
+            keys.dedup();
             ChangedKeys { position, unit, key, keys, of_scan, past }
         }))
     }
 }
 
-/// For some units of one team, in one pass over its files. `None` if they are too many.
+/// For some units of one team, with one pass over its loose files. Those with too many are left out.
 async fn rows_of_keys(
     summary: &Summary,
     others: &Others,
     units: &[ChangedKeys<'_>],
     memory: &mut Reservation,
-) -> Result<Option<Vec<(Past, Affected)>>> {
+) -> Result<Vec<(Past, Affected)>> {
     let among = |keys: Vec<i64>| KeySet::exactly(keys).map(|keys| [(units[0].key, Arc::new(keys))]);
-    let (firm, loose) = others.parts_of_keyed_scan(&units[0].unit.team).await?;
-    let slices = [Slice::of(firm.into_iter().map(|(part, _)| part)), Slice::of(loose)];
-    let rows_max = units.iter().map(|own| own.unit.rows).sum::<u64>() / summary.rules.correction_gain_min;
-    let (mut found, all) =
-        ([Vec::new(), Vec::new()], among(units.iter().flat_map(|own| own.keys.clone()).collect()));
-    if let Some(keys) = &all {
-        for (found, slice) in found.iter_mut().zip(&slices) {
-            let chunks = summary.scan(summary.decomposable.scan, slice, filters(keys));
-            let keep = |batch: RecordBatch| rows::filter(&batch, have(&batch, keys));
-            let Some(batches) = rows::collect(chunks, rows_max, memory, keep).await? else { return Ok(None) };
-            *found = batches;
-        }
-    }
-    let (firm, loose) = (rows::concat(&found[0])?, rows::concat(&found[1])?);
-    let affected = |ChangedKeys { position, keys, of_scan, past, .. }: &ChangedKeys| {
+    let (firm, loose) = others.files_of_keyed_scan(&units[0].unit.team).await?;
+    let rows_max = |own: &ChangedKeys| own.unit.rows / summary.rules.correction_gain_min;
+    let all = among(units.iter().flat_map(|own| own.keys.clone()).collect());
+    let loose = with_keys(summary, &loose, &all, units.iter().map(rows_max).sum(), memory).await?;
+    let (Some(loose), mut affected) = (loose, Vec::new()) else {
+        return Ok(Vec::new());
+    };
+    for own @ ChangedKeys { position, keys, of_scan, past, .. } in units {
+        let near =
+            Vec::from_iter(firm.iter().filter(|file| rows::has_any(keys, file.span.integers())).copied());
         let keys = among(keys.clone());
+        let Some(firm) = with_keys(summary, &near, &keys, rows_max(own), memory).await? else {
+            continue;
+        };
         let with_firm = |others: &RecordBatch| {
-            let both = [&firm, others].into_iter().filter(|batch| batch.num_rows() > 0);
-            let own = both.filter_map(|batch| Some(rows::filter(batch, have(batch, keys.as_ref()?))));
-            own.collect::<Result<Vec<_>>>()
+            let keys = keys.as_ref().filter(|_| others.num_rows() > 0);
+            let own = keys.map(|keys| rows::filter(others, have(others, keys))).transpose()?;
+            Ok::<_, Error>(Vec::from_iter(own.into_iter().chain([firm.clone()])))
         };
         let former = of_scan.as_ref().and_then(|changed| changed.former.as_ref());
         let (before, after) = (with_firm(former.unwrap_or(&loose))?, with_firm(&loose)?);
-        Ok((past.clone(), Affected { position: *position, before, after }))
-    };
-    units.iter().map(affected).collect::<Result<_>>().map(Some)
+        affected.push((past.clone(), Affected { position: *position, before, after }));
+    }
+    Ok(affected)
+}
+
+/// The rows of the scan's `files` that have those. `None` if they are more than `rows_max`.
+async fn with_keys(
+    summary: &Summary,
+    files: &[File],
+    keys: &Option<[(usize, Arc<KeySet>); 1]>,
+    rows_max: u64,
+    memory: &mut Reservation,
+) -> Result<Option<RecordBatch>> {
+    let Some(keys) = keys else { return rows::concat(&[]).map(Some) };
+    let scan = summary.decomposable.scan;
+    let chunks = summary.scan(scan, &summary.slice(scan, files), filters(keys));
+    let found =
+        rows::collect(chunks, rows_max, memory, |batch| rows::filter(&batch, have(&batch, keys))).await?;
+    found.map(|batches| rows::concat(&batches)).transpose()
 }
 
 /// `None` if they are more than `rows_max`.
@@ -205,7 +227,7 @@ async fn touched(
     let mut touched = Vec::new();
     for (at, changed) in changes.iter().enumerate() {
         let keys = &changed.keys;
-        let found = summary.scan(summary.decomposable.scan, &unit.slice(), filters(keys));
+        let found = summary.scan(summary.decomposable.scan, &unit.slice(summary), filters(keys));
         // A scan may let more rows through, and no row must be taken twice.
         let first_found_here = |batch: RecordBatch| {
             let mut flags = have(&batch, keys);
@@ -237,6 +259,28 @@ fn have(batch: &RecordBatch, keys: &[(usize, Arc<KeySet>)]) -> Vec<bool> {
     keys.iter()
         .for_each(|(column, keys)| rows::require(&mut flags, batch.column(*column), |key| keys.holds(key)));
     flags
+}
+
+/// Each input that is narrowed opens it once more, and its time goes in visits to many small parts. So its rows are held.
+async fn rest_opener(
+    summary: &Arc<Summary>,
+    others: &Others,
+    (slices, rows): (Vec<Slice>, u64),
+    memory: &mut Reservation,
+) -> Result<Option<Arc<Open>>> {
+    if rows <= HELD_REST_ROWS_MAX && others.may_narrow() {
+        let each =
+            Vec::from_iter(slices.iter().map(|it| summary.scan(summary.decomposable.scan, it, Vec::new())));
+        let chunks = stream::iter(each).flatten().boxed();
+        if let Some(held) = rows::collect(chunks, 2 * HELD_REST_ROWS_MAX, memory, Ok).await? {
+            return Ok(opener(held));
+        }
+    }
+    let each = Vec::from_iter(slices.into_iter().map(|slice| summary.opener(slice)));
+    let open = |each: Vec<Arc<Open>>| {
+        move |request: Request| stream::iter(each.clone()).flat_map(move |open| open(request.clone())).boxed()
+    };
+    Ok((!each.is_empty()).then(|| Arc::new(open(each)) as _))
 }
 
 fn opener(rows: Vec<RecordBatch>) -> Option<Arc<Open>> {

@@ -12,13 +12,15 @@
 
 use std::sync::Arc;
 
-use berth_storage::Part;
-use berth_types::{Bucket, Result};
+use berth_types::Result;
+use berth_types::hash::mix;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::driver::Slice;
+use crate::file::File;
 use crate::key::Key;
 use crate::store::Store;
 use crate::summary::Summary;
@@ -33,8 +35,9 @@ static MARKING: Mutex<()> = Mutex::new(());
 /// Names some files, and their deleted rows at one time.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Basis {
-    pub files: Key,
-    pub deleted: Key,
+    /// These two are sums over the files.
+    pub files: u128,
+    pub deleted: u64,
     counts: Vec<u32>,
 }
 
@@ -42,24 +45,24 @@ pub struct Basis {
 #[derive(Default)]
 struct History(Bytes);
 
-/// The files that have lost rows since a [`Basis`], each by its position, with how many it had lost until then.
-pub struct Since(Vec<(usize, u32, History)>);
+/// The files of an input that have lost rows since a [`Basis`], each by its position, with how many it had lost until then.
+pub struct Since(usize, Vec<(usize, u32, History)>);
 
-fn deleted_count(part: &Part) -> u32 {
-    (part.stored_rows() - part.live_rows()) as u32
+fn with_deleted(file: &File, digest: u64) -> u64 {
+    mix(file.name as u64 ^ digest)
 }
 
 impl Basis {
-    pub fn of(parts: &[(Bucket, Part)]) -> Basis {
+    pub fn of(files: &[File]) -> Basis {
         Basis {
-            files: Basis::files(parts),
-            deleted: Key::of(&Vec::from_iter(parts.iter().map(|(_, part)| part.name().deleted))),
-            counts: parts.iter().map(|(_, part)| deleted_count(part)).collect(),
+            files: Basis::files(files),
+            deleted: files.iter().map(|file| with_deleted(file, file.deleted)).fold(0, u64::wrapping_add),
+            counts: files.iter().map(|file| file.deleted_rows).collect(),
         }
     }
 
-    pub fn files(parts: &[(Bucket, Part)]) -> Key {
-        Key::of(&Vec::from_iter(parts.iter().map(|(bucket, part)| (bucket, part.stored_name()))))
+    pub fn files(files: &[File]) -> u128 {
+        files.iter().map(|file| file.name).fold(0, u128::wrapping_add)
     }
 
     /// How many more rows are deleted than at `old`. `None` if the files are others, or one has fewer.
@@ -70,72 +73,72 @@ impl Basis {
 }
 
 impl Since {
-    /// `parts` are the files of `old`, as they are now in `input`. `None` if their histories do not tell.
+    /// `files` are those of `old`, as they are now in `input`. `None` if their histories do not tell.
     pub async fn of(
         summary: &Arc<Summary>,
         input: usize,
-        parts: &[(Bucket, Part)],
+        files: &[File],
         old: &Basis,
     ) -> Result<Option<Since>> {
         let changed =
-            Vec::from_iter((0..parts.len()).filter(|at| deleted_count(&parts[*at].1) != old.counts[*at]));
-        let histories = histories(summary, input, changed.iter().map(|at| &parts[*at].1).collect()).await?;
-        let mut digests = Vec::from_iter(parts.iter().map(|(_, part)| part.name().deleted));
+            Vec::from_iter((0..files.len()).filter(|at| files[*at].deleted_rows != old.counts[*at]));
+        let histories = histories(summary, input, changed.iter().map(|at| &files[*at]).collect()).await?;
+        let mut digests = Vec::from_iter(files.iter().map(|file| file.deleted));
         for (&at, history) in changed.iter().zip(&histories) {
             match history.digest_at(old.counts[at]) {
-                Some(digest) if old.counts[at] < deleted_count(&parts[at].1) => digests[at] = digest,
+                Some(digest) if old.counts[at] < files[at].deleted_rows => digests[at] = digest,
                 _ => return Ok(None),
             }
         }
+        let then = files.iter().zip(digests).map(|(file, digest)| with_deleted(file, digest));
         let each = changed.into_iter().zip(histories).map(|(at, history)| (at, old.counts[at], history));
-        Ok((Key::of(&digests) == old.deleted).then(|| Since(each.collect())))
+        Ok((then.fold(0, u64::wrapping_add) == old.deleted).then(|| Since(input, each.collect())))
     }
 
-    /// The rows that `parts` have lost.
-    pub fn gone(&self, parts: &[(Bucket, Part)]) -> Vec<(Bucket, Part)> {
+    /// The rows that `files` have lost.
+    pub fn gone(&self, summary: &Summary, files: &[File]) -> Slice {
         let own = |(at, count, history): &(usize, u32, History)| {
-            let (bucket, part) = &parts[*at];
-            part.only(history.rows(*count, deleted_count(part)).collect())
-                .into_iter()
-                .map(|part| (*bucket, part))
+            let file = &files[*at];
+            let parts = summary.part(self.0, file).only(history.rows(*count, file.deleted_rows).collect());
+            parts.into_iter().map(|part| (file.bucket, part))
         };
-        self.0.iter().flat_map(own).collect()
+        Slice::of(self.1.iter().flat_map(own))
     }
 
-    /// `parts` with those rows.
-    pub fn before(&self, parts: &[(Bucket, Part)]) -> Vec<(Bucket, Part)> {
-        let mut parts = parts.to_vec();
-        for (at, count, history) in &self.0 {
+    /// `files` with those rows.
+    pub fn before(&self, summary: &Summary, files: &[File]) -> Slice {
+        let mut parts = summary.parts(self.0, files);
+        for (at, count, history) in &self.1 {
             parts[*at].1 = parts[*at].1.with_deleted(history.rows(0, *count).collect());
         }
-        parts
+        Slice::of(parts)
     }
 }
 
-/// Marks what is deleted of `parts` now, so that a [`Basis`] of them can be corrected later.
-pub async fn mark(summary: &Arc<Summary>, input: usize, mut parts: Vec<&Part>) -> Result<()> {
-    parts.retain(|part| deleted_count(part) > 0);
-    histories(summary, input, parts).await.map(drop)
+/// Marks what is deleted of `files` now, so that a [`Basis`] of them can be corrected later.
+pub async fn mark(summary: &Arc<Summary>, input: usize, mut files: Vec<&File>) -> Result<()> {
+    files.retain(|file| file.deleted_rows > 0);
+    files.sort_unstable_by_key(|file| file.name);
+    files.dedup_by_key(|file| file.name);
+    histories(summary, input, files).await.map(drop)
 }
 
-/// Each has a mark for its part as it is.
-async fn histories(summary: &Arc<Summary>, input: usize, parts: Vec<&Part>) -> Result<Vec<History>> {
-    let keys =
-        Vec::from_iter(parts.iter().map(|part| Key::of(&("history", part.replica(), part.stored_name()))));
-    let loaded = summary.store.load(&keys).await?;
+/// Each has a mark for its file as it is.
+async fn histories(summary: &Arc<Summary>, input: usize, files: Vec<&File>) -> Result<Vec<History>> {
+    let loaded = summary.store.load(&Vec::from_iter(files.iter().map(|file| Key::named(file.name)))).await?;
     let mut histories = Vec::from_iter(loaded.into_iter().map(|bytes| History(bytes.unwrap_or_default())));
-    let behind = (0..parts.len()).filter(|at| !histories[*at].has(parts[*at]));
-    let (behind, own) = (Vec::from_iter(behind.map(|at| (at, parts[at].clone()))), summary.clone());
-    let may_block = behind.iter().any(|(_, part)| part.has_stored_deletes());
+    let behind = (0..files.len()).filter(|at| !histories[*at].has(files[*at]));
+    let behind = Vec::from_iter(behind.map(|at| (at, *files[at], summary.part(input, files[at]))));
+    let (may_block, own) = (behind.iter().any(|(.., part)| part.has_stored_deletes()), summary.clone());
     let mark = move |store: &Store| {
-        for (at, part) in behind {
+        for (at, file, part) in behind {
             let (deleted, history) =
                 (own.driver.replicas().deleted_rows(&part, part.row_range())?, &mut histories[at]);
-            let _alone = MARKING.lock();
-            store.in_memory(keys[at]).into_iter().for_each(|newest| history.0 = newest);
-            if !history.has(&part) {
-                *history = history.with(deleted, part.name().deleted);
-                store.put(keys[at], own.shared(input, history.0.clone()));
+            let (_alone, key) = (MARKING.lock(), Key::named(file.name));
+            store.in_memory(key).into_iter().for_each(|newest| history.0 = newest);
+            if !history.has(&file) {
+                *history = history.with(deleted, file.deleted);
+                store.put(key, own.shared(input, history.0.clone()));
             }
         }
         Ok(histories)
@@ -151,8 +154,8 @@ impl History {
         (marks.as_chunks().0, rows)
     }
 
-    fn has(&self, part: &Part) -> bool {
-        self.digest_at(deleted_count(part)) == Some(part.name().deleted)
+    fn has(&self, file: &File) -> bool {
+        self.digest_at(file.deleted_rows) == Some(file.deleted)
     }
 
     fn digest_at(&self, count: u32) -> Option<u64> {
@@ -210,8 +213,6 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use berth_types::hash::mix;
-
     use super::*;
 
     fn digest(rows: impl IntoIterator<Item = u32>) -> u64 {

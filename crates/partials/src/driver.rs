@@ -6,7 +6,7 @@ use std::sync::Arc;
 use berth_columns::Grain;
 use berth_exec::{Chunks, Request, Reservation};
 use berth_storage::{Contents, Part};
-use berth_types::{Bucket, ColumnRange, PartialCounts, Program, Purges, RuntimeFilter, Scan};
+use berth_types::{Bucket, ColumnRange, PartialCounts, Program, Purges, RuntimeFilter, Scan, SkewSplit};
 
 pub trait Driver: Send + Sync + 'static {
     fn program(&self) -> &Program;
@@ -19,6 +19,12 @@ pub trait Driver: Send + Sync + 'static {
     /// What a scan reads of a bucket, or all that it reads if its table is replicated. `None` if that is nothing.
     fn contents(&self, input: usize, bucket: Bucket) -> Option<&Contents>;
 
+    /// How many buckets the worker reads with all its drivers.
+    fn buckets_of_attempt(&self) -> usize;
+
+    /// If it reads just those rows of one bucket whose keys hash to this. Its contents still have them all.
+    fn skew_split(&self) -> Option<SkewSplit>;
+
     /// The rows and the bytes of an exchange, or zeros for a scan.
     fn received(&self, input: usize) -> [u64; 2];
 
@@ -28,7 +34,7 @@ pub trait Driver: Send + Sync + 'static {
     /// A scan's rows in `slice`.
     fn open_slice(&self, request: Request, slice: &Slice) -> Chunks;
 
-    /// For a scan that is not the program's. It pays no heed to the slice's period.
+    /// For a scan that is not the program's. It pays no heed to the slice's period, or to a skew split.
     fn scan(
         &self,
         scan: &Scan,

@@ -6,7 +6,7 @@
 //!
 //! | Key | Names |
 //! |---|---|
-//! | summary | the sub-plan's bytes, and the description of each of its inputs, less the window's ends |
+//! | summary | the sub-plan's bytes, and the description of each of its inputs, less the window's ends. For a skew split, how it picks its rows |
 //! | slot | the summary, the unit's buckets and slab, those of the window's ends that cut it, and its tables' counts of purges |
 //!
 //! A slot holds one partial, which itself says what it was made of: files, deleted rows, and the other inputs' rows.
@@ -25,6 +25,11 @@ impl Key {
 
     pub fn of_summary(program: &Program, decomposable: &Decomposable) -> Key {
         Key::of(&(decomposable, decomposable.inputs_for_any_window(program)))
+    }
+
+    /// For a name that is a digest already.
+    pub fn named(name: u128) -> Key {
+        Key(name.to_le_bytes())
     }
 
     /// Enough to tell summaries apart in a listing.

@@ -7,14 +7,15 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use berth_storage::{Part, Span};
-use berth_types::{Bucket, ColumnRange, Result, Value};
+use berth_storage::Span;
+use berth_types::{ColumnRange, Result, Value};
 
+use crate::file::File;
 use crate::key::Key;
 use crate::others::{Others, stored_hull};
 use crate::summary::{Summary, decode};
 use crate::teams::Team;
-use crate::units::{Division, SLAB_OVER_UNIT, Unit};
+use crate::units::{Division, SLAB_OVER_UNIT, Unit, cutting_ends};
 
 const RANGES_MAX: u128 = 128;
 
@@ -29,9 +30,10 @@ pub async fn divide(
     let program = summary.driver.program();
     let (column, window) =
         (summary.decomposable.scan_in(program).columns[key], summary.decomposable.window_in(program));
-    let (firm, loose) = others.parts_of_keyed_scan(team).await?;
-    let Some(all) = firm.iter().map(|(_, span)| *span).reduce(Span::join) else {
-        division.leave(loose, window);
+    let (firm, loose) = others.files_of_keyed_scan(team).await?;
+    let Some(all) = firm.iter().map(|file| file.span).reduce(Span::join) else {
+        let rows = loose.iter().map(|file| u64::from(file.rows)).sum();
+        division.leave(loose, rows);
         return Ok(());
     };
     let shift = range_shift(summary, team, &firm, all, rows_min).await?;
@@ -47,28 +49,24 @@ pub async fn divide(
         let range =
             ColumnRange { column, low: Bound::Included(start(at)), high: Bound::Excluded(start(at + 1)) };
         let keys = Span::around(&range);
-        let own = firm.iter().filter(|(_, span)| span.overlaps(&keys));
-        let rows: u64 = own.clone().map(|((_, part), span)| rows_among(part, span, &keys)).sum();
-        let mut parts = Vec::from_iter(own.map(|(part, _)| part.clone()));
-        let mut ends = None;
+        let (mut files, mut ends) =
+            (Vec::from_iter(firm.iter().filter(|it| it.span.overlaps(&keys)).copied()), None);
         if let Some(window) = window {
-            let (times, wanted) =
-                (stored_hull(summary, &parts, &range, vec![window.column]).await?[0], Span::around(window));
-            parts.retain(|_| times.overlaps(&wanted));
-            let (low_cuts, high_cuts) = (times.least < wanted.least, wanted.greatest < times.greatest);
-            ends = Some((low_cuts.then_some(&window.low), high_cuts.then_some(&window.high)));
+            let times = times(summary, &files, &range, window).await?;
+            files.retain(|_| times.overlaps(&Span::around(window)));
+            ends = Some(cutting_ends(window, times));
         }
-        let rows = if parts.is_empty() { 0 } else { rows };
-        parts.extend(loose.iter().cloned());
+        let rows = files.iter().map(|file| file.rows_within(&keys)).sum();
+        files.extend(&loose);
         if rows < rows_min {
             division.rest_rows += rows;
-            division.rest.add_within(parts, range);
+            division.rest.add_within(files, range);
             continue;
         }
         let slot = Key::of(&("keys", summary.key, team, &range, ends));
         division.units.push(Unit {
             team: team.clone(),
-            parts,
+            files,
             rows,
             period: Some(range),
             whole_period: None,
@@ -78,30 +76,25 @@ pub async fn divide(
     Ok(())
 }
 
-/// A range is about as wide as a file. The first run decides, since other windows have other files.
-async fn range_shift(
-    summary: &Summary,
-    team: &Team,
-    firm: &[((Bucket, Part), Span)],
-    all: Span,
-    rows_min: u64,
-) -> Result<u32> {
+/// Those of the rows of `files` in a `range` of keys, or more if the window's ends cut none of them.
+async fn times(summary: &Summary, files: &[File], range: &ColumnRange, window: &ColumnRange) -> Result<Span> {
+    let known = |file| summary.whole_part(summary.decomposable.scan, file).known_span(Some(window.column));
+    let (all, wanted) = (files.iter().map(known).fold(Span::NONE, Span::join), Span::around(window));
+    if wanted.join(all) == wanted { Ok(all) } else { stored_hull(summary, files, range, window.column).await }
+}
+
+/// A range is a little wider than a file, since the row groups on its borders are read twice. The first run decides, since other windows have other files.
+async fn range_shift(summary: &Summary, team: &Team, firm: &[File], all: Span, rows_min: u64) -> Result<u32> {
     let (key, shift_for) =
         (Key::of(&("ranges", summary.key, team, rows_min)), |width: u128| width.max(1).ilog2() + 1);
     let shift = decode(summary.store.load(&[key]).await?.pop().flatten()).unwrap_or_else(|| {
-        let rows: u64 = firm.iter().map(|((_, part), _)| part.stored_rows()).sum();
-        let mut widths = Vec::from_iter(firm.iter().map(|(_, span)| span.width()));
+        let rows: u64 = firm.iter().map(|file| u64::from(file.rows)).sum();
+        let mut widths = Vec::from_iter(firm.iter().map(|file| file.span.width()));
         let usual = *widths.select_nth_unstable(firm.len() / 2).1;
         let ranges = u128::from(rows / (SLAB_OVER_UNIT * rows_min)).max(1);
-        let shift = shift_for((usual / 2).max(all.width() / ranges));
+        let shift = shift_for(usual.max(all.width() / ranges));
         summary.store.put(key, summary.support(&shift));
         shift
     });
     Ok(shift.max(shift_for(all.width() / RANGES_MAX)))
-}
-
-/// If they are spread evenly over its `span`.
-fn rows_among(part: &Part, span: &Span, keys: &Span) -> u64 {
-    let common = Span { least: span.least.max(keys.least), greatest: span.greatest.min(keys.greatest) };
-    (u128::from(part.stored_rows()) * (common.width() + 1) / (span.width() + 1)) as u64
 }

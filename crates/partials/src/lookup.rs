@@ -18,7 +18,7 @@ use crate::partial::{Misses, Partial, Wanted};
 use crate::rows::hold;
 use crate::summary::{Summary, decode};
 use crate::teams::{Team, Teams};
-use crate::units::{self, Division, Rest, Unit};
+use crate::units::{Division, Rest, Stock, Unit};
 
 /// So many partials are read from disk at once, before any memory is reserved for them.
 const LOADED_AT_ONCE: usize = 16;
@@ -44,15 +44,15 @@ pub struct Lookup {
 impl Lookup {
     /// `None` if there would be nothing but the rest.
     pub async fn of(summary: Arc<Summary>) -> Result<Option<Lookup>> {
-        let (rows, rows_min) = units::rows_and_least_that_pay(&summary);
-        let others = (rows >= rows_min).then(|| Others::of(&summary, rows)).flatten();
-        // A large input has changing rows of its own.
-        let Some(others) = others.filter(|others| !others.has_large() || rows >= 2 * rows_min).map(Arc::new)
+        let stock = Stock::of(&summary).await?;
+        let ((rows, changing_buckets), rules) = (stock.rows_and_changing_buckets(), summary.rules);
+        let rows_min = (changing_buckets * rules.changing_bucket_rows_min).max(rules.unit_rows_min);
+        let Some(others) = (rows >= rows_min).then(|| Others::of(&summary, rows)).flatten().map(Arc::new)
         else {
             summary.driver.count(PartialCounts { unkept_rows: rows, ..Default::default() });
             return Ok(None);
         };
-        let Division { units, rest, rest_rows } = divide(&summary, &others).await?;
+        let Division { units, rest, rest_rows } = divide(&summary, &stock, &others).await?;
         let (memory, counts) =
             (summary.driver.reserve(), PartialCounts { unkept_rows: rest_rows, ..Default::default() });
         let mut lookup =
@@ -69,7 +69,7 @@ impl Lookup {
         let (mut units, mut known, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
         for unit in all {
             let (basis, misses) =
-                (Basis::of(unit.named_parts(&self.summary)), Misses::of(&self.summary, &unit));
+                (Basis::of(unit.named_files(&self.summary)), Misses::of(&self.summary, &unit));
             if misses.is_worth_trying(&basis) {
                 units.push(unit);
                 known.push((basis, misses));
@@ -119,15 +119,18 @@ impl Lookup {
     }
 
     async fn correct(&mut self, stale: Vec<(Wanted, Partial)>) -> Result<()> {
-        let is_rest_small = !stale.is_empty() && self.counts.unkept_rows <= EAGER_ROWS_MAX;
-        let rest =
-            is_rest_small.then(|| self.rest.whole_parts()).flatten().map(|slice| self.summary.opener(slice));
-        let (has_rest, mut corrected) = (rest.is_some(), Vec::new().into_iter());
+        let (rest_rows, has_other_run) =
+            (self.counts.unkept_rows, self.counts.hits == 0 || !self.fills.is_empty());
+        let is_rest_small = rest_rows <= EAGER_ROWS_MAX && !(stale.is_empty() && has_other_run);
+        let rest = if is_rest_small { self.rest.slices(&self.summary) } else { Vec::new() };
+        let mut corrected = Vec::new().into_iter();
         // Rows that the query does not read must not fail it. Any other error comes again as the units are computed.
-        if let Ok((all, of_rest)) = correction::correct(&self.summary, &self.others, &stale, rest).await {
+        if let Ok((all, of_rest)) =
+            correction::correct(&self.summary, &self.others, &stale, (rest, rest_rows)).await
+        {
             corrected = all.into_iter();
-            if has_rest && hold(&mut self.memory, of_rest.iter().map(batch_bytes).sum()) {
-                self.rest.replace_whole_parts(of_rest);
+            if is_rest_small && hold(&mut self.memory, of_rest.iter().map(batch_bytes).sum()) {
+                self.rest.replace(of_rest);
             }
         }
         for (wanted, old) in stale {
@@ -145,16 +148,10 @@ impl Lookup {
 
     /// Keeps what a later run needs to correct the fills.
     async fn keep_bases(&self) -> Result<()> {
-        let all = &self.fills;
-        let parts = Vec::from_iter(
-            all.iter().flat_map(|wanted| wanted.unit.named_parts(&self.summary)).map(|(_, part)| part),
-        );
-        deletions::mark(&self.summary, self.summary.decomposable.scan, parts).await?;
-        for wanted in all {
-            self.others.keep(&wanted.others);
-            self.others.mark(&wanted.others).await?;
-        }
-        Ok(())
+        let files = self.fills.iter().flat_map(|wanted| wanted.unit.named_files(&self.summary)).collect();
+        deletions::mark(&self.summary, self.summary.decomposable.scan, files).await?;
+        self.fills.iter().for_each(|wanted| self.others.keep(&wanted.others));
+        self.others.mark(&self.fills.iter().map(|wanted| &wanted.others).collect::<Vec<_>>()).await
     }
 
     fn hit(&mut self, Wanted { unit, misses, .. }: &Wanted, pages: Vec<Bytes>, cost_us: u32) {
@@ -191,7 +188,7 @@ impl Lookup {
     }
 }
 
-async fn divide(summary: &Arc<Summary>, others: &Others) -> Result<Division> {
+async fn divide(summary: &Arc<Summary>, stock: &Stock<'_>, others: &Others) -> Result<Division> {
     let known = Teams::load(&summary.store, summary.driver.program()).await?;
     let ((teams, left), mut division) = (known.cover(&summary.buckets), Division::default());
     // Under its own key, a summary has the rows that its units were found to need.
@@ -203,7 +200,7 @@ async fn divide(summary: &Arc<Summary>, others: &Others) -> Result<Division> {
         units_before = division.units.len();
         match summary.decomposable.key {
             Some(key) => keyed::divide(&mut division, (summary, others), team, key, rows_min).await?,
-            None => division.add(summary, team, rows_min, is_costly).await?,
+            None => division.add((summary, stock), team, rows_min, is_costly).await?,
         }
     }
     if division.units.len() > units_before {

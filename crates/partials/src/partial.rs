@@ -19,6 +19,8 @@ const REWRITE_AFTER: Duration = Duration::from_secs(120);
 const TRIAL_EVERY: u32 = 8;
 /// Beside what its rows allow.
 const SPARE_BYTES: usize = 4 << 10;
+/// A whole table, such as a dimension, is asked for alike by many dashboards and windows. So it may take so many times the room.
+const WITHOUT_WINDOW: f64 = 4.0;
 
 #[derive(Serialize, Deserialize)]
 pub struct Partial {
@@ -57,7 +59,8 @@ impl Partial {
 
 impl Wanted {
     pub fn bytes_max(&self, summary: &Summary) -> usize {
-        let for_rows = (self.unit.rows as f64 / summary.rules.rows_for_each_byte) as usize;
+        let allowance = if summary.decomposable.window.is_none() { WITHOUT_WINDOW } else { 1.0 };
+        let for_rows = (self.unit.rows as f64 * allowance / summary.rules.rows_for_each_byte) as usize;
         for_rows.saturating_add(SPARE_BYTES).min(summary.store.record_bytes_max())
     }
 

@@ -35,8 +35,8 @@ enum Abandoned {
 }
 
 pub fn read(Lookup { summary, others, hits, fills, rest, mut memory, counts }: Lookup) -> Batches {
-    let (of_rest, rest) = rest.finish();
-    let mut states = states(&summary, &others, &fills, rest.collect(), counts);
+    let mut states = states(&summary, &others, &fills, rest.slices(&summary), counts);
+    let of_rest = rest.into_states();
     let mut drafts = Vec::from_iter(fills.into_iter().map(|wanted| Draft::new(&summary, wanted)));
     let (mut spent, rows) = (Duration::ZERO, counts.admitted_rows + counts.unkept_rows);
     let computed = stream::poll_fn(move |context| {
@@ -73,7 +73,7 @@ fn states(
 ) -> SlicedStates {
     let (rows, met) =
         (counts.admitted_rows + counts.unkept_rows, Vec::from_iter(fills.iter().map(|it| &it.others)));
-    let slices = fills.iter().map(|wanted| wanted.unit.slice()).chain(rest);
+    let slices = fills.iter().map(|wanted| wanted.unit.slice(summary)).chain(rest);
     let (mut slices, mut runs) = (slices.map(|slice| summary.opener(slice)), Vec::new());
     // A run for each unit has small tables, however large a bucket is. But it visits a joined table's files again.
     let would_spill = counts.hit_rows <= rows

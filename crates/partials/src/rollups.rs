@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_storage::{Contents, DerivedFile, Overlap, Part, PartName, Store, disk_error, segment};
+use berth_storage::{Contents, DerivedFile, Part, PartName, Span, Store, disk_error, segment};
 use berth_types::{Code, Purges, ReplicaKey, Result, RollupId, Scan, Table};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -105,7 +105,9 @@ impl Rollups {
     pub fn divide(&self, rollup: RollupId, buckets: &[Contents], scan: &Scan) -> [Arc<[Contents]>; 2] {
         let times =
             || scan.ranges.iter().filter(|range| scan.definitions[&range.column].kind.arrow().is_temporal());
-        let is_wanted = |part: &Part| times().all(|range| part.overlap(range) != Overlap::None);
+        let is_wanted = |part: &Part| {
+            times().all(|range| part.known_span(Some(range.column)).overlaps(&Span::around(range)))
+        };
         let divide = |contents: &Contents| {
             let (mut stored, mut others) = (Vec::new(), Vec::new());
             let sections = contents.for_scans().parts().filter(|part| is_wanted(part));

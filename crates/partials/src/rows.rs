@@ -1,6 +1,7 @@
 //! A few rows of an input that are held in memory: naming them, comparing them, and finding them by key.
 
 use std::num::Wrapping;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -126,6 +127,11 @@ pub fn integers(column: &dyn Array) -> Vec<i64> {
     Numbers::of(column).expect("a link is between integers").values()
 }
 
+/// `keys` ascend.
+pub fn has_any(keys: &[i64], range: RangeInclusive<i64>) -> bool {
+    keys.get(keys.partition_point(|key| key < range.start())).is_some_and(|key| key <= range.end())
+}
+
 /// Clears the flags of the rows whose integer in `column` is NULL, or does not pass.
 pub fn require(flags: &mut [bool], column: &dyn Array, passes: impl Fn(i64) -> bool) {
     flags.iter_mut().zip(integers(column)).for_each(|(flag, value)| *flag &= passes(value));
@@ -136,6 +142,7 @@ pub fn filter(batch: &RecordBatch, flags: Vec<bool>) -> Result<RecordBatch> {
     filter_record_batch(batch, &BooleanArray::from(flags)).map_err(Error::internal)
 }
 
+/// No row is named twice, and they may come in any order.
 pub fn take(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     if rows.len() == batch.num_rows() {
         return Ok(batch.clone());

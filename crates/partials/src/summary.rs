@@ -5,7 +5,7 @@ use std::sync::Arc;
 use berth_exec::{Chunks, Open, Request, Steps};
 use berth_storage::Part;
 use berth_types::{
-    Bucket, Caching, Decomposable, Input, PartialCounts, Purges, RuntimeFilter, UNIT_ROWS_MIN,
+    Bucket, Caching, Decomposable, Input, PartialCounts, Purges, RuntimeFilter, SplitBy, UNIT_ROWS_MIN,
 };
 use bytes::Bytes;
 use serde::Serialize;
@@ -50,6 +50,8 @@ pub struct Rules {
     pub small_input_rows_max: u64,
     /// Whether a part is likely to outlast the next seals.
     pub is_lasting: fn(&Part) -> bool,
+    /// Such rules sort files in another way.
+    pub is_for_tests: bool,
 }
 
 impl Rules {
@@ -62,6 +64,7 @@ impl Rules {
         touched_gain_min: 32,
         small_input_rows_max: 16_384,
         is_lasting: Part::is_large,
+        is_for_tests: false,
     };
     /// What has run before with this very window is likelier to pay for its first partials.
     const REPEATED: Rules = Rules { changing_bucket_rows_min: 6144, ..Rules::USUAL };
@@ -74,6 +77,7 @@ impl Rules {
         touched_gain_min: 1,
         small_input_rows_max: 64,
         is_lasting: |part| part.stored_rows() >= 16,
+        is_for_tests: true,
     };
 
     /// Whether the next commits will merge it into others.
@@ -104,6 +108,8 @@ impl Summary {
             _ => Rules::USUAL,
         };
         let origin = Arc::new(Origin { summary: key.short(), tables });
+        let shares = Vec::from_iter(decomposable.inputs.clone().filter_map(|input| share(&*driver, input)));
+        let key = if shares.is_empty() { key } else { Key::of(&(key, shares)) };
         Summary { store, driver, steps, decomposable, buckets, key, rules, origin }
     }
 
@@ -141,7 +147,7 @@ impl Summary {
     /// Names what is read of an input, and its types.
     pub fn described(&self, index: usize) -> Key {
         match self.input(index) {
-            Input::Scan(scan) => Key::of(scan),
+            Input::Scan(scan) => Key::of(&(scan, share(&*self.driver, index))),
             Input::Exchange { .. } | Input::Files(_) => Key::of(&(self.key, index)),
         }
     }
@@ -167,6 +173,14 @@ impl Summary {
         self.driver.count(counts);
         self.store.count(self.origin.summary, self.decomposable.scan_in(self.driver.program()).table, counts);
     }
+}
+
+/// Names the rows that a skew split has of an input, unless those are all. The operators above the sub-plan have a say in
+/// which columns are hashed, and in which way.
+fn share(driver: &dyn Driver, input: usize) -> Option<impl Serialize + use<>> {
+    let (split, program) = (driver.skew_split()?, driver.program());
+    let by = program.split_by(input);
+    (*by != SplitBy::Repeat).then(|| (split, input, by.clone(), program.is_split_in_scans()))
 }
 
 /// With no room to spare, which nothing would count.

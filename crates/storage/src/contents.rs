@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use berth_types::SegmentId;
 use berth_types::hash::mix;
@@ -18,6 +19,8 @@ use crate::zone::Zone;
 
 /// See [`Part::is_large`].
 pub(crate) const LARGE_BYTES: u64 = 1 << 20;
+
+static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1);
 
 /// The rows of one bucket at one head. It exists only if every link down to the empty head does, with all
 /// their segments, so having one proves that it is complete. The segments stay readable while it lives,
@@ -36,6 +39,7 @@ pub(crate) struct Layer {
     pub parts: SmallVec<[Part; 2]>,
     pub below: Contents,
     bytes: u64,
+    serial: u64,
     /// Of all its parts with their bitmaps, and its traces.
     digest: u64,
     /// So many of its first parts are sealed files whose rows skew splits divide by position.
@@ -182,6 +186,11 @@ impl Contents {
         self.top().map_or(0, |layer| layer.bytes)
     }
 
+    /// While the process runs, contents have the same one only if they have the same parts in the same order.
+    pub fn serial(&self) -> u64 {
+        self.top().map_or(0, |layer| layer.serial)
+    }
+
     /// `segments` only add rows.
     pub(crate) fn with(&self, segments: impl Iterator<Item = Arc<Segment>>) -> Contents {
         self.under(segments.map(|segment| Part::new(segment, None)).collect(), None)
@@ -221,8 +230,17 @@ impl Contents {
         let digest = digests.fold(self.digest().0, u64::wrapping_add);
         let is_derived = traces.is_some() || self.is_derived();
         let below = Contents { top: self.top.clone(), rows: self.rows, for_scans: None };
-        let top =
-            Some(Arc::new(Layer { parts, below, bytes, digest, is_derived, traces, positional_files: 0 }));
+        let serial = NEXT_SERIAL.fetch_add(1, Relaxed);
+        let top = Some(Arc::new(Layer {
+            parts,
+            below,
+            bytes,
+            serial,
+            digest,
+            is_derived,
+            traces,
+            positional_files: 0,
+        }));
         Contents { top, rows, for_scans: None }
     }
 

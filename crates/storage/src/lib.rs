@@ -91,7 +91,7 @@ pub use log::disk_error;
 pub use log::files::Temporary;
 pub use log::frame::FORMAT_VERSION;
 pub use log::owner::Owner;
-pub use part::{Overlap, PartName, StoredName};
+pub use part::{PartName, StoredName};
 pub use reclaim::ScrubCursor;
 pub use reserve::Purpose;
 pub use scan::{RowGroup, Scanner, Widener};

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{ColumnRange, ReplicaKey, Scan, SegmentId};
+use berth_types::{ReplicaKey, Scan, SegmentId};
 use roaring::RoaringBitmap;
 use serde::Serialize;
 
@@ -39,17 +39,6 @@ pub struct StoredName {
     /// Of the segment's bytes: a copy of a merged one that replaces it may have the rows in another order.
     pub(crate) checksum: u32,
     pub(crate) section: Section,
-}
-
-/// How a part's values that are not NULL may lie in a range.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Overlap {
-    None,
-    /// An end that does not *cut* the part leaves none of its values out, and so makes no difference to it.
-    Some {
-        low_cuts: bool,
-        high_cuts: bool,
-    },
 }
 
 impl Part {
@@ -155,17 +144,6 @@ impl Part {
             .group_range()
             .map(|index| Part { section: Section { index: index as u16, count }, ..part.clone() });
         each.filter(|group| group.live_rows() > 0).collect()
-    }
-
-    /// `range` is of a column of numbers or times: the zones of text are not exact.
-    pub fn overlap(&self, range: &ColumnRange) -> Overlap {
-        let (own, range) = (self.known_zone(range.column), Zone::around(range));
-        match own.overlaps(&range) {
-            true => {
-                Overlap::Some { low_cuts: own.least < range.least, high_cuts: range.greatest < own.greatest }
-            }
-            false => Overlap::None,
-        }
     }
 
     /// False only if `scan` reads none of its rows.

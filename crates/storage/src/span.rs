@@ -70,16 +70,4 @@ impl Part {
         };
         joined().unwrap_or(Zone::ALL).into()
     }
-
-    /// About how many of its stored rows are in `range`, if they are spread evenly.
-    pub fn rows_within(&self, range: &ColumnRange) -> u64 {
-        let own = self.known_zone(range.column);
-        let [inside, all] =
-            [own.meet(Zone::around(range)), own].map(|zone| Span::from(zone).width() as f64 + 1.0);
-        if own == Zone::ALL {
-            self.stored_rows()
-        } else {
-            (self.stored_rows() as f64 * (inside / all)) as u64
-        }
-    }
 }

@@ -406,9 +406,23 @@ impl Program {
         self.split.as_ref().map_or(&SplitBy::Repeat, |split| &split.by_input[input])
     }
 
-    /// Whether a few skew splits of it can each have a summary: the scans that have one may be divided in any way, and no
-    /// other input is divided.
+    /// Whether a few skew splits of it can each have a summary, in one of the next two ways.
     pub fn splits_keep_summaries(&self) -> bool {
+        self.splits_by_files() || self.splits_by_keys()
+    }
+
+    /// The inputs that are divided all go by their values, so a split has the same rows on every run.
+    pub fn splits_by_keys(&self) -> bool {
+        let suits = |input: usize| match self.split_by(input) {
+            SplitBy::By(_) => true,
+            SplitBy::Repeat => self.decomposable.iter().all(|it| it.scan != input),
+            SplitBy::Rows(_) => false,
+        };
+        !self.decomposable.is_empty() && (0..self.inputs.len()).all(suits)
+    }
+
+    /// The scans that have a summary may be divided in any way, and no other input is divided.
+    pub fn splits_by_files(&self) -> bool {
         let suits = |input: usize| {
             let summarised = self.decomposable.iter().find(|it| it.scan == input);
             match self.split_by(input) {

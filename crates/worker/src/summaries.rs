@@ -69,7 +69,7 @@ pub fn route(store: Arc<Store>, router: &mut Router) {
 pub async fn keep_up(worker: Arc<Resources>) {
     let mut has_failed = false;
     loop {
-        tokio::time::sleep(UPKEEP_EVERY).await;
+        _ = tokio::time::timeout(UPKEEP_EVERY, worker.summaries.filling()).await;
         let worker = worker.clone();
         let upkeep = move || {
             worker

@@ -1,7 +1,9 @@
 //! The *other* inputs of a sub-plan: those that its scan is joined with. A partial says which of their rows it met, in
 //! a way that lets a later run find the rows that have changed, and read the inputs as they were.
 
+mod changed;
 mod large;
+mod narrowing;
 mod small;
 
 use std::sync::Arc;
@@ -9,15 +11,18 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use berth_exec::{Chunks, Open, Request, Reservation};
 use berth_storage::{Contents, Part, Span};
-use berth_types::{Bucket, Error, Input, JoinLink, KeySet, Result};
+use berth_types::{Bucket, Error, Input, JoinLink, Result, Test};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+pub use self::changed::Changed;
 pub use self::large::stored_hull;
-use self::large::{Large, Met, Parts};
+use self::large::{Files, Large, Met};
+use self::narrowing::{Placed, main_link, narrow};
 use self::small::{PIECE_ROWS_MAX, WRITTEN_ROWS_MAX};
 use crate::deletions;
 use crate::driver::Slice;
+use crate::file::File;
 use crate::key::Key;
 use crate::rows;
 use crate::summary::{Summary, decode};
@@ -58,43 +63,6 @@ pub type Past = Vec<Arc<Changed>>;
 /// Spares units that met the same small inputs finding their changes again.
 pub type KnownPasts = Vec<([Key; 2], Option<Past>)>;
 
-pub struct Changed {
-    pub input: usize,
-    /// Those that it has gained or lost.
-    pub rows: Vec<RecordBatch>,
-    /// Theirs, by the scan's columns.
-    pub keys: Vec<(usize, Arc<KeySet>)>,
-    /// Together, these two are the input as it was.
-    old_pieces: Vec<RecordBatch>,
-    old_files: Slice,
-    /// Of a large input: the rows that it had beside those that its firm files still have.
-    pub former: Option<RecordBatch>,
-}
-
-impl Changed {
-    /// `None` if it cannot be told which of the scan's rows these `rows` bear on.
-    fn new(
-        input: usize,
-        links: &[JoinLink],
-        rows: Vec<RecordBatch>,
-        old_pieces: Vec<RecordBatch>,
-        old_files: Slice,
-    ) -> Option<Changed> {
-        let set = |link: &JoinLink| {
-            let keys = match link.bitmap {
-                Some(bitmap) => rows::flipped_keys(&rows::concat(&rows).ok()?, link.column, bitmap).ok()?,
-                None => rows.iter().flat_map(|batch| rows::integers(batch.column(link.column))).collect(),
-            };
-            Some((link.scan_column, Arc::new(KeySet::exactly(keys)?)))
-        };
-        if links.is_empty() || rows::count(&rows) == 0 {
-            return None;
-        }
-        let keys = links.iter().map(set).collect::<Option<_>>()?;
-        Some(Changed { input, rows, keys, old_pieces, old_files, former: None })
-    }
-}
-
 impl Others {
     /// `None` if one of them cannot be named, or is not worth it beside so many rows of the scan.
     pub fn of(summary: &Arc<Summary>, scan_rows: u64) -> Option<Others> {
@@ -103,6 +71,8 @@ impl Others {
         for input in decomposable.inputs.clone().filter(|input| *input != decomposable.scan) {
             let links = others.links(input);
             let Input::Scan(scan) = summary.input(input) else {
+                // By what the worker scans, since the number of its drivers changes from run to run.
+                let scan_rows = scan_rows * driver.buckets_of_attempt() as u64 / buckets.len().max(1) as u64;
                 let rows_max = (scan_rows / SCANNED_FOR_EACH_NAMED).clamp(WRITTEN_ROWS_MAX, PIECE_ROWS_MAX);
                 (small::as_rows(driver.received(input)) <= rows_max).then(|| others.small.push(input))?;
                 continue;
@@ -115,28 +85,24 @@ impl Others {
                 if links.is_empty() || scan.replicated { PIECE_ROWS_MAX } else { rules.small_input_rows_max };
             match buckets.iter().all(|bucket| rows_in(bucket) <= rows_max) {
                 true => others.small.push(input),
-                false => others.large.push(Large::new(input, links)),
+                false => others.large.push(Large::new(summary, input, links)),
             }
         }
         let input = decomposable.scan;
         let link = |key| JoinLink { input, column: key, scan_column: key, bitmap: None };
-        others.large.extend(decomposable.key.map(|key| Large::new(input, vec![link(key)])));
+        others.large.extend(decomposable.key.map(|key| Large::new(summary, input, vec![link(key)])));
         Some(others)
     }
 
-    /// In these buckets: the firm ones with the spans of their keys, and the loose ones.
-    pub async fn parts_of_keyed_scan(
-        &self,
-        buckets: &[Bucket],
-    ) -> Result<(Vec<((Bucket, Part), Span)>, Vec<(Bucket, Part)>)> {
-        let Parts { firm, loose } = self.large.last().expect("it is keyed").parts(&self.summary).await?;
-        let is_own = |(bucket, _): &(Bucket, Part)| buckets.binary_search(bucket).is_ok();
-        let with_span = |(part, spans): &((Bucket, Part), Vec<Span>)| {
-            let (least, greatest) = spans[0].integers().into_inner();
-            (part.clone(), Span { least: least.into(), greatest: greatest.into() })
+    /// In these buckets: the firm ones, whose spans are of 64 bits, and the loose ones.
+    pub async fn files_of_keyed_scan(&self, buckets: &[Bucket]) -> Result<(Vec<File>, Vec<File>)> {
+        let Files { firm, loose } = self.large.last().expect("it is keyed").files(&self.summary).await?;
+        let is_own = |file: &&File| buckets.binary_search(&file.bucket).is_ok();
+        let fitted = |file: &File| {
+            let (least, greatest) = file.span.integers().into_inner();
+            File { span: Span { least: least.into(), greatest: greatest.into() }, ..*file }
         };
-        let firm = firm.iter().filter(|(part, _)| is_own(part)).map(with_span);
-        Ok((firm.collect(), loose.iter().filter(|part| is_own(part)).cloned().collect()))
+        Ok((firm.iter().filter(is_own).map(fitted).collect(), loose.iter().filter(is_own).copied().collect()))
     }
 
     /// One for each unit. `None` if they do not fit in memory.
@@ -171,6 +137,11 @@ impl Others {
         self.large.iter().any(|large| large.input != self.summary.decomposable.scan)
     }
 
+    /// Whether a run over few rows of the scan reads their keys first.
+    pub fn may_narrow(&self) -> bool {
+        self.summary.decomposable.links.iter().any(|link| self.rows_of(link.input) >= NARROWED_ROWS_MIN)
+    }
+
     /// Keeps the list of pieces that a later run needs to find its [`Past`].
     pub fn keep(&self, Present { name, pieces, .. }: &Present) {
         if !pieces.is_empty() && !self.summary.store.touch(name.small) {
@@ -179,10 +150,10 @@ impl Others {
     }
 
     /// And the deleted rows of firm files. Finding a [`Past`] has done that.
-    pub async fn mark(&self, present: &Present) -> Result<()> {
-        for (large, met) in self.large.iter().zip(&present.met) {
-            deletions::mark(&self.summary, large.input, met.firm.iter().map(|(_, part)| part).collect())
-                .await?;
+    pub async fn mark(&self, all: &[&Present]) -> Result<()> {
+        for (at, large) in self.large.iter().enumerate() {
+            let files = Vec::from_iter(all.iter().flat_map(|present| &present.met[at].firm));
+            deletions::mark(&self.summary, large.input, files).await?;
         }
         Ok(())
     }
@@ -264,10 +235,24 @@ impl Others {
                 // A correction's rows are in memory, so their keys cost little to find.
                 let pays =
                     past.is_some() || summary.input(index).is_partitioned() && !others.small.contains(&index);
-                if let Some(slices) = few.filter(|_| pays && others.rows_of(index) >= NARROWED_ROWS_MIN) {
-                    large::narrow(summary, &others.links(index), &mut request, &slices).await?;
+                let (past, mut placed) = (past.unwrap_or_default(), None);
+                let changed = past.iter().find(|changed| changed.input == index);
+                let large = others.large.iter().find(|large| large.input == index);
+                let large = large.filter(|_| changed.is_none() && summary.input(index).is_partitioned());
+                if let Some(slices) = few.filter(|_| pays && others.rows_of(index) >= NARROWED_ROWS_MIN)
+                    && let Some(link) = main_link(summary, &others.links(index))
+                {
+                    placed = narrow(summary, link, &mut request, &slices, large.is_some()).await?;
                 }
-                Ok(others.open(request, &past.unwrap_or_default()))
+                match (changed, large.zip(placed)) {
+                    (Some(changed), _) => others.open_as_it_was(request, changed),
+                    (None, Some((large, placed))) => others.open_near(request, large, &placed).await,
+                    (None, None) => {
+                        let own =
+                            &summary.buckets[request.morsel.clone().unwrap_or(0..summary.buckets.len())];
+                        Ok(summary.driver.open(request, own))
+                    }
+                }
             };
             stream::once(opened).try_flatten().boxed()
         })
@@ -301,7 +286,7 @@ impl Others {
     /// Whether units that have so many `rows` and have `met` these would read little twice, if each had such a run.
     pub fn suit_a_run_for_each(&self, met: &[&Present], rows: u64) -> bool {
         let is_divided = |(at, Large { input, .. }): (usize, &Large)| {
-            let visited = met.iter().flat_map(|own| &own.met[at].firm).map(|(_, part)| part.stored_rows());
+            let visited = met.iter().flat_map(|own| &own.met[at].firm).map(|file| u64::from(file.rows));
             // Runs share their tables of the others.
             self.summary.input(*input).is_partitioned()
                 && visited.sum::<u64>() <= VISITS_MAX * self.rows_of(*input)
@@ -317,15 +302,28 @@ impl Others {
         &self.small
     }
 
-    fn open(&self, request: Request, past: &Past) -> Chunks {
-        let Summary { driver, buckets, .. } = &*self.summary;
-        let Some(changed) = past.iter().find(|changed| changed.input == request.index) else {
-            let own = &buckets[request.morsel.clone().unwrap_or(0..buckets.len())];
-            return driver.open(request, own);
+    fn open_as_it_was(&self, request: Request, changed: &Changed) -> Result<Chunks> {
+        let wanted = |piece: &RecordBatch| {
+            let mut flags = vec![true; piece.num_rows()];
+            for filter in &request.runtime_filters {
+                let column =
+                    piece.columns().get(filter.column).filter(|it| it.data_type().is_signed_integer());
+                if let Some((column, Test::Among(keys))) = column.map(|column| (column, &filter.test)) {
+                    rows::require(&mut flags, column, keys.tester());
+                }
+            }
+            rows::filter(piece, flags)
         };
-        let files =
-            (!changed.old_files.buckets.is_empty()).then(|| driver.open_slice(request, &changed.old_files));
-        rows::chunks(changed.old_pieces.clone()).chain(stream::iter(files).flatten()).boxed()
+        let pieces = changed.old_pieces.iter().map(wanted).collect::<Result<Vec<_>>>()?;
+        let pieces = rows::chunks(vec![rows::concat(&pieces)?]);
+        Ok(pieces.chain(self.summary.driver.open_slice(request, &changed.old_files)).boxed())
+    }
+
+    /// Just the files that may have these keys. A row of one bucket meets none of another.
+    async fn open_near(&self, request: Request, large: &Large, keys: &Placed) -> Result<Chunks> {
+        let (summary, Files { firm, loose }) = (&self.summary, large.files(&self.summary).await?);
+        let near = Vec::from_iter(firm.iter().chain(loose).filter(|file| keys.may_meet(file)).copied());
+        Ok(summary.driver.open_slice(request, &summary.slice(large.input, &near)))
     }
 
     fn rows_of(&self, input: usize) -> u64 {

@@ -104,7 +104,7 @@ pub async fn differing(
 }
 
 /// A copy, since the encoder leaves room to spare.
-fn encode(rows: &RecordBatch) -> Result<Bytes> {
+pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     Ok(Bytes::copy_from_slice(&berth_exchange::encode(rows)?))
 }
 

@@ -19,17 +19,19 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use berth_exec::Reservation;
-use berth_types::{Error, PartialCounts, Purges, Result, SummaryStatus, TableId};
+use berth_types::{Bucket, Error, PartialCounts, Purges, Result, SummaryStatus, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
 use self::disk::Budget;
 pub(crate) use self::disk::{Disk, remove};
 pub(crate) use self::pack::{Origin, Record};
+use crate::file::{By, Shelf, Shelves};
 use crate::key::Key;
 
 /// What a record in memory takes beside its bytes: its place in the table, its links and its allocations.
@@ -39,6 +41,9 @@ const USUAL_RECORD_BYTES: usize = 4 << 10;
 const RECORD_BYTES_MAX: usize = 4 << 20;
 /// So that one large record cannot flush many dashboards.
 const RECORDS_MIN: usize = 32;
+/// A record with more for each microsecond that it saves leaves the last of the room for unwritten ones to the others. A first
+/// borrowing makes megabytes in a second, and would otherwise crowd out the partials of that very query.
+const BULKY_BYTES_A_US: usize = 4;
 const SHARDS: usize = 4;
 /// The summaries whose use is counted.
 const LISTED_MAX: usize = 16_384;
@@ -49,11 +54,14 @@ pub struct Store {
     /// What those were made of.
     tables_in_memory: Mutex<FxHashSet<Purges>>,
     unwritten: Mutex<Unwritten>,
+    filling: Notify,
+    /// Under a feed they are soon outdated, so none outlasts the next upkeep.
+    shelves: Mutex<Shelves>,
     disk: Disk,
     listed: Cache<u64, Arc<Mutex<SummaryStatus>>>,
     /// Of the worker's memory for queries. It grows with the records, so a store that is not used costs none.
     reservation: Mutex<Reservation>,
-    /// Half is for records in memory, and a quarter each for unwritten ones and for the index of those on disk.
+    /// Half is for records in memory, and a quarter for the index of those on disk, and a quarter for unwritten ones and shelves.
     memory_bytes_max: usize,
     /// For digests of rows, so that no client can aim two sets of them at one. It is a record too.
     seed: u64,
@@ -96,6 +104,8 @@ impl Store {
             memory: Cache::with_options(options, ByBytes, Default::default(), Default::default()),
             tables_in_memory: Mutex::default(),
             unwritten: Mutex::default(),
+            filling: Notify::new(),
+            shelves: Mutex::default(),
             disk,
             listed: Cache::new(LISTED_MAX),
             reservation: Mutex::new(reservation),
@@ -113,9 +123,15 @@ impl Store {
         self.disk.index.lock().disk_bytes()
     }
 
+    /// Returns once so much is unwritten that the next upkeep should not wait for its time.
+    pub async fn filling(&self) {
+        self.filling.notified().await
+    }
+
     /// Blocks. Writes what is new, keeps within `disk_bytes`, and erases all that was made of a table which
     /// `is_purged` since.
     pub fn upkeep(&self, disk_bytes: u64, is_purged: &dyn Fn(&Purges) -> bool) -> io::Result<()> {
+        drop(std::mem::take(&mut *self.shelves.lock()));
         if self.tables_in_memory.lock().extract_if(is_purged).count() > 0 {
             self.memory.retain(|_, record| !record.origin.tables.iter().any(is_purged));
         }
@@ -213,6 +229,17 @@ impl Store {
         fits
     }
 
+    pub(crate) fn shelf(&self, place: &(TableId, Bucket, By, bool), serial: u64) -> Option<Arc<Shelf>> {
+        self.shelves.lock().get(place, serial)
+    }
+
+    pub(crate) fn shelve(&self, place: (TableId, Bucket, By, bool), shelf: Arc<Shelf>) {
+        let bytes = self.shelves.lock().bytes() + shelf.bytes();
+        if bytes <= self.memory_bytes_max / 8 && self.reserve(shelf.bytes()) {
+            self.shelves.lock().insert(place, shelf);
+        }
+    }
+
     /// Runs `work` off the threads that queries run on.
     pub(crate) async fn blocking<T: Send + 'static>(
         self: &Arc<Self>,
@@ -223,10 +250,15 @@ impl Store {
     }
 
     fn write_behind(&self, key: Key, record: Record) {
+        let room = (self.memory_bytes_max / 4).saturating_sub(self.shelves.lock().bytes());
+        let is_bulky = record.bytes.len() > BULKY_BYTES_A_US * record.cost_us as usize;
         let unwritten = &mut *self.unwritten.lock();
-        if unwritten.bytes + weight(&record) <= self.memory_bytes_max / 4 {
-            unwritten.bytes += weight(&record);
-            unwritten.bytes -= unwritten.records.insert(key, record).as_ref().map_or(0, weight);
+        let (before, after) = (unwritten.bytes, unwritten.bytes + weight(&record));
+        if after <= if is_bulky { room / 4 * 3 } else { room } {
+            unwritten.bytes = after - unwritten.records.insert(key, record).as_ref().map_or(0, weight);
+            if (before..unwritten.bytes).contains(&(room / 4)) {
+                self.filling.notify_one();
+            }
         }
     }
 
@@ -234,7 +266,8 @@ impl Store {
     fn reserve(&self, more: usize) -> bool {
         let (unwritten_bytes, index_bytes) =
             ({ self.unwritten.lock().bytes }, { self.disk.index.lock().memory_bytes() });
-        let wanted = self.memory.weight() as usize + unwritten_bytes + index_bytes + more;
+        let shelved_bytes = self.shelves.lock().bytes();
+        let wanted = self.memory.weight() as usize + unwritten_bytes + index_bytes + shelved_bytes + more;
         let mut reservation = self.reservation.lock();
         let held = reservation.bytes();
         reservation.shrink(held.saturating_sub(wanted));

@@ -3,6 +3,7 @@ use std::path::Path;
 
 use berth_exec::Memory;
 use berth_types::hash::mix;
+use futures::FutureExt;
 
 use super::*;
 
@@ -67,6 +68,18 @@ async fn what_saves_most_for_its_bytes_stays_within_the_budget() {
     assert_eq!((present(&restarted, 0..100).await, present(&restarted, 100..1000).await), (100, 0));
     store.upkeep(0, &|_| false).unwrap();
     assert!(files(folder.path()).is_empty());
+}
+
+#[tokio::test]
+async fn a_flood_of_bulky_records_calls_for_an_upkeep_and_leaves_room_for_partials() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path(), "");
+    assert!(store.filling().now_or_never().is_none());
+    (100..40_000).for_each(|number| put(&store, number, 0, 1));
+    (0..100).for_each(|number| put(&store, number, 0, 10_000));
+    assert!(store.filling().now_or_never().is_some());
+    store.upkeep(ROOMY, &|_| false).unwrap();
+    assert_eq!(present(&open(folder.path(), ""), 0..100).await, 100);
 }
 
 #[tokio::test]

@@ -26,6 +26,10 @@ use crate::tree::{Aggregate, Col, Columns, Node, Op, Phase, Scan, Side, Tree};
 const ROWS_MIN: f64 = 8192.0;
 /// Each part of the scan has most of the groups again, so a summary is several times the size of the result.
 const ROWS_PER_VALUE_MIN: f64 = 16.0;
+/// A worker keeps a byte for every two rows, and a group takes some tens in each of several partials. To find out that they
+/// do not fit costs little only if they are few.
+const ROWS_PER_GROUP_MIN: f64 = 256.0;
+const FEW_GROUPS_MAX: f64 = 32_768.0;
 
 /// The way from an aggregate's input down to the scan over which it is decomposable.
 pub struct Path<'a> {
@@ -73,6 +77,11 @@ impl<'a> Path<'a> {
             require(rows >= ROWS_MIN, "it reads few rows")?;
             require(
                 values(aggregate, below, columns) * ROWS_PER_VALUE_MIN <= rows,
+                "it has too many groups or values",
+            )?;
+            let groups = below.estimate.groups(&aggregate.groups).min(below.rows());
+            require(
+                groups <= FEW_GROUPS_MAX.max(rows / ROWS_PER_GROUP_MIN),
                 "it has too many groups or values",
             )?;
         }

@@ -1,4 +1,4 @@
-//! Skew splits that keep summaries (journal/little-memory.md).
+//! Skew splits by rows that keep summaries (journal/little-memory.md).
 //!
 //! A partial is of whole files. So the few splits of a fragment with a summary take a bucket's sealed files in turn, and
 //! the first takes its tail. Each then reads its files as if they were the whole bucket.
@@ -6,7 +6,7 @@
 //! Invariant: all of a bucket's splits go this way, or none does. That depends only on the program, the seals, the
 //! fragment's use of summaries and the number of splits, which its attempts share.
 
-use berth_storage::{Contents, Overlap, Part};
+use berth_storage::{Contents, Part, Span};
 use berth_types::{Assignment, Caching, Decomposable, Program, SkewSplit};
 
 use super::{Attempt, LocalInput};
@@ -25,8 +25,11 @@ impl Attempt {
                 let LocalInput::Buckets(buckets, contents) = &inputs[summarised.scan] else { return None };
                 let at = buckets.binary_search(&partition).ok()?;
                 let (files, window) = (contents[at].positional_files(), summarised.window_in(program));
-                let is_read =
-                    |file: &&Part| window.is_none_or(|window| file.overlap(window) != Overlap::None);
+                let is_read = |file: &&Part| {
+                    window.is_none_or(|window| {
+                        file.known_span(Some(window.column)).overlaps(&Span::around(window))
+                    })
+                };
                 let are_enough = match caching {
                     Caching::FirstSight => {
                         files.iter().filter(is_read).count() >= FILES_FOR_EACH_SPLIT_MIN * usize::from(of)
@@ -37,9 +40,8 @@ impl Attempt {
                 own[at] = Contents::of(contents[at].files_of(siblings));
                 are_enough.then(|| (summarised.scan, LocalInput::Buckets(buckets.clone(), own.into())))
             };
-            let applies = caching != Caching::Off
-                && of <= SkewSplit::WITH_SUMMARIES_MAX
-                && program.splits_keep_summaries();
+            let applies =
+                caching != Caching::Off && of <= SkewSplit::WITH_SUMMARIES_MAX && program.splits_by_files();
             match applies
                 .then(|| program.decomposable.iter().map(own_files).collect::<Option<Vec<_>>>())
                 .flatten()

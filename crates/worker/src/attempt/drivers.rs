@@ -25,7 +25,8 @@ use berth_exec::{
 };
 use berth_storage::{Contents, Scanner};
 use berth_types::{
-    Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy, batch_bytes,
+    Assignment, Bucket, Code, ColumnRange, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy,
+    batch_bytes,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -183,7 +184,8 @@ impl Drivers {
                 request.morsel.take().map(|morsel| Assignment::of(assignment.whole[morsel].iter().copied()));
             let (local, is_everything) =
                 (&drivers.inputs[request.index], drivers.is_only_driver && morsel.is_none());
-            let rows = drivers.input(request, local, morsel.as_ref().unwrap_or(&assignment), is_everything);
+            let rows =
+                drivers.input(request, (local, None), morsel.as_ref().unwrap_or(&assignment), is_everything);
             rows.inspect_ok(count).boxed()
         };
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
@@ -226,7 +228,7 @@ impl Drivers {
         held.resize(builder.unbudgeted_bytes())
     }
 
-    pub fn scanner(
+    fn scanner(
         &self,
         contents: Arc<[Contents]>,
         scan: &Scan,
@@ -234,15 +236,16 @@ impl Drivers {
     ) -> Scanner {
         let worker = &self.attempt.worker;
         let Some(borrowing) = borrowing else { return worker.replicas.scan(contents, scan) };
-        let driver = self.itself.upgrade().expect("it is being used");
+        let driver = self.itself.upgrade().expect("it is being used").reader();
         let (scan, widener) = berth_partials::borrowed::scan(&worker.summaries, driver, borrowing, scan);
         worker.replicas.scan(contents, &scan).widened_by(widener)
     }
 
+    /// With a `period`, a scan gives only its rows in that range.
     pub fn input(
         &self,
         Request { index, runtime_filters, grains, borrowing, .. }: Request,
-        local: &LocalInput,
+        (local, period): (&LocalInput, Option<&ColumnRange>),
         assignment: &Assignment,
         is_everything: bool,
     ) -> Chunks {
@@ -251,7 +254,12 @@ impl Drivers {
             (LocalInput::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
                 let wanted = buckets_to_read(scan, assignment, is_everything, &runtime_filters);
-                let mut scanner = self.scanner(contents.clone(), scan, borrowing);
+                let narrowed = period.map(|range| Scan {
+                    ranges: [&scan.ranges[..], std::slice::from_ref(range)].concat(),
+                    ..scan.clone()
+                });
+                let mut scanner =
+                    self.scanner(contents.clone(), narrowed.as_ref().unwrap_or(scan), borrowing);
                 if let Some(wanted) = wanted {
                     scanner = scanner.only(
                         wanted.iter().filter_map(|partition| buckets.binary_search(partition).ok()).collect(),

@@ -9,7 +9,7 @@ use berth_partials::{Slice, Teams};
 use berth_storage::{Contents, Store};
 use berth_types::{
     Assignment, Bucket, Caching, Input, PartialCounts, Partition, Program, Purges, Result, RuntimeFilter,
-    Scan,
+    Scan, SkewSplit,
 };
 use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashMap;
@@ -52,67 +52,92 @@ pub(super) fn divide(
     drivers
 }
 
+/// What one driver's summaries read through.
+struct Reader {
+    drivers: Arc<Drivers>,
+    skew_split: Option<SkewSplit>,
+}
+
 impl Drivers {
-    /// `None` for a skew split, whose rows are not those of any file.
+    /// `None` for a skew split that may have other rows on the next run.
     pub(super) fn state_source(self: &Arc<Self>, assignment: &Assignment) -> Option<Arc<StateSource>> {
-        if self.attempt.run.caching == Caching::Off || !assignment.skew_splits.is_empty() {
+        let (skew_split, caching) = (assignment.skew_splits.first().copied(), self.attempt.run.caching);
+        let is_steady = |split: SkewSplit| {
+            assignment.whole.len() + assignment.skew_splits.len() == 1
+                && split.of <= SkewSplit::WITH_SUMMARIES_MAX
+                && self.prepared.program.splits_by_keys()
+        };
+        if caching == Caching::Off || !skew_split.is_none_or(is_steady) {
             return None;
         }
-        let (drivers, buckets) = (self.clone(), assignment.whole.clone());
+        let (reader, buckets) =
+            (Arc::new(Reader { drivers: self.clone(), skew_split }), assignment.partitions().to_vec());
         Some(Arc::new(move |scan, morsel: Option<Range<usize>>, steps| {
-            let mut all = drivers.prepared.program.decomposable.iter();
+            let mut all = reader.drivers.prepared.program.decomposable.iter();
             let decomposable = all.find(|each| each.scan == scan).expect("the program lists it").clone();
-            let (store, caching) = (drivers.attempt.worker.summaries.clone(), drivers.attempt.run.caching);
+            let store = reader.drivers.attempt.worker.summaries.clone();
             let buckets = buckets[morsel.unwrap_or(0..buckets.len())].to_vec();
-            berth_partials::states(store, drivers.clone(), steps, decomposable, buckets, caching).boxed()
+            berth_partials::states(store, reader.clone(), steps, decomposable, buckets, caching).boxed()
         }))
+    }
+
+    /// It gives whole buckets.
+    pub(super) fn reader(self: Arc<Self>) -> Arc<dyn berth_partials::Driver> {
+        Arc::new(Reader { drivers: self, skew_split: None })
     }
 }
 
-impl berth_partials::Driver for Drivers {
+impl Reader {
+    fn assignment(&self, buckets: &[Bucket]) -> Assignment {
+        match self.skew_split {
+            Some(split) => Assignment { whole: Vec::new(), skew_splits: vec![split] },
+            None => Assignment::of(buckets.iter().copied()),
+        }
+    }
+}
+
+impl berth_partials::Driver for Reader {
     fn program(&self) -> &Program {
-        &self.prepared.program
+        &self.drivers.prepared.program
     }
 
     fn replicas(&self) -> &Arc<Store> {
-        self.attempt.worker.replicas.store()
+        self.drivers.attempt.worker.replicas.store()
     }
 
     fn purges(&self) -> &[Purges] {
-        &self.attempt.run.purges
+        &self.drivers.attempt.run.purges
     }
 
     fn contents(&self, input: usize, bucket: Bucket) -> Option<&Contents> {
         let is_replicated = matches!(&self.program().inputs[input], Input::Scan(scan) if scan.replicated);
-        let LocalInput::Buckets(buckets, contents) = &self.inputs[input] else { return None };
+        let LocalInput::Buckets(buckets, contents) = &self.drivers.inputs[input] else { return None };
         Some(&contents[buckets.binary_search(&if is_replicated { 0 } else { bucket }).ok()?])
     }
 
     fn received(&self, input: usize) -> [u64; 2] {
-        self.inputs[input].rows().map_or([0; 2], |rows| [rows.rows(), rows.bytes()])
+        self.drivers.inputs[input].rows().map_or([0; 2], |rows| [rows.rows(), rows.bytes()])
+    }
+
+    fn buckets_of_attempt(&self) -> usize {
+        self.drivers.attempt.run.assignment.partitions().len()
+    }
+
+    fn skew_split(&self) -> Option<SkewSplit> {
+        self.skew_split
     }
 
     fn open(&self, request: Request, buckets: &[Bucket]) -> Chunks {
-        let (local, assignment) = (&self.inputs[request.index], Assignment::of(buckets.iter().copied()));
-        self.input(request, local, &assignment, false)
+        let local = &self.drivers.inputs[request.index];
+        self.drivers.input(request, (local, None), &self.assignment(buckets), false)
     }
 
     fn open_slice(&self, request: Request, slice: &Slice) -> Chunks {
         if slice.buckets.is_empty() {
             return stream::empty().boxed();
         }
-        if let (Some(period), Input::Scan(scan)) = (&slice.period, &self.program().inputs[request.index]) {
-            let mut scan = scan.clone();
-            scan.ranges.push(period.clone());
-            let scanner = self.scanner(slice.contents.clone(), &scan, request.borrowing);
-            return self
-                .attempt
-                .chunks_of(scanner.through(request.runtime_filters).for_grains(request.grains))
-                .boxed();
-        }
-        let assignment = Assignment::of(slice.buckets.iter().copied());
         let sliced = LocalInput::Buckets(slice.buckets.clone(), slice.contents.clone());
-        self.input(request, &sliced, &assignment, true)
+        self.drivers.input(request, (&sliced, slice.period.as_ref()), &self.assignment(&slice.buckets), true)
     }
 
     fn scan(
@@ -122,20 +147,20 @@ impl berth_partials::Driver for Drivers {
         runtime_filters: Vec<RuntimeFilter>,
         grains: Option<Vec<Grain>>,
     ) -> Chunks {
-        let scanner = self.attempt.worker.replicas.scan(slice.contents.clone(), scan);
+        let scanner = self.drivers.attempt.worker.replicas.scan(slice.contents.clone(), scan);
         let scanner = scanner.through(runtime_filters).for_grains(grains);
-        self.attempt.chunks_of(scanner).boxed()
+        self.drivers.attempt.chunks_of(scanner).boxed()
     }
 
     fn reserve(&self) -> Reservation {
-        self.attempt.memory.reserve()
+        self.drivers.attempt.memory.reserve()
     }
 
     fn memory_bytes_max(&self) -> u64 {
-        self.attempt.memory_bytes_max
+        self.drivers.attempt.memory_bytes_max
     }
 
     fn count(&self, counts: PartialCounts) {
-        *self.attempt.partials.lock() += counts;
+        *self.drivers.attempt.partials.lock() += counts;
     }
 }

@@ -79,14 +79,16 @@ fn divided(chunk: Chunk, column: usize) -> Result<Vec<(i64, Chunk)>> {
     if let Some(only) = slices.only_value() {
         return Ok(vec![(only, chunk)]);
     }
+    // The bounds are those of the join's whole table, while neighbouring rows are mostly of one slice.
+    let numbers = slices.map(|slice| slice as i32);
+    if numbers.iter().fold(0, |differences, slice| differences | slice ^ numbers[0]) == 0 {
+        return Ok(vec![(numbers[0].into(), chunk)]);
+    }
     let mut rows = vec![Vec::new(); (slices.greatest - slices.least) as usize + 1];
-    for (row, slice) in (0u32..).zip(slices.values()) {
+    for (row, slice) in (0u32..).zip(numbers.into_iter().map(i64::from)) {
         rows[(slice - slices.least) as usize].push(row);
     }
     let taken = |(slice, rows): (i64, Vec<u32>)| {
-        if rows.len() == chunk.rows {
-            return Ok((slice, chunk.clone()));
-        }
         let rows = rows.into();
         let columns = chunk.columns.iter().map(|column| column.take(&rows)).collect::<Result<_, _>>()?;
         Ok((slice, Chunk { columns, rows: rows.len() }))

@@ -13,6 +13,7 @@ use arrow::compute::{cast, filter_record_batch, is_null, nullif, take};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use berth_sql::functions::aggregate::{counts_by_value, key_bitmaps};
 use berth_sql::functions::number::arithmetic::Arithmetic;
+use berth_sql::numeric::Numeric;
 use berth_types::NUMERIC;
 use datafusion::error::Result;
 
@@ -78,6 +79,10 @@ impl Aggregate {
 
     /// With one row for each group.
     fn merged(&self, states: &[RecordBatch]) -> Result<RecordBatch> {
+        // One batch of states never has a group twice.
+        if let [only] = states {
+            return Ok(only.clone());
+        }
         let mut table = self.table()?;
         for states in states.iter().filter(|states| states.num_rows() > 0) {
             table.add(&states.clone().into(), &self.of_states, &self.keys, Form::States)?;
@@ -136,6 +141,13 @@ fn may_have_another_form(keys: &ArrayRef) -> bool {
 
 /// Whether every group that remains has another extreme than its deleted rows have.
 fn keeps_extremes(all: &ArrayRef, gone: &ArrayRef, remains: &BooleanArray) -> bool {
+    if *all.data_type() == NUMERIC {
+        let both = all.as_binary_view().iter().zip(gone.as_binary_view()).zip(remains.values());
+        return !both
+            .filter(|(_, remains)| *remains)
+            .filter_map(|((all, gone), _)| all.zip(gone))
+            .any(|(all, gone)| Numeric::decode(all).compare(&Numeric::decode(gone)).is_eq());
+    }
     let [all, gone] = [all, gone].map(|values| match values.data_type().is_floating() {
         // So that -0 is equal to 0.
         true => cast(values, &DataType::Float64).map(|it| {
