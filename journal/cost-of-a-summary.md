@@ -3,7 +3,14 @@
 ## The problem
 
 [Summaries](summary-store.md) saved a seventh of the workers' time on [Monday's](monday-workload.md) pages, where a model said that they could save over half. The aims were a hit of under 2 ms,
-and a miss within a tenth of a scan. **Neither was reached.** They now save a quarter on `quick`, and a fifth on `dense`.
+and a miss within a tenth of a scan. **Neither was reached, and a whole page gains little.** In all processes, with both builds running at once on five cores, 300 pages of `--singly` took:
+
+| CPU ms a page | Before | After |
+|---|---|---|
+| `quick`, three pairs | 192, 188, 174 | 192, 185, 174 |
+| `dense`, one pair | 278 | 260 |
+
+The longer replays below show more. Their other pages repeat a few costly trends more often, and their off runs are noisy.
 
 ## How it was measured
 
@@ -48,7 +55,7 @@ Except where a figure is given, the changes were not measured apart.
 | A keyed unit looks its changed keys up by itself, and its range is twice as wide | One set for all units is a hashed filter over all rows. A row group on a border is read twice |
 | The tail is read once for a correction | Each narrowed input read it again |
 | More loose rows are kept, in memory alone | With over 2,048, the newest units could not be corrected |
-| A large joined table no longer doubles the rows that a summary needs | Its rows cost several times a star's, and its hit under twice |
+| A large joined table no longer doubles the rows that a summary needs | Its rows cost several times a star's, and its hit under twice. On `quick` the further misses take back what the further hits save |
 | The planner refuses many groups of under 256 rows each | A first run by account held 113 tables, 1 GB in all, took three times a scan, and kept nothing |
 
 ## Splits by key

@@ -4,9 +4,17 @@ import re
 
 import pytest
 
-from cluster import wait_until
+from cluster import Cluster, wait_until
 
 ROWS = 120_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """One worker, since a run that is hedged or placed on another replica finds no summary there."""
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=1) as cluster:
+        yield cluster
+    assert not cluster.panics()
 
 
 @pytest.fixture
