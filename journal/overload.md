@@ -38,18 +38,31 @@ At ten times the capacity a cohort is a second's work, and the goodput is 0.73 t
 
 ## On a real cluster
 
-`bench/run overload --rows 8e6 --workers 1 --no-pin --duration 25`, with the feed and two coordinators. **These runs do not show that 70% of the capacity is kept.** Other work overloaded the host five times,
-and the worker's part of a core swung between 0.4 and 0.7, so the capacity was not known. No checked answer was wrong, and commits had a p95 of 0.34 s at most.
+`bench/run overload --times 1.5,2,4 --duration 30 --warm-up 30 --check 8 --seed 912`: `quick` with the feed, on 14 cores of a quiet AMD EPYC host, whose other 18 ran other benchmarks.
+Each build loaded its own data, and each run measured its own capacity. The three runs of 406b3982 are given in their order.
 
-| Run | Offered, a second | Within 3 s | Refused | Trends | p95 from 10 s after it |
-|---|---|---|---|---|---|
-| First | 3.8, 7.2, 9.6 | 4.4, 6.0, 8.7 | none | 1.0, 0.88, 0.77 | 0.3 to 0.4 s |
-| | 19 | 12.3 | 29% | 0.75 | 0.7 s |
-| Second, on a busier host | 18, 24, 48 | 8.0, 5.4, 2.5 | 53%, 76%, 93% | 0.98, 0.55, 0.59 | 1.2, 3.2, 8.3 s |
-| Third, at a higher priority | 24, 48 | 10.2, 6.1 | 56%, 86% | 0.59, 0.60 | 1.7, 0.6 s |
+| | 069de347, one run | 406b3982 |
+|---|---|---|
+| Capacity, pages a second | 22.6 | 32.0, 27.5, 29.3 |
+| Goodput at 1.5 times | 0.17 | 0.78, 0.81, **0.68** |
+| At 2 times | 0.00 | 0.85, 0.87, 0.80 |
+| At 4 times | 0.00 | **0.62**, 0.87, 0.83 |
+| Trends, in the worst phase | none in time at 4 times | 0.85, 0.84, 0.86 |
+| Answered tiles that belong to pages in time | 0.12 at most | 0.91 to 0.98 |
+| p95 from 10 to 20 s after a phase | 15 s, 19 s, and failures | 0.3 to 1.1 s |
+| p95 of commits | 0.13 s | 0.09 to 0.11 s |
+| Wrong answers | 0 of 102 | 0 of 1,122 |
 
-In the second, even the calm 6 a second seem to have been past the capacity. In the third the worker ran or waited for a core all the time, and about 80% and 74% of the answered tiles were those of pages in time (*arithmetic*, from the metrics).
-Nearly every whole page was in time, so what is lost is torn pages. The driver sent tiles up to 73 ms late, which is most of a cohort. A later shutting of the gate should mend some of that, and has not been tried.
+**The goal of 0.70 is missed in two phases of nine,** and none reaches 0.90. The medians are 0.78, 0.85 and 0.83.
+In three further runs at 0.8 times, the share of failed pages was 0.00, and the goodput 0.83, 0.75 and 0.79.
+
+The misses are not torn or late pages, since over nine tenths of the answered tiles were of use. Too few were answered, and the cause was not measured. There are two suspects:
+
+- **The capacity is of other pages, in another run,** and ranged from 27.5 to 32.0. Both misses are about 20 pages a second, and the 0.62 goes with the highest capacity.
+  The phase at 1.5 times also comes first, after half as many pages as warmed the summaries for the capacity.
+- **The gate may leave cores idle.** It measures its room against what was lately answered, so a dip in answers lets less in. The workers' CPU in each phase would tell the two apart, and the benchmark does not print it.
+
+On a host that other work overloaded five times, with one worker, torn pages wasted a fifth to a quarter of the answers. The driver there sent tiles up to 73 ms late, which is most of a cohort. Here it was 6 ms.
 
 ## Names that were forgotten
 
