@@ -66,7 +66,7 @@ A split by key has the same rows on every replica, so it is now a table of its o
 The six tiles of one repeated trend of four years took 550 to 2,520 ms of CPU, with 300 to 925 on the slowest worker for five of them. They now take 270 to 350, with 14 to 32 on the slowest. That is one run of each build, at different loads.
 
 The same run lost most partials of three other tiles. A first borrowing had probably filled the 5 MB that may wait for the disk, and they then left the memory unwritten.
-So bulky records now leave a quarter of that room to others, and a flood of them starts the upkeep at once. That has a test, but was not run at the real size.
+So bulky records now leave a quarter of that room to others, and a flood of them starts the upkeep at once. In a second run those three only hit, and took 160 to 240 ms in place of 1,280 to 2,290.
 
 ## What is left
 
