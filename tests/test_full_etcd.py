@@ -35,4 +35,4 @@ def test_dropping_tables_makes_room_in_a_full_etcd(start_cluster):
     restart_with(cluster, "quota", "4MiB")
     wait_until(lambda: answer(cluster, "COMMENT ON TABLE wide0 IS 'full'") == "53100", "etcd to be full")
     cluster.sql("DROP TABLE wide0, wide1, wide2 PURGE")
-    wait_until(lambda: answer(cluster, "CREATE SCHEMA later") is None, "room", 180)
+    wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS later") is None, "room", 180)

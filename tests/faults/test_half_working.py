@@ -11,7 +11,7 @@ import pytest
 import machines
 from cluster import Cluster, comes_true, wait_until
 from keepers import commit
-from test_etcd import complaint, leader
+from test_etcd import complaint
 
 pytestmark = pytest.mark.root
 SEVERAL_EXAMINATIONS_S = 12
@@ -108,6 +108,11 @@ def metrics(member):
     return wait_until(read, f"the metrics of {member.name}")
 
 
+def leader(cluster):
+    leading = lambda: [it for it in cluster.catalogs if metrics(it)["etcd_server_is_leader"]]
+    return wait_until(lambda: len(found := leading()) == 1 and found[0], "one leader")
+
+
 def challenges(cluster, fault):
     name = f'berth_catalog_leaders_challenged_total{{fault="{fault}"}}'
     return sum(metrics(member)[name] for member in cluster.catalogs)
@@ -117,14 +122,14 @@ def challenges(cluster, fault):
 def test_an_ailing_leader_of_etcd_is_replaced_and_named(cluster, fault):
     # etcd's own election may come first.
     for _ in range(20):
-        ailing = leader(cluster)
+        ailing, before = leader(cluster), challenges(cluster, fault)
         others = [it for it in cluster.catalogs if it is not ailing]
         with slow_disk(ailing) if fault == "disk" else lossy_link(ailing, others):
             wait_until(lambda: any(metrics(it)["etcd_server_is_leader"] for it in others), "another leader")
             commit(cluster, "s")
-        if challenges(cluster, fault):
+        if challenges(cluster, fault) > before:
             break
-    assert challenges(cluster, fault)
+    assert challenges(cluster, fault) > before
     lines = [line for it in others for line in it.log.read_text().splitlines() if "standing for election" in line]
     assert any(f'"leader":"{ailing.name}"' in line for line in lines)
 

@@ -59,9 +59,7 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
         assert jobs(db) == [None] * 4
     if taken != "by the release before":
         for node in itertools.chain(*upgrade.steps(source)):
-            node.stop()
-            node.argv[0] = str(BERTH)
-            node.start()
+            upgrade.replace(source, node, BERTH)
         wait_until(lambda: attempt(finishes), "the end of the upgrade", RECOVERY_MAX_S)
     source.sql(f"BACKUP {'TABLE t' * (taken == 'alone')} TO '{folder}'")
     with start_cluster(workers=1).connect() as db:

@@ -140,7 +140,7 @@ def test_bitmaps_that_do_not_fit_in_memory_spill(db, duckdb):
     wide = "(k bigint PRIMARY KEY, label int)", f"SELECT n * 9, n % 20 FROM {series(0, 900_000)}"
     duckdb.execute("CREATE TABLE wide {}; INSERT INTO wide {}".format(*wide))
     db.execute("CREATE TABLE wide {} WITH (bucket_by = 'k', buckets = 8); INSERT INTO wide {}".format(*wide))
-    db.execute(overrides.statements(FORCED) + "; SET berth.query_memory = '6MB'")
+    db.execute(overrides.statements(FORCED) + "; SET berth.query_memory = '6MB'; SET berth.query_cache = off")
     sql = "SELECT label, count(*), sum(id) FROM facts LEFT JOIN wide ON wide.k = id * 8 WHERE day < 3 GROUP BY 1"
     checked_plan(db, duckdb, sql)
     joins = [line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}") if "has_key" in line]
