@@ -73,12 +73,16 @@ At first only the count was bounded. A cluster with a commit a second would then
 
 Labels stay each role's own, so that none can block another's. The record also has 48 bits of a digest of the rows, and another role is refused only if label, tables and rows all agree.
 The columns' summaries, which each commit has anyway, would have covered loads from files for free. But they take in defaults such as `now()`, and a short text has only about ten bits in them.
-So rows are hashed: a client's as they are decoded, and those of files by the worker that encodes them, whose receipt has the sum. Only accepted attempts' receipts count, and only labelled loads pay.
+So rows are hashed: a client's as they are decoded, and those of files by the node that converts them, whose receipt has the sum. Only accepted attempts' receipts count, and only labelled loads pay.
 At first files counted by their addresses and versions, so the same rows by another route were stored again. To refuse whenever the routes differ would have let a role block a load by its label alone.
 
 The digest then took the columns that a statement names, and one without a list names all. So `now()` went in after all if a file lacked its column, and the repeat was stored.
-Asking the files for their columns would not do: each file, and each line of JSON, may lack others. The table now decides: a column counts unless its default is no literal. NULLs and columns that were added with a default
-count for nothing, so `ADD COLUMN` between two tries changes no digest. The price is that a role which guesses a label need not guess the values of the other columns.
+Asking the files for their columns would not do: each file, and each line of JSON, may lack others.
+Next the table decided: a column counted unless its default was no literal. That failed both ways. A changed default changed the digest, so a repeat was stored, and loads that differed only in an uncounted column were refused.
+
+Now the digest is of the values that were sent, before defaults, and of whether a row is a delete. A NULL counts as not sent.
+A scan of files already says which rows have a value of their own, so a labelled load's query carries those booleans to the conversion, and is hashed there.
+`berth load` fills in the defaults that lines of JSON lack, and marks them (`FILLED`). A COPY for each set of keys would have needed no option, but loses the order of upserts, or else takes a statement for each line.
 
 ## After an accepted loss
 

@@ -122,3 +122,104 @@ def test_a_column_with_a_default_tells_two_roles_loads_apart(db, connect, column
     for k, loader in enumerate([connect(user=role, password="p"), db], 1):
         copy(loader, "t", f"MODE {mode}, LABEL '{role}'", [(k,)])
     assert ask(db, "SELECT count(*) FROM t") == [(2,)]
+
+
+@pytest.fixture
+def sends(db, connect, tmp_path):
+    """Two roles' loads under one label, by any route. Each gives its SQLSTATE, if it fails."""
+    [(role,)] = ask(db, "SELECT current_schema")
+    db.execute(f"CREATE USER {role} SUPERUSER PASSWORD 'p'")
+    loaders = iter([db, connect(user=role, password="p")])
+
+    def send(route, columns, row, option="MODE insert"):
+        loader = next(loaders)
+        if route != "client":
+            (tmp_path / "rows.csv").write_text(f"{columns}\n{row}\n")
+            loader.execute(f"SET berth.writes = {route}")
+            return ask(loader, f"COPY t FROM '{tmp_path}/rows.csv' (FORMAT csv, HEADER, LABEL '{role}')")
+        try:
+            copy(loader, f"t ({columns})", f"{option}, LABEL '{role}'", [[row]])
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    return send
+
+
+ROUTES = pytest.mark.parametrize(
+    "routes", [("client", "client"), ("coordinator", "workers"), ("workers", "client")], ids="-".join
+)
+
+
+@ROUTES
+@pytest.mark.parametrize(
+    ("columns", "between"),
+    [
+        ("x INT, y INT DEFAULT 1", "ALTER TABLE t ALTER y SET DEFAULT 2"),
+        ("x INT, y INT", "ALTER TABLE t ALTER y SET DEFAULT 2"),
+        ("x INT", "ALTER TABLE t ADD y INT; ALTER TABLE t ALTER y SET DEFAULT 2"),
+        ("y INT DEFAULT 1, x INT", "ALTER TABLE t DROP y"),
+        ("x INT", "ALTER TABLE t ALTER x SET DEFAULT random() * 9"),
+        ("x INT DEFAULT random() * 9", "ALTER TABLE t ALTER x DROP DEFAULT"),
+        ("x INT, y TIMESTAMPTZ DEFAULT 'now'::text::timestamptz", ""),
+    ],
+)
+def test_no_default_hides_another_roles_repeat(db, sends, routes, columns, between):
+    db.execute(f"CREATE TABLE t (k INT, {columns})")
+    assert sends(routes[0], "k,x", "1,5") is None
+    db.execute(between)
+    assert (sends(routes[1], "x,k", "5,1"), ask(db, "SELECT k, x FROM t")) == ("42710", [(1, 5)])
+
+
+@ROUTES
+@pytest.mark.parametrize(
+    ("table", "values"),
+    [
+        ("(k INT, x UUID PRIMARY KEY DEFAULT gen_random_uuid())", ["a" * 32, "b" * 32]),
+        ("(k INT, x TIMESTAMPTZ DEFAULT now())", ["2020-01-01", "2021-01-01"]),
+        ("(k INT, x INT[] DEFAULT '{}'::int[])", ["{1}", "{2}"]),
+        ("(k INT); ALTER TABLE t ADD x INT DEFAULT 0", [1, 2]),
+    ],
+)
+def test_every_value_that_was_sent_tells_two_roles_loads_apart(db, sends, routes, table, values):
+    db.execute(f"CREATE TABLE t {table}")
+    assert [sends(route, "k,x", f"1,{x}") for route, x in zip(routes, values, strict=True)] == [None, None]
+    assert ask(db, "SELECT count(DISTINCT x) FROM t") == [(2,)]
+
+
+@pytest.mark.parametrize(
+    ("table", "first", "second", "outcome"),
+    [
+        ("(k UUID PRIMARY KEY DEFAULT gen_random_uuid(), x INT)", ("x", "1"), ("x", "1", "MODE upsert"), ("42710", 1)),
+        ("(k INT PRIMARY KEY, x INT)", ("k", "1"), ("k,op", "1,U", "OPERATION 'op'"), ("42710", 1)),
+        ("(k INT PRIMARY KEY, x INT)", ("k", "1"), ("k", "1", "MODE delete"), (None, 0)),
+        ("(k INT PRIMARY KEY, x INT)", ("k", "1"), ("k,op", "1,D", "OPERATION 'op'"), (None, 0)),
+        (
+            "(k INT PRIMARY KEY, v TIMESTAMPTZ NOT NULL DEFAULT now()) WITH (version_by = 'v')",
+            ("k,v", "1,2020-01-01"),
+            ("k,v", "1,2021-01-01", "MODE upsert"),
+            (None, 1),
+        ),
+    ],
+)
+def test_two_roles_feeds_are_compared_by_what_was_sent(db, sends, table, first, second, outcome):
+    db.execute(f"CREATE TABLE t {table}")
+    assert sends("client", *first, "MODE upsert") is None
+    assert (sends("client", *second), len(ask(db, "TABLE t"))) == outcome
+
+
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+def test_lines_of_json_count_by_the_keys_that_each_has(cluster, db, connect, tmp_path, site):
+    [(role,)] = ask(db, "SELECT current_schema")
+    db.execute("CREATE TABLE t (k INT, x INT DEFAULT 7, at TIMESTAMPTZ NOT NULL DEFAULT now())")
+    db.execute(f"CREATE USER {role} SUPERUSER PASSWORD 'p'")
+    relief, file = connect(user=role, password="p"), tmp_path / "rows.json"
+    lines = '{"k": 1, "x": 1}\n{"k": 2, "at": "2020-01-01"}\n{"k": 3, "x": null}\n'
+    file.write_text(lines)
+    cluster.load(f"{role}.t", "--label", role, file)
+    db.execute("ALTER TABLE t ALTER x SET DEFAULT 8")
+    relief.execute(f"SET berth.writes = {site}")
+    from_file = f"COPY t FROM '{file}' (FORMAT json, LABEL '{role}')"
+    assert ask(relief, from_file) == "42710"
+    assert ask(db, "SELECT k, x FROM t ORDER BY k") == [(1, 1), (2, 7), (3, None)]
+    file.write_text(lines.replace("2020", "2021"))
+    assert (ask(relief, from_file), ask(db, "SELECT count(*) FROM t")) == (None, [(6,)])

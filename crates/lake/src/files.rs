@@ -37,6 +37,7 @@ pub struct Files {
     /// Each file whole, with about how many rows it has.
     pieces: Arc<[(Piece, u64)]>,
     notices: Vec<String>,
+    is_digested: bool,
 }
 
 impl Files {
@@ -133,7 +134,12 @@ impl Files {
             let rows = counted.get(at).copied().flatten().unwrap_or(file.bytes / row_bytes);
             (Piece::whole(file), rows.min(u32::MAX.into()))
         };
-        Ok(Files { pieces: files.into_iter().enumerate().map(piece).collect(), reading, notices })
+        Ok(Files {
+            pieces: files.into_iter().enumerate().map(piece).collect(),
+            reading,
+            notices,
+            is_digested: false,
+        })
     }
 
     fn settled(mut self, reach: &Reach) -> Result<Files> {
@@ -170,7 +176,7 @@ impl Files {
             reading.columns = columns;
         }
         let pieces = pieces.into_iter().map(|(piece, rows)| (piece, rows.min(u32::MAX.into()))).collect();
-        Ok(Files { reading, pieces, notices: Vec::new() })
+        Ok(Files { reading, pieces, notices: Vec::new(), is_digested: false })
     }
 
     /// What the planner is told of them, for this `call`.
@@ -185,7 +191,7 @@ impl Files {
         columns.extend(
             (0..defaults).map(|at| Column::new(format!("given{NAME_SUFFIX}{at}"), ColumnType::Boolean)),
         );
-        FileTable { call, columns, shown, files, rows }
+        FileTable { call, columns, shown, is_digested: self.is_digested, files, rows }
     }
 
     /// Those that may have a row in the `ranges`, in hash partitions.
@@ -219,6 +225,11 @@ impl Files {
         Files { reading: Reading { bad_rows, ..self.reading.clone() }, ..self.clone() }
     }
 
+    /// Whether the INSERT that reads them is to give a digest of their values.
+    pub fn with_digest(self, is_digested: bool) -> Files {
+        Files { is_digested, ..self }
+    }
+
     /// In runs of about so many `bytes`. A file of text keeps only one of the `cores` busy, so a run has one for each.
     pub fn parts(&self, bytes: u64, cores: usize) -> impl Iterator<Item = Files> {
         let (mut rest, files_min) = (&self.pieces[..], if self.reading.format.is_text() { cores } else { 1 });
@@ -231,6 +242,7 @@ impl Files {
                 reading: self.reading.clone(),
                 pieces: part.into(),
                 notices: Vec::new(),
+                is_digested: self.is_digested,
             })
         })
     }

@@ -57,8 +57,6 @@ pub struct StagingOrders {
     pub partitions: u32,
     /// It relays all, unless the attempt's changes come to more.
     pub relayed_bytes_max: u64,
-    /// For a labelled load: the columns of which its receipts are to have a digest.
-    pub digested: Option<Vec<usize>>,
     pub destinations: Destinations,
 }
 

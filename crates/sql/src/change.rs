@@ -35,7 +35,10 @@ pub struct Change {
     pub overwritten: Vec<Range<i64>>,
     /// If many runs of it can be one query. That returns, for each row that it affects, the place of its run.
     pub batching: Option<Batching>,
-    pub original: Option<Original>,
+    pub original: Option<Box<Original>>,
+    /// Of a labelled load of files: the columns that they fill, and whether each has a default. For each that has,
+    /// the new row is followed by a boolean, which says whether its value was sent.
+    pub digested: Vec<(usize, bool)>,
 }
 
 /// A [`Change`] as workers get it, who may be of an earlier release.
@@ -50,7 +53,8 @@ pub(crate) struct ForWorkers {
     overwritten: Vec<Range<i64>>,
     batching: Option<Batching>,
     #[serde(skip)]
-    original: Option<Original>,
+    original: Option<Box<Original>>,
+    digested: Vec<(usize, bool)>,
 }
 
 /// The table whose keys and versions an INSERT copies, at most in other types.
@@ -123,7 +127,16 @@ impl Change {
 
     /// Where the columns of RETURNING start.
     pub fn first_returned(&self) -> usize {
-        self.new_row().end
+        self.new_row().end + self.digested.iter().filter(|(_, has_default)| *has_default).count()
+    }
+
+    /// The [digested](Change::digested) columns, each with the rows of the `result` that were sent a value, unless all were.
+    pub fn sent<'a>(&self, result: &'a RecordBatch) -> Vec<(usize, Option<&'a BooleanArray>)> {
+        let mut flags = result.columns()[self.new_row().end..].iter().map(|it| it.as_boolean());
+        self.digested
+            .iter()
+            .map(|&(at, has_default)| (at, has_default.then(|| flags.next()).flatten()))
+            .collect()
     }
 
     /// The columns of RETURNING, among those of the `result`. None if the statement has no RETURNING.

@@ -32,6 +32,8 @@ pub struct FileTable {
     /// After those that are `shown` comes a boolean for each that has a default: whether the row has a value of its own.
     pub columns: Vec<Column>,
     pub shown: usize,
+    /// They are a labelled load's.
+    pub is_digested: bool,
     pub files: u64,
     /// An estimate.
     pub rows: u64,

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use berth_catalog::Catalog;
 use berth_protocol::writes::StagingOrders;
-use berth_types::{Assignment, Bucket, Code, CommitId, ReplicaKey, Result, Table, TableId};
+use berth_types::{Assignment, Bucket, Code, CommitId, ReplicaKey, Result, Table};
 
 use crate::commit::fenced;
 use crate::destinations;
@@ -20,7 +20,6 @@ pub struct Delegation {
     pub(crate) commit: CommitId,
     /// The last that the commit has given out.
     pub(crate) series: Arc<AtomicU64>,
-    pub(crate) digested: Option<(TableId, Vec<usize>)>,
 }
 
 impl Delegation {
@@ -41,15 +40,7 @@ impl Delegation {
         let buckets = own_buckets(assignment, partitions, table.buckets()).into_iter();
         let destinations =
             destinations::of(&snapshot, buckets.map(|bucket| ReplicaKey { table: table.id, bucket }))?;
-        let digested = self.digested.clone().filter(|it| it.0 == table.id).map(|it| it.1);
-        Ok(StagingOrders {
-            commit: self.commit,
-            series,
-            partitions,
-            relayed_bytes_max,
-            digested,
-            destinations,
-        })
+        Ok(StagingOrders { commit: self.commit, series, partitions, relayed_bytes_max, destinations })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use berth_protocol::data::StagedSegment;
-use berth_types::{Bucket, ChangeKind, Changes, Error, ReplicaKey, Result, Table, hash};
+use berth_types::{Bucket, ChangeKind, Changes, Error, ReplicaKey, Result, Table};
 
 use crate::receipt::{Receipt, SegmentName, merge_summaries};
 use crate::rows::{Rows, Write, filled_columns};
@@ -51,7 +51,6 @@ impl Effects {
     pub async fn encode(
         &self,
         changes: Vec<Changes>,
-        digested: Option<&[usize]>,
         mut next_ordinal: impl FnMut() -> u64,
     ) -> Result<(Vec<StagedSegment>, Receipt)> {
         let (table, mut rows, mut receipt) = (&self.table, Rows::default(), Receipt::default());
@@ -61,9 +60,6 @@ impl Effects {
             }
             let Some(new_rows) = changes.new_rows else { continue };
             receipt.filled.extend(filled_columns(&new_rows));
-            if let Some(columns) = digested {
-                receipt.digest = receipt.digest.wrapping_add(digest_of_rows(&new_rows, columns)?);
-            }
             rows.extend(match self.is_blind() {
                 true => Rows::fed(table, 0, &new_rows, no_deletes(&new_rows))?,
                 false => Rows::appended(table, 0, &new_rows)?,
@@ -80,20 +76,6 @@ impl Effects {
         }
         Ok((staged, receipt))
     }
-}
-
-/// By these `columns`. Those of all batches add up to the same in any order, and wherever the rows were read.
-/// A NULL counts for nothing, so that a new column changes none.
-pub fn digest_of_rows(rows: &RecordBatch, columns: &[usize]) -> Result<u64> {
-    let mut digests = vec![1; rows.num_rows()];
-    for &at in columns {
-        let values = rows.column(at);
-        let hashes = hash::rows(std::slice::from_ref(values), values.len())?;
-        for (row, digest) in digests.iter_mut().enumerate().filter(|(row, _)| values.is_valid(*row)) {
-            *digest = hash::mix(*digest ^ hashes[row]).wrapping_add(at as u64);
-        }
-    }
-    Ok(digests.into_iter().map(hash::mix).fold(0, u64::wrapping_add))
 }
 
 pub(crate) fn no_deletes(rows: &RecordBatch) -> BooleanArray {

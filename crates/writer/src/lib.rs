@@ -54,7 +54,7 @@ pub use alteration::Alteration;
 pub use clock::Clock;
 pub use definition::TableSpec;
 pub use delegation::{Delegation, own_buckets};
-pub use effects::{Effects, digest_of_rows};
+pub use effects::Effects;
 pub use layout::LayoutChange;
 pub use load::SMALL_BYTES_MAX;
 pub use receipt::Receipt;

@@ -177,15 +177,10 @@ impl BulkLoad {
         Ok(())
     }
 
-    pub async fn delegate(&mut self, digested: Option<(TableId, Vec<usize>)>) -> Result<Delegation> {
+    pub async fn delegate(&mut self) -> Result<Delegation> {
         let open = self.take_open().await?;
         let commit = self.open.insert(open).0.id;
-        Ok(Delegation {
-            catalog: self.context.catalog.clone(),
-            commit,
-            series: self.series.clone(),
-            digested,
-        })
+        Ok(Delegation { catalog: self.context.catalog.clone(), commit, series: self.series.clone() })
     }
 
     /// Adds what workers have staged, after all that [`BulkLoad::enter_all`] has made.

@@ -15,8 +15,8 @@ pub struct Receipt {
     pub(crate) columns: Vec<ColumnSummary>,
     /// The columns in which some new row has a value.
     pub(crate) filled: BTreeSet<usize>,
-    /// Of the new rows, if that was asked for.
-    pub(crate) digest: u64,
+    /// Of the values that a labelled load was sent, staged or not.
+    pub digest: u64,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -12,6 +12,9 @@ use tokio_postgres::types::Type;
 use super::sources::Plain;
 use super::{Destination, Session, column_list, quote_identifier, quote_literal, text};
 
+/// Stands before a default, so that a label's digest leaves it out. No [field](text::push_field) starts so.
+const FILLED: &str = r"\D";
+
 /// A column that is sent.
 struct Given {
     name: String,
@@ -89,6 +92,7 @@ pub async fn copy(
     };
     let mut values = Values::new(file, (keys.columns, keys.columns.iter().map(kind)), options);
     let (mut lines, mut matcher) = (objects(file, options)?, KeyMatcher::new(keys.columns));
+    let marks_defaults = destination.label.is_some() && !expressions.is_empty();
     let next_row = |row: &mut Vec<u8>| {
         let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
         let found = matcher.columns_of(line, &object)?.into_iter().zip(&object);
@@ -97,14 +101,19 @@ pub async fn copy(
         for column in &mut given {
             let value = match object.get(&column.name) {
                 Some((at, json)) => values.read(*at, json.get(), line)?,
-                None => column.defaults.next().flatten(),
+                None => column.defaults.next().flatten().inspect(|_| {
+                    if marks_defaults {
+                        row.extend_from_slice(FILLED.as_bytes());
+                    }
+                }),
             };
             text::push_field(row, value.as_deref());
         }
         Ok(true)
     };
     let line_of = |rows_before| Some(objects(file, options).ok()?.nth(rows_before)?.ok()?.0);
-    let statement = destination.statement(&column_list(&keys.names()), "FORMAT text");
+    let filled = if marks_defaults { format!(", FILLED {}", quote_literal(FILLED)) } else { String::new() };
+    let statement = destination.statement(&column_list(&keys.names()), &format!("FORMAT text{filled}"));
     let rows = text::copy(session, &statement, next_row, line_of).await?;
     progress.inc(file.path.metadata()?.len());
     Ok(rows)

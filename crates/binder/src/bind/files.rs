@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use berth_types::{FileFormat, Result};
+use berth_types::{Error, FileFormat, Result};
 use datafusion::sql::sqlparser::ast;
 
 use super::{Binder, Scope, unsupported};
 use crate::files::{FileSource, call};
-use crate::tree::{Expr, Kind, Relation, Same, Source};
+use crate::tree::{Body, Expr, FromItem, Kind, Query, Relation, Same, Source};
 use crate::types::Type;
 
 impl Binder<'_> {
@@ -48,5 +48,25 @@ impl Binder<'_> {
         }
         relation.columns.extend(are_given);
         Ok((relation, scope))
+    }
+
+    /// For the `SELECT *` of a labelled load: gives, for each column with a default, the place of a new output that says
+    /// whether the row has a value of its own. Empty for any other query.
+    pub(super) fn add_sent_flags(&mut self, query: &mut Query) -> Result<Vec<Option<usize>>> {
+        let Some(files) = self.environment.files.iter().find(|it| it.is_digested).cloned() else {
+            return Ok(Vec::new());
+        };
+        let other_query = || Error::internal("a load reads more than its files");
+        let Body::Select(select) = &mut query.body else { return Err(other_query()) };
+        let Some(FromItem::Relation(relation)) = &select.from else { return Err(other_query()) };
+        let mut places = query.columns.len()..;
+        for flag in &relation.columns[files.shown..] {
+            select.values.push(flag.value());
+            query.columns.push(self.new_column(&flag.name, flag.of));
+        }
+        Ok(files.columns[..files.shown]
+            .iter()
+            .map(|it| it.default.as_ref().and_then(|_| places.next()))
+            .collect())
     }
 }

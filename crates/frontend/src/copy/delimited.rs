@@ -1,6 +1,6 @@
 //! Reads PostgreSQL's CSV and text formats. CSV libraries do not tell `""` from an empty field, which is NULL.
 
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, BooleanBuilder, RecordBatch};
 use berth_sql::literals::excerpt;
 use berth_sql::storing::{TextColumn, null_refused, text_column};
 use berth_sql::values::{Form, pg_type, reading_bytes, utf8};
@@ -35,6 +35,8 @@ pub struct Delimited {
     columns: Vec<Box<dyn TextColumn>>,
     /// For each column, its type if it is stored in one spelling, which may be far longer than the input's.
     respelt: Vec<Option<Type>>,
+    /// For each column, if the dialect has filled values.
+    are_sent: Vec<BooleanBuilder>,
     batch_rows: usize,
     batch_bytes: usize,
     /// The last field that had quotes or backslashes, without them.
@@ -71,6 +73,10 @@ impl Decoder for Delimited {
         (self.batch_rows, self.batch_bytes) = (0, 0);
         self.target.batch(self.columns.iter_mut().map(|column| column.finish()).collect()).map(Some)
     }
+
+    fn are_sent(&mut self) -> Vec<BooleanArray> {
+        self.are_sent.iter_mut().map(BooleanBuilder::finish).collect()
+    }
 }
 
 impl Delimited {
@@ -80,6 +86,11 @@ impl Delimited {
             respelt: target
                 .columns()
                 .map(|column| column.textual.map(|kind| pg_type(&kind.arrow())))
+                .collect(),
+            are_sent: target
+                .columns()
+                .filter(|_| dialect.filled.is_some())
+                .map(|_| BooleanBuilder::new())
                 .collect(),
             target,
             dialect,
@@ -166,7 +177,13 @@ impl Delimited {
             }
         };
         count(record.len() + self.target.row_bytes(), (COPIES_OF_A_RECORD - 1) * record.len())?;
+        let mut are_sent = self.are_sent.iter_mut().filter(|_| header == Header::Absent);
         for ((column, values), respelt) in self.target.columns().zip(&mut self.columns).zip(&self.respelt) {
+            if let Some((mark, are_sent)) = self.dialect.filled.as_ref().zip(are_sent.next()) {
+                let unmarked = rest.and_then(|it| it.strip_prefix(mark.as_bytes()));
+                are_sent.append_value(unmarked.is_none());
+                rest = unmarked.or(rest);
+            }
             let pushed = field(&self.dialect, &mut rest, &mut self.unescaped).and_then(|value| match value {
                 _ if header == Header::Checked && value == Some(&column.name) => Ok(()),
                 _ if header == Header::Checked => {

@@ -9,7 +9,7 @@ mod output;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::values::Form;
@@ -47,6 +47,8 @@ pub enum Format {
 pub struct Dialect {
     pub delimiter: u8,
     pub null: String,
+    /// Stands before a value that is a default, which the client has filled in.
+    pub filled: Option<String>,
     pub header: Header,
     /// CSV has quotes, and the text format has backslashes instead.
     pub quoting: Option<Quoting>,
@@ -77,12 +79,18 @@ impl Format {
 
 impl Dialect {
     pub fn text() -> Dialect {
-        Dialect { delimiter: b'\t', null: "\\N".to_owned(), header: Header::Absent, quoting: None }
+        Dialect {
+            delimiter: b'\t',
+            null: "\\N".to_owned(),
+            filled: None,
+            header: Header::Absent,
+            quoting: None,
+        }
     }
 
     pub fn csv() -> Dialect {
         let quoting = Some(Quoting { quote: b'"', escape: b'"' });
-        Dialect { delimiter: b',', null: String::new(), header: Header::Absent, quoting }
+        Dialect { delimiter: b',', null: String::new(), filled: None, header: Header::Absent, quoting }
     }
 }
 
@@ -148,6 +156,10 @@ impl Target {
         Ok(Target { table, given, fillers, zone, peak })
     }
 
+    pub fn given(&self) -> &[usize] {
+        &self.given
+    }
+
     pub fn left_out(&self) -> impl Iterator<Item = usize> {
         (0..self.table.columns.len()).filter(|position| !self.given.contains(position))
     }
@@ -201,6 +213,10 @@ pub trait Decoder: Send {
     fn end(&mut self);
     /// None if it needs more bytes or, after `end`, if the input was whole.
     fn next_batch(&mut self) -> Result<Option<RecordBatch>>;
+    /// Of that batch: for each field, the rows in which it was not [filled in](Dialect::filled). Empty stands for all.
+    fn are_sent(&mut self) -> Vec<BooleanArray> {
+        Vec::new()
+    }
 }
 
 pub fn decoder(target: Target, format: &Format) -> Box<dyn Decoder> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
-use berth_sql::storing::{Form, Target, stored_column};
+use berth_sql::storing::{Form, Target, digest_of_changes, stored_column};
 use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
 use berth_writer::{Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
@@ -119,7 +119,7 @@ impl Session {
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
         if change.needs.insert {
-            let sources = Sources::of(&answer, change.original.as_ref());
+            let sources = Sources::of(&answer, change.original.as_deref());
             Box::pin(self.keep_deletes(&table, sources, parameters, cancel)).await?;
         }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
@@ -176,6 +176,7 @@ impl Session {
             self.writes().change(&effects, changes, view.as_ref()).await?;
         }
         self.writes().accept((&delegation, &handed.receipt), &effects, view.as_ref()).await?;
+        self.writes().add_to_digest(handed.receipt.digest);
         written.count = handed.receipt.count;
         self.transaction.listed_writes.running.iter().for_each(|record| record.set_rows(written.count));
         Ok(Some(Written { receipt: handed.receipt, ..written }))
@@ -211,6 +212,7 @@ impl Session {
             let changes =
                 self.quota.patiently(|| target.changes(&batch, |bytes| self.quota.charge(bytes))).await?;
             written.note_first_key(effects, &changes)?;
+            self.writes().add_to_digest(digest_of_changes(target, &batch, &changes)?);
             self.writes().change(effects, changes, view).await?;
         }
         Ok(Some(written))

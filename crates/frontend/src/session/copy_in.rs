@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, RecordBatch};
 use berth_catalog::Label;
 use berth_coordinator::Charge;
+use berth_sql::storing::digest_of_rows;
 use berth_sql::values::Form;
 use berth_types::{Code, Column, Constant, Error, Name, Result, Table};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Session;
-use super::defaults::compared_columns;
 use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
 use crate::sql::Reads;
 
@@ -26,14 +26,15 @@ pub struct CopyIn {
     drawn: Vec<(usize, Column)>,
     /// Its label is that of an earlier commit.
     is_repeat: bool,
-    /// If it has a label: the positions of the columns that the client sends. Defaults may differ from try to try.
+    /// If it has a label: the positions of the columns that the client sends, in its order.
     digested: Option<Vec<usize>>,
     /// None while a blocking thread has it.
     decoder: Option<Box<dyn Decoder>>,
     gathered: Vec<u8>,
     /// The client has sent everything.
     ended: bool,
-    decoded: Option<RecordBatch>,
+    /// With what [`Decoder::are_sent`] says of it.
+    decoded: Option<(RecordBatch, Vec<BooleanArray>)>,
     pub columns: usize,
     pub form: Form,
     rows: u64,
@@ -82,9 +83,7 @@ impl Session {
             is_repeat = self.writes().skips_change_of(table.id);
         }
         let columns = target.columns().len();
-        // A feed sends its key, whatever default that has.
-        let key = table.primary_key.iter().copied().filter(|_| *mode != Mode::Insert);
-        let digested = label.is_some().then(|| key.chain(compared_columns(&input)).collect());
+        let digested = label.is_some().then(|| target.given().to_vec());
         Ok(CopyIn {
             table,
             mode: mode.clone(),
@@ -148,12 +147,24 @@ impl CopyIn {
         Ok(if self.is_repeat { 0 } else { self.rows })
     }
 
+    fn add_to_digest(
+        &self,
+        session: &mut Session,
+        batch: &RecordBatch,
+        are_sent: &[BooleanArray],
+    ) -> Result<()> {
+        let Some(positions) = self.digested.as_ref().filter(|_| !self.is_repeat) else { return Ok(()) };
+        let deletes = self.mode.deletes(&mut batch.clone())?;
+        // An operation counts by what it means.
+        let of_table = positions.iter().enumerate().filter(|(_, at)| **at < self.table.columns.len());
+        let sent = Vec::from_iter(of_table.map(|(field, at)| (*at, are_sent.get(field))));
+        session.writes().add_to_digest(digest_of_rows(batch, &sent, deletes.as_ref())?);
+        Ok(())
+    }
+
     async fn write(&mut self, session: &mut Session, mut batch: RecordBatch) -> Result<()> {
         self.rows += batch.num_rows() as u64;
         let writes = session.writes();
-        if let Some(positions) = self.digested.as_ref().filter(|_| !self.is_repeat) {
-            writes.add_to_digest(berth_writer::digest_of_rows(&batch, positions)?);
-        }
         let deletes = self.mode.deletes(&mut batch)?;
         writes.set_loading(self.digested.is_some());
         let written = match deletes {
@@ -201,12 +212,15 @@ impl CopyIn {
                 if ended {
                     decoder.end();
                 }
-                decoder.next_batch().map(|batch| (decoder, batch))
+                let batch = decoder.next_batch()?.map(|batch| (batch, decoder.are_sent()));
+                Ok::<_, Error>((decoder, batch))
             });
-            match self.decoded.take() {
-                Some(batch) if self.drawn.is_empty() => self.write(session, batch).await?,
-                Some(batch) => Box::pin(self.write_with_draws(session, batch)).await?,
-                None => {}
+            if let Some((batch, are_sent)) = self.decoded.take() {
+                self.add_to_digest(session, &batch, &are_sent)?;
+                match self.drawn.is_empty() {
+                    true => self.write(session, batch).await?,
+                    false => Box::pin(self.write_with_draws(session, batch)).await?,
+                }
             }
             let (decoder, batch) = decoding.await.map_err(Error::internal)??;
             (self.decoder, self.decoded) = (Some(decoder), batch);

@@ -1,10 +1,9 @@
 //! The values of columns' defaults, for statements that have no plan of their own to compute them in.
 
 use arrow::array::ArrayRef;
-use berth_binder::parse::skim::{self, Lexeme};
 use berth_coordinator::Mode;
 use berth_planner::Standalone;
-use berth_types::{Code, Column, Constant, Error, Result, StoredSql, Table};
+use berth_types::{Code, Column, Constant, Error, Result, StoredSql};
 use tokio_util::sync::CancellationToken;
 
 use super::{Parameters, Session};
@@ -129,26 +128,6 @@ impl Session {
             ))),
         }
     }
-}
-
-/// The columns by which another role's repeat of a load is recognised. They follow from the table alone, since each line of a file
-/// may lack others. So they leave out a default that may come out otherwise, and one that has been added since.
-pub(super) fn compared_columns(table: &Table) -> Vec<usize> {
-    let is_steady = |column: &Column| column.missing.is_none() && is_literal(text_of(column));
-    table.visible_columns().filter(|(_, column)| is_steady(column)).map(|(at, _)| at).collect()
-}
-
-/// With any casts.
-fn is_literal(sql: &str) -> bool {
-    let mut lexemes = skim::lexemes(sql).map(|(lexeme, _)| lexeme);
-    let is_value =
-        |it: Lexeme| it == Lexeme::Literal || ["null", "true", "false"].iter().any(|word| it.is_word(word));
-    let is_of_type = |it| match it {
-        Lexeme::Symbol(symbol) => b":(,)".contains(&symbol),
-        _ => true,
-    };
-    lexemes.next().is_some_and(is_value)
-        && lexemes.next().is_none_or(|it| it == Lexeme::Symbol(b':') && lexemes.all(is_of_type))
 }
 
 /// What a value is cast to on its way into `column`. It is fitted to the modifier later, since a cast would cut a text.

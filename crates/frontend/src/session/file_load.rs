@@ -13,7 +13,6 @@ use berth_lake::{BadRows, Files, REJECTS};
 use berth_planner::Type;
 use berth_types::{Code, Column, Error, FileCall, Name, Result, Table};
 
-use super::defaults::compared_columns;
 use super::{Outcome, Parameters, Session};
 use crate::interrupt::Interrupt;
 use crate::sql::{FileLoad, parse_off_thread, quote, quote_table};
@@ -55,7 +54,6 @@ impl Session {
             }
         }
         let names = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
-        let digested = load.label.as_ref().map(|_| (table.id, compared_columns(&table)));
         let all = table.visible_columns().map(|(_, column)| column.name.clone());
         let unlisted = all.filter(|name| !load.columns.contains(name)).collect();
         let (columns, zone) =
@@ -102,9 +100,7 @@ impl Session {
             );
             let rows_before = loading.rows;
             self.writes().set_loading(load.label.is_some() || load.ledger.is_some());
-            self.writes().set_digested(digested.clone());
             self.load_part(&part, &mut loading).await?;
-            self.writes().set_digested(None);
             if let Some(ledger) = &load.ledger {
                 self.commit_part(&part, loading.rows - rows_before, ledger, &mut loading).await?;
             }
@@ -130,7 +126,8 @@ impl Session {
             bad_rows = if found > 0 && loading.rejected <= *limit { BadRows::Skip } else { BadRows::Fail };
         }
         let into = format!("{} ({})", quote_table(&load.table), loading.columns);
-        let outcome = self.insert_files(&into, part.with_bad_rows(bad_rows), "", loading).await;
+        let files = part.with_bad_rows(bad_rows).with_digest(load.label.is_some());
+        let outcome = self.insert_files(&into, files, "", loading).await;
         loading.rows += match load.rejects {
             Some((_, limit)) if loading.rejected > limit => {
                 let first = outcome.err().unwrap_or_else(|| Error::internal("a bad row was loaded"));

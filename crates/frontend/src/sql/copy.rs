@@ -26,7 +26,13 @@ pub fn statement(reader: &mut Reader) -> Result<Statement> {
             return files::load(table, columns, place, options);
         }
         let load = load(&mut options)?;
-        return Ok(Statement::CopyFrom { table, columns, format: format(options)?, load });
+        let (filled, mut format) = (options.remove("filled"), format(options)?);
+        match (&mut format, filled) {
+            (_, None) => {}
+            (Format::Delimited(dialect), Some(mark)) if !mark.is_empty() => dialect.filled = Some(mark),
+            _ => return Err(Code::InvalidSetting.error("FILLED takes a mark, and the format text or csv")),
+        }
+        return Ok(Statement::CopyFrom { table, columns, format, load });
     }
     reader.expect("to")?;
     let columns = columns.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ");

@@ -13,7 +13,7 @@ use berth_exec::Reservation;
 use berth_protocol::data::Stage;
 use berth_protocol::query::Failure;
 use berth_protocol::writes::{Recipient, StagingOrders, WriteOrders, WriteStep};
-use berth_sql::storing::Target;
+use berth_sql::storing::{Target, digest_of_changes};
 use berth_types::{Assignment, Changes, Compaction, Error, Result, WorkerId};
 use berth_writer::{Effects, Peers, Receipt, Relayed, Staging, own_buckets};
 use futures::{Stream, TryStreamExt};
@@ -121,10 +121,12 @@ impl Sink {
         let changes = match orders(&self.attempt).step {
             WriteStep::Convert => {
                 receipt.count = rows.num_rows() as u64;
-                self.target.changes(rows, |bytes| {
+                let changes = self.target.changes(rows, |bytes| {
                     let mut reservation = self.attempt.memory.reserve();
                     reservation.try_grow(bytes).map(|()| reservation)
-                })
+                })?;
+                receipt.digest = digest_of_changes(&self.target, rows, &changes)?;
+                Ok(changes)
             }
             WriteStep::Collect => self.relayed.read(rows, &mut receipt),
         };
@@ -176,8 +178,7 @@ impl Sink {
         let next_ordinal = || {
             u64::from(orders.series) << 32 | u64::from(self.attempt.written.segments.fetch_add(1, Relaxed))
         };
-        let (segments, receipt) =
-            self.effects.encode(changes, orders.digested.as_deref(), next_ordinal).await?;
+        let (segments, receipt) = self.effects.encode(changes, next_ordinal).await?;
         if segments.is_empty() {
             return Ok(());
         }

@@ -15,8 +15,6 @@ pub(super) struct Labelled {
     /// Those that were loaded under it.
     tables: Vec<Arc<Table>>,
     digest_of_rows: u64,
-    /// While files are loaded: their table, and the columns that count for the digest.
-    pub digested: Option<(TableId, Vec<usize>)>,
 }
 
 impl Transaction {
@@ -55,16 +53,7 @@ impl Transaction {
         self.is_loading = is_loading;
     }
 
-    /// While this is set, these columns of the rows that queries give that table count for its label's digest.
-    pub fn set_digested(&mut self, columns: Option<(TableId, Vec<usize>)>) {
-        self.labelled.digested = columns;
-    }
-
-    pub(super) fn digested_of(&self, table: TableId) -> Option<&[usize]> {
-        self.labelled.digested.as_ref().filter(|it| it.0 == table).map(|it| &it.1[..])
-    }
-
-    /// Of [some rows](crate::digest_of_rows) of its label's load.
+    /// Of some rows of its label's load.
     pub fn add_to_digest(&mut self, digest: u64) {
         self.labelled.digest_of_rows = self.labelled.digest_of_rows.wrapping_add(digest);
     }

@@ -7,16 +7,13 @@ use berth_types::{ChangeKind, Changes, Error, Result, Table};
 
 use super::Transaction;
 use crate::additions::Origin;
-use crate::{Delegation, Effects, Receipt, View, digest_of_rows};
+use crate::{Delegation, Effects, Receipt, View};
 
 impl Transaction {
     /// `read` is what the statement read, if its `effects` are checked.
     pub async fn change(&mut self, effects: &Effects, changes: Changes, read: Option<&View>) -> Result<()> {
         if let Some(keys) = effects.tombstones(&changes)? {
             self.delete(&effects.table, keys, read.ok_or_else(no_view)?).await?;
-        }
-        if let Some((rows, columns)) = changes.new_rows.as_ref().zip(self.digested_of(effects.table.id)) {
-            self.add_to_digest(digest_of_rows(rows, columns)?);
         }
         match changes.new_rows {
             Some(rows) if effects.is_blind() => self.upsert(&effects.table, rows).await,
@@ -27,8 +24,7 @@ impl Transaction {
 
     /// It lasts until the transaction is rolled back to where it was small.
     pub async fn delegate(&mut self) -> Result<Delegation> {
-        let digested = self.labelled.digested.clone();
-        self.with_load(async |load| load.delegate(digested).await).await
+        self.with_load(async |load| load.delegate().await).await
     }
 
     /// As [`Transaction::change`], for all that the workers have staged of a statement.
@@ -48,7 +44,6 @@ impl Transaction {
         if effects.is_blind() {
             self.rely_on_columns(table);
         }
-        self.add_to_digest(receipt.digest);
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));
         self.own_keys.give_up(table.id);

@@ -128,7 +128,7 @@ impl Rewriter<'_, '_> {
     ) -> Result<Proposed> {
         let (mut rows, mut given, mut place) = (Rows::default(), Vec::new(), None);
         if let Some(source) = source {
-            let (query, filled) = match values_list(source) {
+            let (mut query, filled) = match values_list(source) {
                 Some(list) => self.listed(names, list, is_ordered)?,
                 None => self.selected(names, source)?,
             };
@@ -138,6 +138,7 @@ impl Rewriter<'_, '_> {
             {
                 return Ok(proposed);
             }
+            let digested = self.binder.add_sent_flags(&mut query)?;
             let columns = self.binder.copies(&query.columns);
             for (&position, column) in filled.iter().zip(&columns) {
                 given.push((position, self.stored(position, column.value().into())?));
@@ -145,7 +146,11 @@ impl Rewriter<'_, '_> {
             let order = columns
                 .get(filled.len())
                 .map_or_else(|| row_number(Vec::new(), None), |number| number.value());
+            let are_sent = Vec::from_iter(digested.iter().map(|flag| flag.map(|at| columns[at].value())));
             rows = Rows::new(Some(derived(query, "proposed", columns, false)), Scope::default());
+            for (&position, is_sent) in filled.iter().zip(are_sent) {
+                self.digested.push((position, is_sent.map(|it| rows.add(self.binder, "is_sent", it))));
+            }
             place = is_ordered.then(|| rows.add(self.binder, "place", order));
         } else if !names.is_empty() {
             return Err(syntax("DEFAULT VALUES takes no list of columns"));

@@ -48,6 +48,8 @@ struct Rewriter<'a, 'b> {
     order: Option<Slot>,
     batching: Option<Batching>,
     original: Option<Original>,
+    /// As [`Change::digested`], with the booleans.
+    digested: Vec<(usize, Option<Slot>)>,
     /// Whether the table's policies bind the statement.
     is_restricted: bool,
     /// Whether a row has failed each of their checks, and the action that it then gets.
@@ -139,6 +141,7 @@ impl<'a, 'b> Rewriter<'a, 'b> {
             order: None,
             batching: None,
             original: None,
+            digested: Vec::new(),
         })
     }
 
@@ -253,7 +256,8 @@ impl<'a, 'b> Rewriter<'a, 'b> {
                 rows.scope.columns[index].1 = value;
             }
         }
-        let slots = [&[action][..], &old_key, &new_row, rows.run.as_slice()].concat();
+        let are_sent = Vec::from_iter(self.digested.iter().filter_map(|(_, is_sent)| *is_sent));
+        let slots = [&[action][..], &old_key, &new_row, &are_sent, rows.run.as_slice()].concat();
         let mut outputs = Vec::from_iter(slots.into_iter().map(|slot| rows.output(slot)));
         if let Some(items) = returning {
             (self.needs.select, self.batching) = (true, None);
@@ -270,7 +274,7 @@ impl<'a, 'b> Rewriter<'a, 'b> {
 
     /// Once all of the statement is bound.
     fn into_change(self, kind: Kind) -> Change {
-        let Rewriter { table, mut needs, batching, original, .. } = self;
+        let Rewriter { table, mut needs, batching, original, digested, .. } = self;
         needs.select |= self.binder.uses.read.contains(&table.id);
         let may_duplicate_key = !table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
         Change {
@@ -281,7 +285,8 @@ impl<'a, 'b> Rewriter<'a, 'b> {
             only_locks: false,
             overwritten: Vec::new(),
             batching,
-            original,
+            original: original.map(Box::new),
+            digested: digested.into_iter().map(|(at, is_sent)| (at, is_sent.is_some())).collect(),
         }
     }
 }
