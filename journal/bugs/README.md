@@ -760,3 +760,4 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - z1: [Any database's name led to the real tables](z1_another_databases_name.md)
 - z22, z23, z28: [Aggregates passed over `DISTINCT`, and approximate ones failed on infinities](z22_distinct_and_approximate_aggregates.md)
 - [`VACUUM` and `DISCARD ALL` ran inside a pipeline's transaction](vacuum_runs_in_a_pipeline.md)
+- [A pull waits on a paused peer, and commits fail](a_pull_waits_on_a_paused_peer.md)

@@ -207,9 +207,10 @@ impl Pull {
     }
 
     async fn rounds(&self) -> Result<()> {
+        let mut failed = FxHashSet::default();
         for round in 0..ROUNDS {
             let is_hurried = round == 0 && self.urgency == Urgency::Awaited;
-            if !self.round(if is_hurried { FIRST_DEADLINE } else { CALL_DEADLINE }).await? {
+            if !self.round(if is_hurried { FIRST_DEADLINE } else { CALL_DEADLINE }, &mut failed).await? {
                 break;
             }
         }
@@ -222,7 +223,10 @@ impl Pull {
 
     /// Asks all voters at once and takes each head from the first that has it, so that a paused voter costs nothing.
     /// Says whether another round may get more. `deadline` is for a peer that is not the only one.
-    async fn round(&self, deadline: Duration) -> Result<bool> {
+    ///
+    /// Peers that have `failed` while another answered are not asked again. Each call to one may take seconds, in which the
+    /// claim keeps a commit from fetching a newer head that the others have.
+    async fn round(&self, deadline: Duration, failed: &mut FxHashSet<SocketAddr>) -> Result<bool> {
         let Replicas { store, identity, .. } = &*self.replicas;
         self.derive().await?;
         let mut lacking = FxHashMap::from_iter(self.urgency.wanted(store, self.heads.iter().copied()));
@@ -231,7 +235,8 @@ impl Pull {
         else {
             return Ok(false);
         };
-        let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
+        let mut asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
+        asks.retain(|peer, _| !failed.contains(peer));
         let mut sources = Sources::new(cluster, &asks);
         if asks.len() > 1 {
             sources.deadline = deadline;
@@ -265,6 +270,7 @@ impl Pull {
             && let Some((peer, chains, heads)) = replies.next().await
         {
             may_get_more |= chains.is_err();
+            failed.extend(chains.is_err().then_some(peer));
             answered.extend(chains.is_ok().then(|| (peer, heads.iter().map(|(key, _)| *key).collect())));
             let offers = heads
                 .iter()
@@ -287,9 +293,15 @@ impl Pull {
             };
             let histories = if self.urgency == Urgency::Learning { offers.clone() } else { Vec::new() };
             let shortfalls = offers.into_iter().map(shortfall).collect();
+            let began = Instant::now();
             match self.replicas.transfer(&sources, peer).copy(shortfalls).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
-                Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
+                Err(error) => {
+                    tracing::debug!(%error, %peer, "cannot fetch from a peer");
+                    answered.remove(&peer);
+                    // One that is only slow gets its time in the next round.
+                    failed.extend((began.elapsed() < sources.deadline).then_some(peer));
+                }
                 Ok(()) => {}
             }
             self.derive().await?;
@@ -298,6 +310,9 @@ impl Pull {
             });
             store.note_learned(Vec::from_iter(copied));
             lacking = self.urgency.wanted(store, lacking).into_iter().collect();
+        }
+        if answered.is_empty() {
+            failed.clear();
         }
         // No peer can prove these heads, but between them they may have every piece.
         let unproved = store.lacking(lacking.clone());
