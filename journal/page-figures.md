@@ -1,4 +1,38 @@
-# A page after proven keys, borrowed columns, bins and long chunks
+# A page's CPU beside 0.2.1
+
+445c836a beside 069de347 (0.2.1), in turn, three runs each, on 32 cores of an AMD EPYC with nothing else of ours running. It is `bench/monday/figures run DIR --seed 913` without its runs of DuckDB and of faults, on rows that 069de347 loaded. Both ran under the driver of 445c836a.
+
+| CPU ms, in all processes | 069de347 | 445c836a | Each pair | Medians |
+|---|---|---|---|---|
+| A page of `quick --singly` | 174, 167, 185 | 156, 147, 133 | 0.89, 0.88, 0.72 | 0.85 |
+| Dashboards never seen | 291, 304, 302 | 269, 245, 226 | 0.92, 0.81, 0.75 | 0.81 |
+| `--no-reuse` | 200, 189, 203 | 187, 168, 161 | 0.93, 0.89, 0.79 | 0.84 |
+| `dense`, 200 pages | 392, 501, 469 | 326, 363, 325 | 0.83, 0.72, 0.69 | 0.69 |
+| **`monday --singly`, 100 pages** | 2,554, 2,863, 2,779 | 2,100, 2,220, 2,059, **each with a failed tile** | 0.82, 0.78, 0.74 | 0.76 |
+| A commit in `quick` | 94, 83, 94 | 95, 94, 93 | 1.01, 1.14, 0.99 | 1.00 |
+| With dashboards never seen | 91, 97, 98 | 105, 90, 87 | 1.15, 0.92, 0.89 | 0.92 |
+| With `--no-reuse` | 91, 93, 90 | 91, 97, 91 | 1.00, 1.05, 1.01 | 1.00 |
+| In `dense` | 72, 90, 84 | 72, 78, 78 | 0.99, 0.87, 0.93 | 0.93 |
+| In `monday` | 768, 830, 833 | 758, 809, 769 | 0.99, 0.97, 0.92 | 0.93 |
+
+| Time that the host stole, % | 069de347 | 445c836a |
+|---|---|---|
+| `quick --singly` | 0.0, 0.0, 0.0 | 0.1, 0.1, 0.0 |
+| Dashboards never seen | 0.0, 0.2, 0.1 | 0.1, 0.0, 0.0 |
+| `--no-reuse` | 0.0, 0.0, 0.0 | 0.1, 0.1, 0.1 |
+| `dense` | 0.0, 0.8, 0.4 | 0.5, 3.2, 0.1 |
+| `monday` | 0.0, 0.5, 0.2 | 0.2, 0.8, 0.0 |
+
+**A page takes 15 to 31% less CPU by the medians,** and the two builds' ranges overlap in no row of pages. For commits they overlap in every row.
+
+**At the real size, one tile failed in each run of 445c836a, and none in those of 069de347.** No other tile failed. Which tile it was, and why, is not known: only the summaries were kept, and the error is in each run's `monday.json`.
+A failed tile counts with the CPU that it used before it failed, so that row may flatter 445c836a. The gap is 45 to 72 s of CPU over the 100 pages.
+
+No answer that was checked was wrong or undecided: 5,094 of 069de347 and 5,014 of 445c836a.
+
+The seed is not that of the table below, so the rows and the pages differ too. The loss that it shows at the real size has not been measured again with its own seed.
+
+## Earlier: a page after proven keys, borrowed columns, bins and long chunks
 
 542f4024 beside 069de347, in turn, three runs each, on 32 cores of an AMD EPYC with nothing else of ours running. It is `bench/monday/figures run DIR --seed 911` without its runs of DuckDB and of faults, on rows that 069de347 loaded.
 The host stole at most 0.2% in the first three runs, and up to 9.6% in the last three. So **only the first pair is quiet,** and the two builds' ranges overlap in every row.
