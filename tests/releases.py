@@ -3,4 +3,5 @@
 import os
 from pathlib import Path
 
-LAST = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "berth/releases/069de347/berth"
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "berth"
+LAST = CACHE / "releases/069de347/berth"

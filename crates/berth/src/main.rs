@@ -13,6 +13,7 @@ mod local;
 mod node;
 mod settings;
 mod status;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -34,6 +35,8 @@ enum Command {
     Down(local::down::Args),
     /// Show whether a cluster is well
     Status(status::Args),
+    /// Say which node of a rolling upgrade is next, once the cluster is ready for it
+    Upgrade(upgrade::Args),
     /// Load Parquet or CSV files into a table, as one commit
     Load(client::load::Args),
     /// Copy one version of everything to a folder or to S3, while the cluster runs
@@ -77,6 +80,7 @@ fn run() -> Result<()> {
         Command::Up(args) => block_on(local::up::run(args)),
         Command::Down(args) => block_on(local::down::run(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Load(args) => block_on(client::load::run(args)),
         Command::Backup(args) => block_on(client::backup::backup(args)),
         Command::Backups(args) => block_on(client::backup::list(args)),

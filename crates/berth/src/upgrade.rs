@@ -1,0 +1,186 @@
+//! `berth upgrade`: which node of a rolling upgrade is next, once the cluster is ready for it.
+//!
+//! It remembers nothing. The answer follows from what the coordinators say now, so it also leads back from halfway.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+
+use crate::BUILD;
+use crate::client::Session;
+
+const ZONES: usize = 3;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// Prints `worker NAME` or `coordinator HOST:PORT`, or nothing once all have the build.
+#[derive(clap::Args)]
+pub struct Args {
+    /// An admin's URL that names every coordinator, as postgres://admin@c1:5433,c2:5433/berth
+    #[arg(long, env = "BERTH_URL", hide_env_values = true)]
+    url: String,
+    /// The build to go to, as `berth --version` prints it
+    #[arg(long, default_value = BUILD)]
+    to: String,
+    /// How long to wait for the cluster to be ready
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    wait: Duration,
+}
+
+#[derive(PartialEq)]
+struct Worker {
+    name: String,
+    zone: String,
+    build: String,
+}
+
+struct Coordinator {
+    host: String,
+    build: String,
+    workers: Vec<Worker>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let urls = url_of_each_host(&args.url).context("cannot read the URL")?;
+    ensure!(urls.len() > 1, "a rolling upgrade needs two or more coordinators: name them all in the URL");
+    let (began, mut told) = (Instant::now(), String::new());
+    let coordinators = loop {
+        match survey(&urls).await.map_err(|why| format!("{why:#}")) {
+            Ok(coordinators) => break coordinators,
+            Err(why) if began.elapsed() >= args.wait => bail!("the cluster is not ready: {why}"),
+            Err(why) if why != told => {
+                eprintln!("Waiting: {why}");
+                told = why;
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+    };
+    match next(&coordinators, &args.to)? {
+        Some(node) => {
+            eprintln!("Restart this node with {}, wait for its /healthz, and ask again:", args.to);
+            println!("{node}");
+        }
+        None => eprintln!(
+            "All workers and coordinators run {}. Restart the members of etcd, one at a time. \
+             Run FINISH UPGRADE once you will not go back.",
+            args.to
+        ),
+    }
+    Ok(())
+}
+
+/// The client library connects to the first host that answers, and does not say which that was.
+fn url_of_each_host(url: &str) -> Option<BTreeMap<&str, String>> {
+    let start = url.rfind('@').or_else(|| Some(url.find("://")? + 2))? + 1;
+    let end = url[start..].find(['/', '?']).map_or(url.len(), |at| start + at);
+    let with = |host| (host, [&url[..start], host, &url[end..]].concat());
+    Some(url[start..end].split(',').map(with).collect())
+}
+
+/// Fails with what there is to wait for.
+async fn survey(urls: &BTreeMap<&str, String>) -> Result<Vec<Coordinator>> {
+    let asked = urls.iter().map(async |(host, url)| {
+        let answer = tokio::time::timeout(ANSWER_TIMEOUT, ask(host, url)).await;
+        answer.context("no answer").flatten().with_context(|| format!("coordinator {host}"))
+    });
+    let coordinators = try_join_all(asked).await?;
+    let agree = coordinators.iter().all(|each| each.workers == coordinators[0].workers);
+    ensure!(agree, "the coordinators have not all heard of a worker's start");
+    Ok(coordinators)
+}
+
+async fn ask(host: &str, url: &str) -> Result<Coordinator> {
+    let sql = "SELECT name, zone, build, state FROM system.workers WHERE state <> 'removed' ORDER BY name";
+    let (mut workers, mut own_build) = (Vec::new(), None);
+    for row in Session::open(url).await?.query(sql).await?.rows {
+        let row = Vec::from_iter(row.into_iter().map(Option::unwrap_or_default));
+        let [name, zone, build, state] = row.try_into().ok().context("an unexpected answer")?;
+        match &*state {
+            // A coordinator tells only its release, but it calls no worker of another build `up`.
+            "up" => own_build = Some(build.clone()),
+            "other build" => {}
+            _ => bail!("worker {name} is {state}"),
+        }
+        workers.push(Worker { name, zone, build });
+    }
+    Ok(Coordinator { host: host.into(), build: own_build.context("no worker of its build is up")?, workers })
+}
+
+/// A zone, half of the coordinators, a zone, the other coordinators, a zone: so each coordinator has a whole zone of its build.
+fn next(coordinators: &[Coordinator], build: &str) -> Result<Option<String>> {
+    let mut zones = BTreeMap::<&str, Vec<&Worker>>::new();
+    for worker in &coordinators[0].workers {
+        zones.entry(&worker.zone).or_default().push(worker);
+    }
+    ensure!(
+        zones.len() == ZONES,
+        "a rolling upgrade needs {ZONES} zones, and this cluster has {}: upgrade it by a stop",
+        zones.len()
+    );
+    let left = zones.values().filter_map(|zone| {
+        let is_untouched = zone.iter().all(|worker| worker.build != build);
+        Some((is_untouched, &zone.iter().find(|worker| worker.build != build)?.name))
+    });
+    let left = Vec::from_iter(left);
+    let (done, waiting): (Vec<_>, Vec<_>) = coordinators.iter().partition(|each| each.build == build);
+    let due = coordinators.len() * (ZONES - left.len()) / (ZONES - 1);
+    Ok(match waiting.first() {
+        Some(coordinator) if done.len() < due => Some(format!("coordinator {}", coordinator.host)),
+        _ => {
+            left.iter().min_by_key(|(is_untouched, _)| is_untouched).map(|(_, name)| format!("worker {name}"))
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The builds of three coordinators, and then of two workers in each zone.
+    type Builds = [&'static str; 9];
+
+    /// Replaces the node that is next, and returns its place.
+    fn step(builds: &mut Builds, to: &'static str) -> Option<usize> {
+        let worker =
+            |at: usize| Worker { name: at.to_string(), zone: (at % 3).to_string(), build: builds[at].into() };
+        let coordinator = |at: usize| Coordinator {
+            host: at.to_string(),
+            build: builds[at].into(),
+            workers: (3..9).map(worker).collect(),
+        };
+        let node = next(&Vec::from_iter((0..3).map(coordinator)), to).unwrap()?;
+        let at = node.split_once(' ').unwrap().1.parse().unwrap();
+        builds[at] = to;
+        for build in &builds[..3] {
+            assert!((3..6).any(|at| [builds[at], builds[at + 3]] == [*build; 2]), "{builds:?}");
+        }
+        Some(at)
+    }
+
+    #[test]
+    fn the_order_is_the_manuals() {
+        let mut builds = ["old"; 9];
+        let order = Vec::from_iter(std::iter::from_fn(|| step(&mut builds, "new")));
+        assert_eq!(order, [3, 6, 0, 4, 7, 1, 2, 5, 8]);
+    }
+
+    #[test]
+    fn every_coordinator_keeps_a_whole_zone_on_the_way_back_from_any_step() {
+        for steps in 0..=9 {
+            let mut builds = ["old"; 9];
+            assert_eq!(std::iter::from_fn(|| step(&mut builds, "new")).take(steps).count(), steps);
+            assert_eq!(std::iter::from_fn(|| step(&mut builds, "old")).count(), steps);
+        }
+    }
+
+    #[test]
+    fn each_host_keeps_the_login_and_the_options() {
+        let urls = url_of_each_host("postgres://admin:a,b@c1:5433,[::1]:5434/berth?sslmode=require").unwrap();
+        assert_eq!(urls["c1:5433"], "postgres://admin:a,b@c1:5433/berth?sslmode=require");
+        assert_eq!(urls["[::1]:5434"], "postgres://admin:a,b@[::1]:5434/berth?sslmode=require");
+        assert_eq!(url_of_each_host("postgres://c1,c2").unwrap()["c2"], "postgres://c2");
+    }
+}

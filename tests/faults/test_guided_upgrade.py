@@ -1,0 +1,45 @@
+"""`berth upgrade`, followed as an operator would, from the last release and back."""
+
+from unittest import mock
+
+import cluster as clusters
+import releases
+from cluster import BERTH, berth, build_of, fill, total, wait_until
+
+
+def url_of_all(cluster):
+    hosts = [each.url.partition("@")[2].partition("/")[0] for each in cluster.coordinators]
+    return cluster.url.replace(hosts[0], ",".join(hosts)), dict(zip(hosts, cluster.coordinators))
+
+
+def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_cluster, uncached):
+    with mock.patch.object(clusters, "BERTH", releases.LAST):
+        cluster = start_cluster(workers=6, coordinators=2, flags=["--zones", 3])
+    expected, (url, coordinators) = fill(cluster), url_of_all(cluster)
+
+    def follow(binary, most):
+        names = []
+        while len(names) < most and (said := berth("upgrade", "--url", url, "--to", build_of(binary)).stdout.split()):
+            node = cluster.node(said[1]) if said[0] == "worker" else coordinators[said[1]]
+            node.stop()
+            node.argv[0] = str(binary)
+            node.start()
+            names.append(node.name)
+        return names
+
+    def refusal():
+        return berth("upgrade", "--url", url, "--wait", "0s", check=False)
+
+    try:
+        cluster.workers[4].kill()
+        wait_until(lambda: "worker w4 is down" in refusal().stderr, "the guide to see it")
+        assert (refusal().returncode, refusal().stdout) == (1, "")
+        cluster.workers[4].start()
+
+        assert follow(BERTH, most=4) == ["w0", "w3", "c0", "w1"]
+        assert follow(releases.LAST, most=9) == ["w1", "c0", "w0", "w3"]
+        assert follow(BERTH, most=9) == ["w0", "w3", "c0", "w1", "w4", "c1", "w2", "w5"]
+        assert total(cluster, 0) == total(cluster, 1) == expected
+    finally:
+        for node in cluster.nodes:
+            node.kill()
