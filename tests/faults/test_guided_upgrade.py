@@ -14,7 +14,7 @@ def url_of_all(cluster):
 
 def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_cluster, uncached):
     with mock.patch.object(clusters, "BERTH", releases.LAST):
-        cluster = start_cluster(workers=6, coordinators=2, flags=["--zones", 3])
+        cluster = start_cluster(workers=6, coordinators=2)
     expected, (url, coordinators) = fill(cluster), url_of_all(cluster)
 
     def follow(binary, most):

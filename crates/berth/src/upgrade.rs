@@ -99,8 +99,10 @@ async fn ask(host: &str, url: &str) -> Result<Coordinator> {
         let row = Vec::from_iter(row.into_iter().map(Option::unwrap_or_default));
         let [name, zone, build, state] = row.try_into().ok().context("an unexpected answer")?;
         match &*state {
-            // A coordinator tells only its release, but it calls no worker of another build `up`.
-            "up" => own_build = Some(build.clone()),
+            // A coordinator tells only its release. But once it has called them, it has no worker of another build `up`.
+            "up" => {
+                ensure!(*own_build.get_or_insert(build.clone()) == build, "it has yet to try all workers")
+            }
             "other build" => {}
             _ => bail!("worker {name} is {state}"),
         }

@@ -16,6 +16,7 @@ use berth_scheduler::placement::Health;
 use berth_telemetry::gauge;
 use berth_types::{Error, Incarnation, Result};
 use berth_writer::Writer;
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
@@ -121,6 +122,8 @@ pub struct Coordinator {
     pub(crate) memory: Memory,
     quotas: Arc<Quotas>,
     writer: Writer,
+    /// The tables and views that queries of PostgreSQL's catalog were told of.
+    pub described_tables: Counter,
     registry: Registry,
     pub(crate) is_draining: AtomicBool,
     /// From most workers, which another coordinator reaches.
@@ -177,6 +180,12 @@ impl Coordinator {
             "Held for merges and for clients",
             move || reserved.used_bytes() as f64,
         );
+        let described_tables = Counter::default();
+        registry.register(
+            "berth_described_tables",
+            "Tables and views that were gathered for queries of the catalog",
+            described_tables.clone(),
+        );
         let history_queue = Queue::new(limits.keeps_query_history, &mut registry);
         let (descriptions_bytes, authors_bytes) =
             (plans_bytes / PLANS_OVER_DESCRIPTIONS, plans_bytes / PLANS_OVER_SHARED);
@@ -230,6 +239,7 @@ impl Coordinator {
             compilations,
             compute,
             memory,
+            described_tables,
             registry,
         });
         coordinator.catalog.announce(Presence { name, incarnation, address: advertise, http }).await;

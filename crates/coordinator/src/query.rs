@@ -253,7 +253,7 @@ impl Coordinator {
         self.planners.run(user, &Job::introspect(sql, parameters, input)?, &Tables::new()).await?.decode()
     }
 
-    pub async fn describe_introspection(&self, user: &str, sql: &str, input: Bytes) -> Result<Description> {
+    pub async fn describe_introspection(&self, user: &str, sql: &str, input: Bytes) -> Result<Bytes> {
         let job = Job::DescribeIntrospection { sql: sql.to_owned(), input };
         self.planners.run(user, &job, &Tables::new()).await?.decode()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use berth_catalog::{Snapshot, Subject};
 use berth_planner::views::Candidate;
-use berth_planner::{Description, Options, PolicyText, Standalone, Stencils, Tables, advice, submitted};
+use berth_planner::{Options, PolicyText, Standalone, Stencils, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
@@ -57,7 +57,7 @@ pub enum Job {
 /// How a planner answers a query on the system tables, from an input that only the frontend understands.
 #[derive(Clone, Copy)]
 pub struct Introspector {
-    pub describe: fn(&Runtime, &str, Bytes) -> Result<Description>,
+    pub describe: fn(&Runtime, &str, Bytes) -> Result<Bytes>,
     pub query: fn(&Runtime, &str, Vec<ScalarValue>, Bytes) -> Result<Bytes>,
 }
 

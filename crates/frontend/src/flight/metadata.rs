@@ -15,7 +15,7 @@ pub async fn list(command: Command, catalog: &Catalog, login: &Login) -> Result<
     let (schemas, relations) = match command {
         Command::CommandGetTables(_) | Command::CommandGetDbSchemas(_) => {
             let snapshot = catalog.latest().await?.as_seen_by(login.principal.as_ref())?;
-            (schemas(&snapshot, None), relations(&snapshot, None))
+            (schemas(&snapshot, None), relations(&snapshot, None, true))
         }
         _ => Default::default(),
     };

@@ -5,11 +5,10 @@
 use std::collections::HashMap;
 
 use arrow::array::{ArrayRef, AsArray};
-use berth_binder::tree::{ColumnId, Expr, Kind, Query, Source, SubqueryKind};
+use berth_binder::tree::{ColumnId, Expr, Kind, Query, SubqueryKind};
 use berth_binder::types::Type;
-use berth_planner::local;
 
-use super::tables::Table;
+use super::tables::{Table, number_of};
 
 /// `table` gives one by its number.
 pub fn drop_unreached<'a>(query: &mut Query, table: impl Fn(usize) -> &'a Table) {
@@ -17,10 +16,9 @@ pub fn drop_unreached<'a>(query: &mut Query, table: impl Fn(usize) -> &'a Table)
     let mut kinds: HashMap<ColumnId, Vec<&ArrayRef>> = HashMap::new();
     query.each_query(&mut |query| {
         for relation in query.relations() {
-            let Source::Given(source) = &relation.source else { continue };
-            let Some(local::Table { number, .. }) = source.0.downcast_ref() else { continue };
+            let Some(number) = number_of(relation) else { continue };
             for (at, column) in relation.columns.iter().enumerate().filter(|(_, it)| it.of == Type::CHAR) {
-                kinds.insert(column.id, table(*number).rows.iter().map(|rows| rows.column(at)).collect());
+                kinds.insert(column.id, table(number).rows.iter().map(|rows| rows.column(at)).collect());
             }
         }
     });

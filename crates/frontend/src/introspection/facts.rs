@@ -1,54 +1,30 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, BooleanArray, Int32Array, Int32Builder, Int64Array, ListBuilder, RecordBatch, StringArray,
     StringBuilder, TimestampMicrosecondArray,
 };
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, SchemaRef};
 use berth_catalog::{EVERYONE, Privileges, Snapshot, free_name};
-use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
-use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
-use berth_types::{
-    Column, Command, Layout, PUBLIC, PolicyCondition, RelationKind, RowSecurity, StoredSql, TEMPORARY, Table,
-    UTC,
-};
+use berth_sql::values::{pg_type, type_modifier, type_size};
+use berth_types::{Command, PUBLIC, PolicyCondition, TEMPORARY, UTC};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::access::{Held, RoleFacts};
 use super::indexes::{Index, Quote};
+use super::listing::Listing;
+use super::relations::{COMMENT, DEFAULT, FIRST_USER_OID, KEY_OPTION, MODIFIER, Relation, TYPE_OID};
+use super::scope::Key;
 use super::shown;
 use crate::settings::Settings;
 use crate::users::Login;
 
-const TYPE_OID: &str = "type_oid";
-const MODIFIER: &str = "modifier";
-
-const SYSTEM_TABLES: &[&str] = &[
-    "instances",
-    "queries",
-    "replicas",
-    "storage",
-    "workers",
-    "views",
-    "summaries",
-    "dropped_tables",
-    "snapshots",
-    "dashboards",
-    "advice",
-    "grants",
-    "roles",
-    "keepers",
-    "losses",
-    "resource_groups",
-    "role_settings",
-    "query_history",
-];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];
 /// pg_dump would restore any other comment on it.
@@ -56,17 +32,11 @@ pub const PUBLIC_COMMENT: &str = "standard public schema";
 const PUBLIC_OID: i32 = 2200;
 /// Above the ids of tables.
 const FIRST_SCHEMA_OID: i32 = 1 << 30;
-/// PostgreSQL keeps the ids below this for itself.
-pub const FIRST_USER_OID: i32 = 16_384;
 /// PostgreSQL's first superuser. It stands for the admins together, who own whatever no role does.
 pub const OWNER: (i32, &str) = (10, "admin");
 
-const KEY_OPTION: &str = "primary_key=";
-const DEFAULT: &str = "default";
-pub const COMMENT: &str = "comment";
-
 pub struct Facts {
-    pub relations: Vec<Relation>,
+    pub listing: Listing,
     pub schemas: Vec<Namespace>,
     pub pid: i32,
     /// Those that the user may see and stop, if the query asks about sessions.
@@ -87,32 +57,6 @@ pub struct Facts {
 pub enum Effect {
     Signal(SignalSession),
     Set { name: String, value: String, local: bool },
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Relation {
-    pub oid: i32,
-    pub schema: String,
-    pub name: String,
-    #[serde(with = "berth_types::encoded_schema")]
-    pub columns: SchemaRef,
-    pub rows: u64,
-    pub bytes: u64,
-    /// As in CREATE TABLE's WITH. None for a system table or a view.
-    pub options: Option<Vec<String>>,
-    /// A view's query.
-    pub definition: Option<String>,
-    /// Whether that has been printed with the names that things have now, so that a dump may have it.
-    pub is_reprinted: bool,
-    /// As `relkind`.
-    pub kind: char,
-    pub owner: Option<String>,
-    pub comment: Option<String>,
-    pub indexes: Vec<Index>,
-    /// The tables and views that it reads.
-    pub sources: Vec<i32>,
-    /// It has its policies only if the query asks about those.
-    pub row_security: RowSecurity,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -154,119 +98,6 @@ pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
     fixed.chain(made).collect()
 }
 
-impl Relation {
-    /// Clients are told that a system table is a view.
-    pub fn is_table(&self) -> bool {
-        self.options.is_some()
-    }
-}
-
-pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> {
-    let oid = |table: &Table| FIRST_USER_OID.wrapping_add(table.id.0 as i32);
-    let listed = snapshot
-        .users_tables()
-        .filter(|state| !state.table.is_temporary() || state.table.schema.as_deref() == temporary);
-    let users =
-        listed.map(|state| {
-            let table = &*state.table;
-            let sources: BTreeSet<_> =
-                table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
-            Relation {
-                oid: oid(table),
-                schema: shown(table.schema_name()),
-                name: shown(table.local_name()),
-                columns: visible_schema(table),
-                rows: state.rows,
-                bytes: state.bytes,
-                options: (table.kind() == RelationKind::Table).then(|| options(table, snapshot)),
-                definition: table.view_sql().map(|sql| StoredSql::of(sql).1.to_owned()),
-                is_reprinted: false,
-                kind: match table.kind() {
-                    RelationKind::Table => 'r',
-                    RelationKind::View => 'v',
-                    RelationKind::MaterializedView => 'm',
-                },
-                owner: snapshot.access.table(table.id).owner.clone(),
-                comment: table.comment.as_deref().map(shown),
-                indexes: Index::all_of(table),
-                sources: sources.into_iter().collect(),
-                row_security: snapshot.access.table(table.id).row_security.as_deref().map_or_else(
-                    RowSecurity::default,
-                    |it| RowSecurity { policies: Default::default(), ..*it },
-                ),
-            }
-        });
-    let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
-        let columns = system_schema(name)?;
-        Some(Relation {
-            oid,
-            schema: "system".to_owned(),
-            name: name.to_owned(),
-            columns,
-            rows: 0,
-            bytes: 0,
-            options: None,
-            definition: None,
-            is_reprinted: false,
-            kind: 'v',
-            owner: None,
-            comment: None,
-            indexes: Vec::new(),
-            sources: Vec::new(),
-            row_security: RowSecurity::default(),
-        })
-    });
-    users.chain(system).collect()
-}
-
-/// Each field has its column's default, comment and declared type as metadata.
-fn visible_schema(table: &Table) -> SchemaRef {
-    let field = |(position, column): (usize, &Column)| {
-        let default = column.default.iter().map(|it| (DEFAULT.to_owned(), shown(StoredSql::of(it).1)));
-        let comment = table.column_comments.get(&position).map(|it| (COMMENT.to_owned(), shown(it)));
-        let (pg, modifier) = declared_type(column);
-        let declared =
-            [(TYPE_OID.to_owned(), pg.oid().to_string()), (MODIFIER.to_owned(), modifier.to_string())];
-        Field::new(shown(&column.name), column.data_type(), column.nullable)
-            .with_metadata(default.chain(comment).chain(declared).collect())
-    };
-    Arc::new(Schema::new(Vec::from_iter(table.visible_columns().map(field))))
-}
-
-fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
-    let names = |columns: &[usize]| {
-        let names = Vec::from_iter(columns.iter().map(|at| &*table.columns[*at].name));
-        match names.iter().any(|name| name.contains(',') || name.trim() != *name) {
-            true => Vec::from_iter(names.into_iter().map(identifier)).join(","),
-            false => names.join(","),
-        }
-    };
-    let mut options = match &table.layout {
-        Layout::Replicated => vec!["replicated=true".to_owned()],
-        Layout::Bucketed { key, buckets } => {
-            let group = &snapshot.groups[&table.group];
-            let replicas = group.replicas_wanted;
-            let layout = [
-                format!("bucket_by={}", names(key)),
-                format!("buckets={buckets}"),
-                format!("replicas={replicas}"),
-            ];
-            layout.into_iter().chain(group.name.iter().map(|name| format!("colocate_with={name}"))).collect()
-        }
-    };
-    options.extend((!table.sort_by.is_empty()).then(|| format!("sort_by={}", names(&table.sort_by))));
-    if let Some(partitioning) = table.partitioning {
-        options.push(format!("partition_by={}", names(&[partitioning.column])));
-        options.push(format!("partition_interval={}", partitioning.interval));
-        options.extend(partitioning.retention.map(|retention| format!("retention={retention}")));
-    }
-    options.extend(
-        (!table.primary_key.is_empty()).then(|| format!("{KEY_OPTION}{}", names(&table.primary_key))),
-    );
-    options.extend(table.version_by.map(|column| format!("version_by={}", names(&[column]))));
-    options.iter().map(|option| shown(option)).collect()
-}
-
 /// Earlier builds let an index have the name of a table or of another index, by which no restore could make it.
 fn restored_name(relations: &[Relation], table: &Relation, index: &Index) -> String {
     let is_taken = |name: &str| {
@@ -281,8 +112,11 @@ fn restored_name(relations: &[Relation], table: &Relation, index: &Index) -> Str
 }
 
 impl Facts {
-    pub fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
-        self.relations.iter().flat_map(|relation| relation.indexes.iter().map(move |index| (relation, index)))
+    fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
+        self.listing
+            .in_scope()
+            .iter()
+            .flat_map(|relation| relation.indexes.iter().map(move |index| (relation, index)))
     }
 
     pub fn quote(&self) -> Quote {
@@ -291,7 +125,7 @@ impl Facts {
 
     pub fn definition_of(&self, table: &Relation, index: &Index) -> String {
         let is_restored = self.settings.is_dumping() && !index.is_primary;
-        let name = if is_restored { &restored_name(&self.relations, table, index) } else { &index.name };
+        let name = if is_restored { &restored_name(self.listing.all(), table, index) } else { &index.name };
         index.definition(name, &table.schema, &table.name, self.quote())
     }
 
@@ -341,7 +175,8 @@ impl Facts {
             }
             "dependencies" => {
                 let rows: Vec<_> = self
-                    .relations
+                    .listing
+                    .in_scope()
                     .iter()
                     .flat_map(|view| view.sources.iter().map(|source| (view.oid, *source)))
                     .collect();
@@ -399,7 +234,7 @@ impl Facts {
     }
 
     fn relation_columns(&self) -> Vec<(&'static str, ArrayRef)> {
-        let rows = &self.relations;
+        let rows = self.listing.in_scope();
         let mut options = ListBuilder::new(StringBuilder::new());
         // A dump has the key among the columns: see `pg_constraint`.
         let is_dumping = self.settings.is_dumping();
@@ -420,14 +255,14 @@ impl Facts {
             ("is_temporary", booleans(rows, |row| row.schema.starts_with(TEMPORARY))),
             ("comment", Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref())))),
             ("definition", Arc::new(rows.iter().map(|row| row.definition.as_ref()).collect::<StringArray>())),
-            ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
+            ("column_count", integers(rows, |row| row.column_count as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),
         ]
     }
 
     fn grant_columns(&self) -> Vec<(&'static str, ArrayRef)> {
-        let of_tables = self.relations.iter().filter_map(|table| {
+        let of_tables = self.listing.in_scope().iter().filter_map(|table| {
             let (held, owner) = (self.held.as_ref()?, table.owner.as_deref().unwrap_or(OWNER.1));
             let granted = held.granted(&held.table(&table.schema, &table.name)?, owner);
             Some(granted.map(|(grantee, privilege)| (table.oid, grantee, privilege)))
@@ -441,7 +276,7 @@ impl Facts {
     }
 
     fn policy_columns(&self) -> Vec<(&'static str, ArrayRef)> {
-        let tables = self.relations.iter();
+        let tables = self.listing.in_scope().iter();
         let rows =
             Vec::from_iter(tables.flat_map(|table| {
                 table.row_security.policies.iter().map(|(name, it)| (table.oid, name, it))
@@ -497,7 +332,8 @@ impl Facts {
     }
 
     fn attribute_columns(&self) -> Vec<(&'static str, ArrayRef)> {
-        let columns = self.relations.iter().flat_map(|relation| {
+        self.listing.ask(Key::Columns);
+        let columns = self.listing.in_scope().iter().flat_map(|relation| {
             (1..).zip(relation.columns.fields()).map(|(number, field)| (relation.oid, number, field))
         });
         let rows: Vec<_> = columns.collect();
@@ -545,11 +381,12 @@ fn texts<R, T: AsRef<str>>(rows: &[R], value: impl Fn(&R) -> T) -> ArrayRef {
 
 #[cfg(test)]
 mod tests {
+    use super::super::relations::relations;
     use super::*;
 
     #[test]
     fn a_dump_renames_an_index_that_has_the_name_of_a_table_or_of_another_index() {
-        let mut all = relations(&Snapshot::default(), None);
+        let mut all = relations(&Snapshot::default(), None, false);
         let index =
             |oid, name: &str| Index { oid, name: name.into(), is_primary: false, columns: Vec::new() };
         all[1].name = "twin".into();

@@ -17,9 +17,10 @@ use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
 
 use super::access::{Held, Holder};
-use super::facts::{COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, Relation, SYSTEM_SCHEMAS};
+use super::facts::{Effect, Facts, Namespace, OWNER, SYSTEM_SCHEMAS};
 use super::indexes::Index;
 use super::postgres;
+use super::relations::{COMMENT, FIRST_USER_OID, Relation};
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.
 type Body = fn(&Facts, &[&str]) -> Result<Option<String>>;
@@ -83,7 +84,8 @@ const FUNCTIONS: &[(&str, Body)] = &[
     }),
     ("col_description", |facts, arguments| {
         let position = arguments[1].parse::<usize>().ok().and_then(|number| number.checked_sub(1));
-        let field = relation(facts, arguments[0]).and_then(|found| found.columns.fields().get(position?));
+        let field = relation(facts, arguments[0])
+            .and_then(|found| facts.listing.columns(found).fields().get(position?));
         Ok(field.and_then(|field| field.metadata().get(COMMENT).cloned()))
     }),
     ("current_user current_role user", |facts, _| some(&facts.login.name)),
@@ -99,7 +101,7 @@ const FUNCTIONS: &[(&str, Body)] = &[
     // Of the tables that the asker may see.
     ("pg_database_size", |facts, arguments| {
         check_database(arguments[0])?;
-        some(facts.relations.iter().map(|found| found.bytes).sum::<u64>())
+        some(facts.listing.all().iter().map(|found| found.bytes).sum::<u64>())
     }),
     ("pg_describe_object", |facts, arguments| {
         Ok(match arguments[0].parse().ok().and_then(postgres::table_name) {
@@ -336,9 +338,10 @@ fn class_id(facts: &Facts, written: &str) -> Result<Option<String>> {
     let of_index = || {
         let mut schemas = facts.settings.query.search_path().schemas_for(&name);
         let found = |schema| {
-            facts.indexes().find(|(table, index)| index.name == name.table && table.schema == schema)
+            let tables = facts.listing.named(&name.table).filter(|table| table.schema == schema);
+            tables.flat_map(|table| &table.indexes).find(|index| index.name == name.table)
         };
-        schemas.find_map(found).map(|(_, index)| index.oid)
+        schemas.find_map(found).map(|index| index.oid)
     };
     let own = || relation_named(facts, &name).map(|found| found.oid).or_else(of_index);
     Ok(of_postgres.map(|id| id.to_string()).or_else(|| Some(own()?.to_string())))
@@ -419,7 +422,7 @@ fn has_on_table(facts: &Facts, arguments: &[&str], part: Part) -> Result<Option<
         && let Some(table) = relation(facts, table)
         && !column.is_empty()
         && column.parse::<i16>().is_err()
-        && table.columns.index_of(column).is_err()
+        && facts.listing.columns(table).index_of(column).is_err()
     {
         let message = format!("column \"{column}\" of relation \"{}\" does not exist", table.name);
         return Err(Code::UndefinedColumn.error(message));
@@ -478,19 +481,22 @@ fn has_privilege(
 /// By id, or by a name as it is written in SQL.
 fn relation<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Relation> {
     if let Ok(oid) = id_or_name.parse::<i32>() {
-        return facts.relations.iter().find(|relation| relation.oid == oid);
+        return facts.listing.numbered(oid).filter(|relation| relation.oid == oid);
     }
     relation_named(facts, &parsed(id_or_name)?)
 }
 
 fn index<'a>(facts: &'a Facts, id: &str) -> Option<(&'a Relation, &'a Index)> {
     let oid: i32 = id.parse().ok()?;
-    facts.indexes().find(|(_, index)| index.oid == oid)
+    let table = facts.listing.numbered(oid)?;
+    Some((table, table.indexes.iter().find(|index| index.oid == oid)?))
 }
 
 fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {
     let mut schemas = facts.settings.query.search_path().schemas_for(name);
-    schemas.find_map(|schema| facts.relations.iter().find(|it| it.name == name.table && it.schema == schema))
+    schemas.find_map(|schema| {
+        facts.listing.named(&name.table).find(|it| it.name == name.table && it.schema == schema)
+    })
 }
 
 fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
@@ -500,7 +506,7 @@ fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
             let kind = type_name(&pg_type(field.data_type()), Some(type_modifier(field.data_type())));
             format!("NULL::{kind} AS {}", identifier(field.name()))
         };
-        let columns = Vec::from_iter(view.columns.fields().iter().map(column)).join(", ");
+        let columns = Vec::from_iter(facts.listing.columns(view).fields().iter().map(column)).join(", ");
         let failing = |more: &str| {
             format!("SELECT {columns} WHERE ('this view {NOT_DUMPED} {more}' || random()::text)::boolean")
         };

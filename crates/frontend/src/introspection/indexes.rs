@@ -1,5 +1,7 @@
 //! A table's primary key and its indexes, as clients are told of them. Each key is a unique index with a constraint.
 
+use std::ops::RangeInclusive;
+
 use berth_types::Table;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,12 @@ pub struct Index {
 }
 
 impl Index {
+    /// Those that its indexes can have.
+    pub fn oids_of(table: &Table) -> RangeInclusive<i32> {
+        let first = FIRST_OID.wrapping_add((table.id.0 as i32).wrapping_mul(OIDS_OF_A_TABLE));
+        first..=first + (OIDS_OF_A_TABLE - 1)
+    }
+
     pub fn all_of(table: &Table) -> Vec<Index> {
         let key_name = table.key_name();
         let others = table.indexes.iter().map(|index| (&index.name, &index.columns));
@@ -32,9 +40,7 @@ impl Index {
             (number as i32, shown(&table.columns[position].name))
         };
         let index = |((name, positions), place): ((&String, &Vec<usize>), i32)| Index {
-            oid: FIRST_OID
-                .wrapping_add((table.id.0 as i32).wrapping_mul(OIDS_OF_A_TABLE))
-                .wrapping_add(place),
+            oid: Index::oids_of(table).start().wrapping_add(place),
             name: shown(name),
             is_primary: place == 0,
             columns: positions.iter().map(column).collect(),

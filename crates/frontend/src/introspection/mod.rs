@@ -8,8 +8,12 @@ mod audience;
 mod facts;
 mod functions;
 mod indexes;
+mod listing;
 mod postgres;
+mod reach;
+mod relations;
 mod run;
+mod scope;
 mod tables;
 
 use std::collections::BTreeSet;
@@ -17,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::run::Input;
+use self::scope::{Key, Scope};
 use berth_binder::parse::skim::{self, Lexeme};
 use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_coordinator::{Charge, Coordinator, system_schema};
@@ -36,10 +41,13 @@ use crate::settings::Settings;
 use crate::users::Login;
 
 pub use audience::sized_tables;
-pub use facts::{Effect, Namespace, PUBLIC_COMMENT, Relation, SYSTEM_SCHEMAS, relations, schemas};
+pub use facts::{Effect, Namespace, PUBLIC_COMMENT, SYSTEM_SCHEMAS, schemas};
+pub use relations::{Relation, relations};
 pub use run::INTROSPECTOR;
 
 const OF_SESSIONS: [&str; 3] = ["pg_stat_activity", "pg_cancel_backend", "pg_terminate_backend"];
+/// After these, a query is told of everything.
+const NARROW_RUNS_MAX: usize = 4;
 const GATHERED_AT_ONCE_MAX: usize = 4;
 const WAIT_MAX: Duration = Duration::from_secs(20);
 /// An input is in memory by itself, and in the message that carries it.
@@ -142,8 +150,9 @@ impl Introspection {
     }
 
     pub async fn describe(&self, sql: &str, asker: Asker<'_>) -> Result<Description> {
-        let (input, _charge) = self.input(sql, &asker).await?;
-        self.coordinator.describe_introspection(&asker.login.name, sql, input).await
+        let describe = |input| self.coordinator.describe_introspection(&asker.login.name, sql, input);
+        let (description, _charge) = self.in_scope(sql, &[], &asker, describe).await?;
+        postcard::from_bytes(&description).map_err(Error::internal)
     }
 
     pub async fn query(
@@ -152,16 +161,41 @@ impl Introspection {
         parameters: &[ScalarValue],
         asker: Asker<'_>,
     ) -> Result<(Rows, Vec<Effect>)> {
-        let (input, mut charge) = self.input(sql, &asker).await?;
-        let rows = self.coordinator.introspect(&asker.login.name, sql, parameters, input).await?;
+        let run = |input| self.coordinator.introspect(&asker.login.name, sql, parameters, input);
+        let (rows, mut charge) = self.in_scope(sql, parameters, &asker, run).await?;
         charge.wait_to_grow(rows.len().saturating_sub(charge.bytes())).await?;
         let (effects, rows) = postcard::take_from_bytes(&rows).map_err(Error::internal)?;
         let (schema, batches) = run::decode(rows)?;
         Ok((Rows::held(schema, batches, charge), effects))
     }
 
+    /// What `run` gives once its input has all that the query asks for, and what that input costs the user.
+    async fn in_scope<F: Future<Output = Result<Bytes>>>(
+        &self,
+        sql: &str,
+        parameters: &[ScalarValue],
+        asker: &Asker<'_>,
+        run: impl Fn(Bytes) -> F,
+    ) -> Result<(Bytes, Charge)> {
+        let (mut asked, narrows) = (Scope::default(), asker.settings.get("berth.optional_rules")? == "on");
+        for runs in 0..=NARROW_RUNS_MAX {
+            let scope = match runs {
+                _ if !narrows || runs == NARROW_RUNS_MAX => Scope::everything(),
+                0 if lists_tables(sql) => Scope::guess(sql, parameters),
+                _ => asked.clone(),
+            };
+            let (input, charge) = self.input(sql, asker, scope).await?;
+            let reply = run(input).await?;
+            match postcard::take_from_bytes(&reply).map_err(Error::internal)? {
+                (Some(Scope(wanted)), _) => asked.0.extend(wanted),
+                (None, rest) => return Ok((reply.slice_ref(rest), charge)),
+            }
+        }
+        Err(Error::internal("a query of the catalog asked for more than everything"))
+    }
+
     /// An encoded [`Input`], and what it costs the user.
-    async fn input(&self, sql: &str, asker: &Asker<'_>) -> Result<(Bytes, Charge)> {
+    async fn input(&self, sql: &str, asker: &Asker<'_>, mut scope: Scope) -> Result<(Bytes, Charge)> {
         let &Asker { login, settings, edits, ref version, pid, times, parameters } = asker;
         let catalog = self.coordinator.catalog();
         // A table that was just made through another coordinator must be listed.
@@ -171,10 +205,12 @@ impl Introspection {
         let read =
             version.as_ref().map_or(Ok(newest.clone()), |version| version.snapshot().as_edited(edits))?;
         let newest = newest.with_grants_for(&read);
-        let snapshot = read.clone().as_seen_under(&newest, login.principal.as_ref())?;
+        let snapshot = scope.narrow(read.clone())?.as_seen_under(&newest, login.principal.as_ref())?;
+        self.coordinator.described_tables.inc_by(snapshot.tables.len() as u64);
         let search_path = settings.query.search_path().clone();
         let mut input = Input {
-            relations: relations(&snapshot, search_path.temporary.as_deref()),
+            relations: relations(&snapshot, search_path.temporary.as_deref(), scope.covers(&Key::Columns)),
+            scope,
             schemas: schemas(&snapshot, search_path.temporary.as_deref()),
             search_path,
             parameters: parameters.to_vec(),
@@ -208,7 +244,7 @@ impl Introspection {
     async fn reprint_views(
         &self,
         sql: &str,
-        relations: &mut [facts::Relation],
+        relations: &mut [Relation],
         login: &Login,
         tables: &berth_sql::Tables,
     ) -> Result<()> {
@@ -219,7 +255,7 @@ impl Introspection {
             return Ok(());
         }
         // pg_dump and psql ask for one view at a time, by its number.
-        let is_numbered = |view: &facts::Relation| sql.contains(&format!("'{}'", view.oid));
+        let is_numbered = |view: &Relation| sql.contains(&format!("'{}'", view.oid));
         let wants_all = !relations.iter().any(is_numbered);
         let views =
             relations.iter_mut().filter(|it| it.definition.is_some() && (wants_all || is_numbered(it)));
@@ -236,12 +272,7 @@ impl Introspection {
     }
 
     /// With the names that their tables and columns have now.
-    async fn add_policies(
-        &self,
-        relations: &mut [facts::Relation],
-        login: &Login,
-        read: &Snapshot,
-    ) -> Result<()> {
+    async fn add_policies(&self, relations: &mut [Relation], login: &Login, read: &Snapshot) -> Result<()> {
         for relation in relations {
             let key = Name::key(&relation.schema, &relation.name);
             let security =

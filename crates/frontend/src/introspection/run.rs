@@ -31,9 +31,12 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use super::access::{Held, RoleFacts};
-use super::facts::{Facts, Namespace, Relation};
-use super::functions;
-use super::tables::{self, Columns, Table, schema_of};
+use super::facts::{Facts, Namespace};
+use super::listing::Listing;
+use super::relations::Relation;
+use super::scope::{Key, Scope};
+use super::tables::{self, Columns, Table, number_of, schema_of};
+use super::{functions, reach};
 use crate::settings::Settings;
 use crate::users::Login;
 
@@ -45,6 +48,7 @@ pub const INTROSPECTOR: Introspector = Introspector { describe, query };
 /// All that a query may see.
 #[derive(Serialize, Deserialize)]
 pub struct Input {
+    pub scope: Scope,
     pub relations: Vec<Relation>,
     pub schemas: Vec<Namespace>,
     pub search_path: berth_types::SearchPath,
@@ -65,6 +69,7 @@ pub struct Input {
 impl Input {
     fn into_facts(self) -> Result<Facts> {
         let Input {
+            scope,
             relations,
             schemas,
             search_path,
@@ -91,7 +96,7 @@ impl Input {
         let table = |(name, rows): (String, Bytes)| Ok((name, decode(&rows)?));
         let system_tables = system_tables.into_iter().map(table).collect::<Result<_>>()?;
         Ok(Facts {
-            relations,
+            listing: Listing::new(scope, relations),
             schemas,
             pid,
             sessions,
@@ -105,7 +110,7 @@ impl Input {
     }
 }
 
-fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
+fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Bytes> {
     with_runner(runtime, input, |runner, declared| {
         runner.with_statement(sql, declared, |statement, environment| {
             let description = berth_binder::plan::describe(statement, environment)?;
@@ -113,7 +118,9 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
                 of if is_named(of) => as_text(of).field(field.name(), as_text(of).form()),
                 _ => field.as_ref().clone(),
             });
-            Ok(Description { schema: Schema::new(Vec::from_iter(fields)).into(), ..description })
+            let description =
+                Description { schema: Schema::new(Vec::from_iter(fields)).into(), ..description };
+            postcard::to_stdvec(&description).map_err(Error::internal)
         })
     })
 }
@@ -121,7 +128,7 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
 /// Gives its effects, and then its rows as an Arrow stream.
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
     with_runner(runtime, input, |runner, declared| {
-        let Table { columns, rows } = runner.run(sql, &parameters, declared)?;
+        let Table { columns, rows, .. } = runner.run(sql, &parameters, declared, Author::Client)?;
         let rows =
             rows.iter().map(|rows| with_names(rows, &columns, &runner.facts)).collect::<Result<Vec<_>>>()?;
         let mut writer = writer(rows[0].schema_ref())?;
@@ -130,24 +137,37 @@ fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Byte
             check_size(writer.get_ref().len())?;
         }
         let effects = postcard::to_stdvec(&*runner.facts.effects.lock()).map_err(Error::internal)?;
-        Ok([effects, writer.into_inner().map_err(Error::internal)?].concat().into())
+        Ok([effects, writer.into_inner().map_err(Error::internal)?].concat())
     })
 }
 
-/// `work` is also given the types that the client has declared.
-fn with_runner<T>(
+/// `work` is also given the types that the client has declared. The result begins with an encoded `Option<Scope>`: what was
+/// asked for, if the input lacked some of that. Otherwise the bytes of `work` follow.
+fn with_runner(
     runtime: &Runtime,
     input: Bytes,
-    work: impl FnOnce(&Runner, Vec<Option<Type>>) -> Result<T>,
-) -> Result<T> {
+    work: impl FnOnce(&Runner, Vec<Option<Type>>) -> Result<Vec<u8>>,
+) -> Result<Bytes> {
     let decoded = postcard::from_bytes::<Input>(&input).map_err(Error::internal)?;
     drop(input);
     let (times, declared, facts) =
         (decoded.times, decoded.parameters.clone(), Rc::new(decoded.into_facts()?));
     let runner = Runner { runtime, facts: facts.clone(), times, tables: RefCell::default() };
-    with_catalog(Rc::new(move |name, arguments| functions::call(&facts, name, arguments)), || {
-        work(&runner, declared)
-    })
+    let catalog = Rc::new(move |name: &str, arguments: &[&str]| functions::call(&facts, name, arguments));
+    let outcome = with_catalog(catalog, || work(&runner, declared));
+    let wanted = runner.facts.listing.wanted();
+    let mut bytes = postcard::to_stdvec(&wanted).map_err(Error::internal)?;
+    if wanted.is_none() {
+        bytes.extend(outcome?);
+    }
+    Ok(bytes.into())
+}
+
+#[derive(PartialEq)]
+enum Author {
+    Client,
+    /// One of `catalog.sql`, which lists whatever is in the scope.
+    View,
 }
 
 /// Runs a client's query, and those of the views that it names.
@@ -186,24 +206,42 @@ impl Runner<'_> {
     fn given(&self, name: &Name) -> Result<Given> {
         let made = self.tables.borrow().iter().position(|(own, _)| own == name);
         if made.is_none() {
-            let table = tables::table(name, &self.facts, |query| self.run(query, &[], Vec::new()))?;
+            let table =
+                tables::table(name, &self.facts, |query| self.run(query, &[], Vec::new(), Author::View))?;
             self.tables.borrow_mut().push((name.clone(), table));
         }
         let all = self.tables.borrow();
         let number = made.unwrap_or(all.len() - 1);
-        let Table { columns, rows } = &all[number].1;
+        let Table { columns, rows, .. } = &all[number].1;
         let (schema, rows) = (schema_of(columns), rows.iter().map(RecordBatch::num_rows).sum());
         Ok(Given { source: Arc::new(local::Table { number, schema, rows }), columns: columns.clone() })
     }
 
     /// The result has at least one batch.
-    fn run(&self, sql: &str, parameters: &[ScalarValue], declared: Vec<Option<Type>>) -> Result<Table> {
+    fn run(
+        &self,
+        sql: &str,
+        parameters: &[ScalarValue],
+        declared: Vec<Option<Type>>,
+        author: Author,
+    ) -> Result<Table> {
         self.with_statement(sql, declared, |statement, environment| {
             let mut statement = bind_for(statement, parameters, environment)?;
             if statement.change.is_some() {
                 return Err(not_a_query());
             }
             let tables = self.tables.borrow();
+            if author == Author::Client && !self.facts.listing.has(&Key::AllTables) {
+                reach::ask_for(&statement.query, parameters, &tables, &self.facts);
+                if self.facts.listing.wanted().is_some() {
+                    return Err(Error::internal("the query must run again in a wider scope"));
+                }
+            }
+            let mut is_partial = false;
+            statement.query.each_query(&mut |query| {
+                is_partial |=
+                    query.relations().into_iter().filter_map(number_of).any(|at| tables[at].1.is_partial);
+            });
             super::arms::drop_unreached(&mut statement.query, |number| &tables[number].1);
             let columns =
                 Columns::from_iter(statement.query.columns.iter().map(|it| (it.name.clone(), it.of)));
@@ -219,7 +257,7 @@ impl Runner<'_> {
             }
             let named = |rows: RecordBatch| batch(&columns, rows.columns().to_vec(), rows.num_rows());
             let rows = outputs.pop().into_iter().flatten().map(named).collect::<Result<_>>()?;
-            Ok(Table { columns, rows })
+            Ok(Table { columns, rows, is_partial })
         })
     }
 }

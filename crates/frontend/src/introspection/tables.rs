@@ -11,7 +11,9 @@ use arrow::array::{RecordBatch, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema};
 use berth_binder::parse::skim;
+use berth_binder::tree::{Relation, Source};
 use berth_binder::types::Type;
+use berth_planner::local;
 use berth_types::{Error, Name, Result};
 use datafusion::common::TableReference;
 
@@ -24,6 +26,17 @@ pub type Columns = Vec<(String, Type)>;
 pub struct Table {
     pub columns: Columns,
     pub rows: Vec<RecordBatch>,
+    /// Whether its rows depend on the [scope](super::scope).
+    pub is_partial: bool,
+}
+
+/// The tables of the schema `facts` whose rows do not come with users' tables.
+const OF_NO_TABLE: [&str; 7] = ["schemas", "users", "sessions", "settings", "types", "functions", "keywords"];
+
+/// That by which a plan knows the table that `relation` reads.
+pub fn number_of(relation: &Relation) -> Option<usize> {
+    let Source::Given(source) = &relation.source else { return None };
+    source.0.downcast_ref().map(|table: &local::Table| table.number)
 }
 
 /// By schema and name.
@@ -57,7 +70,7 @@ pub fn table(name: &Name, facts: &Facts, run: impl FnOnce(&str) -> Result<Table>
     let view = VIEWS.get(&(schema, own)).map(|query| run(query)).transpose()?;
     match (schema, view) {
         ("pg_catalog", view) if let Some((id, columns)) = postgres::catalog_table(own) => {
-            let rows = view.map_or(Vec::new(), |view| view.rows);
+            let (rows, is_partial) = view.map(|view| (view.rows, view.is_partial)).unwrap_or_default();
             let with_id = |rows: RecordBatch| {
                 let ids = Arc::new(arrow::array::Int64Array::from_value(id.into(), rows.num_rows())) as _;
                 let names = rows.schema_ref().fields().iter().map(|field| field.name().as_str());
@@ -65,12 +78,12 @@ pub fn table(name: &Name, facts: &Facts, run: impl FnOnce(&str) -> Result<Table>
             };
             let rows =
                 rows.into_iter().map(with_id).collect::<Result<Vec<_>, _>>().map_err(Error::internal)?;
-            Table::conformed(columns, &rows)
+            Ok(Table { is_partial, ..Table::conformed(columns, &rows)? })
         }
         (_, Some(view)) => Ok(view),
         ("system", _) if let Some((schema, rows)) = facts.system_tables.get(own) => Table::of(schema, rows),
         ("facts", _) if let Some(rows) = facts.table(own).or_else(|| postgres::rows(own)) => {
-            Table::of(&rows.schema(), &[rows])
+            Ok(Table { is_partial: !OF_NO_TABLE.contains(&own), ..Table::of(&rows.schema(), &[rows])? })
         }
         _ => Err(berth_sql::reference::missing_table(&match &name.schema {
             Some(schema) => TableReference::partial(&**schema, own),
@@ -105,6 +118,7 @@ impl Table {
         Ok(Table {
             rows: rows.iter().map(conform).collect::<Result<_, _>>().map_err(Error::internal)?,
             columns,
+            is_partial: false,
         })
     }
 }
