@@ -68,5 +68,5 @@ def main() -> None:
                 layout = f"(id INT PRIMARY KEY, {columns}) WITH (buckets = 1)"
                 cluster.sql("; ".join(f"CREATE TABLE {name} {layout}" for name in names))
             made = tables
-            for name, milliseconds in measure(cluster.url, tables, options.runs).items():
+            for name, milliseconds in measure(cluster.coordinators[0].url, tables, options.runs).items():
                 print(f"{tables:>6} tables  {name:<20} {milliseconds:8.1f} ms", flush=True)

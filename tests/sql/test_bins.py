@@ -97,3 +97,11 @@ def test_few_rows_leave_the_scans_and_the_histogram_has_a_summary(cluster, db):
     assert "semi join" in second, second
     assert "cached partials" in first, first
     assert 0 < int(second.split("rows scanned ")[1].split()[2].rstrip(",")) < 6000, second
+
+
+def test_explain_shows_no_value_of_the_statistics_which_keep_deleted_rows(db):
+    db.execute("""CREATE TABLE staff (id INT PRIMARY KEY, pay BIGINT) WITH (buckets = 4);
+        INSERT INTO staff SELECT n, 50000 + n FROM generate_series(1, 300000) n UNION ALL SELECT 0, 31337""")
+    db.execute("DELETE FROM staff WHERE id = 0")
+    plan = str(ask(db, "EXPLAIN SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY pay) FROM staff"))
+    assert "histogram_bin(" in plan and "31337" not in plan

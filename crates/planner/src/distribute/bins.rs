@@ -62,7 +62,7 @@ impl Distributor<'_> {
         if !self.options.optional_rules {
             return None;
         }
-        // EXPLAIN shows what is made of it.
+        // How even the bins are would tell of hidden rows.
         let range = rows.estimate.value(uncast(key)).range.filter(|_| !self.options.rules.hides_rows());
         let (origin, scale) = match range.filter(|(low, high)| (high - low).is_normal() && low < high) {
             // A summary of the histogram lasts for as long as these two stay the same.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_sql::failure;
+use berth_sql::functions::aggregate::histogram::BIN;
 use berth_sql::functions::arrays::dimensions;
 use berth_sql::functions::number::casts;
 use berth_sql::functions::text::print::AS_TEXT;
@@ -162,6 +163,10 @@ impl Columns {
         let readable = expr.clone().transform_up(|part| match &part {
             _ if let Some(column) = Col::of(&part) => {
                 Ok(Transformed::yes(Expr::Column(Column::new_unqualified(self.label(column)))))
+            }
+            // Its other arguments come from the statistics, which keep the values of deleted rows.
+            Expr::ScalarFunction(call) if call.name() == BIN.name => {
+                Ok(Transformed::yes(call.func.call(call.args[..1].to_vec())))
             }
             // DataFusion would show a timestamp as a count of microseconds.
             Expr::Literal(value, _) if matches!(value.data_type(), DataType::Timestamp(..)) => Ok(value
