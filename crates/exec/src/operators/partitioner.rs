@@ -65,6 +65,15 @@ impl Partitioner {
         Ok(())
     }
 
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// Writes what it holds, for when no more rows come soon.
+    pub fn free(&mut self) -> Result<()> {
+        self.flush().map(|()| self.share.free())
+    }
+
     /// In each partition, rows are in the order in which they were pushed.
     pub fn finish(mut self) -> Result<Vec<Spilled>> {
         self.flush()?;

@@ -85,6 +85,46 @@ async fn aggregates() {
 }
 
 #[tokio::test]
+async fn distinct_counts_with_one_hot_group() {
+    let others = "sum(v), avg(k::numeric(20)), max(s), count(*) FILTER (WHERE k > 9), count(DISTINCT v)";
+    for value in ["k", "k::bigint * 1000003", "s || k", "k::float8 / 2", "(k::text || s)::bytea"] {
+        for sql in [
+            format!("SELECT count(DISTINCT {value}), {others} FROM t"),
+            format!("SELECT v, count(DISTINCT {value}) FILTER (WHERE k % 5 > 0), {others} FROM t GROUP BY v"),
+            format!(
+                "SELECT CASE WHEN k % 10 = 0 THEN k % 7000 END, count(DISTINCT {value}), {others} FROM t GROUP BY 1"
+            ),
+        ] {
+            spills_once(&sql, [500_000, 0, 900_000], 2 * MIB).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_hot_groups_values_are_counted_once_wherever_they_were_spilled() {
+    for (groups, memory_bytes, expected) in [
+        // Even one partition of its values does not fit.
+        (
+            "SELECT count(DISTINCT value % 2000000 * 1000003) AS n, count(*) AS c FROM range(3000000)",
+            MIB / 2,
+            "1,2000000,3000000",
+        ),
+        // The other groups come only after it has shed its set, and then it has the same values again.
+        (
+            "SELECT count(DISTINCT value % 400000 * 1000003) AS n, count(*) AS c FROM range(900000)
+             GROUP BY CASE WHEN value BETWEEN 400000 AND 499999 THEN value END",
+            4 * MIB,
+            "100001,500000,900000",
+        ),
+    ] {
+        let sql = format!("SELECT count(*), sum(n), sum(c) FROM ({groups}) g");
+        let (query, (context, _dir)) = (Query::plan(&sql).await.unwrap(), limited(memory_bytes));
+        assert_eq!(query.answer(&context).await.as_deref(), Ok(expected), "{sql}");
+        assert_eq!((context.memory.used_bytes(), reads(&query, &sql)), (0, 1.0), "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn sorts() {
     for order in ["k, v, s", "s DESC, v NULLS FIRST, k", "k::float8 DESC, s, v LIMIT 300000 OFFSET 9"] {
         // With the least memory, there are too many runs for one merge.

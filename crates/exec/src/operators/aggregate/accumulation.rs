@@ -68,6 +68,18 @@ impl<'a> Accumulation<'a> {
         if let States::Distinct(counts) = &mut self.states { counts.shrink() } else { Ok(()) }
     }
 
+    pub fn set_bytes(&self) -> usize {
+        if let States::Distinct(sets) = &self.states { sets.size() } else { 0 }
+    }
+
+    /// If it counts distinct values: those so far, which it then no longer has.
+    pub fn take_sets(&mut self) -> Result<Option<DistinctCounts>> {
+        let States::Distinct(sets) = &mut self.states else { return Ok(None) };
+        // Values will be numbered anew.
+        self.seen = None;
+        sets.take(EmitTo::All).map(Some)
+    }
+
     /// DataFusion's accumulators keep arrays and rows, and the items of their results, with all the text that they share.
     pub fn keeps_nested(&self) -> bool {
         let is_nested = |states: Vec<FieldRef>| states.iter().any(|state| state.data_type().is_nested());

@@ -10,7 +10,6 @@ use arrow::datatypes::{DataType, FieldRef};
 use berth_columns::{Column, Numbers, Width, bits, each_width};
 use berth_sql::bounds::meter;
 use berth_sql::functions::aggregate::sets::Sets;
-use berth_sql::functions::keys::has_parts;
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -44,14 +43,33 @@ pub(super) struct DistinctCounts {
     groups: usize,
 }
 
-/// What to call in place of the function of `call`, if that counts distinct values of a plain type, arrays or rows.
-/// DataFusion's would count a whole batch for each array or row that it keeps.
+/// What to call in place of the function of `call`, if that counts distinct values, of which there can be many.
+/// DataFusion's cannot spill a set, and would count a whole batch for each array or row that it keeps.
 pub(super) fn in_place_of(call: &AggregateFunctionExpr) -> Option<Arc<AggregateUDF>> {
     let states = call.state_fields().ok()?;
     let ("count", [state]) = (call.fun().name(), &states[..]) else { return None };
     let DataType::List(item) = state.data_type() else { return None };
-    (item.data_type().is_primitive() || item.data_type().is_string() || has_parts(item.data_type()))
+    (!matches!(item.data_type(), DataType::Null | DataType::Boolean))
         .then(|| Arc::new(CountDistinct { count: Arc::new(call.fun().clone()), item: item.clone() }.into()))
+}
+
+/// The field of its sets' values, if the function of `call` came from [`in_place_of`].
+pub(super) fn item_of(call: &AggregateFunctionExpr) -> Option<&FieldRef> {
+    call.fun().inner().downcast_ref::<CountDistinct>().map(|own| &own.item)
+}
+
+/// The values of `sets`, a batch at a time, after the group of each. `groups` has one for each set.
+pub(super) fn members(
+    sets: &ListArray,
+    groups: impl Iterator<Item = u32>,
+) -> impl Iterator<Item = (Vec<u32>, ArrayRef)> {
+    let mut groups = groups.zip(sets.offsets().lengths()).flat_map(|(group, length)| repeat_n(group, length));
+    (sets.offsets()[0]..sets.offsets()[sets.offsets().len() - 1]).step_by(BATCH_ROWS).map(move |start| {
+        let mut own = Vec::with_capacity(BATCH_ROWS.min(sets.values().len()));
+        groups.by_ref().take(BATCH_ROWS).for_each(|group| own.push(group));
+        let values = sets.values().slice(start as usize, own.len());
+        (own, values)
+    })
 }
 
 impl AggregateUDFImpl for CountDistinct {
@@ -89,13 +107,7 @@ impl AggregateUDFImpl for CountDistinct {
 }
 
 impl DistinctCounts {
-    /// If the function of `call` came from [`in_place_of`].
-    pub fn of(call: &AggregateFunctionExpr) -> Result<Option<DistinctCounts>> {
-        let own = call.fun().inner().downcast_ref::<CountDistinct>();
-        own.map(|own| DistinctCounts::new(own.item.clone())).transpose()
-    }
-
-    fn new(item: FieldRef) -> Result<DistinctCounts> {
+    pub fn new(item: FieldRef) -> Result<DistinctCounts> {
         let are_integers = Numbers::holds(item.data_type()) && !item.data_type().is_decimal();
         let interned = (!are_integers).then(|| Groups::new(std::slice::from_ref(&item))).transpose()?;
         Ok(DistinctCounts {
@@ -105,6 +117,10 @@ impl DistinctCounts {
             sets: Sets::default(),
             groups: 0,
         })
+    }
+
+    pub fn item(&self) -> &FieldRef {
+        &self.item
     }
 
     /// An aggregate without keys has its group before any row.
@@ -164,7 +180,7 @@ impl DistinctCounts {
     }
 
     /// All that it has. It is then empty.
-    fn take(&mut self, emit: EmitTo) -> Result<DistinctCounts> {
+    pub fn take(&mut self, emit: EmitTo) -> Result<DistinctCounts> {
         let EmitTo::All = emit else { return internal_err!("distinct values are emitted all at once") };
         Ok(std::mem::replace(self, DistinctCounts::new(self.item.clone())?))
     }
@@ -185,15 +201,9 @@ impl GroupsAccumulator for DistinctCounts {
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         self.groups = count;
-        let lists = states[0].as_list::<i32>();
-        let each = groups.iter().zip(lists.offsets().lengths());
-        let mut groups = each.flat_map(|(group, length)| repeat_n(*group as u32, length));
-        for start in (lists.offsets()[0]..lists.offsets()[lists.offsets().len() - 1]).step_by(BATCH_ROWS) {
+        for (groups, values) in members(states[0].as_list(), groups.iter().map(|group| *group as u32)) {
             meter::check()?;
-            let mut own = Vec::with_capacity(BATCH_ROWS.min(lists.values().len()));
-            groups.by_ref().take(BATCH_ROWS).for_each(|group| own.push(group));
-            let values = Column::Plain(lists.values().slice(start as usize, own.len()));
-            self.add(&values, None, &Grouping::new(own, count), None)?;
+            self.add(&Column::Plain(values), None, &Grouping::new(groups, count), None)?;
         }
         Ok(())
     }

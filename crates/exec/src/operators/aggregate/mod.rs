@@ -18,7 +18,7 @@
 //! - The others spill their groups' states into [partitions](Partitioner), and start with an empty table. When the
 //!   input has ended, they merge the states of one partition at a time.
 //!
-//! A single group cannot be divided, so its state must fit in the query's memory.
+//! A single group's state must fit in the query's memory, but for the sets of a distinct count: see [`long_sets`].
 
 mod accumulation;
 mod bitmaps;
@@ -29,6 +29,7 @@ mod decomposed;
 mod distinct;
 mod grouping;
 mod grouping_sets;
+mod long_sets;
 mod seen;
 mod subtotals;
 mod table;
@@ -48,9 +49,10 @@ pub use self::correction::has_forms;
 use self::decomposed::Decomposed;
 use self::grouping::Grouping;
 use self::grouping_sets::GroupingSets;
+use self::long_sets::Shed;
 use self::table::Table;
 use super::partitioner::Partitioner;
-use super::streams::{BATCH_ROWS, Output, Reader, generate, slices};
+use super::streams::{Output, Reader, generate};
 use super::{BatchStream, ChunkStream, Inputs, Operator, Run, morsels, push_down};
 use crate::bounds::aggregates::Keeps;
 use crate::bounds::expansion::{Expansion, portions};
@@ -76,6 +78,8 @@ struct Aggregate {
     /// With grouping sets, the keys of the groups that there are even without a row.
     empty_sets: Option<Vec<ArrayRef>>,
     expansion: Arc<Expansion>,
+    /// Of the rows that the first phase reads.
+    raw: SchemaRef,
     of_values: SchemaRef,
     of_states: SchemaRef,
 }
@@ -121,7 +125,7 @@ fn aggregate(
     }
     let [of_values, of_states] = [of_values, of_states].map(|fields| Arc::new(Schema::new(fields)));
     let expansion = Arc::new(keeps.expansion);
-    Ok(Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, of_values, of_states })
+    Ok(Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, raw, of_values, of_states })
 }
 
 impl Operator for Aggregate {
@@ -158,14 +162,18 @@ impl Operator for Aggregate {
         let runtime_filters = push_down(&runtime_filters, |column| self.keys.get(column).copied());
         let input = match self.reads {
             Form::Values => self.input.clone().start_chunks(run, runtime_filters, self.grains()),
-            Form::States => self.input.clone().start(run, runtime_filters).map_ok(Chunk::from).boxed(),
+            Form::States => {
+                self.cut(self.input.clone().start(run, runtime_filters).map_ok(Chunk::from).boxed())
+            }
         };
         let input = self.expansion.clone().portions(input).boxed();
-        let run = run.clone();
-        match self.keys.is_empty() {
-            true => generate(async move |output| self.ungrouped(input, run.share(), output).await),
-            false => portions(generate(async move |output| self.grouped(input, &run, output).await)).boxed(),
-        }
+        let (own, run) = (self.clone(), run.clone());
+        let groups = generate(async move |output| match own.keys.is_empty() {
+            true => own.ungrouped(input, &run, output).await,
+            false => own.grouped(input, &run, output).await,
+        });
+        let groups = if self.gives == Form::States { self.cut(groups) } else { groups };
+        if self.keys.is_empty() { groups } else { portions(groups).boxed() }
     }
 }
 
@@ -194,34 +202,43 @@ impl Aggregate {
         Table::new(&self.of_states.fields()[..self.keys.len()], &self.calls)
     }
 
-    async fn ungrouped(&self, mut input: ChunkStream, mut share: Share, output: Output<Chunk>) -> Result<()> {
-        let mut table = self.table()?;
+    async fn ungrouped(&self, mut input: ChunkStream, run: &Run, output: Output<Chunk>) -> Result<()> {
+        let (mut table, mut shed, mut share) = (self.table()?, Shed::default(), run.share());
         while let Some(chunk) = input.try_next().await? {
             table.add(&chunk, self.input.schema(), &[], self.reads)?;
             table.yield_to(|bytes| share.fits(bytes))?;
+            if self.gives == Form::Values {
+                shed.unless_it_fits(&mut table, 1, &mut share, run).await?;
+            } else if table.has_long_sets() && !share.fits(table.bytes()).unwrap_or(false) {
+                let (_overrun, full) =
+                    (share.overrun(table.bytes())?, std::mem::replace(&mut table, self.table()?));
+                output.give(self.finish(full, Form::States)?).await;
+            }
             share.require(table.bytes())?;
         }
-        output.give(self.finish(table, self.gives)?).await;
+        output.give(shed.finish(self, table, &mut share, run).await?).await;
         Ok(())
     }
 
-    async fn grouped(&self, input: ChunkStream, run: &Run, output: Output<Chunk>) -> Result<()> {
+    async fn grouped(self: &Arc<Self>, input: ChunkStream, run: &Run, output: Output<Chunk>) -> Result<()> {
         let (mut input, mut share) = (Reader::new(input), run.share());
         if let Some(keys) = &self.empty_sets
             && !input.has_more().await?
         {
-            output.give(self.without_rows(keys)?).await;
+            output
+                .give(self.without_rows(keys.iter().cloned().map(Column::Plain).collect(), self.gives)?)
+                .await;
         }
         let mut pending = vec![(input, self.reads, 0)];
         while let Some((mut input, form, level)) = pending.pop() {
             let mut spilled: Option<Box<Partitioner>> = None;
             while input.has_more().await? {
-                let table = self.fill(&mut input, form, level, &mut share).await?;
+                let (table, shed) = self.fill(&mut input, form, level, &mut share, run).await?;
                 let overrun = share.overrun(table.bytes())?;
                 if self.gives == Form::States || spilled.is_none() && !input.has_more().await? {
                     let bypasses = self.gives == Form::States && is_futile(&table);
                     let rows_to_bypass = if bypasses { BYPASSED_FOR_EACH_ROW * table.rows_read } else { 0 };
-                    output.give(self.finish(table, self.gives)?).await;
+                    output.give(shed.finish(self, table, &mut share, run).await?).await;
                     drop(overrun);
                     self.bypass(&mut input, rows_to_bypass, &output).await?;
                     continue;
@@ -232,16 +249,14 @@ impl Aggregate {
                         Partitioner::new(run, &self.of_states, (0..self.keys.len()).collect(), level)?.into(),
                     ),
                 };
-                let mut states = portions(futures::stream::iter(
-                    slices(self.finish(table, Form::States)?, BATCH_ROWS).map(Ok),
-                ));
+                let mut states = portions(self.cut(shed.into_states(self, table)?));
                 while let Some(states) = states.try_next().await? {
                     spilled.push(&states.to_batch(&self.of_states)?).await?;
                 }
             }
             for partition in spilled.map(|spilled| spilled.finish()).transpose()?.into_iter().flatten() {
-                let states =
-                    self.expansion.of_states().portions(partition.read()).map_ok(Chunk::from).boxed();
+                let states = self.cut(partition.read().map_ok(Chunk::from).boxed());
+                let states = self.expansion.of_states().portions(states).boxed();
                 pending.push((Reader::new(states), Form::States, level + 1));
             }
         }
@@ -272,12 +287,12 @@ impl Aggregate {
         Ok(())
     }
 
-    fn without_rows(&self, keys: &[ArrayRef]) -> Result<Chunk> {
-        let (mut columns, numbers) =
-            (Vec::from_iter(keys.iter().cloned().map(Column::Plain)), Vec::from_iter(0..keys[0].len()));
+    fn without_rows(&self, keys: Vec<Column>, form: Form) -> Result<Chunk> {
+        let Some(key) = keys.first() else { return self.finish(self.table()?, form) };
+        let (numbers, mut columns) = (Vec::from_iter(0..key.rows()), keys);
         for call in &self.calls {
-            let states = States::Grouped(call.over_no_rows(&numbers, self.input.schema())?);
-            columns.extend(Accumulation::new(call, states).finish(numbers.len(), self.gives)?);
+            let states = States::Grouped(call.over_no_rows(&numbers, &self.raw)?);
+            columns.extend(Accumulation::new(call, states).finish(numbers.len(), form)?);
         }
         Ok(Chunk { columns, rows: numbers.len() })
     }
@@ -289,8 +304,9 @@ impl Aggregate {
         form: Form,
         level: usize,
         share: &mut Share,
-    ) -> Result<Table<'_>> {
-        let mut table = self.table()?;
+        run: &Run,
+    ) -> Result<(Table<'_>, Shed)> {
+        let (mut table, mut shed) = (self.table()?, Shed::default());
         let (schema, keys) = match level {
             0 => (self.input.schema(), self.keys.clone()),
             _ => (&self.of_states, Vec::from_iter(0..self.keys.len())),
@@ -299,6 +315,9 @@ impl Aggregate {
             table.add(&chunk, schema, &keys, form)?;
             // The table is copied when it grows, and when it is emitted.
             table.yield_to(|bytes| share.fits(2 * bytes))?;
+            if self.gives == Form::Values {
+                shed.unless_it_fits(&mut table, 2, share, run).await?;
+            }
             let bytes = 2 * table.bytes();
             let is_full = if self.gives == Form::States {
                 !share.fits(bytes).unwrap_or(false) || is_futile(&table) || has_moved_on(&table)
@@ -311,7 +330,7 @@ impl Aggregate {
                 break;
             }
         }
-        Ok(table)
+        Ok((table, shed))
     }
 
     fn finish(&self, table: Table, form: Form) -> Result<Chunk> {

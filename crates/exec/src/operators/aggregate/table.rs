@@ -7,13 +7,15 @@ use datafusion::error::Result;
 
 use super::accumulation::{Accumulation, States};
 use super::call::{Call, Form};
-use super::distinct::DistinctCounts;
+use super::distinct::{DistinctCounts, item_of};
 use super::grouping::Grouping;
 use crate::operators::groups::Groups;
 use crate::operators::narrow::{Memos, ROWS_MIN};
 
 /// With so many, even a few rows go to the subtotals, which then need not be merged into an accumulator.
 const MANY_GROUPS: usize = 4096;
+/// On average. Shorter sets of distinct values are spread well enough by their groups.
+const LONG_SET_BYTES: usize = 64 << 10;
 
 pub(super) struct Table<'a> {
     /// Without keys there is one group, from the start.
@@ -32,8 +34,8 @@ impl<'a> Table<'a> {
             Ok(Accumulation::new(
                 call,
                 match keys {
-                    _ if let Some(counts) = DistinctCounts::of(&call.function)? => {
-                        States::Distinct(counts.into())
+                    _ if let Some(item) = item_of(&call.function) => {
+                        States::Distinct(DistinctCounts::new(item.clone())?.into())
                     }
                     [] => States::Ungrouped(call.function.create_accumulator()?),
                     _ => States::Grouped(call.groups_accumulator()?),
@@ -90,6 +92,22 @@ impl<'a> Table<'a> {
             self.measure();
         }
         Ok(())
+    }
+
+    /// Whether those are most of it.
+    pub fn has_long_sets(&self) -> bool {
+        let bytes: usize = self.calls.iter().map(Accumulation::set_bytes).sum();
+        2 * bytes > self.bytes && bytes >= LONG_SET_BYTES * self.count()
+    }
+
+    /// With the position of each call that has any.
+    pub fn take_sets(&mut self) -> Result<Vec<(usize, DistinctCounts)>> {
+        let mut all = Vec::new();
+        for (at, call) in self.calls.iter_mut().enumerate() {
+            all.extend(call.take_sets()?.map(|sets| (at, sets)));
+        }
+        self.measure();
+        Ok(all)
     }
 
     /// The keys, and then each call's columns.
