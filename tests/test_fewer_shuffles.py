@@ -82,3 +82,17 @@ def test_answers_are_the_same_whatever_changes(shop, query, sign):  # noqa: F811
             check(db, sql)
             taken.update(keys for keys in ("off", "always") if sign in plan(db, sql, keys))
     assert taken["always"] >= 5 + taken["off"], taken
+
+
+def test_many_groups_keep_whole_sets_where_slices_would_be_nearly_empty(db):
+    db.execute("CREATE TABLE visits (n int, day int, visitor bigint, spent int) WITH (bucket_by = 'n', buckets = 4)")
+    db.execute("""INSERT INTO visits SELECT n, nullif(n % 200, 7), nullif(n::bigint % 150000 * 7919 % 1500007, 7919), n % 9
+        FROM generate_series(1, 400000) n""")
+    for by, sign in [("day", "count(DISTINCT"), ("spent", "key_bitmap")]:
+        sql = f"SELECT {by}, count(DISTINCT visitor), sum(n) FROM visits GROUP BY 1 ORDER BY 1"
+        answers, plans = [], []
+        for keys in ("off", "auto"):
+            plans.append(plan(db, sql, keys))
+            answers.append(db.execute(sql).fetchall())
+        assert answers[0] == answers[1]
+        assert sign in plans[1] and ["count(DISTINCT visitor)" in it for it in plans] == [False, by == "day"], plans

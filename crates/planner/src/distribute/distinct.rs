@@ -11,12 +11,11 @@ use datafusion::logical_expr::{Case, Expr, when};
 
 use super::levels::Levels;
 use super::{Distributor, Placed};
-use crate::tree::{Aggregate, Col, Node, Op, Tree};
+use crate::tree::{Aggregate, Col, MERGED_INTEGERS_MAX, Node, Op, Sets, Tree};
 
 /// Fewer are merged sooner than the input is read again.
 const MERGED_VALUES_MAX: f64 = 1_000_000.0;
-/// The same for counts of integers, if no one set can be much longer than that. A set travels as one row.
-const MERGED_INTEGERS_MAX: f64 = 8_000_000.0;
+/// Counts of integers may merge more, if no one set can be much longer than that.
 const QUICK_SET_VALUES_MAX: f64 = 1_250_000.0;
 /// So few take less time to merge than the input does to be read again.
 const FEW_VALUES_MAX: f64 = 100_000.0;
@@ -78,7 +77,7 @@ impl Distributor<'_> {
     }
 
     /// An aggregate with one count of distinct integers, as the sum of the sizes of their bitmaps in each
-    /// [slice](Node::slice_of).
+    /// [slice](Sets::InSlices).
     pub(super) fn distinct_in_slices(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let mut arguments =
             aggregate.calls.iter().filter(|(_, call)| is_distinct(call)).map(|(_, call)| counted(call));
@@ -89,7 +88,11 @@ impl Distributor<'_> {
         {
             return None;
         }
-        let slice = input.slice_of(value, &aggregate.groups, self.columns, self.options.always_split)?;
+        let Sets::InSlices(slice) =
+            input.sets_of(value, &aggregate.groups, self.columns, self.options.always_split)?
+        else {
+            return None;
+        };
         let (mut levels, mut computed) = (Levels::default(), Vec::new());
         for (column, call) in &aggregate.calls {
             levels.add(*column, call, None, self.columns)?;
@@ -122,8 +125,11 @@ impl Distributor<'_> {
         let are_sets_slow = groups < self.costs.most_runs() || has_text && groups > SETS_MAX;
         let fitting = self.options.memory_bytes.map_or(f64::MAX, |bytes| (bytes / SET_VALUE_BYTES) as f64);
         let is_quick = |argument: Expr| {
-            self.columns.kind_of(&argument).is_some_and(|kind| kind.is_integer() || kind.is_temporal())
-                && input.estimate.value(&argument).distinct <= QUICK_SET_VALUES_MAX
+            let sets =
+                Col::of(&argument).and_then(|it| input.sets_of(it, &aggregate.groups, self.columns, false));
+            matches!(sets, Some(Sets::Whole))
+                || self.columns.kind_of(&argument).is_some_and(|kind| kind.is_integer() || kind.is_temporal())
+                    && input.estimate.value(&argument).distinct <= QUICK_SET_VALUES_MAX
         };
         let are_quick = aggregate.calls.iter().filter(|(_, call)| is_distinct(call)).all(|(_, call)| {
             matches!(call, Expr::AggregateFunction(call) if call.func.name() == "count")

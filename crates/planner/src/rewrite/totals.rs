@@ -92,7 +92,7 @@ impl Rewriter<'_> {
         if counts.len() != 1 || !upper.groups.iter().all(|group| lower.groups.contains(group)) {
             return None;
         }
-        rows.slice_of(*value, &upper.groups, self.columns, self.is_forced)?;
+        rows.sets_of(*value, &upper.groups, self.columns, self.is_forced)?;
         let (mut calls, results) = self.merged_calls(&others, lower, rows)?;
         calls.push((counts[0].0, count.distinct().build().ok()?));
         let sets = Node::new(Op::Aggregate(Aggregate::new(upper.groups.clone(), calls)), vec![rows.clone()]);

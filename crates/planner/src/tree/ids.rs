@@ -12,6 +12,20 @@ const ROWS_FOR_EACH_ID_MAX: u64 = 32;
 const SLICED_VALUES_MIN: f64 = 100_000.0;
 /// With fewer, a set costs more than their groups do.
 const SLICE_VALUES_MIN: f64 = 32.0;
+/// With fewer, each run has only a value or two of the set, and sends the other calls' states with those.
+const SHARED_SET_VALUES_MIN: f64 = 128.0;
+/// So many spread over a shuffle by themselves.
+const SPREAD_GROUPS_MIN: f64 = 64.0;
+/// Fewer are merged soon, even if one group has most of them.
+pub const MERGED_INTEGERS_MAX: f64 = 8_000_000.0;
+
+pub enum Sets {
+    /// One for each group.
+    Whole,
+    /// For values that lie close together: their upper bits, by which a group's set is divided into *slices*. Those stay
+    /// small, and spread evenly over a shuffle.
+    InSlices(Expr),
+}
 
 impl Node {
     /// If `column` has only values of a bucketed table's: the scan that they come from, and their position in its batches.
@@ -39,20 +53,27 @@ impl Node {
         })
     }
 
-    /// If `groups` have many distinct values of `column`, which lie close together: their upper bits, by which sets of them
-    /// are divided into *slices*. Those stay small, and spread evenly over a shuffle.
-    pub fn slice_of(&self, column: Col, groups: &[Col], columns: &Columns, is_forced: bool) -> Option<Expr> {
+    /// If `groups` have many distinct values of `column`, and had better keep sets of them than have a group for each.
+    pub fn sets_of(&self, column: Col, groups: &[Col], columns: &Columns, is_forced: bool) -> Option<Sets> {
         let (source, own) = self.lineage(column, columns).pop()?;
-        let (values, groups) = (self.estimate.column(column), self.estimate.groups(groups));
-        let (span, all) =
-            (values.range.map(|(low, high)| high - low)?, (groups * values.distinct).min(self.rows()));
-        let pays = values.distinct >= SLICED_VALUES_MIN
-            && all >= SLICE_VALUES_MIN * groups * (span / BLOCK_KEYS as f64).ceil();
-        let bits = if is_forced { 2 } else { BLOCK_BITS as i32 };
         // Values of the bucket key need not travel at all.
-        (columns.kind(column).is_signed_integer()
-            && matches!(&source.op, Op::Scan(scan) if !scan.is_bucketed_within(&[own]))
-            && (pays || is_forced))
-            .then(|| SHIFT_RIGHT.call(vec![column.expr(), lit(bits)]))
+        let travel = matches!(&source.op, Op::Scan(scan) if !scan.is_bucketed_within(&[own]));
+        let (values, groups) = (self.estimate.column(column), self.estimate.groups(groups));
+        let (low, high) = values.range.filter(|_| travel && columns.kind(column).is_signed_integer())?;
+        let in_slices = |bits: i32| Some(Sets::InSlices(SHIFT_RIGHT.call(vec![column.expr(), lit(bits)])));
+        let all = (groups * values.distinct).min(self.rows());
+        let in_a_slice = all / groups / ((high - low) / BLOCK_KEYS as f64).ceil();
+        if is_forced {
+            in_slices(2)
+        } else if values.distinct < SLICED_VALUES_MIN {
+            None
+        } else if groups >= SPREAD_GROUPS_MIN
+            && all <= MERGED_INTEGERS_MAX
+            && (in_a_slice..all / groups).contains(&SHARED_SET_VALUES_MIN)
+        {
+            Some(Sets::Whole)
+        } else {
+            in_slices(BLOCK_BITS as i32).filter(|_| in_a_slice >= SLICE_VALUES_MIN)
+        }
     }
 }

@@ -40,6 +40,7 @@ pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, is_exact, substitute};
 pub use distribution::{Distribution, Route, Space};
 pub use files::Files;
+pub use ids::{MERGED_INTEGERS_MAX, Sets};
 
 pub type Tree = Rc<Node>;
 
