@@ -67,6 +67,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Group numbers](group-numbers.md): keys that are packed by their ranges.
 - [Long chunks](long-chunks.md): dictionaries that last for a scan, and how far a star is from a bare interpreter.
 - [Groups by an id](groups-by-id.md): distinct values in bitmaps, and why the hash table was not the cost.
+- [Long sets](long-sets.md): a distinct count that spills by value, and whole sets for many groups.
 - [Distinct values](distinct-sets.md): sets that are sorted by group, and percentiles under a `LIMIT`.
 - [What a tile costs apart from its rows](cost-of-a-tile.md): etcd and the planner, more than the workers.
 - [Costly scalars](costly-scalars.md): long numerics, digests and JSON without an allocation for each row.

@@ -28,7 +28,7 @@
 **At the real size, one tile failed in each run of 445c836a, and none in those of 069de347.** No other tile failed. Its error was not kept, but the same pages over another seed's rows also fail one tile, with `53200`.
 It counts distinct bookings by country, and the giant account's country has over a million. That group's set cannot spill, and the planner does not know that a query may have only 75 MiB.
 With borrowed columns the giant's skew splits sent 28 MB of sets, where the join's sent 13, probably because their ids then overlap. Without them the tile passed, and failed once in three over a longer window.
-Bitmaps in slices would spill and spread. To choose them the planner needs the workers' memory, and must allow for one group with all the values. That is not built.
+Such a set [now spills](long-sets.md).
 A failed tile counts with the CPU that it used before it failed, so that row may flatter 445c836a. The gap is 45 to 72 s of CPU over the 100 pages.
 
 No answer that was checked was wrong or undecided: 5,094 of 069de347 and 5,014 of 445c836a.
