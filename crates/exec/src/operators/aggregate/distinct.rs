@@ -9,6 +9,7 @@ use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, FieldRef};
 use berth_columns::{Column, Numbers, Width, bits, each_width};
 use berth_sql::bounds::meter;
+use berth_sql::functions::aggregate::groups::each_alone;
 use berth_sql::functions::aggregate::sets::Sets;
 use datafusion::common::internal_err;
 use datafusion::error::Result;
@@ -236,9 +237,7 @@ impl GroupsAccumulator for DistinctCounts {
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], wanted: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (DistinctCounts::new(self.item.clone())?, Vec::from_iter(0..values[0].len()));
-        each.update_batch(values, &rows, wanted, rows.len())?;
-        each.state(EmitTo::All)
+        each_alone(DistinctCounts::new(self.item.clone())?, values, wanted)
     }
 
     fn size(&self) -> usize {

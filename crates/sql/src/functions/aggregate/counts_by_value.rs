@@ -8,12 +8,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Float32Array, Float64Array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Float32Array, Float64Array};
 use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
 use berth_columns::{Numbers, bits};
-use berth_types::Code;
 use datafusion::common::plan_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -23,9 +20,9 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::distributions::{between, fraction, position_of};
+use super::groups::{binary_column, counted_rows, each_alone};
 use super::tally::{Pairs, Tally};
 use crate::bounds::meter;
-use crate::error::wrap;
 use crate::functions::number::casts::convert;
 use crate::functions::scalar::Scalar;
 
@@ -360,10 +357,7 @@ impl Groups {
             self.change(group, |counts| counts.settle().and_then(|()| finish(counts)))
         })?;
         let each = self.all[..count].iter().map(|counts| &counts.bytes);
-        if each.clone().map(Vec::len).sum::<usize>() > i32::MAX as usize {
-            return Err(wrap(Code::OutOfMemory.error("these percentiles are of too many different values")));
-        }
-        Ok(Arc::new(BinaryArray::from_iter_values(each)))
+        binary_column(each, "these percentiles are of too many different values")
     }
 }
 
@@ -377,9 +371,7 @@ impl GroupsAccumulator for Groups {
     ) -> Result<()> {
         self.all.resize_with(count, Counts::default);
         let values = integers_of(&columns[0])?;
-        let nulls = [columns[0].nulls(), filter.and_then(Array::nulls)].into_iter().flatten();
-        let masks = nulls.map(|nulls| nulls.inner()).chain(filter.map(BooleanArray::values));
-        let wanted = bits::bytes(&masks.fold(bits::all(true, values.len()), |all, mask| &all & mask));
+        let wanted = bits::bytes(&counted_rows(columns, filter));
         let append = appender(&mut self.all, &mut self.heap_bytes);
         if self.tally.add((&values, &wanted), (groups, count), append).is_some() {
             return Ok(());
@@ -420,9 +412,7 @@ impl GroupsAccumulator for Groups {
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (Groups::default(), Vec::from_iter(0..columns[0].len()));
-        GroupsAccumulator::update_batch(&mut each, columns, &rows, filter, rows.len())?;
-        GroupsAccumulator::state(&mut each, EmitTo::All)
+        each_alone(Groups::default(), columns, filter)
     }
 
     fn size(&self) -> usize {

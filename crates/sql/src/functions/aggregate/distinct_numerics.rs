@@ -22,6 +22,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 use hashbrown::hash_table::{Entry, HashTable};
 
+use super::groups::each_alone;
 use super::numerics::Formula;
 use super::sets;
 use crate::bounds::meter;
@@ -411,9 +412,7 @@ impl GroupsAccumulator for Sets {
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (Sets::new(self.formula), Vec::from_iter(0..columns[0].len()));
-        GroupsAccumulator::update_batch(&mut each, columns, &rows, filter, rows.len())?;
-        GroupsAccumulator::state(&mut each, EmitTo::All)
+        each_alone(Sets::new(self.formula), columns, filter)
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {

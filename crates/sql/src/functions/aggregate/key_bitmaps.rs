@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use berth_columns::bits;
@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
 };
 
+use super::groups::{counted_rows, each_alone};
 use crate::functions::scalar::Scalar;
 
 pub const BLOCK_BITS: u32 = u16::BITS;
@@ -233,9 +234,9 @@ impl GroupsAccumulator for Groups {
     ) -> Result<()> {
         self.all.resize(count, Places::Listed(Vec::new()));
         self.keys += groups.len();
-        let keys = cast(&values[0], &DataType::Int64)?;
+        let (keys, counted) = (cast(&values[0], &DataType::Int64)?, counted_rows(values, wanted));
         let (values, are_all) =
-            (keys.as_primitive::<Int64Type>().values(), wanted.is_none() && keys.null_count() == 0);
+            (keys.as_primitive::<Int64Type>().values(), counted.count_set_bits() == groups.len());
         // Sorted keys come in long runs of one block.
         if are_all
             && groups.chunk_by(usize::eq).take(SAMPLED_RUNS).map(<[_]>::len).sum::<usize>()
@@ -249,12 +250,9 @@ impl GroupsAccumulator for Groups {
             }
             return Ok(());
         }
-        let rows = values.iter().zip(groups);
-        let mut add = |(key, group): (&i64, &usize)| self.all[*group].add(*key as u16);
-        let counts = |row| keys.is_valid(row) && wanted.is_none_or(|it| it.is_valid(row) && it.value(row));
-        match are_all {
-            true => rows.for_each(add),
-            false => rows.enumerate().filter(|(row, _)| counts(*row)).for_each(|(_, row)| add(row)),
+        for (start, end) in counted.set_slices() {
+            let rows = values[start..end].iter().zip(&groups[start..end]);
+            rows.for_each(|(key, group)| self.all[*group].add(*key as u16));
         }
         Ok(())
     }
@@ -278,9 +276,7 @@ impl GroupsAccumulator for Groups {
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], wanted: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (Groups::default(), Vec::from_iter(0..values[0].len()));
-        each.update_batch(values, &rows, wanted, rows.len())?;
-        each.state(EmitTo::All)
+        each_alone(Groups::default(), values, wanted)
     }
 
     fn size(&self) -> usize {

@@ -5,10 +5,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
-use berth_columns::bits;
-use berth_types::Code;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
@@ -18,6 +16,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::frames::Recomputed;
+use super::groups::{binary_column, counted_rows, each_alone};
 use crate::bounds::meter;
 use crate::error::wrap;
 
@@ -168,10 +167,7 @@ impl GroupsAccumulator for Groups {
     ) -> Result<()> {
         self.packed.resize(count, Vec::new());
         let [ids, owners] = [0, columns.len() - 1].map(|at| columns[at].as_primitive::<Int64Type>().values());
-        let nulls = columns.iter().map(|column| column.nulls()).chain([filter.and_then(Array::nulls)]);
-        let masks = nulls.flatten().map(|nulls| nulls.inner()).chain(filter.map(BooleanArray::values));
-        let (wanted, first) =
-            (masks.fold(bits::all(true, ids.len()), |all, mask| &all & mask), self.loose.len());
+        let (wanted, first) = (counted_rows(columns, filter), self.loose.len());
         for (start, end) in wanted.set_slices() {
             let rows = groups[start..end].iter().zip(&ids[start..end]).zip(&owners[start..end]);
             self.loose.extend(rows.map(|((&group, &id), &owner)| Row { group, id, owner }));
@@ -198,17 +194,11 @@ impl GroupsAccumulator for Groups {
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        let all = self.take(emit);
-        if all.iter().map(Vec::len).sum::<usize>() > i32::MAX as usize {
-            return Err(wrap(Code::OutOfMemory.error("a key is tested on too many rows at once")));
-        }
-        Ok(vec![Arc::new(BinaryArray::from_iter_values(all))])
+        Ok(vec![binary_column(self.take(emit).iter(), "a key is tested on too many rows at once")?])
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let (mut each, rows) = (Groups::new(self.has_owners, 0), Vec::from_iter(0..columns[0].len()));
-        GroupsAccumulator::update_batch(&mut each, columns, &rows, filter, rows.len())?;
-        GroupsAccumulator::state(&mut each, EmitTo::All)
+        each_alone(Groups::new(self.has_owners, 0), columns, filter)
     }
 
     fn size(&self) -> usize {

@@ -10,6 +10,7 @@ pub mod distributions;
 mod finishing;
 mod float_means;
 mod frames;
+pub mod groups;
 pub mod histogram;
 pub mod in_order;
 mod interval_totals;

@@ -15,6 +15,8 @@ use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::NullState;
 use datafusion::scalar::ScalarValue;
 
+use super::groups::each_alone;
+
 /// Without groups, or over a window's frame.
 #[derive(Debug)]
 pub struct Sum<T: ArrowNumericType> {
@@ -190,10 +192,7 @@ impl<T: ArrowNumericType<Native: Summand> + Send> GroupsAccumulator for GroupSum
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let rows: Vec<usize> = (0..columns[0].len()).collect();
-        let mut each = GroupSums::<T>::new(self.kind.clone());
-        each.update_batch(columns, &rows, filter, rows.len())?;
-        each.state(EmitTo::All)
+        each_alone(GroupSums::<T>::new(self.kind.clone()), columns, filter)
     }
 
     fn size(&self) -> usize {
