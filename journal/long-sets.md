@@ -44,6 +44,17 @@ So with 64 groups or more, up to 8 million values, and under 128 values in a sli
 The last two rows have the same plan on both sides, so they show how noisy the host was. Forced to whole sets, a week took about as long as in slices, and a month over twice as long.
 The rule takes values to be independent of groups. An id that grows with time has fuller slices by day than it expects.
 
+## Pages
+
+Both changes together, in turn with the build before, with seed 901, on five cores of a busy host. CPU ms a page, in all processes:
+
+| | Before | Now |
+|---|---|---|
+| `monday --singly --only distinct`, 100 pages | 86, 65, 79 | 75, 53, 57 |
+| `quick --singly`, 200 pages | 105, 125, 157 | 115, 102, 134 |
+
+The first is about a hundredth of a whole page of `monday`, and the second is within the noise.
+
 ## What was left alone
 
 Groups by a label and a consignee shrink 12 million rows to 9, and take 3.2 s. The profile is flat: copies 8%, the hash table 9%, and packing, sorting by partition and hashing about 3% each.
