@@ -52,7 +52,12 @@ pub async fn get(address: SocketAddr, path: &str) -> Result<(StatusCode, String)
 
 /// Fails with the node's own reason, if it gives one.
 pub async fn check_health(address: SocketAddr) -> Result<()> {
+    health(address).await.map(drop)
+}
+
+/// The same, with what a healthy node says: `ok`, unless it is drained.
+pub async fn health(address: SocketAddr) -> Result<String> {
     let (status, body) = get(address, "/healthz").await?;
     anyhow::ensure!(status.is_success(), "{}", body.trim());
-    Ok(())
+    Ok(body.trim().to_owned())
 }

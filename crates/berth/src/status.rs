@@ -65,26 +65,26 @@ async fn show_processes(dir: &Path) -> Result<(Option<String>, usize)> {
     let pid =
         |node: &Node| running.iter().find(|process| process.name == node.name).map(|process| process.pid);
     let check = async |node: &Node| match pid(node) {
-        Some(_) => http::check_health(node.http).await.err().map(|why| why.to_string()),
-        None => Some("not running".into()),
+        Some(_) => http::health(node.http).await.map_err(|why| why.to_string()),
+        None => Err("not running".into()),
     };
-    let problems: Vec<_> = futures::stream::iter(&nodes).map(check).buffered(CHECKS_AT_ONCE).collect().await;
+    let healths: Vec<_> = futures::stream::iter(&nodes).map(check).buffered(CHECKS_AT_ONCE).collect().await;
     let mut listed =
         Rows { columns: ["node", "role", "pid", "http", "health"].map(Into::into).into(), rows: Vec::new() };
     let mut url = None;
-    for (node, problem) in nodes.iter().zip(&problems) {
-        if node.role == Role::Coordinator && problem.is_none() && url.is_none() {
+    for (node, health) in nodes.iter().zip(&healths) {
+        if node.role == Role::Coordinator && health.is_ok() && url.is_none() {
             url = Some(layout.admin_url(node)?);
         }
-        if problem.is_some() || node.role != Role::Worker || nodes.len() <= LISTED_MAX {
+        let (Ok(health) | Err(health)) = health.clone();
+        if health != "ok" || node.role != Role::Worker || nodes.len() <= LISTED_MAX {
             let pid = pid(node).map_or(String::new(), |pid| pid.to_string());
-            let health = problem.clone().unwrap_or("ok".into());
             let row = [node.name.clone(), node.role.name().into(), pid, node.http.to_string(), health];
             listed.rows.push(row.map(Some).into());
         }
     }
     output::print(&listed.table())?;
-    Ok((url, problems.iter().flatten().count()))
+    Ok((url, healths.iter().filter(|health| health.is_err()).count()))
 }
 
 /// Returns the number of workers that the coordinator cannot count on.

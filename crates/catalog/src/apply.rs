@@ -55,6 +55,7 @@ impl Snapshot {
             Change::Commit(commit) => self.commit(commit)?,
             Change::Join(joiners) => joiners.iter().for_each(|joiner| self.join(joiner)),
             Change::Drain { workers, dismissed } => self.drain(workers, *dismissed)?,
+            Change::Undrain(worker) => self.member_mut(*worker)?.dismissed = false,
             Change::Remove(workers) => self.remove(workers)?,
             Change::PlanMoves { group, incoming } => self.plan_moves(*group, incoming)?,
             Change::FinishMoves { group, buckets, waiter_id } => {

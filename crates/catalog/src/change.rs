@@ -103,6 +103,8 @@ pub enum Change {
     /// Changes that make one version together. Each follows the one before it.
     Batch(Vec<Change>),
     Saved(crate::SavedChange),
+    /// The worker is no longer `dismissed`. It is then as one that was given up: only its own heartbeat brings it back.
+    Undrain(WorkerId),
 }
 
 /// One bucket of a table that a loss had created.

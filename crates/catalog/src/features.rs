@@ -9,6 +9,7 @@ use crate::{AccessEdit, Acl, Change, Edit, Member, MemberState, Snapshot};
 
 /// That of 0.1.0, which confirmed commits without keepers, even once later coordinators beside it had seated some.
 const LAST_FEATURE_VERSION_WITHOUT_KEEPERS: u32 = 5;
+const UNDRAIN_SINCE_FEATURE_VERSION: u32 = 8;
 
 impl Snapshot {
     /// Whether a build that is too old to run beside this one could still serve. A new cluster has version 0 too.
@@ -49,6 +50,7 @@ impl Snapshot {
         }
         match change {
             Change::Commit(commit) => self.check_features_of(&commit.edits),
+            Change::Undrain(_) => self.check_feature_version(UNDRAIN_SINCE_FEATURE_VERSION),
             _ => Ok(()),
         }
     }

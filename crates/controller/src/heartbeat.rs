@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use berth_catalog::{Catalog, Change, FEATURE_VERSION_MIN, Joiner, Member, MemberState, Snapshot};
-use berth_protocol::members::{Heartbeat, HeartbeatReply};
+use berth_protocol::members::{Drain, Heartbeat, HeartbeatReply};
 use berth_rpc::Network;
 use berth_types::{Code, Error, FEATURE_VERSION, Incarnation, ReplicaKey, Result, WorkerId};
 use futures::TryFutureExt;
@@ -95,7 +95,7 @@ impl Membership {
             self.join(joiner.clone()).await?;
         }
         let snapshot = self.catalog.cached();
-        let (worker, _) =
+        let (worker, member) =
             snapshot.member_named(&joiner.name).ok_or_else(|| Error::internal("a join was lost"))?;
         self.reports.lock().insert(worker, (Instant::now(), lagging));
         let desired_state = (applied_stamp != Some(snapshot.version.0))
@@ -105,6 +105,10 @@ impl Membership {
             worker,
             desired_state: desired_state.transpose()?,
             unpinned: self.catalog.sessions().unpinned(),
+            drain: member.dismissed.then_some(match member.state {
+                MemberState::Removed => Drain::Done,
+                MemberState::Active | MemberState::Draining => Drain::UnderWay,
+            }),
         })
     }
 

@@ -25,9 +25,10 @@ mod snapshots;
 mod survivors;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use berth_catalog::{Catalog, Change, MemberState, Snapshot};
+use berth_catalog::{Catalog, Change, Member, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, Locate};
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
@@ -178,12 +179,29 @@ impl Controller {
         let snapshot = self.catalog.cached();
         Ok(snapshot.groups.values().find_map(|group| snapshot.zone_warning(group.map.replicas())))
     }
+
+    /// Returns once it is on record, and whether the worker was drained.
+    pub async fn undrain(&self, name: &str, on_proposal: impl Fn()) -> Result<bool> {
+        let was_drained = AtomicBool::new(false);
+        let undo = |snapshot: &Snapshot| {
+            let (id, member) = worker_named(snapshot, name)?;
+            on_proposal();
+            was_drained.fetch_or(member.dismissed, Relaxed);
+            Ok(member.dismissed.then_some(Change::Undrain(id)))
+        };
+        self.catalog.change(undo).await?;
+        Ok(was_drained.into_inner())
+    }
+}
+
+fn worker_named<'a>(snapshot: &'a Snapshot, name: &str) -> Result<(WorkerId, &'a Member)> {
+    snapshot.member_named(name).ok_or_else(|| {
+        Code::InvalidStatement.error(format!("there is no worker \"{name}\"; system.workers lists them"))
+    })
 }
 
 fn dismissal(snapshot: &Snapshot, name: &str) -> Result<Option<Change>> {
-    let (id, member) = snapshot.member_named(name).ok_or_else(|| {
-        Code::InvalidStatement.error(format!("there is no worker \"{name}\"; system.workers lists them"))
-    })?;
+    let (id, member) = worker_named(snapshot, name)?;
     let needed = failure_detector::workers_needed(snapshot);
     let others = snapshot.active_members().filter(|(other, _)| *other != id).count();
     if member.state != MemberState::Removed && !member.dismissed && others < needed {

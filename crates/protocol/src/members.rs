@@ -52,6 +52,16 @@ pub struct HeartbeatReply {
     pub desired_state: Option<DesiredState>,
     /// Versions that no query reads, and none will. They become more without a new version.
     pub unpinned: Vec<Range<Version>>,
+    /// Only so that it can say why it does not serve.
+    #[serde(default)]
+    pub drain: Option<Drain>,
+}
+
+/// How far a `DRAIN WORKER` has got.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Drain {
+    UnderWay,
+    Done,
 }
 
 /// The intended state of one worker's disk, as of one version.

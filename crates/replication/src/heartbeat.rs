@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use berth_protocol::coordinators::{RelayCancel, RelayQuestion, RelayedCancel, SealedQuestion};
-use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock};
+use berth_protocol::members::{Drain, Heartbeat, HeartbeatReply, ReadClock};
 use berth_rpc::{Router, Symptom};
 use berth_storage::Owner;
 use berth_types::{ClusterId, Code, Error, FEATURE_VERSION, Result};
@@ -34,6 +34,7 @@ pub(crate) struct Contact {
     callers: Mutex<BTreeMap<SocketAddr, Instant>>,
     /// Why the last heartbeat failed, once they have long been failing.
     lost: Mutex<Option<Error>>,
+    drain: Mutex<Option<Drain>>,
 }
 
 impl Replicas {
@@ -54,6 +55,15 @@ impl Replicas {
             Err(Code::Unavailable
                 .error(format!("no coordinator answers {name}'s heartbeats: {}", cause.message)))
         })
+    }
+
+    /// Why it is given no buckets, if an operator has drained it.
+    pub fn why_drained(&self) -> Option<String> {
+        let what = match (*self.contact.drain.lock())? {
+            Drain::UnderWay => "draining: DRAIN WORKER is moving its buckets away",
+            Drain::Done => "drained: it serves nothing since DRAIN WORKER, and may be stopped",
+        };
+        Some(format!("{what}. To undo that, run UNDRAIN WORKER '{}'", self.config.name.replace('\'', "''")))
     }
 
     /// Those of its settings, and those that have called.
@@ -162,8 +172,12 @@ impl Replicas {
             feature_version: FEATURE_VERSION,
         };
         let sent_at = Instant::now();
-        let HeartbeatReply { cluster, worker, desired_state, unpinned } =
+        let HeartbeatReply { cluster, worker, desired_state, unpinned, drain } =
             self.whole_reply(coordinator, heartbeat).await?;
+        let drain_before = std::mem::replace(&mut *self.contact.drain.lock(), drain);
+        if drain_before != drain {
+            tracing::warn!("{}", self.why_drained().as_deref().unwrap_or("its drain has been undone"));
+        }
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {

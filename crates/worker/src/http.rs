@@ -40,6 +40,10 @@ async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, String) {
     if let Err(error) = replicas.check_disk().and_then(|()| replicas.check_heartbeats()) {
         return (StatusCode::SERVICE_UNAVAILABLE, error.message + "\n");
     }
+    // Still a success, since a rolling restart may go on past it.
+    if let Some(why) = replicas.why_drained().filter(|_| replicas.has_caught_up()) {
+        return (StatusCode::OK, why + "\n");
+    }
     let (status, text) = match replicas.identity() {
         Some(_) if replicas.has_caught_up() => (StatusCode::OK, "ok\n"),
         Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "fetching from its peers what its disk lacks\n"),

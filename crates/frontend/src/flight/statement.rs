@@ -73,6 +73,7 @@ impl Handle {
                 | Statement::Access(_)
                 | Statement::Snapshot(_)
                 | Statement::DrainWorker(_)
+| Statement::UndrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),
             _ => Err(Code::Unsupported.error(

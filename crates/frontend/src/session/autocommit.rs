@@ -43,7 +43,10 @@ impl Session {
         match statement {
             Statement::Control(Control::Commit) => self.transaction.writes.is_some(),
             Statement::Snapshot(_) => !statement.edits_catalog(),
-            _ => matches!(statement, Statement::DrainWorker(_) | Statement::FinishUpgrade),
+            _ => matches!(
+                statement,
+                Statement::DrainWorker(_) | Statement::UndrainWorker(_) | Statement::FinishUpgrade
+            ),
         }
     }
 

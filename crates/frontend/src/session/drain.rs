@@ -1,4 +1,4 @@
-//! The statements that change the cluster: DRAIN WORKER and FINISH UPGRADE.
+//! The statements that change the cluster: DRAIN WORKER, UNDRAIN WORKER and FINISH UPGRADE.
 
 use berth_catalog::Snapshot;
 use berth_types::{QUERY_HISTORY, Result, SYSTEM, Table};
@@ -15,6 +15,13 @@ impl Session {
         }
         self.convert_definitions(|_| true).await?;
         Ok(done("FINISH UPGRADE"))
+    }
+
+    pub(super) async fn undrain_worker(&mut self, name: &str) -> Result<Outcome> {
+        if !self.frontend.coordinator.controller().undrain(name, || self.point_of_no_return.pass()).await? {
+            self.notices.push(format!("worker \"{name}\" is not drained"));
+        }
+        Ok(done("UNDRAIN WORKER"))
     }
 
     /// Boxed, since it may run another statement.

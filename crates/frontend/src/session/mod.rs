@@ -328,6 +328,7 @@ impl Session {
                 self.backup_statement(location, statement).await?
             }
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
+            Statement::UndrainWorker(name) => self.undrain_worker(name).await?,
             Statement::DrainWorker(name) => self.drain_worker(name, interrupt).await?,
             Statement::FinishUpgrade => self.finish_upgrade().await?,
             Statement::CancelQuery(id) => {
@@ -423,6 +424,7 @@ impl Session {
             Statement::FinishUpgrade => "FINISH UPGRADE",
             Statement::Schema(statement) => statement.tag(),
             Statement::DrainWorker(_) => "DRAIN WORKER",
+            Statement::UndrainWorker(_) => "UNDRAIN WORKER",
             _ => return Ok(()),
         };
         if statement.operation().is_some() {

@@ -154,6 +154,7 @@ pub enum Statement {
     },
     DiscardTemporary,
     DrainWorker(String),
+    UndrainWorker(String),
     CancelQuery(String),
 }
 
@@ -284,6 +285,7 @@ impl Statement {
             }
             Statement::Restore(location, _) => format!("read a backup from {}", location.address),
             Statement::DrainWorker(name) => format!("drain worker {name}"),
+            Statement::UndrainWorker(name) => format!("undrain worker {name}"),
             Statement::FinishUpgrade => "finish the upgrade".to_owned(),
             Statement::Vacuum(_) => "vacuum".to_owned(),
             _ => return None,
@@ -296,6 +298,7 @@ impl Statement {
             Statement::Backup(_, BackupStatement::Prune(_)) => "PRUNE BACKUPS",
             Statement::DiscardAll => "DISCARD ALL",
             Statement::DrainWorker(_) => "DRAIN WORKER",
+            Statement::UndrainWorker(_) => "UNDRAIN WORKER",
             Statement::FinishUpgrade => "FINISH UPGRADE",
             Statement::LoadFiles(load) if load.ledger.is_some() => "COPY with RESUME",
             Statement::Snapshot(statement) if !self.edits_catalog() => statement.tag(),

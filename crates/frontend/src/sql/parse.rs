@@ -113,6 +113,7 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
             Statement::Execute { name: reader.name()?, arguments: reader.optional_list(text_of_item)? }
         }
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
+        "undrain" if reader.eat("worker") => Statement::UndrainWorker(reader.value()?),
         "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
         _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),
         _ => return Err(Code::Syntax.error(format!("syntax error at or near \"{verb}\""))),

@@ -132,6 +132,7 @@ impl Catalog {
             worker: WorkerId(worker as u32),
             desired_state,
             unpinned: Vec::new(),
+            drain: None,
         }
     }
 
