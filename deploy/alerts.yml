@@ -119,3 +119,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanize }} times slower than it should be."
+      - alert: BerthTableStale
+        # Of tables that were fed steadily. One that is loaded every night needs a rule of its own, by its oid.
+        expr: >
+          time() - max by (oid) (berth_table_last_commit_seconds) > 15 * 60
+          and max by (oid) (changes(berth_table_last_commit_seconds[6h])) >= 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "A table that was fed steadily has had no commit for {{ $value | humanizeDuration }}. SELECT {{ $labels.oid }}::regclass names it."
+      - alert: BerthCommitsFailing
+        expr: sum(increase(berth_failed_commits_total[5m])) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Commits keep failing for a fault of the cluster. berth_commits_total has their SQLSTATEs."
+      - alert: BerthBackupOld
+        # A coordinator forgets its backups when it restarts, so Prometheus remembers them.
+        expr: time() - max(max_over_time(berth_last_backup_seconds[2d])) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No whole backup that began in the last 26 hours has succeeded.

@@ -152,6 +152,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The rights of the past](rights-of-the-past.md): why old rows need the rights of then and of today, and how a snapshot keeps those.
 - [Single sign-on](single-sign-on.md): a provider's user is a role that the first login makes.
 - [The history of queries](query-history.md): an ordinary table that no statement waits for.
+- [Explaining the past, and undoing a drain](operator.md): the console over the history, plans without constants, and why a drained worker is still healthy.
 - [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
 - [Erasing the catalog](erasing-the-catalog.md): a purged value in keepers' files, in samples and in etcd.
 - [Leaks that stay](leaks-that-stay.md): timing, the workers' key, and what a purge leaves of the catalog.

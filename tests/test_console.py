@@ -348,7 +348,7 @@ def test_a_query_shows_its_cpu_time_while_it_runs_and_after_a_cancel(cluster, pa
         row.get_by_role("button", name="Cancel").click()
         assert isinstance(outcome.exception(60), psycopg.errors.QueryCanceled)
     assert cpu_ms() > 2000
-    expect(row).to_contain_text("Left the list")
+    expect(row).to_contain_text("Cancelled")
     expect(row.get_by_role("button")).to_have_count(0)
 
 

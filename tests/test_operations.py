@@ -147,8 +147,13 @@ def test_prometheus_scrapes_every_node_and_raises_the_example_alerts(start_clust
     ) as prometheus:
         try:
             wait_until(lambda: len(series("up == 1")) == len(targets), "every node to be scraped")
-            for metric in set(re.findall(r"\b(?:berth|etcd)_\w+", alerts.read_text())):
+            dashboard = (ROOT / "deploy/grafana.json").read_text()
+            for metric in set(re.findall(r"\b(?:berth|etcd)_\w+", alerts.read_text() + dashboard)):
                 assert series(metric), f"no node has {metric}"
+            cluster.sql(f"BACKUP TO '{tmp_path}/backups'")
+            for panel in json.loads(dashboard)["panels"]:
+                for expression in (it["expr"].replace("$__rate_interval", "1m") for it in panel.get("targets", [])):
+                    wait_until(lambda it=expression: series(it), f"a value of {expression}")
             for name in "w0", "w1", "e0", "e1":
                 cluster.node(name).kill()
             expected = {"BerthNodeDown", "BerthSeveralWorkersDown", "BerthCatalogHasNoLeader"}

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
@@ -155,3 +156,57 @@ def test_all_but_admins_see_only_their_own(start_cluster):
         assert ask(db, f"SUBMIT '{plan}'") == [(name,)]
     cluster.sql("DROP ROLE ann; CREATE USER ann PASSWORD 'p'")
     assert ask(cluster.connect(user="ann", password="p"), names) == []
+
+
+# It runs until it is cancelled, which makes it slow on any machine.
+SLOW = """SELECT a.k * 31337, count(*) FILTER (WHERE a.v || s.n <> 'needle') FROM {} a
+    JOIN u ON u.k = a.k + 31337, generate_series(31337, 1000000000000000) s(n)
+    WHERE a.v NOT IN ('needle', E'needle\\n  scan needle (needle)\\nneedle join needle') GROUP BY 1 LIMIT 31337"""
+
+
+def run_slowly(cluster, db, source):
+    slow = "SELECT 1 FROM system.queries WHERE state = 'running' AND elapsed_ms - queued_ms > 1000 AND cpu_ms > 0"
+    with ThreadPoolExecutor() as pool:
+        outcome = pool.submit(ask, db, SLOW.format(source))
+        try:
+            wait_until(lambda: cluster.sql(slow), "it to be slow")
+        finally:
+            db.cancel()
+    assert outcome.result() == "57014"
+    wait_until(lambda: not cluster.sql(slow), "its end")
+
+
+def test_it_names_a_querys_tables_and_keeps_a_slow_ones_plan_without_constants(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 'v' AS v; CREATE TABLE u AS SELECT 31338 AS k")
+    cluster.sql("CREATE VIEW seen AS SELECT * FROM t WHERE v <> 'needle'")
+    with cluster.connect(application_name="slow") as db:
+        db.execute("INSERT INTO u SELECT k FROM t")
+        run_slowly(cluster, db, "seen")
+    wait_until(lambda: len(history(cluster, "id", "slow")) == 2, "its rows")
+    (written, *_), (tables, plan, stopped_by) = history(cluster, "tables, plan, stopped_by", "slow")
+    assert (written, tables, stopped_by) == ("t", "seen, t, u", "cancel")
+    for operator in "Fragment 0: ", "scan t (k, v)", "scan u (k)", "inner join", "aggregate", "read fragment":
+        assert operator in plan, plan
+    assert "needle" not in plan and "31337" not in plan and plan.count("scan") == 2
+    assert cluster.sql("SELECT count(plan) FROM system.query_history WHERE elapsed_ms < 1000") == [(0,)]
+
+
+def test_it_tells_a_role_of_no_table_or_row_that_is_hidden_from_it(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql(
+        """CREATE USER ann PASSWORD 'p'; CREATE TABLE u AS SELECT 31338 AS k;
+           CREATE TABLE vault AS SELECT 1 AS k, 'v' AS v; CREATE TABLE guarded AS TABLE vault;
+           CREATE VIEW shown AS TABLE vault; CREATE VIEW denied AS TABLE vault; GRANT SELECT ON shown, guarded, u TO ann;
+           ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON guarded USING (k < 9)"""
+    )
+    with cluster.connect(user="ann", password="p", application_name="hers") as db:
+        assert ask(db, "TABLE denied") == "42501"
+        db.execute("SELECT sum(k) FROM guarded")
+        run_slowly(cluster, db, "shown")
+        run_slowly(cluster, db, "guarded")
+        wait_until(lambda: len(history(cluster, "id", "hers")) == 4, "her rows")
+        db.execute("SET application_name = later")
+        own = db.execute(TAGGED.format("tables, plan, served_by, why_no_summary"), ["hers"])
+        assert own.fetchall() == [(it, None, None, None) for it in (None, "guarded", "shown, u", "guarded, u")]
+        assert "vault" not in str(db.execute("TABLE system.query_history").fetchall())

@@ -278,7 +278,7 @@ impl Snapshot {
     fn alter(&mut self, before: &Arc<Table>, after: &Arc<Table>) -> Result<()> {
         let is_same_table =
             (after.id, after.group, &after.layout) == (before.id, before.group, &before.layout);
-        crate::system_schema::check_alteration(before, after)?;
+        crate::system_schema::check_alteration(before, after, self.feature_version)?;
         require(is_same_table && after.holds(before), "a definition does not hold its table's rows")?;
         self.check_definition(before)?;
         let mut state = self.tables.remove(&before.name).expect("it was just found");

@@ -9,6 +9,8 @@ use berth_types::{
 
 use crate::{EVERYONE, Snapshot};
 
+const WIDENED_SINCE_FEATURE_VERSION: u32 = 8;
+
 /// The types of the history's last columns, which are hidden and empty, so that a user's copy of it lacks them.
 /// After a loss, types are all that is known of a table.
 pub const HISTORY_MARK: [ColumnType; 4] = [
@@ -56,10 +58,15 @@ pub(crate) fn only_rows_of((user, role): (&str, Option<u32>), history: &Table) -
     RowSecurity { is_enabled: true, is_forced: true, policies: [(user.to_owned(), policy)].into() }
 }
 
-/// Coordinators rely on the history's name and columns.
-pub(crate) fn check_alteration(before: &Table, after: &Table) -> Result<()> {
-    let is_kept = (&before.name, &before.schema, &before.columns, &before.primary_key)
-        == (&after.name, &after.schema, &after.columns, &after.primary_key);
+/// Coordinators rely on the history's name and columns. They may add some, with the mark after them again.
+pub(crate) fn check_alteration(before: &Table, after: &Table, feature_version: u32) -> Result<()> {
+    let mark = after.columns.iter().rev().take(HISTORY_MARK.len()).rev();
+    let is_widened = feature_version >= WIDENED_SINCE_FEATURE_VERSION
+        && after.columns.starts_with(&before.columns)
+        && mark.filter(|column| column.is_dropped).map(|column| column.kind).eq(HISTORY_MARK);
+    let is_kept = (is_widened || before.columns == after.columns)
+        && (&before.name, &before.schema, &before.primary_key)
+            == (&after.name, &after.schema, &after.primary_key);
     match is_kept || !before.is_system() && !after.is_system() {
         true => Ok(()),
         false => Err(Code::Forbidden

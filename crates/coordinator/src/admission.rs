@@ -1,9 +1,10 @@
 //! The admission queue, with a real clock and real waiters.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_protocol::coordinators::InFlight;
+use berth_protocol::coordinators::{InFlight, Wait};
 use berth_protocol::query::Urgency;
 use berth_scheduler::admission::{
     AdmissionLimits, AdmissionQueue, Cohort, End, Estimate, Occupancy, Priority, Ticket, Verdict,
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::group_metrics::{GroupMeter, GroupMetrics};
 
+const FIRST_LOOK_AFTER: Duration = Duration::from_millis(50);
 const TRIVIAL_US_MAX: u64 = 500_000;
 const NOT_TRIVIAL: &str = "the query must wait for its resource group after all";
 /// How admission begins each refusal.
@@ -109,7 +111,7 @@ impl Admission {
         Ok(pass)
     }
 
-    /// `group` is the name under which it is counted.
+    /// `group` is the name under which it is counted. While it waits, `on_wait` is told why, and for how long it has.
     pub async fn enter(
         self: &Arc<Self>,
         ticket: Ticket,
@@ -117,6 +119,7 @@ impl Admission {
         estimate: Estimate,
         (wait_max, waited): (Duration, Duration),
         refused_at: tokio::time::Instant,
+        on_wait: impl Fn(Wait, Duration),
     ) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
         let meter = self.metrics.arrive(group);
@@ -137,6 +140,13 @@ impl Admission {
         };
         let time_max = refused_at.duration_since(tokio::time::Instant::now());
         let wait_left = wait_max.saturating_sub(waited);
+        let verdict = async {
+            tokio::select! {
+                biased;
+                verdict = verdict => verdict,
+                never = self.watch_obstacle(ticket, on_wait) => match never {},
+            }
+        };
         let verdict = match tokio::time::timeout(wait_left.min(time_max), verdict).await {
             Ok(verdict) => verdict.expect("a waiter is kept until its verdict"),
             Err(_) if time_max < wait_left => Err(out_of_time()),
@@ -146,6 +156,19 @@ impl Admission {
         permit.meter.admit();
         permit.priority = self.state.lock().queue.admitted(self.began.elapsed(), permit.priority);
         Ok(permit)
+    }
+
+    /// Ever more rarely, so that a long queue costs little, and the last look is in the wait's second half.
+    async fn watch_obstacle(&self, ticket: Ticket, on_wait: impl Fn(Wait, Duration)) -> Infallible {
+        let began = Instant::now();
+        loop {
+            let obstacle = {
+                let state = self.state.lock();
+                state.waiters.get(&ticket).and_then(|_| state.queue.obstacle(ticket))
+            };
+            obstacle.into_iter().for_each(|obstacle| on_wait(obstacle, began.elapsed()));
+            tokio::time::sleep(began.elapsed().max(FIRST_LOOK_AFTER)).await;
+        }
     }
 
     pub fn observe(&self, report: InFlight) {

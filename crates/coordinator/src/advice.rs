@@ -26,17 +26,19 @@ impl Coordinator {
         let mut merged = FxHashMap::<u64, Dashboard>::default();
         let all = self.dashboards.list(&list).into_iter().chain(self.ask_others(&list).await.flatten());
         for dashboard in all.filter(|dashboard| Viewer::sees(viewer, dashboard.role)) {
-            let Dashboard { runs, cpu_us, saved_us, .. } = dashboard;
+            let Dashboard { runs, reused, cpu_us, saved_us, .. } = dashboard;
             let has_varied = dashboard.has_varied
                 || merged.get(&dashboard.id).is_some_and(|other| other.sql != dashboard.sql);
             let total = merged.entry(dashboard.id).or_insert(Dashboard {
                 runs: 0,
+                reused: 0,
                 cpu_us: 0,
                 saved_us: 0,
                 ..dashboard
             });
             (total.runs, total.cpu_us) = (total.runs + runs, total.cpu_us + cpu_us);
             total.saved_us += saved_us;
+            total.reused += reused;
             total.has_varied |= has_varied;
         }
         costliest(merged.into_values().collect(), |each| each.cpu_us)

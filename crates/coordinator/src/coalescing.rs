@@ -79,6 +79,7 @@ impl Flights {
         planned: &Planned,
         catalog: &Catalog,
         refused_at: Instant,
+        on_following: impl Fn(),
     ) -> Result<Role<'_>> {
         if !may_share(request) || !planned.may_be_shared() {
             return Ok(Role::Alone);
@@ -120,6 +121,7 @@ impl Flights {
                 continue;
             };
             let Ok(_following) = self.followers.try_acquire() else { break };
+            on_following();
             if timeout_at(refused_at, leader.wait_for(|it| !matches!(it, Progress::Queued))).await.is_err() {
                 return Err(out_of_time());
             }

@@ -29,11 +29,12 @@ use crate::compilations::Compilations;
 use crate::dashboards::Dashboards;
 use crate::descriptions::Descriptions;
 use crate::fleet::Fleet;
+use crate::freshness::Freshness;
 use crate::health_check::HealthCheck;
 use crate::history::History;
 use crate::history_queue::Queue;
 use crate::lookups::Lookups;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, WriteMetrics};
 use crate::planners::Planners;
 use crate::plans::Plans;
 use crate::proofs::Proofs;
@@ -125,6 +126,7 @@ pub struct Coordinator {
     /// The tables and views that queries of PostgreSQL's catalog were told of.
     pub described_tables: Counter,
     registry: Registry,
+    write_metrics: WriteMetrics,
     pub(crate) is_draining: AtomicBool,
     /// From most workers, which another coordinator reaches.
     pub(crate) is_cut_off: AtomicBool,
@@ -186,6 +188,7 @@ impl Coordinator {
             "Tables and views that were gathered for queries of the catalog",
             described_tables.clone(),
         );
+        registry.register_collector(Box::new(Freshness::start(catalog.clone())));
         let history_queue = Queue::new(limits.keeps_query_history, &mut registry);
         let (descriptions_bytes, authors_bytes) =
             (plans_bytes / PLANS_OVER_DESCRIPTIONS, plans_bytes / PLANS_OVER_SHARED);
@@ -208,6 +211,7 @@ impl Coordinator {
             ),
             history_queue,
             uncommitted_history: Default::default(),
+            write_metrics: WriteMetrics::new(&mut registry),
             repeats: Repeats::new(),
             proofs: Proofs::new(&mut registry),
             flights,
@@ -291,6 +295,10 @@ impl Coordinator {
 
     pub fn limits(&self) -> &Limits {
         &self.limits
+    }
+
+    pub fn write_metrics(&self) -> &WriteMetrics {
+        &self.write_metrics
     }
 
     pub fn metrics(&self) -> String {

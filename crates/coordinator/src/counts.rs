@@ -1,12 +1,12 @@
 //! Tables' live rows. The catalog counts deleted and replaced ones until their bucket is sealed, so its replicas are asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
 use berth_protocol::counts::CountRows;
 use berth_protocol::data::Addressee;
-use berth_types::{BucketState, ReplicaKey, TableId, TableState, WorkerId};
+use berth_types::{BucketState, ReplicaKey, TableState, WorkerId};
 use futures::future::join_all;
 
 use crate::Coordinator;
@@ -20,11 +20,12 @@ struct Uncounted<'a> {
 }
 
 impl Coordinator {
-    /// By table, how many of the catalog's rows are deleted. It misses those of a bucket that no replica answers for.
+    /// The live rows of each bucket in which the catalog may count deleted ones. None if no replica answers for it.
     /// The caller keeps the version pinned.
-    pub async fn deleted_rows(&self, snapshot: &Snapshot) -> BTreeMap<TableId, u64> {
+    pub async fn live_rows(&self, snapshot: &Snapshot) -> HashMap<ReplicaKey, Option<u64>> {
         let mut left = Vec::from_iter(snapshot.users_tables().flat_map(|state| uncounted(snapshot, state)));
-        let (mut deleted, mut silent) = (BTreeMap::new(), Vec::new());
+        let (mut counted, mut silent) =
+            (HashMap::from_iter(left.iter().map(|it| (it.key, None))), Vec::new());
         while !left.is_empty() {
             let mut by_worker = BTreeMap::<WorkerId, Vec<_>>::new();
             for bucket in std::mem::take(&mut left) {
@@ -40,16 +41,13 @@ impl Coordinator {
                 silent.extend(counts.is_empty().then_some(worker));
                 for (at, bucket) in buckets.into_iter().enumerate() {
                     match counts.get(at).copied().flatten() {
-                        Some(live) => {
-                            *deleted.entry(bucket.key.table).or_default() +=
-                                bucket.state.rows.saturating_sub(live)
-                        }
+                        Some(live) => _ = counted.insert(bucket.key, Some(live)),
                         None => left.push(bucket),
                     }
                 }
             }
         }
-        deleted
+        counted
     }
 
     /// Empty if it does not answer.

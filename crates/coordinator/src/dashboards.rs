@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 
 use crate::planners::encode_parameters;
 use crate::plans::Planned;
-use crate::{Request, Source};
+use crate::records::Live;
+use crate::{Mode, Request, Source};
 
 /// With their texts, they take 32 MiB at most. When there are more, the cheaper half is forgotten.
 const REMEMBERED_MAX: usize = 4096;
@@ -31,8 +32,33 @@ struct Seen {
     is_concealed: bool,
 }
 
+/// Counts a query when it is dropped, so that one which fails or times out counts too.
+pub struct Run<'a> {
+    dashboards: &'a Dashboards,
+    request: &'a Request,
+    planned: Arc<Planned>,
+    live: &'a Live,
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        let totals = self.live.record().totals;
+        self.dashboards.count(self.request, &self.planned, totals);
+    }
+}
+
 impl Dashboards {
-    pub fn count(&self, request: &Request, planned: &Planned, Totals { cpu_us, saved_us, .. }: Totals) {
+    /// None for a statement that is no dashboard's.
+    pub fn run<'a>(&'a self, request: &'a Request, planned: Arc<Planned>, live: &'a Live) -> Option<Run<'a>> {
+        let only_reads = planned.change.is_none() && planned.write.is_none() && request.mode == Mode::Run;
+        let is_of_users_tables = planned.names_tables()
+            && !planned.tables().any(|table| table.is_system())
+            && request.settings.files.is_none();
+        (only_reads && is_of_users_tables).then(|| Run { dashboards: self, request, planned, live })
+    }
+
+    fn count(&self, request: &Request, planned: &Planned, totals: Totals) {
+        let Totals { cpu_us, saved_us, is_coalesced, .. } = totals;
         let Source::Sql { text, parameters } = &request.source else { return };
         if text.len() + parameters.iter().map(|value| value.size()).sum::<usize>() > QUERY_BYTES_MAX {
             return;
@@ -74,7 +100,8 @@ impl Dashboards {
             seen.dashboard.unsummarised =
                 planned.graph.fragments.iter().find_map(|it| it.unsummarised.clone());
         }
-        seen.dashboard.runs += 1;
+        seen.dashboard.runs += u64::from(!is_coalesced);
+        seen.dashboard.reused += u64::from(is_coalesced);
         seen.dashboard.cpu_us += cpu_us;
         seen.dashboard.saved_us += saved_us;
         seen.last_at = now;

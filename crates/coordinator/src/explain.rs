@@ -1,7 +1,6 @@
 //! EXPLAIN and EXPLAIN ANALYZE, as lines of text.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema};
@@ -15,6 +14,7 @@ use berth_types::{
 };
 use futures::{StreamExt, stream};
 
+use crate::measurements::{actual, time};
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
@@ -183,28 +183,6 @@ fn operators(fragment: &Fragment) -> impl Iterator<Item = String> {
     fragment.outline.lines().map(|line| format!("    {line}"))
 }
 
-fn actual(stats: &OperatorStats) -> String {
-    let mut text = match stats.starts {
-        0 => return "never ran".into(),
-        1 => format!("actual {} rows, cpu {}", stats.rows, time(stats.cpu_us)),
-        runs => format!("actual {} rows in {runs} runs, cpu {}", stats.rows, time(stats.cpu_us)),
-    };
-    let sizes = [
-        ("memory", stats.memory_bytes),
-        ("read", stats.read_bytes),
-        ("spilled", stats.spilled_bytes),
-        ("read back", stats.read_back_bytes),
-    ];
-    for (name, bytes) in sizes.into_iter().filter(|(_, bytes)| *bytes > 0) {
-        text += &match bytes {
-            ..10_000 => format!(", {name} {bytes} B"),
-            10_000..10_000_000 => format!(", {name} {} kB", bytes / 1000),
-            _ => format!(", {name} {} MB", bytes / 1_000_000),
-        };
-    }
-    text
-}
-
 fn placement(instances: usize, reason: Reason) -> String {
     format!("{instances} instance{}: {reason}", if instances == 1 { "" } else { "s" })
 }
@@ -267,10 +245,6 @@ fn cached_partials(attempts: &[&AttemptRecord]) -> Option<String> {
 
 pub fn name(worker: WorkerId, snapshot: &Snapshot) -> String {
     snapshot.workers.get(worker.index()).map_or_else(|| worker.to_string(), |member| member.name.clone())
-}
-
-fn time(microseconds: u64) -> String {
-    format!("{:.1} ms", Duration::from_micros(microseconds).as_secs_f64() * 1000.0)
 }
 
 pub fn answer(lines: Vec<String>, version: Version, quota: &Quota) -> Result<Answer> {

@@ -1,13 +1,15 @@
 //! The last few minutes, second by second. A query only adds to a tally; a timer does the rest.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use berth_protocol::coordinators::Second;
 use parking_lot::Mutex;
 use serde::Serialize;
 
 const SECONDS_KEPT: usize = 300;
+/// So long a coordinator that has gone is missed. It may have been taken away for good.
+const MISSED_FOR: Duration = Duration::from_secs(15 * 60);
 pub const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A backlog comes and goes within milliseconds, so it is shown as an average over about three seconds.
 const NEWEST_LOOK_WEIGHT: f64 = 1.0 / 15.0;
@@ -25,6 +27,8 @@ pub struct History {
     seconds: Mutex<VecDeque<Second>>,
     /// By worker.
     mean_backlogs_us: Mutex<Vec<f64>>,
+    /// When the catalog last listed each.
+    coordinators: Mutex<BTreeMap<String, Instant>>,
 }
 
 /// One second of all coordinators together.
@@ -94,6 +98,15 @@ impl History {
             seconds.pop_front();
         }
         seconds.push_back(second);
+    }
+
+    /// Takes those that the catalog lists, and gives the others that it has listed lately.
+    pub fn note_coordinators(&self, listed: impl Iterator<Item = String>) -> Vec<String> {
+        let mut all = self.coordinators.lock();
+        let now = Instant::now();
+        all.extend(listed.map(|name| (name, now)));
+        all.retain(|_, listed_at| now - *listed_at < MISSED_FOR);
+        all.iter().filter(|(_, listed_at)| **listed_at < now).map(|(name, _)| name.clone()).collect()
     }
 
     /// To be called every [`LOOK_EVERY`].

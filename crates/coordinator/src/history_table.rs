@@ -13,7 +13,7 @@ use berth_writer::TableSpec;
 use tokio::time::timeout;
 
 use crate::Coordinator;
-use crate::history_queue::rows;
+use crate::history_queue::{FIRST_COLUMNS, LATER_COLUMNS_SINCE_FEATURE_VERSION, rows};
 
 const COMMIT_EVERY: Duration = Duration::from_secs(10);
 /// For a query of the history, and for a coordinator that is stopping.
@@ -54,6 +54,20 @@ impl Coordinator {
         self.catalog.latest().await?.query_history().cloned().map_or(made, Ok)
     }
 
+    /// After an upgrade, it adds the columns that the table lacks.
+    async fn with_all_columns(&self, table: Arc<Table>) -> Result<Arc<Table>> {
+        let mut lacking = columns(&self.catalog.cached());
+        lacking.retain(|column| table.columns.iter().all(|own| own.name != column.name));
+        if lacking.is_empty() {
+            return Ok(table);
+        }
+        let columns = marked([table.columns.clone(), lacking].concat());
+        let wider = Arc::new(Table { columns, ..Table::clone(&table) });
+        let mut transaction = self.writer().begin();
+        transaction.alter_table(table, wider.clone());
+        transaction.commit(pending()).await.map(|_| wider)
+    }
+
     async fn commit_query_history(&self) -> Result<()> {
         let mut uncommitted = self.uncommitted_history.lock().await;
         // The first turn may be that of rows whose commit has failed.
@@ -61,7 +75,7 @@ impl Coordinator {
             if uncommitted.is_none() && self.history_queue.is_empty() {
                 break;
             }
-            let table = self.query_history_table().await?;
+            let table = self.with_all_columns(self.query_history_table().await?).await?;
             let ended = uncommitted.get_or_insert_with(|| rows(&self.history_queue.take()));
             let mut transaction = self.writer().begin();
             // By key, so that a commit whose outcome is unknown can be repeated.
@@ -73,14 +87,24 @@ impl Coordinator {
     }
 }
 
+/// Those that every coordinator of the cluster can fill.
+fn columns(snapshot: &Snapshot) -> Vec<Column> {
+    let (schema, is_upgraded) =
+        (rows(&[]).schema(), snapshot.feature_version >= LATER_COLUMNS_SINCE_FEATURE_VERSION);
+    let fields = schema.fields().iter().take(if is_upgraded { usize::MAX } else { FIRST_COLUMNS });
+    fields.filter_map(|field| column_for(field.name(), field.data_type())).collect()
+}
+
+fn marked(mut columns: Vec<Column>) -> Vec<Column> {
+    columns.extend((columns.len()..).zip(HISTORY_MARK).map(|(at, kind)| Column::dropped(at, kind)));
+    columns
+}
+
 fn definition(snapshot: &Snapshot) -> Result<TableSpec> {
-    let schema = rows(&[]).schema();
-    let columns = schema.fields().iter().filter_map(|field| column_for(field.name(), field.data_type()));
-    let mark = (schema.fields().len()..).zip(HISTORY_MARK).map(|(at, kind)| Column::dropped(at, kind));
     Ok(TableSpec {
         name: QUERY_HISTORY.into(),
         schema: Some(SYSTEM.into()),
-        columns: columns.chain(mark).collect(),
+        columns: marked(columns(snapshot)),
         primary_key: vec!["started_at".into(), "id".into()],
         buckets: Some(snapshot.active_members().count().div_ceil(WORKERS_FOR_A_BUCKET).max(1) as u32),
         partition_by: Some("started_at".into()),
@@ -91,11 +115,11 @@ fn definition(snapshot: &Snapshot) -> Result<TableSpec> {
 }
 
 fn as_stored(ended: &RecordBatch, table: &Table) -> Result<RecordBatch> {
-    let columns = table.columns.iter().enumerate().map(|(at, column)| {
+    let columns = table.columns.iter().map(|column| {
         let kind = column.kind.arrow();
-        let values = match column.is_dropped {
-            true => new_null_array(&kind, ended.num_rows()),
-            false => cast(ended.column(at), &kind)?,
+        let values = match ended.column_by_name(&column.name) {
+            None => new_null_array(&kind, ended.num_rows()),
+            Some(values) => cast(values, &kind)?,
         };
         Ok((&column.name, values))
     });

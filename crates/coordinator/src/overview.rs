@@ -1,11 +1,13 @@
 //! The cluster at a glance, as this coordinator and the others that answer see it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{Principal, Snapshot};
-use berth_protocol::coordinators::ListSeconds;
-use berth_types::{Error, Result, Version, WorkerId};
+use berth_protocol::coordinators::{DescribeBuild, ListSeconds};
+use berth_types::{Error, ReplicaKey, Result, Version, WorkerId};
+use futures::future::join_all;
 use serde::Serialize;
 
 use crate::Coordinator;
@@ -69,10 +71,23 @@ impl Coordinator {
             waiting = waiting.max(occupancy.waiting as u32);
             let now_s = since_epoch().as_secs();
             if now_s != unix_s {
+                self.gone_coordinators();
                 self.history.note_second(self.records.take_tally().into_second(unix_s, running, waiting));
                 (unix_s, running, waiting) = (now_s, 0, 0);
             }
         }
+    }
+
+    fn gone_coordinators(&self) -> Vec<String> {
+        self.history.note_coordinators(self.catalog.coordinators().into_iter().map(|presence| presence.name))
+    }
+
+    /// Those whose queries the lists lack, since they have lately gone or do not answer.
+    pub async fn absent_coordinators(&self) -> Vec<String> {
+        let silent = self.others().into_iter().map(async |other| {
+            self.ask(vec![other.address], &DescribeBuild).await.next().is_none().then_some(other.name)
+        });
+        join_all(silent).await.into_iter().flatten().chain(self.gone_coordinators()).collect()
     }
 
     /// It names only the tables that `principal` sees.
@@ -83,12 +98,13 @@ impl Coordinator {
             answered: answers.iter().any(|(incarnation, _)| *incarnation == presence.incarnation),
             name: presence.name,
         });
-        let coordinators = coordinators.collect();
+        let gone = self.gone_coordinators().into_iter().map(|name| CoordinatorRow { name, answered: false });
+        let coordinators = coordinators.chain(gone).collect();
 
         let snapshot = self.catalog.cached();
         self.fleet.follow(&snapshot);
         let (statuses, backlogs_us) = (self.fleet.statuses(), self.history.mean_backlogs_us());
-        let replica_counts = replica_counts(&snapshot, lagging.iter().map(|(worker, _)| *worker));
+        let replica_counts = replica_counts(&snapshot, &lagging);
         let workers =
             statuses.iter().zip(replica_counts).enumerate().map(|(index, (row, replica_counts))| {
                 let WorkerStatus { member, view, .. } = row;
@@ -127,11 +143,11 @@ impl Coordinator {
     }
 }
 
-/// By worker. `lagging` names a worker once for each replica that it is repairing.
-fn replica_counts(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) -> Vec<ReplicaCounts> {
+/// By worker, and without the history's, as in `system.replicas`.
+fn replica_counts(snapshot: &Snapshot, lagging: &HashSet<(WorkerId, ReplicaKey)>) -> Vec<ReplicaCounts> {
     let mut all = vec![ReplicaCounts::default(); snapshot.workers.len()];
     for (id, group) in &snapshot.groups {
-        let tables = snapshot.tables_in(*id).count();
+        let tables = snapshot.tables_in(*id).filter(|state| !state.table.is_system()).count();
         for voter in (0..group.map.buckets()).flat_map(|bucket| group.map.voters(bucket)) {
             all[voter.index()].replicas += tables;
         }
@@ -143,8 +159,9 @@ fn replica_counts(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) 
         }
     }
     // Another coordinator may know of a worker that this one has not seen join.
-    for worker in lagging.filter(|worker| worker.index() < snapshot.workers.len()) {
-        all[worker.index()].lagging += 1;
+    let history = snapshot.query_history().map(|table| table.id);
+    for (worker, key) in lagging.iter().filter(|(worker, _)| worker.index() < snapshot.workers.len()) {
+        all[worker.index()].lagging += usize::from(Some(key.table) != history);
     }
     all
 }

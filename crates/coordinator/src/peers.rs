@@ -166,7 +166,7 @@ impl Coordinator {
         self.ask(self.others().iter().map(|other| other.address).collect(), call).await
     }
 
-    async fn ask<C: Call>(
+    pub(crate) async fn ask<C: Call>(
         &self,
         addresses: Vec<SocketAddr>,
         call: &C,
@@ -199,7 +199,7 @@ impl Coordinator {
         self.others().iter().map(|other| other.address).chain(self.callers.recent()).collect()
     }
 
-    fn others(&self) -> Vec<Presence> {
+    pub(crate) fn others(&self) -> Vec<Presence> {
         self.catalog.coordinators().into_iter().filter(|other| other.address != self.address).collect()
     }
 }

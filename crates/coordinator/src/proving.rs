@@ -172,7 +172,14 @@ impl Proof {
                 ((DEFAULT_GROUP, Share::of_role(&self.user)), coordinator.limits.admission.wait_max);
             let permit = coordinator
                 .admission
-                .enter(live.id.sequence, share, estimate, (wait, Duration::ZERO), Instant::now() + wait)
+                .enter(
+                    live.id.sequence,
+                    share,
+                    estimate,
+                    (wait, Duration::ZERO),
+                    Instant::now() + wait,
+                    |_, _| (),
+                )
                 .await?;
             {
                 let mut record = live.record();

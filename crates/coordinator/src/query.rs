@@ -6,7 +6,7 @@ use std::time::Duration;
 use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_exec::MEMORY_WAIT_MAX;
 use berth_planner::{Description, Tables};
-use berth_protocol::coordinators::QueryState;
+use berth_protocol::coordinators::{QueryState, Wait};
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
@@ -23,6 +23,7 @@ use crate::admitted::{Admitted, Bounds, Pin, pass_on};
 use crate::client_memory::is_crowded_out;
 use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
+use crate::kept_plan::TablesSeen;
 use crate::planners::Job;
 use crate::plans::Planned;
 use crate::records::{Live, Sender, WriteRecord};
@@ -107,13 +108,20 @@ impl Coordinator {
             }
             let role = match writes {
                 Some(_) => Role::Alone,
-                None => self.flights.join(request, &planned.0, &self.catalog, bounds.refused_at()).await?,
+                None => {
+                    let follows = || _ = live.record().waited_for.get_or_insert(Wait::IdenticalQuery);
+                    self.flights
+                        .join(request, &planned.0, &self.catalog, bounds.refused_at(), follows)
+                        .await?
+                }
             };
             let flight = match role {
                 Role::Leader(flight) => Some(flight),
                 // The cached version is no older than the one that the rows are of.
                 Role::Served(shared) if self.may_run(request, &planned.0, &self.catalog.cached()).await? => {
                     let (tables, named) = (planned.0.read_tables(), planned.0.named_in_from());
+                    live.note_reads(tables_seen(&planned.0, request, &self.catalog.cached()));
+                    let _run = self.dashboards.run(request, planned.0.clone(), &live);
                     return Ok((Answer { tables, named, ..self.served(shared, request, &live)? }, None));
                 }
                 Role::Served(_) | Role::Alone => None,
@@ -128,6 +136,7 @@ impl Coordinator {
                     (runs_long, held_for, bounds.refused_at()),
                 )
                 .await?;
+            let _run = self.dashboards.run(request, admitted.execution.planned.clone(), &live);
             let (first, charge) = admitted.execution.run().await?;
             let view = match &admitted.pinned {
                 Some(Pin::View(view)) if admitted.execution.planned.change.is_some() => Some(view.clone()),
@@ -145,13 +154,6 @@ impl Coordinator {
                 let (graph, caller) = (admitted.execution.graph(), request.caller.as_ref());
                 let lines = explain::analysis(planned, graph, &live, snapshot, caller);
                 return Ok((explain::answer(lines, snapshot.version, &self.quota(&request.user))?, None));
-            }
-            if planned.names_tables()
-                && planned.change.is_none()
-                && planned.write.is_none()
-                && request.settings.files.is_none()
-            {
-                self.dashboards.count(request, planned, live.record().totals);
             }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_drained()) {
                 flight.share(first.clone(), planned, snapshot);
@@ -393,7 +395,7 @@ impl Coordinator {
         };
         let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;
         let planned_us = live.record().planned_us;
-        let permit = self.enter(live.id.sequence, request, estimate, (held_for, refused_at)).await;
+        let permit = self.enter(live, request, estimate, (held_for, refused_at)).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         // Those who wait for its rows may have more time.
         let is_own_refusal = permit.as_ref().is_err_and(has_run_out_of_time);
@@ -421,6 +423,7 @@ impl Coordinator {
             if planned.rules.hides_rows() {
                 live.conceal_plan();
             }
+            live.note_reads(tables_seen(&planned, request, &snapshot));
             let committed = base.snapshot().clone();
             pinned = Some(
                 match writes.as_deref_mut().filter(|writes| needs_view(&planned, writes, request, &base)) {
@@ -452,6 +455,7 @@ impl Coordinator {
             let mut record = live.record();
             record.version = Some(snapshot.version);
             record.fragments = explain::fragments(&planned.graph);
+            record.why_no_summary = planned.graph.fragments.iter().find_map(|it| it.unsummarised.clone());
         }
         let write = match (&planned.write, writes) {
             (Some(_), Some(writes)) => {
@@ -478,6 +482,10 @@ impl Coordinator {
         self.fleet.follow(&snapshot);
         Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_split: Vec::new() }
     }
+}
+
+fn tables_seen(planned: &Planned, request: &Request, snapshot: &Snapshot) -> TablesSeen {
+    TablesSeen::of(planned.read_tables(), request.caller.as_ref().map(|it| &it.principal), snapshot)
 }
 
 fn have_same_definitions(one: &Snapshot, other: &Snapshot) -> bool {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use berth_protocol::coordinators::{
@@ -16,14 +16,14 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
 use crate::history::{Tally, since_epoch};
-use crate::history_queue::{Pending, Queue};
+use crate::history_queue::{Pending, Queue, SLOW_US};
+use crate::kept_plan::TablesSeen;
 use crate::metrics::Metrics;
 use crate::recent::{Recent, Shelf};
 use crate::shape::shape;
 use crate::statistics::Statistics;
 
 const RECENT_BYTES_MAX: usize = 32 << 20;
-const SLOW_US: u64 = 1_000_000;
 const RECENT_IN_DETAIL: usize = 10;
 const TEXT_BYTES_MAX: usize = 8 << 10;
 
@@ -58,6 +58,7 @@ pub struct Live {
     entry: Arc<Entry>,
     history: Arc<Pending>,
     deadline: Option<Instant>,
+    reads: OnceLock<TablesSeen>,
     is_withdrawn: AtomicBool,
     /// Its rows are yet to be stored when they have all been read, so only its [`WriteRecord`] can finish it.
     pub is_write: bool,
@@ -136,6 +137,9 @@ impl Records {
             elapsed_us: 0,
             planned_us: 0,
             queued_us: 0,
+            waited_for: None,
+            served_by: None,
+            why_no_summary: None,
             version: None,
             totals: Totals::default(),
             fragments: Vec::new(),
@@ -154,6 +158,7 @@ impl Records {
             entry,
             history: self.history.pending(),
             deadline: sender.deadline,
+            reads: OnceLock::new(),
             is_withdrawn: false.into(),
             is_write,
         }
@@ -255,7 +260,7 @@ impl Entry {
         let Totals { rows, retries, is_concealed, .. } = shown.totals;
         if is_concealed && user.is_some() {
             shown.totals = Totals { rows, retries, is_concealed, ..Totals::default() };
-            (shown.fragments, shown.attempts) = Default::default();
+            (shown.fragments, shown.attempts, shown.served_by, shown.why_no_summary) = Default::default();
         } else {
             shown.totals.is_concealed = false;
         }
@@ -287,6 +292,11 @@ impl Live {
         self.record().totals.is_concealed = true;
     }
 
+    /// Once its rights have been checked.
+    pub fn note_reads(&self, tables: TablesSeen) {
+        _ = self.reads.set(tables);
+    }
+
     /// It will leave no trace once it has ended.
     pub fn withdraw(&self) {
         self.is_withdrawn.store(true, Relaxed);
@@ -302,7 +312,15 @@ impl Live {
             Ok(_) => QueryState::Finished,
             Err(error) => QueryState::Failed(error.clone()),
         };
-        self.record().state = state;
+        self.end_as(&mut self.record(), state);
+    }
+
+    fn end_as(&self, record: &mut QueryRecord, state: QueryState) {
+        // It never left its queue.
+        if record.state == QueryState::Queued && record.waited_for.is_some() {
+            record.queued_us = self.elapsed_us().saturating_sub(record.planned_us);
+        }
+        record.state = state;
     }
 }
 
@@ -331,7 +349,7 @@ impl WriteRecord {
     }
 
     pub fn fail(self, error: &Error) {
-        self.0.record().state = QueryState::Failed(error.clone());
+        self.0.end_as(&mut self.0.record(), QueryState::Failed(error.clone()));
     }
 }
 
@@ -367,7 +385,7 @@ impl Drop for Live {
                     true => "canceling statement due to statement timeout",
                     false => "the client cancelled it, or went away",
                 };
-                record.state = QueryState::Failed(Code::Cancelled.error(why));
+                self.end_as(&mut record, QueryState::Failed(Code::Cancelled.error(why)));
             }
             // It was never planned.
             if record.shape == 0 {
@@ -377,10 +395,11 @@ impl Drop for Live {
                 record.totals.rows = 0;
             }
             record.elapsed_us = self.elapsed_us();
+            crate::served_by::note(&mut record);
             self.records.metrics.count(&record);
             self.records.statistics.count(&record);
             self.entry.is_counted.store(true, Relaxed);
-            self.history.fill(&record);
+            self.history.fill(&record, self.reads.get().unwrap_or(&TablesSeen::default()));
             log(&record);
             let is = |kind| is_of_kind(&record, kind);
             let is_notable = is(QueryKind::Slow) || is(QueryKind::Recovered) || is(QueryKind::Failed);

@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use berth_binder::parse::skim;
 use berth_catalog::{Access, Edit};
-use berth_protocol::coordinators::QueryState;
-use berth_scheduler::admission::{Cohort, Estimate, ResourceGroup, Ticket};
+use berth_protocol::coordinators::{QueryState, Wait};
+use berth_scheduler::admission::{Cohort, Estimate, ResourceGroup};
 use berth_sql::functions::text::quoting::identifier;
 use berth_types::{DEFAULT_GROUP, Result, Share, ShareLimits};
 use futures::poll;
@@ -64,6 +64,7 @@ impl Coordinator {
             return pass.map(Some);
         }
         live.record().state = QueryState::Queued;
+        live.record().waited_for = Some(Wait::Overload);
         let pass = passing.await;
         let mut record = live.record();
         (record.state, record.queued_us) = (QueryState::Planning, live.elapsed_us());
@@ -73,7 +74,7 @@ impl Coordinator {
     /// Waits for admission. It has been `held_for` so long already.
     pub(crate) async fn enter(
         &self,
-        ticket: Ticket,
+        live: &Live,
         request: &Request,
         estimate: Estimate,
         (held_for, refused_at): (Duration, Instant),
@@ -88,8 +89,15 @@ impl Coordinator {
         // The queue lets a costly write wait on. It must be refused while it could still finish in time.
         let wait = share.1.limits.wait.unwrap_or(self.limits.admission.wait_max);
         let wait_max = if estimate.writes { (self.timeout(request) / 2).max(wait) } else { wait };
+        let on_wait = |obstacle, waited| {
+            let reason = &mut live.record().waited_for;
+            if *reason != Some(Wait::Overload) || waited >= held_for {
+                *reason = Some(obstacle);
+            }
+        };
+        let waits = (wait_max, held_for);
         let mut permit =
-            self.admission.enter(ticket, share, estimate, (wait_max, held_for), refused_at).await?;
+            self.admission.enter(live.id.sequence, share, estimate, waits, refused_at, on_wait).await?;
         permit.has_passed_its_group = passes;
         Ok(permit)
     }

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use berth_protocol::coordinators::{ListStatements, QueryRecord, QueryState, StatementCounts};
+use berth_protocol::coordinators::{
+    ListStatements, QueryRecord, QueryState, ServedBy, StatementCounts, Wait,
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -33,8 +35,9 @@ struct Spans {
     counts: [FxHashMap<u64, Counted>; 2],
 }
 
-/// With the part of its CPU time that only admins may know of, since it would tell of hidden rows.
-type Counted = (StatementCounts, Tally, u64);
+/// With the part of its CPU time that only admins may know of, since it would tell of hidden rows. None if
+/// no run hid any.
+type Counted = (StatementCounts, Tally, Option<u64>);
 
 /// Statements of all coordinators that have something in common.
 #[derive(Serialize)]
@@ -50,6 +53,9 @@ pub struct Group {
     slowest_id: String,
     slowest_us: u64,
     slowest_text: String,
+    waits_us: BTreeMap<Wait, u64>,
+    served_by: BTreeMap<ServedBy, u32>,
+    why_no_summary: Option<String>,
 }
 
 impl Statistics {
@@ -76,7 +82,7 @@ impl Statistics {
             (
                 StatementCounts { user, role: *role, application, shape, ..StatementCounts::default() },
                 Tally::default(),
-                0,
+                None,
             )
         });
         let has_failed = matches!(query.state, QueryState::Failed(_));
@@ -84,7 +90,14 @@ impl Statistics {
         counts.failed += u32::from(has_failed);
         counts.total_us += elapsed_us;
         counts.cpu_us += query.totals.cpu_us;
-        *concealed_us += if query.totals.is_concealed { query.totals.cpu_us } else { 0 };
+        if query.totals.is_concealed {
+            *concealed_us.get_or_insert(0) += query.totals.cpu_us;
+        }
+        query.waited_for.inspect(|wait| *counts.waits_us.entry(*wait).or_default() += query.queued_us);
+        query.served_by.inspect(|source| *counts.served_by.entry(*source).or_default() += 1);
+        if query.why_no_summary.is_some() {
+            counts.why_no_summary.clone_from(&query.why_no_summary);
+        }
         if *elapsed_us >= counts.slowest_us {
             (counts.slowest_us, counts.slowest_id) = (*elapsed_us, query.id.to_string());
             counts.slowest_text = query.text[..query.text.floor_char_boundary(TEXT_BYTES_MAX)].into();
@@ -107,10 +120,13 @@ impl Statistics {
         let mut spans = self.spans.lock();
         let all = spans.current().iter().flat_map(FxHashMap::values);
         let seen = all.filter(|(counts, ..)| user.as_ref().is_none_or(|user| *user == counts.user));
-        seen.map(|(counts, tally, concealed_us)| StatementCounts {
-            cpu_us: counts.cpu_us - user.as_ref().map_or(0, |_| *concealed_us),
-            times: tally.bins().collect(),
-            ..counts.clone()
+        seen.map(|(counts, tally, concealed_us)| {
+            let mut shown = StatementCounts { times: tally.bins().collect(), ..counts.clone() };
+            if let Some(concealed_us) = concealed_us.filter(|_| user.is_some()) {
+                shown.cpu_us -= concealed_us;
+                (shown.served_by, shown.why_no_summary) = Default::default();
+            }
+            shown
         })
         .collect()
     }
@@ -162,6 +178,17 @@ impl Group {
             slowest_id: slowest.slowest_id.clone(),
             slowest_us: slowest.slowest_us,
             slowest_text: slowest.slowest_text.clone(),
+            waits_us: added_up(members.iter().flat_map(|counts| &counts.waits_us)),
+            served_by: added_up(members.iter().flat_map(|counts| &counts.served_by)),
+            why_no_summary: members.iter().find_map(|counts| counts.why_no_summary.clone()),
         })
     }
+}
+
+fn added_up<'a, K: Ord + Copy + 'a, N: Copy + Default + std::ops::AddAssign + 'a>(
+    all: impl Iterator<Item = (&'a K, &'a N)>,
+) -> BTreeMap<K, N> {
+    let mut sums = BTreeMap::new();
+    all.for_each(|(key, number)| *sums.entry(*key).or_default() += *number);
+    sums
 }

@@ -46,9 +46,7 @@ impl Coordinator {
 pub(crate) fn in_words(counts: PartialCounts) -> Option<String> {
     let PartialCounts { hits, misses, hit_rows, corrected, corrected_rows, .. } = counts;
     if hits + misses == 0 {
-        return (counts.unkept_rows > 0).then(|| {
-            "no summary, since its rows are few or changing, or it joins a large broadcast".to_owned()
-        });
+        return (counts.unkept_rows > 0).then(|| format!("no summary, since {}", crate::served_by::FEW_ROWS));
     }
     let each = [
         (hits, format!("saved about {:.1} ms", counts.saved_us as f64 / 1000.0)),

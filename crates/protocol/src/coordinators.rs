@@ -1,5 +1,7 @@
 //! What coordinators tell each other, so that each can show, cancel and make room for all queries.
 
+use std::collections::BTreeMap;
+
 use berth_types::{
     AttemptId, Error, FragmentId, Incarnation, OperatorStats, QueryId, ReplicaKey, ShareId, Version, WorkerId,
 };
@@ -215,7 +217,11 @@ pub struct Dashboard {
     pub parameters: Vec<bytes::Bytes>,
     /// Whether any run had other constants.
     pub has_varied: bool,
+    /// Those that failed too.
     pub runs: u64,
+    /// The further times that it took the rows of an identical query.
+    #[serde(default)]
+    pub reused: u64,
     /// On workers, for all runs together.
     pub cpu_us: u64,
     /// By summaries, likewise.
@@ -251,6 +257,14 @@ pub struct StatementCounts {
     pub slowest_id: String,
     pub slowest_us: u64,
     pub slowest_text: String,
+    /// The time queued, by its reason.
+    #[serde(default)]
+    pub waits_us: BTreeMap<Wait, u64>,
+    #[serde(default)]
+    pub served_by: BTreeMap<ServedBy, u32>,
+    /// Of the last run that had a reason.
+    #[serde(default)]
+    pub why_no_summary: Option<String>,
 }
 
 /// Asks for the last few minutes, oldest first.
@@ -306,11 +320,68 @@ pub struct QueryRecord {
     pub elapsed_us: u64,
     pub planned_us: u64,
     pub queued_us: u64,
+    #[serde(default)]
+    pub waited_for: Option<Wait>,
+    /// None until it has ended, and if it has read no table.
+    #[serde(default)]
+    pub served_by: Option<ServedBy>,
+    #[serde(default)]
+    pub why_no_summary: Option<String>,
     pub version: Option<Version>,
     pub totals: Totals,
     pub fragments: Vec<FragmentRecord>,
     /// By attempt id.
     pub attempts: Vec<AttemptRecord>,
+}
+
+/// What kept a query from starting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Wait {
+    /// Its share's gate held it.
+    Overload,
+    /// The workers had enough work queueing.
+    BusyWorkers,
+    WorkInFlight,
+    RunningMax,
+    GroupConcurrency,
+    /// It was to take that one's rows.
+    IdenticalQuery,
+}
+
+/// Where a query's answer came from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServedBy {
+    /// That of an identical query, which was kept or was under way.
+    Result,
+    Summary,
+    SummaryAndRows,
+    Rows,
+}
+
+impl Wait {
+    pub fn name(self) -> &'static str {
+        match self {
+            Wait::Overload => "overload",
+            Wait::BusyWorkers => "busy-workers",
+            Wait::WorkInFlight => "work-in-flight",
+            Wait::RunningMax => "running-max",
+            Wait::GroupConcurrency => "group-concurrency",
+            Wait::IdenticalQuery => "identical-query",
+        }
+    }
+}
+
+impl ServedBy {
+    pub fn name(self) -> &'static str {
+        match self {
+            ServedBy::Result => "result",
+            ServedBy::Summary => "summary",
+            ServedBy::SummaryAndRows => "summary-and-rows",
+            ServedBy::Rows => "rows",
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::Extensions;
-use berth_coordinator::{Advice, Overview, Viewer};
-use berth_protocol::coordinators::{Detail, FindQueries, QueryKind, QueryRecord};
+use berth_coordinator::{Advice, Overview, Viewer, stopped_by};
+use berth_protocol::coordinators::{Detail, FindQueries, QueryKind, QueryRecord, QueryState};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -48,6 +48,10 @@ pub async fn overview(
     Ok(Json(frontend.coordinator.overview(login.principal.as_ref()).await?))
 }
 
+pub async fn absent(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<Vec<String>> {
+    Json(frontend.coordinator.absent_coordinators().await)
+}
+
 pub async fn advice(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
     let Advice { dashboards, mut proposals, mut summaries } =
         frontend.coordinator.advice(login.viewer()).await?;
@@ -60,7 +64,7 @@ pub async fn advice(State(frontend): State<Arc<Frontend>>, login: Login) -> Resu
     let listed = listed.map(|each| {
         json!({
             "sql": &*each.sql, "user": each.user, "runs": each.runs, "cpu_us": each.cpu_us,
-            "saved_us": each.saved_us, "unsummarised": each.unsummarised,
+            "reused": each.reused, "has_varied": each.has_varied, "saved_us": each.saved_us, "unsummarised": each.unsummarised,
         })
     });
     Ok(Json(
@@ -119,5 +123,8 @@ pub async fn cancel(
 fn show(query: &QueryRecord) -> Value {
     let mut shown = json!(query);
     shown["id"] = query.id.to_string().into();
+    if let QueryState::Failed(error) = &query.state {
+        shown["stopped_by"] = stopped_by(error).into();
+    }
     shown
 }

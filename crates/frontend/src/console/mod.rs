@@ -34,8 +34,8 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css; charset=utf-8": ["base.css", "cluster.css", "query.css"],
     "text/javascript; charset=utf-8": [
         "advice.js", "api.js", "attempts.js", "chart.js", "cluster.js", "dom.js", "findings.js", "format.js",
-        "graph.js", "heat-map.js", "history.js", "login.js", "main.js", "queries.js", "query.js",
-        "sql.js", "statements.js", "tables.js", "timeline.js"
+        "graph.js", "heat-map.js", "history.js", "login.js", "main.js", "queries.js", "query.js", "range.js",
+        "reasons.js", "sql.js", "statements.js", "tables.js", "timeline.js"
     ]
 };
 
@@ -43,6 +43,7 @@ pub fn api_routes() -> Router<Arc<Frontend>> {
     Router::new()
         .route("/console/api/login", post(api::login).delete(api::log_out))
         .route("/console/api/overview", get(api::overview))
+        .route("/console/api/absent", get(api::absent))
         .route("/console/api/advice", get(api::advice))
         .route("/console/api/queries", get(api::queries))
         .route("/console/api/queries/{id}", get(api::query).delete(api::cancel))

@@ -1,11 +1,12 @@
 //! What the page of tables shows. All of it is in the catalog, but for the rows that were deleted lately.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use berth_catalog::Snapshot;
-use berth_types::{Layout, RelationKind, TableState};
+use berth_types::{Layout, RelationKind, ReplicaKey, TableState};
 use serde_json::{Value, json};
 
 use crate::Frontend;
@@ -19,32 +20,40 @@ const BARS: usize = 48;
 pub async fn list(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
     let pinned = frontend.coordinator.catalog().pin().await?;
     let snapshot = pinned.snapshot().clone().as_seen_by(login.principal.as_ref())?;
-    let deleted = frontend.coordinator.deleted_rows(&snapshot).await;
+    let live_rows = frontend.coordinator.live_rows(&snapshot).await;
     drop(pinned);
     // It sorts every bucket of every table.
     let shown = tokio::task::spawn_blocking(move || {
         let tables = snapshot.users_tables().filter(|state| state.table.kind() == RelationKind::Table);
         let is_sized = sized_tables(&login, &snapshot)?;
         Ok::<Value, berth_types::Error>(
-            tables
-                .map(|it| {
-                    show(
-                        it,
-                        deleted.get(&it.table.id).map_or(0, |rows| *rows),
-                        &snapshot,
-                        is_sized(&it.table.name),
-                    )
-                })
-                .collect(),
+            tables.map(|it| show(it, &live_rows, &snapshot, is_sized(&it.table.name))).collect(),
         )
     });
     Ok(Json(shown.await.map_err(berth_types::Error::internal)??))
 }
 
 /// Unless it `is_sized`, a policy hides its sizes from the user.
-fn show(state: &TableState, deleted_rows: u64, snapshot: &Snapshot, is_sized: bool) -> Value {
+fn show(
+    state: &TableState,
+    live_rows: &HashMap<ReplicaKey, Option<u64>>,
+    snapshot: &Snapshot,
+    is_sized: bool,
+) -> Value {
     let (table, group) = (&state.table, &snapshot.groups[&state.table.group]);
-    let mut sizes = Vec::from_iter(state.buckets.iter().map(|bucket| bucket.bytes).zip(0u32..));
+    let (mut rows, mut uncounted, mut sizes) = (0, 0, Vec::new());
+    for (bucket, stored) in (0..).zip(&state.buckets) {
+        let counted = live_rows.get(&ReplicaKey { table: table.id, bucket }).filter(|_| is_sized);
+        let live = counted.copied().flatten().unwrap_or(stored.rows).min(stored.rows);
+        uncounted += u32::from(counted == Some(&None));
+        rows += live;
+        // As if all of a bucket's rows had one size.
+        sizes.push((
+            (u128::from(stored.bytes) * u128::from(live) / u128::from(stored.rows.max(1))) as u64,
+            bucket,
+        ));
+    }
+    let bytes: u64 = sizes.iter().map(|(bytes, _)| bytes).sum();
     sizes.sort_unstable_by(|a, b| b.cmp(a));
     let bars = Vec::from_iter(sizes.iter().step_by(sizes.len().div_ceil(BARS)).map(|(bytes, _)| bytes));
     let bucket_by = match &table.layout {
@@ -54,8 +63,10 @@ fn show(state: &TableState, deleted_rows: u64, snapshot: &Snapshot, is_sized: bo
     json!({
         "name": table.name,
         "owner": snapshot.access.table(table.id).owner,
-        "rows": is_sized.then_some(state.rows.saturating_sub(deleted_rows)),
-        "bytes": is_sized.then_some(state.bytes),
+        "rows": is_sized.then_some(rows),
+        "uncounted_buckets": uncounted,
+        "bytes": is_sized.then_some(bytes),
+        "deleted_bytes": is_sized.then_some(state.bytes.saturating_sub(bytes)),
         "buckets": sizes.len(),
         "bucket_by": bucket_by,
         "replicas": group.map.replicas(),

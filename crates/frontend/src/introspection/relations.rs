@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_catalog::Snapshot;
+pub use berth_coordinator::FIRST_USER_OID;
 use berth_coordinator::system_schema;
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::values::declared_type;
@@ -19,8 +20,6 @@ pub const MODIFIER: &str = "modifier";
 pub const KEY_OPTION: &str = "primary_key=";
 pub const DEFAULT: &str = "default";
 pub const COMMENT: &str = "comment";
-/// PostgreSQL keeps the ids below this for itself.
-pub const FIRST_USER_OID: i32 = 16_384;
 
 const SYSTEM_TABLES: &[&str] = &[
     "instances",

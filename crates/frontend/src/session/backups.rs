@@ -23,7 +23,11 @@ impl Session {
             BackupStatement::Take { tables, verifies } => {
                 let scope =
                     Scope { tables, search_path: self.settings.query.search_path(), verifies: *verifies };
+                let began = std::time::SystemTime::now();
                 let report = berth_backup::take(catalog, network, location, scope).await?;
+                if tables.is_empty() {
+                    self.frontend.coordinator.write_metrics().note_backup(began);
+                }
                 return Ok(self.reported(report));
             }
             BackupStatement::List => listed(&berth_backup::list(location).await?),

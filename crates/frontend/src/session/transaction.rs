@@ -329,8 +329,10 @@ impl Session {
         let user = self.user.name.clone();
         let changes = audit::describe(writes.edits(), &self.frontend.coordinator.catalog().cached());
         let (_waiting, gone) = tokio::sync::oneshot::channel::<()>();
+        let metrics = self.frontend.coordinator.write_metrics().clone();
         let committing = self.frontend.sessions.spawn(async move {
             let outcome = writes.commit(interrupt.fired_or_abandoned(gone)).await;
+            metrics.count_commit(&outcome);
             if !outcome.as_ref().is_ok_and(|committed| committed.is_repeat) {
                 audit::changes(&user, &changes, &outcome);
             }

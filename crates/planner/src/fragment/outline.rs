@@ -26,7 +26,8 @@ struct Outline<'a> {
 
 impl Outline<'_> {
     fn add(&mut self, node: &Node, depth: usize) {
-        let mut line = self.line(node);
+        // An operator has one line, by which its measurements are found.
+        let mut line = self.line(node).replace('\n', "\\n");
         if let Some((end, _)) = line.char_indices().nth(LONGEST_LINE) {
             line.replace_range(end.., "...");
         }

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use berth_protocol::coordinators::ShareInFlight;
+use berth_protocol::coordinators::{ShareInFlight, Wait};
 use berth_types::{Code, Error, Incarnation, Share, ShareId, ShareLimits};
 
 use crate::admission::elsewhere::{Elsewhere, Turn};
@@ -158,6 +158,19 @@ impl CapacityQueue {
     /// How many of a share's queries run, and their work.
     pub fn work_of(&self, share: ShareId) -> (usize, u64) {
         self.shares.get(&share).map_or((0, 0), |it| (it.running + it.resting, it.in_flight_us.iter().sum()))
+    }
+
+    /// What keeps a waiting query of this claim from starting now.
+    pub fn obstacle(&self, claim: Claim) -> Wait {
+        let (account, all_weights) = (&self.shares[&claim.share], self.all_weights());
+        let running = account.running + self.elsewhere.share(claim.share).running;
+        match account.limits.concurrency {
+            Some(limit) if running >= limit as usize || self.has_room(claim, all_weights) => {
+                Wait::GroupConcurrency
+            }
+            _ if !self.has_place(claim.share, claim.class, all_weights) => Wait::RunningMax,
+            _ => Wait::WorkInFlight,
+        }
     }
 
     /// Makes a share active, with these limits.

@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use berth_protocol::coordinators::{InFlight, ShareInFlight};
+use berth_protocol::coordinators::{InFlight, ShareInFlight, Wait};
 use berth_protocol::query::Urgency;
 use berth_types::{Incarnation, Result, Share, ShareId};
 
@@ -127,7 +127,7 @@ pub struct AdmissionQueue {
 }
 
 struct Query {
-    share: ShareId,
+    claim: Claim,
     used_us: u64,
 }
 
@@ -223,8 +223,9 @@ impl AdmissionQueue {
         };
         let is_background = class == Class::Heavy;
         let priority = Priority { deadline, is_background, is_batch_if_long, share };
-        self.queries.insert(ticket, Query { share: share.id, used_us: 0 });
-        self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, share: share.id, is_job }));
+        let claim = Claim { class, cost_us: likely_us, share: share.id, is_job };
+        self.queries.insert(ticket, Query { claim, used_us: 0 });
+        self.paced.insert(ticket, (now, claim));
         let pacer = self.pacers.get_mut(&share.id).expect("it is active");
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
@@ -236,6 +237,12 @@ impl AdmissionQueue {
             (true, _) => pacer.arrive(now, ticket, deadline, ahead_us),
         };
         (priority, self.pass_on(released))
+    }
+
+    /// What holds back a query that has arrived, and has had no verdict yet.
+    pub fn obstacle(&self, ticket: Ticket) -> Option<Wait> {
+        let claim = Some(self.queries.get(&ticket)?.claim).filter(|it| self.capacity.is_active(it.share))?;
+        Some(if self.paced.contains_key(&ticket) { Wait::BusyWorkers } else { self.capacity.obstacle(claim) })
     }
 
     /// A group's new limits hold for the queries that wait already, from the next tick.
@@ -401,7 +408,7 @@ impl AdmissionQueue {
     }
 
     fn pacer_of(&mut self, ticket: Ticket) -> Option<&mut Pacer> {
-        self.pacers.get_mut(&self.queries.get(&ticket)?.share)
+        self.pacers.get_mut(&self.queries.get(&ticket)?.claim.share)
     }
 
     /// Of a share that is active.

@@ -157,3 +157,21 @@ fn weights_count_though_costs_lie_on_both_sides_of_a_class_limit() {
     let ratios = errors_us.map(|error_us| shares(cost, work_in_flight, |_| 0, error_us));
     assert!(ratios.iter().all(|ratio| (3.4..5.0).contains(ratio)), "{ratios:?}");
 }
+
+#[test]
+fn the_first_query_that_has_to_wait_is_told_what_for() {
+    let first_obstacle = |running_max, concurrency, cost_us, scans| {
+        let limits = AdmissionLimits { running_max, ..AdmissionLimits::default() };
+        let (mut queue, now) = (AdmissionQueue::new(limits, Incarnation(0)), Duration::ZERO);
+        queue.tick(now, 3.0, 3);
+        let share = Share::of_group("g", ShareLimits { concurrency, ..ShareLimits::DEFAULT });
+        let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans, writes: false };
+        let waiter = (0..1000).find(|ticket| queue.arrive(now, *ticket, share, estimate).1.is_empty());
+        queue.obstacle(waiter?)
+    };
+    assert_eq!(first_obstacle(512, None, 10_000, true), Some(Wait::BusyWorkers));
+    assert_eq!(first_obstacle(512, None, 200_000, false), Some(Wait::WorkInFlight));
+    assert_eq!(first_obstacle(4, None, 10_000, false), Some(Wait::RunningMax));
+    assert_eq!(first_obstacle(512, Some(2), 10_000, true), Some(Wait::GroupConcurrency));
+    assert_eq!(first_obstacle(512, Some(400), 200_000, true), Some(Wait::WorkInFlight));
+}

@@ -2,9 +2,11 @@
 
 import { account, watch } from "./api.js";
 import { card, fill, html, table } from "./dom.js";
-import { bytes, count, plural, time } from "./format.js";
+import { bytes, count, distinguished, plural, time } from "./format.js";
 
-const HEADINGS = ["Its costliest run", "User", ["Runs"], ["CPU"], ["CPU a run"], ["Share"], ["Saved"], "Why no summary"];
+const HEADINGS = ["User", "Its costliest run", ["Runs"], ["Reused"], ["CPU"], ["CPU a run"], ["Share"], ["Saved"], "Why no summary"];
+/** A proposal that saves a smaller part of all CPU time is folded away. */
+const WORTHWHILE_PART = 0.01;
 const SUMMARY_HEADINGS = ["Table", ["Summaries"], ["On disk"], ["Saved"], ["Hits"], ["Corrected"], ["Misses"]];
 
 export function advicePage(main, signal) {
@@ -17,8 +19,11 @@ export function advicePage(main, signal) {
   // Once, because it is worked out anew each time, and text that changes cannot be selected.
   watch("/console/api/advice", 2000, signal, (advice) => {
     const none = html("p.empty", "No view or index would save much of what has run so far.");
-    fill(proposals, advice.proposals.length ? advice.proposals.map(proposal(advice)) : html("section.card", none));
-    const rows = advice.dashboards.map(row(advice));
+    const pays = (each) => each.saved_cpu_us >= advice.cpu_us * WORTHWHILE_PART;
+    const [best, rest] = [true, false].map((is) => advice.proposals.filter((it) => pays(it) === is).map(proposal(advice)));
+    const folded = html("details", html("summary.muted", `${plural(rest.length, "proposal")} that would save under 1%`), rest);
+    fill(proposals, best.length ? best : html("section.card", none), rest.length > 0 && folded);
+    const rows = advice.dashboards.map(row(advice, distinguished(advice.dashboards.map((each) => each.sql))));
     fill(list, rows.length ? table(HEADINGS, rows) : html("p.empty", "No queries lately."));
     const kept = advice.summaries.map(summaryRow);
     fill(summaries, kept.length ? table(SUMMARY_HEADINGS, kept) : html("p.empty", "No query has left a summary yet."));
@@ -36,16 +41,24 @@ const proposal = (advice) => (each) =>
     html("pre.statement", `${each.sql};`),
   );
 
-const row = (advice) => (dashboard) => [
-  html("span.sql", { title: dashboard.sql }, dashboard.sql.slice(0, 400)),
+const row = (advice, texts) => (dashboard, at) => [
   dashboard.user,
+  html("span.sql", { title: dashboard.sql }, texts[at]),
   count(dashboard.runs),
+  html("span", { title: "Further times, at which it took the result of an identical query" }, count(dashboard.reused)),
   time(dashboard.cpu_us),
-  time(dashboard.cpu_us / dashboard.runs),
+  time(dashboard.cpu_us / Math.max(dashboard.runs, 1)),
   share(dashboard.cpu_us, advice.cpu_us),
   time(dashboard.saved_us),
-  dashboard.unsummarised ?? "",
+  html("small.cause", whyNoSummary(dashboard)),
 ];
+
+function whyNoSummary({ unsummarised, saved_us, runs, reused, has_varied }) {
+  if (unsummarised || saved_us > 0) return unsummarised;
+  if (reused >= runs) return "kept results answer it";
+  if (runs === 1) return "it has run only once";
+  return has_varied ? "its constants vary; Statements says more" : "Statements says why";
+}
 
 const summaryRow = (each) => [
   each.table,

@@ -1,16 +1,16 @@
-// A few lines over the last minutes.
+// A few lines over the last minutes, or over a span of the past.
 
 import { facts, html, key, percent, svg } from "./dom.js";
 import { clock, count, roundUp, time } from "./format.js";
 
 const SPAN_S_MIN = 60;
-/** A point that is further than this from the one before starts a new line. */
-const GAP_S = 3;
+/** A point that is further than so many steps from the one before starts a new line. */
+const GAP_STEPS = 3;
 
 /** A scale gives the levels to label, and each value's height from 0 to 1. */
 export function counts(values) {
   const top = roundUp(Math.max(4, ...values));
-  return { format: count, levels: [0, top / 2, top], height: (value) => value / top };
+  return { format: (value) => (value < 10 ? `${Number(value.toFixed(2))}` : count(value)), levels: [0, top / 2, top], height: (value) => value / top };
 }
 
 /** Logarithmic, or one slow second would flatten five minutes. */
@@ -23,22 +23,22 @@ export function times(valuesUs) {
 }
 
 /** Each series has a `field` of the points, a `label` and a `tone`. */
-export function chart(points, series, scale) {
-  const endS = points.at(-1)?.unix_s ?? Date.now() / 1000;
-  const spanS = Math.max(SPAN_S_MIN, endS - (points[0]?.unix_s ?? endS));
+export function chart(points, series, scale, span) {
+  const { endS = points.at(-1)?.unix_s ?? Date.now() / 1000, stepS = 1 } = span ?? {};
+  const spanS = span ? endS - span.startS : Math.max(SPAN_S_MIN, endS - (points[0]?.unix_s ?? endS));
   const values = series.flatMap(({ field }) => points.map((point) => point[field]));
   const { format, levels, height } = scale(values.filter((value) => value !== null));
   const x = (point) => 1 - (endS - point.unix_s) / spanS;
 
   const draw = ({ field, tone }) =>
-    runs(points.filter((point) => point[field] !== null)).map((run) => {
+    runs(points.filter((point) => point[field] !== null), stepS).map((run) => {
       const line = `M${run.map((point) => `${x(point)},${1 - height(point[field])}`).join(" ")}h0`;
       const area = `${line}V1H${x(run[0])}z`;
       return svg(`g.${tone}`, svg("path.area", { d: area }), svg("path.line", { d: line }));
     });
   const tip = (event, plot) => {
     const { left, width } = plot.getBoundingClientRect();
-    const unixS = Math.round(endS - spanS * (1 - (event.clientX - left) / width));
+    const unixS = Math.round((endS - spanS * (1 - (event.clientX - left) / width)) / stepS) * stepS;
     const point = points.find((point) => point.unix_s === unixS);
     const value = ({ field, label }) => [label, point[field] === null ? "none" : format(point[field])];
     return point && [html("b", clock(unixS)), facts(series.map(value))];
@@ -58,15 +58,15 @@ export function chart(points, series, scale) {
         "span.keys",
         series.map(({ tone, label }) => key(tone, label)),
       ),
-      html("span", "now"),
+      html("span", span ? clock(endS) : "now"),
     ),
   );
 }
 
-function runs(points) {
+function runs(points, stepS) {
   const all = [];
   points.forEach((point, index) => {
-    if (index === 0 || point.unix_s - points[index - 1].unix_s > GAP_S) all.push([]);
+    if (index === 0 || point.unix_s - points[index - 1].unix_s > GAP_STEPS * stepS) all.push([]);
     all.at(-1).push(point);
   });
   return all;

@@ -5,16 +5,23 @@ import { chart, counts, times } from "./chart.js";
 import { card, figure, fill, html, table } from "./dom.js";
 import { byName, count, names, plural, sum, time } from "./format.js";
 import { heatMap, isAway, stateName } from "./heat-map.js";
+import { pastTraffic, showPast } from "./history.js";
+import { chosenRange, rangePicker } from "./range.js";
 
 const TROUBLED_LISTED = 8;
 const RATE_OVER_S = 5;
 
 export function clusterPage(main, signal) {
+  // The picker stays in place, since a refresh would close it.
+  const [top, charts, rest] = [html("div.results"), html("div"), html("div.results")];
+  const range = chosenRange();
+  fill(main, top, html("div.heading", html("h2", "Traffic"), html("div.end", rangePicker())), charts, rest);
+  if (range) showPast(charts, pastTraffic(range, signal), signal, (past) => fill(charts, traffic(past.points, past.span)));
   watch("/console/api/overview", 1000, signal, (overview) => {
     const workers = overview.workers.filter((worker) => worker.state !== "removed");
-    const trouble = overview.impact && impact(overview, workers);
-    const rest = [traffic(overview.history), heatMap(workers), replicas(workers)];
-    fill(main, heading(overview, workers), trouble, rest);
+    fill(top, heading(overview, workers), overview.impact && impact(overview, workers));
+    if (!range) fill(charts, traffic(overview.history));
+    fill(rest, heatMap(workers), replicas(workers));
   });
 }
 
@@ -83,33 +90,44 @@ function repair({ impact, replace_after_us, is_repair_overdue }, workers) {
   return `Repair begins when a worker has been away for ${time(replace_after_us)}.`;
 }
 
-function traffic(history) {
-  const lately = history.slice(-RATE_OVER_S);
-  const rate = lately.length
-    ? sum(lately, (point) => point.ended) / (lately.at(-1).unix_s - lately[0].unix_s + 1)
-    : 0;
-  const p95Us = lately.findLast((point) => point.p95_us !== null)?.p95_us;
-  const { waiting = 0, running = 0 } = history.at(-1) ?? {};
-  const panel = (headline, series, scale) => html("section.card", headline, chart(history, series, scale));
+/** Of the present, unless it has a `span`. */
+function traffic(history, span) {
+  const { rate, p95Us, waiting, running } = span ? worst(history) : latest(history);
+  const peak = span ? ", at most" : "";
+  const panel = (headline, series, scale) => html("section.card", headline, chart(history, series, scale, span));
   const series = (field, label, tone) => ({ field, label, tone });
   return html(
     "div.traffic",
     panel(
-      figure("Queries a second", rate < 10 ? rate.toFixed(1) : count(rate)),
+      figure(`Queries a second${peak}`, rate < 10 ? rate.toFixed(1) : count(rate)),
       [series("ended", "ended", "first"), series("failed", "failed", "bad")],
       counts,
     ),
     panel(
-      figure("Query time, p95", p95Us ? time(p95Us) : "–"),
+      figure(`Query time, p95${peak}`, p95Us ? time(p95Us) : "–"),
       [series("p95_us", "p95", "first"), series("p50_us", "median", "second")],
       times,
     ),
     panel(
-      figure("Queue", [count(waiting), html("small", `waiting, ${count(running)} running`)]),
+      figure(`Queue${peak}`, [count(waiting), html("small", `waiting, ${count(running)} running`)]),
       [series("waiting", "waiting", "warn"), series("running", "running", "first")],
       counts,
     ),
   );
+}
+
+function latest(history) {
+  const lately = history.slice(-RATE_OVER_S);
+  const rate = lately.length
+    ? sum(lately, (point) => point.ended) / (lately.at(-1).unix_s - lately[0].unix_s + 1)
+    : 0;
+  const { waiting = 0, running = 0 } = history.at(-1) ?? {};
+  return { rate, p95Us: lately.findLast((point) => point.p95_us !== null)?.p95_us, waiting, running };
+}
+
+function worst(history) {
+  const most = (field) => Math.max(0, ...history.map((point) => point[field]));
+  return { rate: most("ended"), p95Us: most("p95_us"), waiting: most("waiting"), running: most("running") };
 }
 
 function replicas(workers) {

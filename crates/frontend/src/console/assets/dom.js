@@ -58,6 +58,15 @@ export const facts = (pairs) =>
 
 export const key = (kind, label) => html("span.key", html(`i.${kind}`), label);
 
+/** One of several `labels`, by its key. */
+export function choices(name, labels, chosen, choose) {
+  const radio = (key) => ({ type: "radio", name, checked: key === chosen, onchange: () => choose(key) });
+  return html(
+    "div.choices",
+    Object.entries(labels).map(([key, label]) => html("label", html("input", radio(key)), label)),
+  );
+}
+
 /** A heading that is given as `[text]` belongs to a column of numbers. */
 export function table(headings, rows) {
   const cell = (tag) => (value, index) => html(Array.isArray(headings[index]) ? `${tag}.number` : tag, value);

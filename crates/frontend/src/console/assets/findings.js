@@ -2,6 +2,7 @@
 
 import { whyReplaced, workerNames } from "./attempts.js";
 import { count, plural, sum, time } from "./format.js";
+import { whyItWaited } from "./reasons.js";
 
 /** What took a smaller part of the query's time is not worth a sentence. */
 const NOTABLE_PART = 0.15;
@@ -18,7 +19,7 @@ export function findings(query, fragments) {
   const phases = [
     phase(plannedUs, "Planning took", ""),
     {
-      ...phase(queuedUs, "It was queued for", "The cluster had as much in flight as it admits."),
+      ...phase(queuedUs, "It was queued for", whyItWaited(query)),
       tone: "warn",
     },
     phase(startUs - admittedUs, "Getting started took", "It read the newest version from the catalog."),
@@ -37,10 +38,9 @@ export function findings(query, fragments) {
 }
 
 /** A record gives these times only once they are over. */
-export function preparation({ planned_us, queued_us, elapsed_us, fragments, state }) {
-  if (planned_us === 0) return { plannedUs: elapsed_us, queuedUs: 0 };
-  const isWaiting = queued_us === 0 && fragments.length === 0 && state !== "Running";
-  return { plannedUs: planned_us, queuedUs: isWaiting ? elapsed_us - planned_us : queued_us };
+export function preparation({ planned_us, queued_us, elapsed_us, state }) {
+  const queuedUs = state === "Queued" ? elapsed_us - planned_us : queued_us;
+  return { plannedUs: planned_us || Math.max(0, elapsed_us - queuedUs), queuedUs };
 }
 
 /** One for each reason for a replacement, told by its worst case. */

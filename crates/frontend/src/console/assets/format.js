@@ -9,6 +9,7 @@ export const plural = (number, one, many = `${one}s`) => `${count(number)} ${num
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 
 export function time(us) {
+  if (us === null) return "–";
   if (us === 0) return "0 ms";
   if (us < 50) return "< 0.1 ms";
   if (us < 9_950) return `${(us / 1e3).toFixed(1).replace(".0", "")} ms`;
@@ -22,7 +23,27 @@ export function bytes(number) {
   return `${threeDigits.format(number / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-export const clock = (unixS) => new Date(unixS * 1000).toLocaleTimeString("en-GB");
+/** With its day, unless that is today. */
+export function clock(unixS) {
+  const moment = new Date(unixS * 1000);
+  const isToday = moment.toDateString() === new Date().toDateString();
+  return moment.toLocaleTimeString("en-GB", isToday ? {} : { day: "numeric", month: "short" });
+}
+
+/** Statements for a list, each without the middle of a long beginning that another has too. */
+export function distinguished(statements) {
+  const [KEPT, CONTEXT, LONGEST] = [16, 8, 400];
+  const texts = statements.map((sql) => sql.replace(/\s+/g, " "));
+  const shared = (a, b) => {
+    let at = 0;
+    while (at < a.length && a[at] === b[at]) at += 1;
+    return a === b ? 0 : at;
+  };
+  return texts.map((text) => {
+    const from = Math.max(...texts.map((other) => shared(text, other))) - CONTEXT;
+    return (from > 4 * KEPT ? `${text.slice(0, KEPT)} … ${text.slice(from)}` : text).slice(0, LONGEST);
+  });
+}
 
 /** The least round number that is no less. */
 export function roundUp(number, steps = [1, 2, 3, 4, 6, 8, 10]) {

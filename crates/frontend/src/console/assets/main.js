@@ -52,5 +52,6 @@ setTheme(localStorage.getItem("theme") ?? "");
 addEventListener("pointermove", showTip);
 addEventListener("hashchange", route);
 addEventListener("account", route);
+addEventListener("range", route);
 addEventListener("storage", (event) => event.key === "account" && route());
 route();

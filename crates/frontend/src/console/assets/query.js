@@ -8,6 +8,7 @@ import { bytes, clock, count, plural, sum, time } from "./format.js";
 import { graph } from "./graph.js";
 import { pastQuery } from "./history.js";
 import { cancelButton, isLive, statePill } from "./queries.js";
+import { whatServed, whyItWaited } from "./reasons.js";
 import { timeline, timelineKeys } from "./timeline.js";
 
 const MISSING =
@@ -70,30 +71,41 @@ function operators({ outline, operators }) {
 }
 
 function heading(query) {
-  const origin = [`${query.user} on ${query.coordinator}`, clock(query.started_unix_us / 1e6)];
+  const origin = [query.application, `${query.user} on ${query.coordinator}`, clock(query.started_unix_us / 1e6)];
   if (query.version !== null) origin.push(`data version ${count(query.version)}`);
   return html(
     "div.heading",
     html("h1", "Query", html("code", query.id)),
     statePill(query),
     cancelButton(query),
-    html("span.muted.end", origin.join(" · ")),
+    html("span.muted.end", origin.filter(Boolean).join(" · ")),
   );
 }
+
+const finding = ({ title, detail, tone }) => html(`li.${tone}`, html("b", title), " ", detail);
 
 function fromHistory(query) {
   const { cpu_us, rows, retries } = query.totals;
   const figures = html(
     "div.figures",
     figure("Time", time(query.elapsed_us)),
+    figure("Waited", time(query.queued_us)),
     cpu_us !== null && figure("CPU on workers", time(cpu_us)),
     figure("Rows", count(rows)),
     figure("Retries", count(retries)),
   );
-  const failure = query.state.Failed && html("p", `It failed with ${query.state.Failed.message}.`);
+  const { Failed: failure } = query.state;
+  const found = [
+    failure && !failure.code && { title: "It failed:", detail: failure.message, tone: "bad" },
+    query.waited_for && { title: `It was queued for ${time(query.queued_us)}.`, detail: whyItWaited(query), tone: "warn" },
+    whatServed(query),
+    query.tables && { title: "It read", detail: query.tables, tone: "plain" },
+  ];
+  const list = html("ul.findings", found.filter(Boolean).map(finding));
   return [
     heading(query),
-    card("From the history", "It keeps neither the timeline nor the constants", figures, failure),
+    card("From the history", "It keeps neither the timeline nor the constants", figures, list),
+    query.plan && card("Plan", null, html("pre.outline", query.plan)),
     card("Statement", null, html("pre.statement", query.text)),
   ];
 }
@@ -106,7 +118,7 @@ function summary(query, fragments) {
     fragments.flatMap((fragment) => fragment.done),
     (attempt) => attempt.usage.scanned_rows,
   );
-  const finding = ({ title, detail, tone }) => html(`li.${tone}`, html("b", title), " ", detail);
+  const ending = query.state.Failed?.code === "Cancelled" ? "It was stopped:" : "It failed:";
   return [
     heading(query),
     html(
@@ -123,8 +135,8 @@ function summary(query, fragments) {
       html(
         "ul.findings",
         query.state.Failed &&
-          finding({ title: "It failed:", detail: query.state.Failed.message, tone: "bad" }),
-        findings(query, fragments).map(finding),
+          finding({ title: ending, detail: query.state.Failed.message, tone: "bad" }),
+        [...findings(query, fragments), whatServed(query)].filter(Boolean).map(finding),
       ),
     ),
   ];

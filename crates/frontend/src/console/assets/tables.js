@@ -4,7 +4,7 @@ import { watch } from "./api.js";
 import { fill, html, percent, table } from "./dom.js";
 import { bytes, count, plural } from "./format.js";
 
-const HEADINGS = ["Table", "Owner", ["Rows"], ["Size"], "Buckets", "Partitions", ["Skew"], "Buckets by size"];
+const HEADINGS = ["Table", "Owner", ["Rows"], ["Size"], ["Deleted"], "Buckets", "Partitions", ["Skew"], "Buckets by size"];
 /** A bucket this many times the mean holds its table's queries up. */
 const SKEWED = 3;
 /** A smaller one holds nothing up. */
@@ -12,7 +12,7 @@ const SKEWED_BYTES_MIN = 16 << 20;
 
 export function tablesPage(main, signal) {
   const list = html("section.card.flush.scroll.tables");
-  const note = html("span.muted.end", "Sizes are of one copy, as it is in memory");
+  const note = html("span.muted.end", "Sizes are of one copy of the live rows, as it is in memory");
   fill(main, html("div.heading", html("h1", "Tables"), note), list);
   watch("/console/api/tables", 5000, signal, (tables) => {
     tables.sort((a, b) => b.bytes - a.bytes);
@@ -30,8 +30,9 @@ function row(each) {
   return [
     html("b", each.name),
     each.owner ?? html("span.muted", "admins"),
-    each.rows === null ? "–" : count(each.rows),
+    each.rows === null ? "–" : rows(each),
     each.bytes === null ? "–" : bytes(each.bytes),
+    each.deleted_bytes > 0 && html("span.muted", { title: "Until their buckets are next sealed" }, bytes(each.deleted_bytes)),
     buckets(each),
     each.partitions && partitions(each.partitions),
     hasSkew && [
@@ -40,6 +41,12 @@ function row(each) {
     ],
     hasSkew && html("div.sizes", each.bucket_bytes.map(bar)),
   ];
+}
+
+function rows({ rows, uncounted_buckets }) {
+  if (uncounted_buckets === 0) return count(rows);
+  const title = `No replica answers for ${plural(uncounted_buckets, "bucket")}, whose deleted rows are counted too`;
+  return html("span.tag.warn", { title }, `at most ${count(rows)}`);
 }
 
 function buckets({ buckets, bucket_by, replicas, colocate_with }) {
