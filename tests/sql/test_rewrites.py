@@ -178,3 +178,31 @@ def test_a_sum_of_counts_is_null_only_for_no_rows(db, shop, count):
     counts = f"(SELECT store, {count} AS n FROM sales WHERE store = {{}} GROUP BY store, id) t".format
     assert db.execute(f"SELECT store, sum(n) FROM {counts(1)} GROUP BY 1").fetchall() == [(1, 0)]
     assert [db.execute(f"SELECT sum(n) FROM {counts(store)}").fetchone() for store in (1, -1)] == [(0,), (None,)]
+
+
+@pytest.mark.parametrize(
+    ("test", "ids"),
+    [
+        ("extract(year FROM d) IN (2020, -44)", [1, 2]),
+        ("extract(year FROM d) = 2020 OR extract(year FROM d) = -44", [1, 2]),
+        ("date_part('year', d) IN (2020, 20200)", [1, 3]),
+        ("extract(epoch FROM tz) IN (1588651200, 253402318799)", [1, 2]),
+        ("d > '2000-01-01' AND extract(year FROM d) IN (2020, 20200)", [1, 3]),
+    ],
+)
+def test_a_list_finds_times_outside_the_usual_years(db, test, ids):
+    db.execute("""CREATE TEMP TABLE v (id INT, d DATE, tz TIMESTAMPTZ); SET TIME ZONE 'America/New_York';
+        INSERT INTO v VALUES (1, '2020-05-05', '2020-05-05'), (2, '0044-03-15 BC', '9999-12-31 23:59:59'),
+            (3, '20200-05-05', NULL)""")
+    assert ask(db, f"SELECT id FROM v WHERE {test} ORDER BY 1") == [(each,) for each in ids]
+
+
+def test_a_correlated_join_of_many_groups_keeps_the_outer_rows_apart(db):
+    db.execute("""CREATE TEMP TABLE p AS SELECT n AS id, n * 100 AS lim FROM generate_series(0, 3) n;
+        CREATE TEMP TABLE s (k INT, g INT); INSERT INTO s VALUES (1, 1), (2, 1), (3, 2);
+        CREATE TEMP TABLE q AS SELECT n AS a, n % 400 AS x, n % 4 AS k FROM generate_series(1, 30000) n""")
+    joined = "s JOIN (SELECT a, k, count(*) n FROM q WHERE x < p.lim GROUP BY 1, 2) r ON r.k = s.k"
+    sums = ask(db, f"SELECT (SELECT sum(r.n)::int FROM {joined} WHERE s.g <= p.id) FROM p ORDER BY id")
+    assert sums == [(None,), (3750,), (11250,), (16875,)]
+    exists = f"EXISTS (SELECT FROM {joined} WHERE s.g <> p.id GROUP BY s.g, r.k)"
+    assert ask(db, f"SELECT id FROM p WHERE {exists} ORDER BY 1") == [(1,), (2,), (3,)]

@@ -88,10 +88,14 @@ fn as_range(condition: &Expr, all: &[Expr], columns: &mut Columns) -> Option<(Ve
         Some(*a.start().max(b.start())..=*a.end().min(b.end()))
     };
     let mut spans = constants.into_iter().map(passing).collect::<Option<Vec<_>>>()?;
+    let is_text = columns.kind_of(&function)?.is_string();
+    // A value that no time in the span has may be that of one beyond it.
+    if !is_text && known != span && spans.iter().any(|span| span.is_empty()) {
+        return None;
+    }
     spans.retain(|span| !span.is_empty());
     spans.sort_by_key(|span| *span.start());
     let (first, last) = (*spans.first()?.start(), *spans.last()?.end());
-    let is_text = columns.kind_of(&function)?.is_string();
     let (mut range, mut outside) = (Vec::new(), Vec::new());
     let ends = [
         (first, GtEq, *span.start(), known.start() < usual.start()),

@@ -193,6 +193,13 @@ pub struct SortKey {
 impl Node {
     /// A node that passes on every column that it has.
     pub fn new(op: Op, inputs: Vec<Tree>) -> Tree {
+        if let Op::Join(join) = &op {
+            let is_of_both = |column: &Col| inputs.iter().all(|side| side.output.contains(column));
+            assert!(
+                !join.uses().iter().any(is_of_both),
+                "a join compares a column that both of its sides have"
+            );
+        }
         let estimate = Estimate::of(&op, &inputs);
         let below = inputs.iter().filter(|_| !matches!(op, Op::Exchange { .. })).map(|input| input.height);
         let height = 1 + below.max().unwrap_or(0);
