@@ -1,5 +1,6 @@
 """Whatever restores have been made, repeating every load leaves each in its tables once."""
 
+import gzip
 import random
 
 import psycopg
@@ -492,3 +493,24 @@ def test_a_single_table_brings_its_labels_to_another_cluster(start_cluster, tmp_
         assert (t.load(1), t.rows()) == ("42710", [])
         new.execute(SWAP)
         check_repeats(t, 2)
+
+
+@pytest.mark.parametrize("how", ["LABEL 'unpacked'", "RESUME listed"])
+def test_a_load_that_starts_again_on_the_workers_is_repeated_after_a_restore(db, tmp_path, how):
+    """Its file is small until it is unpacked."""
+    with gzip.open(tmp_path / "rows.csv.gz", "wt") as file:
+        file.writelines(f"{k},{'held at quay ' * 25}\n" for k in range(40_000))
+    [(name,)] = ask(db, "SELECT current_schema")
+
+    def load_both():
+        db.execute(f"COPY t FROM '{tmp_path}/rows.csv.gz' (FORMAT csv, {how})")
+        with db.cursor().copy(f"COPY t FROM STDIN (LABEL '{name}')") as stream:
+            stream.write_row([-1, "next"])
+
+    db.execute("CREATE TABLE t (k INT, note TEXT)")
+    db.execute(f"CREATE SNAPSHOT {name}")
+    load_both()
+    db.execute(f"RESTORE TABLE t FROM SNAPSHOT {name}")
+    db.execute(f"DROP SNAPSHOT {name}")
+    load_both()
+    assert ask(db, "SELECT count(*) FROM t") == [(40_001,)]

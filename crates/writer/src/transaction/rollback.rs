@@ -16,6 +16,7 @@ pub struct Savepoint {
     appends: usize,
     premises: usize,
     labelled: Option<Box<Labelled>>,
+    is_loading: bool,
     skipped: usize,
     by_sql: usize,
     /// The first after it.
@@ -32,6 +33,7 @@ impl Transaction {
             appends: self.appends,
             premises: self.conditions.premises.len(),
             labelled: self.has_label().then(|| Box::new(self.labelled.clone())),
+            is_loading: self.is_loading,
             skipped: self.skipped.len(),
             by_sql: self.by_sql.len(),
             statement: self.savepoints.add(self.statement),
@@ -57,7 +59,7 @@ impl Transaction {
         self.skipped.truncate(savepoint.skipped);
         self.by_sql.truncate(savepoint.by_sql);
         (self.labelled, self.is_loading) =
-            (savepoint.labelled.as_deref().cloned().unwrap_or_default(), false);
+            (savepoint.labelled.as_deref().cloned().unwrap_or_default(), savepoint.is_loading);
         self.repeats = self.labelled.label.and(self.repeats);
         Ok(())
     }
