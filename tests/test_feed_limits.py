@@ -223,3 +223,22 @@ def test_lines_of_json_count_by_the_keys_that_each_has(cluster, db, connect, tmp
     assert ask(db, "SELECT k, x FROM t ORDER BY k") == [(1, 1), (2, 7), (3, None)]
     file.write_text(lines.replace("2020", "2021"))
     assert (ask(relief, from_file), ask(db, "SELECT count(*) FROM t")) == (None, [(6,)])
+
+
+@ROUTES
+@pytest.mark.parametrize(
+    ("columns", "between"),
+    [
+        ("x REAL", "ALTER TABLE t ALTER x TYPE FLOAT8"),
+        (
+            "old INT, x FLOAT8",
+            "BEGIN; CREATE TABLE n AS SELECT x, k FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t; COMMIT",
+        ),
+    ],
+    ids=["widened", "copied"],
+)
+def test_no_change_of_its_columns_hides_another_roles_repeat(db, sends, routes, columns, between):
+    db.execute(f"CREATE TABLE t (k INT, {columns})")
+    assert sends(routes[0], "k,x", "1,1.1") is None
+    db.execute(between)
+    assert (sends(routes[1], "k,x", "1,1.1"), ask(db, "SELECT k FROM t")) == ("42710", [(1,)])

@@ -43,6 +43,7 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
             ("two", "tu", ""),
             ("sql", "t", "INSERT INTO u VALUES (0)"),
             ("other", "v", ""),
+            ("staged", "v", "INSERT INTO t VALUES (6)"),
         ]:
             db.execute("BEGIN")
             failures = [load(db, label, [len(errors) + 2], table) for table in tables]
@@ -56,7 +57,7 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
 
     with source.connect() as db:
         db.execute(others)
-        assert jobs(db) == [None] * 4
+        assert jobs(db) == [None] * 5
     if taken != "by the release before":
         for node in itertools.chain(*upgrade.steps(source)):
             upgrade.replace(source, node, BERTH)
@@ -65,9 +66,9 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
     with start_cluster(workers=1).connect() as db:
         db.execute(others)
         db.execute(f"RESTORE TABLE t FROM '{folder}'")
-        assert jobs(db) == [None, "42710", "42710", None]
+        assert jobs(db) == [None, "42710", "42710", "42710", "42710"]
         assert [ask(db, f"SELECT k FROM {table} ORDER BY k") for table in "tuv"] == [
-            [(1,), (2,), (3,), (4,)],
+            [(1,), (2,), (3,), (4,), (6,)],
             [],
-            [(5,)],
+            [],
         ]

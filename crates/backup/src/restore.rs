@@ -103,8 +103,7 @@ pub async fn restore(
             Vec::from_iter(tables.iter().map(|SavedTable { definition, holdings, gaps, cuts, .. }| {
                 TableLabels { table: &sources[&definition.id], holdings, gaps, cuts }
             }));
-        let chosen_from = selection.table.is_some().then(|| sources.values());
-        let (labels, origins) = present.origins_in(labels, (&of_tables, chosen_from), times)?;
+        let (labels, origins) = present.origins_in(labels, (&of_tables, selection.table.is_some()), times)?;
         if !labels.is_empty() {
             transaction.edit(Edit::Labels(labels));
         }

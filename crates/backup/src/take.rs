@@ -139,7 +139,7 @@ fn manifest(snapshot: &Snapshot, mut tables: Vec<SavedTable>, is_whole: bool) ->
         let definitions = tables.iter().map(|saved| &saved.definition);
         let holdings =
             Vec::from_iter(definitions.clone().map(|it| snapshot.holdings_at(it, snapshot.version)));
-        labels.keep_those_of(definitions.zip(&holdings), snapshot.tables.values().map(|it| &*it.table));
+        labels.keep_those_of(definitions.zip(&holdings));
     }
     for saved in &mut tables {
         (saved.holdings, saved.gaps, saved.cuts) =

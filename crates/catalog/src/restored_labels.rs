@@ -49,20 +49,18 @@ pub struct TableLabels<'a> {
 }
 
 impl BackupLabels {
-    /// Leaves only those that may be of loads under any name that these tables have had. `all` are of their cluster.
+    /// Leaves only those that may be of loads under any name that these tables have had.
     /// Gives the places that the remaining earlier ones had.
     pub fn keep_those_of<'a>(
         &mut self,
         tables: impl Iterator<Item = (&'a Table, &'a Holdings)>,
-        all: impl Iterator<Item = &'a Table>,
     ) -> Vec<usize> {
         let names = tables.flat_map(|(table, it)| it.names.iter().copied().chain([digest_of(&table.name)]));
         let names = HashSet::<u64>::from_iter(names);
         self.loads = self.loads.only(|load| load.kind().written.iter().any(|(name, _)| names.contains(name)));
-        // An earlier one has a single digest of all that it loaded, which tells only if that was one table, as for a part.
-        let all = HashSet::<u64>::from_iter(all.map(|table| digest_of(&table.name)));
+        // An earlier one names only what was loaded under it. Unless it is a part's, its transaction may have written any table.
         self.keep_earlier(|label| match label.3 {
-            Some(name) if label.is_of_a_part() || all.contains(&name) => names.contains(&name),
+            Some(name) if label.is_of_a_part() => names.contains(&name),
             _ => true,
         })
     }
@@ -124,18 +122,18 @@ impl Snapshot {
         self.origin(&saved, (Moment { cluster: self.cluster, version }, version), &[], times)
     }
 
-    /// The earlier labels that a restore must add, and the origin of each of its `tables`. Those may be `chosen_from`
-    /// the backup's.
-    pub fn origins_in<'a>(
+    /// The earlier labels that a restore must add, and the origin of each of its `tables`. If `are_chosen`, the
+    /// backup has others too.
+    pub fn origins_in(
         &self,
         mut backup: BackupLabels,
-        (tables, chosen_from): (&[TableLabels<'a>], Option<impl Iterator<Item = &'a Table>>),
+        (tables, are_chosen): (&[TableLabels], bool),
         times: RestoreTimes,
     ) -> Result<(Vec<Label>, Vec<Origin>)> {
         let known = HashSet::<Label>::from_iter(self.labels());
         let own = self.own_version_of(&backup);
         let selected =
-            chosen_from.map(|all| backup.keep_those_of(tables.iter().map(|it| (it.table, it.holdings)), all));
+            are_chosen.then(|| backup.keep_those_of(tables.iter().map(|it| (it.table, it.holdings))));
         let places = backup.keep_earlier(|label| !known.contains(label)).into_iter();
         let places = Vec::from_iter(places.map(|at| selected.as_ref().map_or(at, |all| all[at])));
         // A history that this cluster has left counts as another cluster's.
