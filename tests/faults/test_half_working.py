@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import time
 
@@ -151,3 +152,20 @@ def test_no_follower_stands_where_none_would_lead_better(cluster, trouble):
         before = challenges(cluster, "disk") + challenges(cluster, "loss")
         time.sleep(SEVERAL_EXAMINATIONS_S)
         assert challenges(cluster, "disk") + challenges(cluster, "loss") == before
+
+
+def test_a_coordinator_that_is_cut_off_from_a_sound_cluster_accepts_no_loss(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    first, second = cluster.coordinators
+    cluster.sql("CREATE TABLE t (n INT) WITH (buckets = 1)")
+    with first.connect() as db, machines.cut([first], cluster.workers[:2]):
+        wait_until(lambda: "cut off from most workers" in complaint(first), "the coordinator to say so")
+        cluster.sql("INSERT INTO t VALUES (1)", coordinator=1)
+        with pytest.raises(psycopg.OperationalError, match="cut off from most workers"):
+            first.connect(user="nobody", password="x")
+        with pytest.raises(psycopg.Error, match="unless another coordinator serves") as advice:
+            db.execute("TABLE t")
+        version = re.search(r"accept-loss-after (\d+)", str(advice.value))[1]
+        offered = subprocess.run([*first.argv, "--accept-loss-after", version], capture_output=True, text=True)
+        assert offered.returncode != 0 and "another coordinator serves" in offered.stderr
+    assert cluster.sql("TABLE system.losses", coordinator=1) == []

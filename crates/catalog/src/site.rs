@@ -138,7 +138,8 @@ impl Site {
         let cached = self.log.cached();
         let cause = match obstacle {
             Obstacle::Silent(names) => format!(
-                "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
+                "too few workers have confirmed that the catalog is up to date: unless another coordinator serves, \
+                 start {}, or empty workers of those names",
                 names.into_iter().sorted().map(with_cause).join(", ")
             ),
             Obstacle::FewWorkers if found.is_none() => EMPTY.into(),

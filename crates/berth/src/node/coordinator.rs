@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -124,11 +124,13 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     let home = format!("{} {} {advertise}", host::name(), server.address());
     let word = founding::Word::in_folder(&node.data_dir);
     let catalog = open_catalog(&args, network.clone(), home, word.clone()).await?;
-    tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
+    let started = Arc::new(OnceLock::new());
+    tokio::spawn(loss::keep_listening(catalog.clone(), started.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
     word.keep_taking();
     let coordinator = Coordinator::start(config, catalog.clone(), server, network).await?;
+    started.get_or_init(|| coordinator.clone());
     let frontend = Frontend::new(coordinator, frontend_config)?;
     let signals = StopSignals::catch()?;
     tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");

@@ -3,11 +3,13 @@
 //! The command leaves the version in a file and waits. The coordinator takes the file, and leaves its outcome in another.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow, bail};
 use berth_catalog::Catalog;
-use berth_types::Version;
+use berth_coordinator::Coordinator;
+use berth_types::{Code, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -42,7 +44,12 @@ pub fn accept(data_dir: &Path, kept: Version) -> Result<String> {
     bail!("the coordinator has not answered: see its log, and system.losses")
 }
 
-pub async fn keep_listening(catalog: Catalog, data_dir: PathBuf) {
+/// The `coordinator` may be waiting for the catalog before it starts.
+pub async fn keep_listening(
+    catalog: Catalog,
+    coordinator: Arc<OnceLock<Arc<Coordinator>>>,
+    data_dir: PathBuf,
+) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let (asked, outcome_path) = (data_dir.join(ASKED), data_dir.join(OUTCOME));
@@ -53,7 +60,13 @@ pub async fn keep_listening(catalog: Catalog, data_dir: PathBuf) {
             continue;
         }
         let losses = catalog.cached().losses.len();
-        let outcome = catalog.accept_loss(word.kept).await.map_err(|error| error.message).map(|()| {
+        let accepted = match coordinator.get() {
+            Some(own) if own.is_alone_in_trouble().await => Err(Code::InvalidStatement.error(
+                "another coordinator serves, so nothing was given up: check this one's links to the workers",
+            )),
+            _ => catalog.accept_loss(word.kept).await,
+        };
+        let outcome = accepted.map_err(|error| error.message).map(|()| {
             match catalog.cached().losses.get(losses..).and_then(<[_]>::last) {
                 Some(loss) => format!(
                     "The cluster goes on from version {}. The last that a worker had seen was {}. Tables whose lost commits \

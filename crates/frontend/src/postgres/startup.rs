@@ -168,6 +168,10 @@ async fn log_in(
     scram.set_channel_binding_supported(wire.encrypted);
     let bound = scram.supports_channel_binding().then_some(SCRAM_SHA_256_PLUS_METHOD);
     let methods = bound.into_iter().chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
+    if !frontend.users.is_in_file(user) {
+        // A role is looked up in the catalog, for which a coordinator that is cut off would wait in vain.
+        frontend.coordinator.check_welcome(false).await?;
+    }
     let Account { login, verifier, is_provided } = frontend.users.account(user).await?;
     let failed = |error| {
         tracing::info!(user, %error, "a login failed");
