@@ -8,18 +8,15 @@
 //!
 //! Invariant: each row of the facts is given to just one of the two.
 
-use std::any::Any;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::SchemaRef;
-use berth_columns::Grain;
 use berth_types::RuntimeFilter;
-use datafusion::error::Result;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
-use super::{BatchStream, ChunkStream, Inputs, Operator, Run, renamed};
+use super::streaming::{RowWise, Wanted, read};
+use super::{ChunkStream, Operator, Run};
 use crate::run::{Borrowing, Pass, Request};
 use crate::steps::Loans;
 
@@ -29,52 +26,26 @@ pub(super) struct Borrow {
     pub plain: Arc<dyn Operator>,
 }
 
-impl Operator for Borrow {
-    fn schema(&self) -> &SchemaRef {
-        self.plain.schema()
+impl RowWise for Borrow {
+    fn ends(&self) -> (&dyn Operator, &SchemaRef) {
+        (&*self.plain, self.plain.schema())
     }
 
-    fn reads_only(&self, inputs: &Inputs) -> bool {
-        self.plain.reads_only(inputs)
-    }
-
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        let rows = self.both(run, move |plan, run| plan.start(run, runtime_filters.clone()));
-        rows.map(move |rows| renamed(self.schema(), rows?)).boxed()
-    }
-
-    fn start_chunks(
-        self: Arc<Self>,
-        run: &Run,
-        filters: Vec<RuntimeFilter>,
-        grains: Vec<Grain>,
-    ) -> ChunkStream {
-        self.both(run, move |plan, run| plan.start_chunks(run, filters.clone(), grains.clone()))
-    }
-}
-
-impl Borrow {
-    fn both<R: Send + 'static>(
-        &self,
-        run: &Run,
-        start: impl Fn(Arc<dyn Operator>, &Run) -> BoxStream<'static, Result<R>> + Send + 'static,
-    ) -> BoxStream<'static, Result<R>> {
+    fn chunks(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>, wanted: Wanted) -> ChunkStream {
         if !run.borrows {
-            return start(self.plain.clone(), run);
+            return read(&self.plain, run, filters, wanted);
         }
-        let state = OnceLock::<Arc<dyn Any + Send + Sync>>::new();
-        let borrowing =
-            Arc::new(Borrowing { loans: self.loans.clone(), state, has_rest: AtomicBool::new(false) });
-        let wide = start(self.wide.clone(), &in_pass(run, &borrowing, Pass::Wide));
-        let (plain, run) = (self.plain.clone(), in_pass(run, &borrowing, Pass::Rest));
+        let (loans, has_rest) = (self.loans.clone(), AtomicBool::new(false));
+        let borrowing = Arc::new(Borrowing { loans, state: OnceLock::new(), has_rest });
+        let wide = read(&self.wide, &in_pass(run, &borrowing, Pass::Wide), filters.clone(), wanted.clone());
+        let run = in_pass(run, &borrowing, Pass::Rest);
         let rest = async move {
-            Result::<_>::Ok(if borrowing.has_rest.load(Relaxed) {
-                start(plain, &run)
-            } else {
-                stream::empty().boxed()
-            })
+            match borrowing.has_rest.load(Relaxed) {
+                true => read(&self.plain, &run, filters, wanted),
+                false => stream::empty().boxed(),
+            }
         };
-        wide.chain(stream::once(rest).try_flatten()).boxed()
+        wide.chain(stream::once(rest).flatten()).boxed()
     }
 }
 

@@ -66,7 +66,7 @@ pub(super) fn filter(
 }
 
 /// `None` asks for batches, which are large and plain.
-fn read(
+pub(super) fn read(
     input: &Arc<dyn Operator>,
     run: &Run,
     runtime_filters: Vec<RuntimeFilter>,
@@ -79,11 +79,11 @@ fn read(
 }
 
 /// As for [`read`].
-type Wanted = Option<Vec<Grain>>;
+pub(super) type Wanted = Option<Vec<Grain>>;
 
-/// An operator that treats each row of one input by itself.
-trait RowWise: Send + Sync {
-    /// Its input, and the schema of its output.
+/// An operator that treats each row by itself, and so gives batches and chunks in one way.
+pub(super) trait RowWise: Send + Sync {
+    /// The operator that reads all that it reads, and the schema of its output.
     fn ends(&self) -> (&dyn Operator, &SchemaRef);
     fn chunks(self: Arc<Self>, run: &Run, filters: Vec<RuntimeFilter>, wanted: Wanted) -> ChunkStream;
 }
