@@ -5,12 +5,14 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 
 use super::{Rewriter, computed};
 use crate::rollups::rollup::Function;
-use crate::tree::{Aggregate, Col, Join, Node, Op, SortKey, Tree, Window};
+use crate::tree::{Aggregate, Col, Join, Node, Op, Side, SortKey, Tree, Window};
 
 /// With fewer rows, another stage takes longer than they do.
 const ROWS_MIN: f64 = 20_000.0;
 /// For each row that is kept, at least so many must go.
 const ROWS_PER_KEPT_MIN: f64 = 20.0;
+/// A smaller table is read whole in a few milliseconds.
+const LARGE_ROWS_MIN: f64 = 1e6;
 
 impl Rewriter<'_> {
     fn pays(&self, kept: f64, input: &Node) -> bool {
@@ -43,7 +45,7 @@ impl Rewriter<'_> {
         }
         let preserved = Node::compute(inputs[side].clone(), keys);
         if !preserved.has(&order.iter().map(|key| key.column).collect())
-            || !self.pays(fetch as f64, &preserved)
+            || !self.pays(fetch as f64, &preserved) && !spares_large_table(fetch as f64, joined)
         {
             return None;
         }
@@ -121,6 +123,16 @@ impl Rewriter<'_> {
         let join = Join::new(JoinType::LeftSemi, None, conditions, input, &firsts);
         Some(Node::new(Op::Join(join), vec![input.clone(), firsts]))
     }
+}
+
+/// Whether far fewer rows would be looked up in a large table that `joined` extends its rows with. Each may take a page of that,
+/// so even a few thousand cost more than another stage.
+fn spares_large_table(kept: f64, joined: &Node) -> bool {
+    let Op::Join(join) = &joined.op else { return false };
+    let Some(other) = (0..2).find(|side| Side::of(join.kind)[*side].null_extended) else { return false };
+    let preserved = &joined.inputs[1 - other];
+    joined.inputs[other].largest_scan_rows() >= LARGE_ROWS_MIN && preserved.rows() >= kept * ROWS_PER_KEPT_MIN
+        || spares_large_table(kept, preserved)
 }
 
 /// `(a LEFT JOIN b) JOIN c` as `(a JOIN c) LEFT JOIN b`, where the inner join reads nothing of `b`.

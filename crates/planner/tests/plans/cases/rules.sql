@@ -103,3 +103,7 @@ SELECT count(*) FROM claims a, claims b, generate_series(1, 7) back(n) WHERE b.c
 
 -- An average in a correlated subquery is computed once for each group, and its join is an inner one.
 SELECT count(*) FROM claims a WHERE amount > (SELECT 1.2 * avg(amount) FROM claims b WHERE b.filed_on = a.filed_on)
+
+-- Even of a few thousand rows, only the first are looked up in a large table.
+SELECT happened_at, country FROM events e LEFT JOIN users u ON u.user_id = e.session_id WHERE e.user_id IN (2, 3, 4)
+ORDER BY happened_at DESC LIMIT 20
