@@ -7,9 +7,10 @@ mod chunks;
 #[path = "../common/mod.rs"]
 mod common;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::compute::cast;
 use arrow::util::display::array_value_to_string;
-use berth_columns::{Chunk, Grain};
+use berth_columns::{Chunk, Column, Grain, Numbers};
 use berth_exec::{FragmentPlan, Memory, Plan, Request, RunContext, session};
 use berth_sql::functions::text::print::printed;
 use berth_types::{Code, NUMERIC};
@@ -217,6 +218,54 @@ async fn nor_to_ladders_shifts_and_functions_of_several_columns() {
 #[tokio::test]
 async fn nor_to_a_join_by_bits() {
     compare("{by_bit}", CASES / 6).await
+}
+
+/// Enough rows for a join to rank a dimension's keys, or to change sides and sift those that it holds. It does neither to
+/// rows in Arrow's form.
+#[tokio::test]
+async fn nor_to_a_join_of_many_rows_with_few_scattered_keys() {
+    const JOINS: &str = "SELECT a.h % 3, count(*), sum(a.k), sum(b.h) FROM t a {way} JOIN t b ON a.v = b.v {more} GROUP BY 1; \
+        SELECT count(*), sum(a.k) FROM t a JOIN t b ON a.v = b.v {more}; SELECT count(*), sum(b.k) FROM t a JOIN t b ON a.v = b.v; \
+        SELECT count(*), sum(a.k) FROM t a WHERE {maybe_not} EXISTS (SELECT FROM t b WHERE a.v = b.v {more})";
+    for seed in 0..200u64 {
+        let mut draws = Draws(seed << 32);
+        let template = draws.pick(&Vec::from_iter(JOINS.split(';')));
+        let more = draws.pick(&["", "", "", "AND a.h = b.h", "AND a.k > b.k"]);
+        let sql = expanded(&template.replace("{more}", more), &mut draws);
+        let ((plan, read), few, stride) = (planned(&sql), draws.below(2), draws.pick(&[70, 500, 1 << 30]));
+        let (repeats, nulls_in_ten) = (draws.pick(&[1, 1, 1, 2]), draws.below(2));
+        let mut side = |index: usize| {
+            let key = |row: usize| if index == few { row / repeats * 3 } else { draws.below(1200) };
+            let keys = Vec::from_iter((0..if index == few { 300 } else { 6000 }).map(key));
+            let keys = keys.into_iter().map(|key| (draws.below(10) >= nulls_in_ten).then_some(key as i64));
+            let keys = Vec::from_iter(keys);
+            let column = |at: &usize| {
+                let value = |(key, row): (&Option<i64>, i64)| match schema().field(*at).name().as_str() {
+                    "h" => Some((key.unwrap_or(0) + row / 250) % 2),
+                    "k" => Some(row % 500),
+                    _ => key.map(|key| (key - 100) * stride),
+                };
+                let values = Int64Array::from_iter(keys.iter().zip(0..).map(value));
+                cast(&values, schema().field(*at).data_type()).unwrap()
+            };
+            Vec::from_iter(read[index].iter().map(column))
+        };
+        let sides = [side(0), side(1)];
+        let in_form = |form: fn(ArrayRef) -> Column| {
+            let sides = sides.clone();
+            move |Request { index, .. }| {
+                let rows = sides[index][0].len();
+                let chunk = |start: usize| {
+                    let columns = sides[index].iter().map(|all| form(all.slice(start, 300)));
+                    Chunk { columns: columns.collect(), rows: 300 }
+                };
+                (0..rows).step_by(300).map(chunk).collect()
+            }
+        };
+        let narrow = in_form(|values| Column::Numbers(Numbers::of(&values).unwrap()));
+        let expected = answer(&plan, 1 << 30, in_form(Column::Plain)).await.unwrap();
+        assert_eq!(answer(&plan, 1 << 30, narrow).await.unwrap(), expected, "seed {seed}: {sql}");
+    }
 }
 
 /// With the columns that each of its inputs has.

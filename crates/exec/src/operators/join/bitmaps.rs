@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::buffer::{BooleanBuffer, MutableBuffer};
+use arrow::buffer::MutableBuffer;
 use berth_columns::{Numbers, bits, simd};
 use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_BITS, BLOCK_KEYS, Bitmap, DENSE_BYTES, HAS_KEY};
 use berth_types::KeySet;
@@ -25,7 +25,6 @@ use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 
-use super::by_key::members;
 use super::columns::Columns;
 use super::table::without_nulls;
 use crate::memory::Share;
@@ -87,13 +86,6 @@ impl Members {
             Bitmap::of(bytes).add_to(&mut words.as_chunks_mut().0[block.abs_diff(blocks.least) as usize]);
         }
         Ok(Some(Members(KeySet::of_bitmap(blocks.least << BLOCK_BITS, words).into())))
-    }
-
-    pub fn among(&self, keys: &Numbers) -> BooleanBuffer {
-        let (least, words) = (self.0.least(), self.0.bitmap().expect("it was made from one"));
-        let end = u64::from(u64::BITS) * words.len() as u64;
-        let places = keys.map(move |key| (key.wrapping_sub(least) as u64).min(end) as u32);
-        members(&places, &keys.nulls, words)
     }
 }
 

@@ -6,6 +6,7 @@ use arrow::array::UInt32Array;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use berth_columns::{Chunk, Coded, Column, Numbers, bits, lanes};
 use berth_sql::bounds::sizes::SLOT_BYTES;
+use berth_types::KeySet;
 use datafusion::error::Result;
 
 use super::columns::{BUILD, BuildRows, Columns};
@@ -59,8 +60,15 @@ impl ByKey {
     }
 }
 
+/// The rows whose `keys` the `set` may hold. If it has a bit for each number, they are just those that it does hold.
+pub(super) fn among(set: &KeySet, keys: &Numbers) -> BooleanBuffer {
+    let Some(words) = set.bitmap() else { return bits::test(&keys.map(set.tester()), |it| it) };
+    let (least, end) = (set.least(), u64::from(u64::BITS) * words.len() as u64);
+    members(&keys.map(move |key| (key.wrapping_sub(least) as u64).min(end) as u32), &keys.nulls, words)
+}
+
 /// The rows that are not NULL, and whose places are those of set bits in `words`.
-pub(super) fn members(places: &[u32], nulls: &Option<NullBuffer>, words: &[u64]) -> BooleanBuffer {
+fn members(places: &[u32], nulls: &Option<NullBuffer>, words: &[u64]) -> BooleanBuffer {
     let present = nulls.as_ref().map_or_else(|| bits::all(true, places.len()), |it| it.inner().clone());
     let mut mask = bits::words(&present);
     lanes::keep_members(places, 0, words, &mut mask);

@@ -11,6 +11,7 @@ use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_types::{Compaction, KeySet, column_bytes, text_hashes};
 use datafusion::error::Result;
 
+use super::by_key::among;
 use super::keys::is_whole;
 use super::packing::whole;
 use crate::operators::dictionary::few_texts;
@@ -19,6 +20,10 @@ use crate::quantum::pause;
 /// So that the marks stay in a core's cache, and a few rows never pay for many.
 const MARKS_MAX: usize = 512 << 10;
 const MARKS_FOR_EACH_ROW_MAX: usize = 16;
+/// The same for a bit in place of a mark. Fewer rows may have few enough keys to be listed.
+const BITS_MAX: u64 = 1 << 22;
+const BITS_FOR_EACH_ROW_MAX: u64 = 128;
+const BITMAP_ROWS_MIN: usize = 4096;
 
 #[derive(Default, Clone)]
 pub(super) struct Held {
@@ -80,27 +85,57 @@ impl Held {
         Some(all)
     }
 
-    /// The same, each once and ascending, if their range is small. To mark a byte takes a third as long as a bit.
-    fn different_numbers(&self, at: usize) -> Option<Vec<i64>> {
-        let parts = self.chunks.iter().map(|chunk| match &chunk.columns[at] {
-            Column::Numbers(numbers) if numbers.nulls.is_none() => Some(numbers),
-            _ => None,
-        });
-        let parts: Vec<&Numbers> = parts.collect::<Option<_>>()?;
-        let least = parts.iter().map(|part| part.least).min()?;
-        let span = parts.iter().map(|part| part.greatest.abs_diff(least)).max()?;
-        if span >= MARKS_MAX.min(MARKS_FOR_EACH_ROW_MAX * self.rows) as u64 {
-            return None;
+    /// A column's least value and how far its greatest is from that, if it came as narrow numbers.
+    pub fn range(&self, at: usize) -> Option<(i64, u64)> {
+        let (mut least, mut greatest) = (i64::MAX, i64::MIN);
+        for chunk in &self.chunks {
+            let Column::Numbers(numbers) = &chunk.columns[at] else { return None };
+            (least, greatest) = (least.min(numbers.least), greatest.max(numbers.greatest));
         }
-        let mut marks = vec![false; span as usize + 1];
-        for part in parts {
-            let (marks, step) = (&mut marks[..], part.base.wrapping_sub(least) as u64);
+        Some((least, greatest.abs_diff(least)))
+    }
+
+    /// Without most of the rows that have none of `keys` in a column.
+    pub fn among(self, at: usize, keys: Arc<KeySet>) -> impl Iterator<Item = Result<Chunk>> {
+        self.chunks.into_iter().filter_map(move |chunk| {
+            let Column::Numbers(numbers) = &chunk.columns[at] else { return Some(Ok(chunk)) };
+            let may_match = among(&keys, numbers);
+            chunk.filter(&may_match).map_err(Into::into).transpose()
+        })
+    }
+
+    /// Of a column that came as narrow numbers without NULLs, if their range is small. They are not widened.
+    fn narrow_key_set(&self, at: usize) -> Option<KeySet> {
+        let (least, span) =
+            self.range(at).filter(|_| self.chunks.iter().all(|it| it.columns[at].nulls().is_none()))?;
+        // To mark a byte takes a third as long as a bit, where keys repeat.
+        if span < MARKS_MAX.min(MARKS_FOR_EACH_ROW_MAX * self.rows) as u64 {
+            let mut marks = vec![false; span as usize + 1];
+            self.each_place(at, least, |place| marks[place] = true);
+            let places = bits::positions(&bits::test(&marks, |is_marked| is_marked));
+            return KeySet::of(&Vec::from_iter(places.into_iter().map(|place| least + i64::from(place))));
+        }
+        let is_dense = span < BITS_MAX.min(BITS_FOR_EACH_ROW_MAX * self.rows as u64);
+        // A bitmap's range ends with a word.
+        (is_dense && self.rows >= BITMAP_ROWS_MIN && least.checked_add_unsigned(span | 63).is_some()).then(
+            || {
+                let mut words = vec![0u64; span as usize / 64 + 1];
+                self.each_place(at, least, |place| words[place / 64] |= 1 << (place % 64));
+                KeySet::of_bitmap(least, words)
+            },
+        )
+    }
+
+    /// How far each of those numbers is from the `least`.
+    #[inline(always)]
+    fn each_place(&self, at: usize, least: i64, mut each: impl FnMut(usize)) {
+        for chunk in &self.chunks {
+            let Column::Numbers(part) = &chunk.columns[at] else { unreachable!("it has a range") };
+            let step = part.base.wrapping_sub(least) as u64;
             each_width!(&part.offsets, offsets => for offset in offsets {
-                marks[offset.wide().wrapping_add(step) as usize] = true;
+                each(offset.wide().wrapping_add(step) as usize);
             });
         }
-        let places = bits::positions(&bits::test(&marks, |is_marked| is_marked));
-        Some(places.into_iter().map(|place| least + i64::from(place)).collect())
     }
 
     /// `None` unless the column is of a plain type, and has a value.
@@ -110,9 +145,7 @@ impl Held {
                 let parts = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.columns[at].to_arrow()));
                 KeySet::of_texts(parts.iter().flat_map(|part| text_hashes(part.as_string_view())))
             }
-            _ if is_whole(kind) => {
-                KeySet::of(&self.different_numbers(at).or_else(|| self.whole_numbers(at))?)
-            }
+            _ if is_whole(kind) => self.narrow_key_set(at).or_else(|| KeySet::of(&self.whole_numbers(at)?)),
             _ => None,
         };
         keys.map(Arc::new)
@@ -186,4 +219,31 @@ fn narrowest(columns: &[Column]) -> Option<Numbers> {
         greatest,
         nulls: nulls_of(columns),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use berth_types::hash::mix;
+
+    use super::*;
+
+    #[test]
+    fn a_set_of_narrow_keys_holds_just_those() {
+        for (rows, span) in [(300, 900), (6000, 5000), (6000, 150_001), (6000, 700_000)] {
+            for least in [-70, i64::MIN, i64::MAX - span] {
+                let mut keys = Vec::from_iter((0..rows).map(|row| least + (mix(row) % span as u64) as i64));
+                (keys[7], keys[150]) = (least + span, least);
+                let narrow = |keys: &[i64]| Numbers::of(&Int64Array::from(keys.to_vec())).unwrap();
+                let chunk = |keys| Chunk { columns: vec![Column::Numbers(narrow(keys))], rows: 100 };
+                let held = Held { chunks: keys.chunks(100).map(chunk).collect(), rows: keys.len(), bytes: 0 };
+                let set = held.key_set(0, &DataType::Int64).unwrap();
+                assert!(set.least() == least && set.greatest() >= least + span);
+                keys.sort_unstable();
+                keys.dedup();
+                let all = Vec::from_iter(least.saturating_sub(99)..=(least + span).saturating_add(99));
+                assert_eq!(Vec::from_iter(among(&set, &narrow(&all)).set_indices().map(|at| all[at])), keys);
+            }
+        }
+    }
 }

@@ -51,6 +51,7 @@ mod keys;
 mod packing;
 mod parts;
 mod probe;
+mod ranks;
 mod sorted;
 mod spilled;
 mod table;
@@ -61,7 +62,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Grain};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
-use berth_types::{Code, RuntimeFilter, Test, column_bytes};
+use berth_types::{Code, KeySet, RuntimeFilter, Test, column_bytes};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
@@ -89,6 +90,8 @@ use crate::waiting::picked_bytes;
 const BUILD_BYTES_MAX: usize = i32::MAX as usize;
 /// A table of fewer rows is built in microseconds.
 const SWAPPED_ROWS_MIN: usize = 2048;
+/// Held rows are first sifted by the table's keys, if they are so many times its rows.
+const SIFTED_RATIO_MIN: usize = 5;
 const SAMPLED_ROWS_MAX: usize = 512;
 
 struct Join {
@@ -223,12 +226,16 @@ impl Join {
         grains: Option<&[Grain]>,
         output: &Output<Chunk>,
     ) -> Result<()> {
-        let [for_build, mut for_probe] =
+        let [mut for_build, mut for_probe] =
             [BUILD, PROBE].map(|side| self.runtime_filters_for(side, from_above));
         let mut shared = match run.shared.as_ref().filter(|all| self.is_built_once(&all.same_inputs)) {
             Some(all) => Some(all.of::<Shared>(self).lock_owned().await),
             None => None,
         };
+        // A table that is read through one run's filters would be of no use to the others.
+        if shared.is_none() {
+            for_build.extend(self.carried_to_build(&for_probe));
+        }
         let found = shared.take_if(|shared| shared.is_some()).and_then(|shared| shared.clone());
         let built = match found.filter(|(read_through, _)| are_same(read_through, &for_build)) {
             Some((_, built)) => built,
@@ -290,7 +297,7 @@ impl Join {
         };
         let Some(built) = built else { return Ok(()) };
         for_probe.extend(built.runtime_filters.iter().cloned());
-        let mut prober = Prober::new(self, built).await?;
+        let mut prober = Prober::new(self, built, run.share()).await?;
         prober.probe_all(self.read(PROBE, run, for_probe, grains), None, output).await
     }
 
@@ -317,10 +324,33 @@ impl Join {
             true => (self, build, first, Some(share)),
             false => (&swapped, first, build, None),
         };
+        let mut sieve_share = run.share();
+        let held = match join.sieve(&indexed, probing.rows, &mut sieve_share) {
+            Some((column, keys)) => stream::iter(probing.among(column, keys)).boxed(),
+            None => stream::iter(probing.chunks).map(Ok).boxed(),
+        };
         let Some(built) = join.index(indexed, keeps_forms, Some(run)).await? else { return Ok(()) };
         let rest = rest.into_stream().inspect(move |_| drop(passing_share.take()));
-        let rows = stream::iter(probing.chunks).map(Ok).chain(rest).boxed();
-        Prober::new(join, built.into()).await?.probe_all(rows, None, output).await
+        Prober::new(join, built.into(), run.share())
+            .await?
+            .probe_all(held.chain(rest).boxed(), None, output)
+            .await
+    }
+
+    /// A key's column, and the `build` side's values of it, if those likely rule out most of so many held `probe_rows`.
+    /// The key with the widest range is likeliest to tell rows apart.
+    fn sieve(&self, build: &Held, probe_rows: usize, share: &mut Share) -> Option<(usize, Arc<KeySet>)> {
+        if !self.needs_match() || self.nulls_match || probe_rows < SIFTED_RATIO_MIN * build.rows {
+            return None;
+        }
+        let Side { input, keys, .. } = &self.sides[PROBE];
+        let (own, column) = self.sides[BUILD]
+            .keys
+            .iter()
+            .zip(keys)
+            .max_by_key(|(own, _)| build.range(**own).map(|(_, span)| span))?;
+        let values = build.key_set(*own, input.schema().field(*column).data_type())?;
+        share.fits(values.bytes()).ok()?.then_some((*column, values))
     }
 
     /// By the first of these build rows.
@@ -542,6 +572,18 @@ impl Join {
             let (source, column) = self.output.sources[column];
             (source == side && self.sides[1 - side].preserves.is_none()).then_some(column)
         })
+    }
+
+    /// Those of the probe side's filters that test a key, for the build side's. A row that fails one could only be paired
+    /// with rows that are of no use. Only a table's rows are given them, since a filtered aggregate has no summary.
+    fn carried_to_build(&self, for_probe: &[RuntimeFilter]) -> Vec<RuntimeFilter> {
+        let [build, probe] = &self.sides;
+        if !build.may_reread || !self.needs_match() {
+            return Vec::new();
+        }
+        let of_keys = for_probe.iter().filter(|it| matches!(it.test, Test::Among(_)));
+        let partner = |column| Some(build.keys[probe.keys.iter().position(|key| *key == column)?]);
+        push_down(&Vec::from_iter(of_keys.cloned()), partner)
     }
 }
 

@@ -68,10 +68,15 @@ impl Packing {
         (room > 0 && !keys.is_empty()).then_some(Packing { digits, is_scrambled: false })
     }
 
-    /// How many slots it takes for each digit to have its own, if there is one key.
-    pub fn dense_slots(&self) -> Option<usize> {
+    /// If there is one key.
+    pub fn only_digit(&self) -> Option<Digit> {
         let [only] = self.digits[..] else { return None };
-        usize::try_from(only.count + 1).ok()?.checked_next_power_of_two()
+        Some(only)
+    }
+
+    /// How many slots it takes for each value of that to have its own.
+    pub fn dense_slots(&self) -> Option<usize> {
+        usize::try_from(self.only_digit()?.count + 1).ok()?.checked_next_power_of_two()
     }
 
     /// From now on its one digit is the slot, among at least [so many](Self::dense_slots).

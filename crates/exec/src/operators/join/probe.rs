@@ -13,13 +13,16 @@ use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 use futures::TryStreamExt;
 
-use super::bitmaps::Bitmaps;
+use super::bitmaps::{Bitmaps, Members};
+use super::by_key::among;
 use super::columns::{BUILD, BuildRows, PROBE, Picks, of_probe};
 use super::keys::Keys;
+use super::ranks::Ranks;
 use super::sorted::{Limits, Sorted};
 use super::table::{JoinTable, Pairs, ProbeCursor, retain};
 use super::{Built, Join};
 use crate::bounds::repetition::test_pairs;
+use crate::memory::Share;
 use crate::operators::ChunkStream;
 use crate::operators::streams::{BATCH_ROWS, Output};
 use crate::quantum::pause;
@@ -36,6 +39,10 @@ pub(super) struct Prober<'a> {
     has_match: Vec<bool>,
     sorted: Option<Sorted<'a>>,
     dictionary: Option<Dictionary>,
+    ranks: Option<Ranks>,
+    /// For those, until they are made or found not to fit: how many more lookups it takes for them to pay.
+    lookups_left: Option<usize>,
+    share: Share,
 }
 
 /// That of the last chunk's key.
@@ -61,14 +68,15 @@ fn mark(has_match: &mut [bool], rows: &[u32]) {
 }
 
 impl<'a> Prober<'a> {
-    pub async fn new(join: &'a Join, built: Arc<Built>) -> Result<Prober<'a>> {
+    pub async fn new(join: &'a Join, built: Arc<Built>, share: Share) -> Result<Prober<'a>> {
         let Built { rows: BuildRows { rows, .. }, table, .. } = &*built;
         let sorted = match &join.condition {
             Some((_, columns)) => Sorted::new(&join.bounds, columns, rows, table).await?,
             None => None,
         };
         let has_match = vec![false; if join.sides[BUILD].preserves.is_some() { rows.rows } else { 0 }];
-        Ok(Prober { join, built, has_match, sorted, dictionary: None })
+        let lookups_left = table.sparse_digit().and_then(|it| Ranks::cost(it, rows.rows)).map(|cost| cost.0);
+        Ok(Prober { join, built, has_match, sorted, dictionary: None, ranks: None, lookups_left, share })
     }
 
     /// Where the build side comes in parts, `in_parts` has the marks that earlier ones left on each probe chunk, and
@@ -147,6 +155,19 @@ impl<'a> Prober<'a> {
         Ok(self.join.output.gather(&all)?.filter(wanted)?)
     }
 
+    /// Makes the ranks, once the lookups so far would have paid for them.
+    fn count_lookups(&mut self, count: usize) {
+        self.lookups_left = self.lookups_left.map(|left| left.saturating_sub(count));
+        let Built { rows: BuildRows { rows, .. }, table, .. } = &*self.built;
+        if self.lookups_left.take_if(|left| *left == 0).is_some()
+            && let Some(digit) = table.sparse_digit()
+            && Ranks::cost(digit, rows.rows).is_some_and(|(_, bytes)| self.share.fits(bytes).unwrap_or(false))
+        {
+            let keys = rows.columns[self.join.sides[BUILD].keys[0]].to_numbers();
+            self.ranks = keys.map(|keys| Ranks::new(digit, &keys));
+        }
+    }
+
     /// All the output for these rows.
     fn look_up(&mut self, rows: &Chunk) -> Result<Option<Chunk>> {
         if self.changes_nothing(rows) {
@@ -167,10 +188,18 @@ impl<'a> Prober<'a> {
             return Ok(if let Some(matched) = matched { all.filter(matched.inner())? } else { Some(all) });
         }
         let (join, built) = (self.join, self.built.clone());
+        self.count_lookups(rows.rows);
+        if let Some(ranks) = self.ranks.as_ref().filter(|_| join.condition.is_none())
+            && let Column::Numbers(keys) = &rows.columns[join.sides[PROBE].keys[0]]
+            && join.needs_match()
+            && self.needs_no_partners()
+        {
+            return self.without_build(rows, &ranks.among(keys));
+        }
         let keys = join.bitmaps.and_then(|[_, keys]| rows.columns[keys].to_numbers());
         let mut partners = match built.bitmaps.as_ref().map(|it| (it, keys.expect("they are integers"))) {
-            Some((Bitmaps::Members(members), keys)) => {
-                return self.without_build(rows, &members.among(&keys));
+            Some((Bitmaps::Members(Members(set)), keys)) => {
+                return self.without_build(rows, &among(set, &keys));
             }
             Some((Bitmaps::Pages(pages), keys)) => pages.partners(self.links(rows)?, &keys),
             None => self.links(rows)?,
@@ -235,6 +264,7 @@ impl<'a> Prober<'a> {
         };
         match only_key {
             Some(Column::Numbers(keys)) if let Some(links) = table.look_up_narrow(keys) => return Ok(links),
+            Some(Column::Numbers(keys)) if let Some(ranks) = &self.ranks => return Ok(ranks.look_up(keys)),
             Some(Column::Coded(Coded { codes, entries, nulls })) if entries.len() <= LINKED_ENTRIES_MAX => {
                 self.dictionary.take_if(|last| !Arc::ptr_eq(&last.entries, entries));
                 let new = || Dictionary { entries: entries.clone(), rows_seen: 0, links: Vec::new() };

@@ -73,7 +73,7 @@ impl Join {
                     None => join.index(part, false, None).await?,
                 };
                 if let Some(built) = built {
-                    let mut prober = Prober::new(join, built.into()).await?;
+                    let mut prober = Prober::new(join, built.into(), run.share()).await?;
                     prober.probe_all(chunks(probe.read()), Some((&mut marks, is_last)), output).await?;
                 }
                 if is_last {

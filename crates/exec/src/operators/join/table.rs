@@ -208,6 +208,11 @@ impl JoinTable {
         Some(without_nulls(links, &keys.nulls))
     }
 
+    /// That of its one key, if that is a whole number but not dense.
+    pub fn sparse_digit(&self) -> Option<Digit> {
+        self.packing.as_ref()?.only_digit().filter(|_| self.dense.is_none())
+    }
+
     /// The link of each digit, if the keys are dense and unique. The last is that of all others.
     pub fn links_by_key(&self) -> Option<(Digit, &[u32])> {
         self.dense.filter(|_| self.is_unique).map(|digit| (digit, &self.first[..=digit.count as usize]))
