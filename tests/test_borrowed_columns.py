@@ -49,6 +49,27 @@ def test_a_lender_that_was_to_join_a_dimension_first_still_lends(mart):
     assert check(mart, sql) == {"read": LINES}
 
 
+def test_an_inner_join_borrows_none_of_its_keys(mart):
+    inner = "FROM lines l JOIN orders o ON o.account = l.account AND o.id = l.id"
+    mart.db.execute("DELETE FROM orders WHERE id % 1000 = 7")
+    assert check(mart, f"SELECT channel, sum(units) {inner} GROUP BY 1") == {"read": LINES, "made": LINES}
+    assert check(mart, f"SELECT channel, o.account, sum(o.id) {inner} GROUP BY 1, 2") == {"read": LINES}
+    # Those of an outer join are NULL where a row has no partner.
+    assert check(mart, f"SELECT channel, count(o.id) FROM {JOINED} GROUP BY 1")["made"] == LINES
+
+
+@pytest.mark.parametrize("keyed", ["l", "o"])
+def test_a_dimension_spares_both_tables_the_rows_of_other_keys(mart, keyed):
+    sql = f"""SELECT tier, sum(units), sum(total) FROM lines l JOIN orders o ON o.account = l.account AND o.id = l.id
+              JOIN accounts a ON a.account = {keyed}.account
+              WHERE l.day >= '2020-02-01' AND l.day < '2020-04-01' AND channel = 'channel 1' AND tier <> 'tier 1' GROUP BY 1"""
+    rows = Counter(mart.db.execute(sql).fetchall())
+    (scan,) = (line for (line,) in mart.db.execute(f"EXPLAIN ANALYZE {sql}") if "scan mart.lines" in line)
+    assert int(re.search(r"actual (\d+) rows", scan)[1]) < 0.7 * 6000, scan
+    mart.db.execute("SET berth.optional_rules = off")
+    assert len(rows) == 2 and rows == Counter(mart.db.execute(sql).fetchall())
+
+
 def test_a_short_window_that_does_not_borrow_spares_most_of_the_other_table(mart):
     sql = """SELECT sum(units), max(l.day) FROM lines l JOIN orders o USING (account, id)
              WHERE l.day >= '2020-02-01' AND l.day < '2020-04-01' AND channel = 'channel 1' AND rep < 9"""

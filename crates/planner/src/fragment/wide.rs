@@ -31,16 +31,6 @@ pub fn of(top: &Node, first: usize, columns: &Columns) -> (Tree, Loans) {
     let added = Vec::from_iter(added);
     let scale = (scan.state.rows / scan.state.buckets.len() as u64).next_power_of_two().min(FULL_BUCKET_ROWS);
     let scale = scale as f64 / FULL_BUCKET_ROWS as f64;
-    for (node, lender) in joins.iter().zip(first + 1..) {
-        let lending = Lending::of(node, columns).expect("only such a join is marked");
-        scan.columns.extend(lending.columns.iter().map(|at| lending.lender.columns[*at]));
-        let blocks = lending.blocks(scale * BLOCK_ROWS);
-        let needs_partner = matches!(&node.op, Op::Join(join) if join.kind == JoinType::Inner);
-        each.push(Loan { lender, keys: lending.keys, columns: lending.columns, needs_partner, blocks });
-    }
-    let output = scan.columns.iter().map(|(column, _)| *column).chain(added).collect();
-    let mut tree = Rc::new(Node { op: Op::Scan(scan), output, ..leaf.clone() });
-
     // A policy's filter is the lowest of its side, and stays below that side's others. The lowest of all sides become one,
     // which the scan can then sign for.
     let sides = std::iter::once(facts).chain(joins.iter().map(|node| &node.inputs[1]));
@@ -52,7 +42,29 @@ pub fn of(top: &Node, first: usize, columns: &Columns) -> (Tree, Loans) {
         }
         others.extend(operators);
     }
-    for mut op in (!lowest.is_empty()).then_some(Op::Filter(lowest)).into_iter().chain(others) {
+    let (tested, mut copies) = (Col::used_by(&lowest), Vec::new());
+    for (node, lender) in joins.iter().zip(first + 1..) {
+        let mut lending = Lending::of(node, columns).expect("only such a join is marked");
+        let needs_partner = matches!(&node.op, Op::Join(join) if join.kind == JoinType::Inner);
+        // Where each row has a partner, the lender's keys are the facts' own, and need not be borrowed.
+        for [ours, theirs] in lending.keys.iter().filter(|_| needs_partner) {
+            let (own, key) = (lending.facts.columns[*ours].0, lending.lender.columns[*theirs].0);
+            if columns.kind(own) == columns.kind(key) && !tested.contains(&key) {
+                copies.extend(lending.columns.extract_if(.., |at| at == theirs).map(|_| (key, own.expr())));
+            }
+        }
+        scan.columns.extend(lending.columns.iter().map(|at| lending.lender.columns[*at]));
+        let blocks = lending.blocks(scale * BLOCK_ROWS);
+        each.push(Loan { lender, keys: lending.keys, columns: lending.columns, needs_partner, blocks });
+    }
+    let output = scan.columns.iter().map(|(column, _)| *column).chain(added).collect();
+    let mut tree = Rc::new(Node { op: Op::Scan(scan), output, ..leaf.clone() });
+
+    let filter_and_copies = [
+        (!lowest.is_empty()).then_some(Op::Filter(lowest)),
+        (!copies.is_empty()).then_some(Op::Compute(copies)),
+    ];
+    for mut op in filter_and_copies.into_iter().flatten().chain(others) {
         if let Op::Compute(values) = &mut op {
             values.retain(|(_, value)| tree.has(&Col::used_by([value])));
         }
