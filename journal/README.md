@@ -172,6 +172,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The Monday workload](monday-workload.md): how its answers are checked, how heavy its pages are, and the first results.
 - [Monday, measured](monday-figures.md): on an idle machine, and at its real size.
 - [Monday's driver](monday-driver.md): how it came to be on time in an overload, and why every run ends.
+- [Compiler settings](compiler-settings.md): LTO and AVX2 gave little, and a profile a seventh.
 - [Build time](build-time.md): why the demo is not optimised.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.

@@ -1,0 +1,40 @@
+# What the compiler can give to whole pages
+
+**Problem.** The release profile has no link-time optimisation (LTO), 16 codegen units, and the instructions of the first x86-64. A page's CPU is broad,
+and much of it is [cold code](cold-code.md). We guessed that LTO and AVX2 would each give about a twentieth. **Neither did, and a profile gave a seventh.**
+
+Each variant of 2b11adc4 ran on five cores of its own, beside the others, on a quiet AMD EPYC with 32. The cores changed places between the three runs.
+The figures are CPU ms a page, of `bench/run monday --singly --no-pin --seed 921`, with 300 pages of `quick`, 200 unseen ones and 120 of `dense`. No checked answer was wrong.
+
+| Variant | `quick` | `--mix unseen` | `dense` | A commit, mean of all nine | `shapes` | Binary, MiB | Build, CPU minutes |
+|---|---|---|---|---|---|---|---|
+| Release | 150, 155, 138 | 212, 229, 213 | 311, 357, 333 | 93 | 1 | 308 | 115 |
+| `target-cpu=x86-64-v3` | 146, 157, 141 | 215, 222, 202 | 306, 344, 275 | 87 | 0.98 | 308 | 109 |
+| Thin LTO, 4 units | 145, 145, 140 | 207, 211, 201 | 303, 359, 316 | 90 | 0.98 | 257 | 112 |
+| **That, guided by a profile** | **127, 129, 121** | **178, 186, 181** | **278, 315, 287** | **80** | **0.82** | 223 | 127 and 92 |
+| That, with `x86-64-v3` and the same profile | 145, 150, 134 | 217, 232, 211 | 348, 395, 360 | 83 | 0.93 | 229 | 127 and 96 |
+| Fat LTO, 4 units | | | | | | | The last step was given up after 11 minutes |
+
+`shapes` is the geometric mean over its 82 queries, at scale 0.05, from one run. With the profile its worst query took 1.05 times the release build's CPU.
+
+**The profile** came from a small Monday mart with another seed, `forms`, TPC-H and TPC-DS. So Monday's figures are for SQL of a kind that it had seen.
+`shapes` has other schemas and was left out, and it gained as much.
+
+## What was chosen
+
+`scripts/build-profiled` makes the fourth variant, and `scripts/package` packs that. The release profile is unchanged.
+
+| Option | Why not |
+|---|---|
+| Thin LTO in the release profile | 3%, which is about the noise. Every test program would be optimised again as it is linked, and so would each small change |
+| `x86-64-v3` | 1% in `quick` and 2% in `shapes`. Perhaps 7% in `dense`, but nearly all from one run. It needs a check at the start or a second package, and `cargo install` would not get it |
+| The profile with `x86-64-v3` | Slower than either. We guess that the counts no longer fitted the hot loops, which were then compiled as cold. A profile taken with those instructions was not tried |
+| A profile in the repository, for `cargo build` | The last row but one shows how easily one goes stale. It is also bound to one compiler |
+| The profile in `scripts/build` and CI | Two cold builds for each change |
+
+So **what `cargo install` and `cargo build --release` make is about a sixth slower than the package,** and CI tests the former.
+
+## Counting in processes that are killed
+
+A process writes its counts when it exits, but planners are killed, and so is a node that takes over three seconds to stop. LLVM can instead keep the counters in a mapped file (`%c`, with `-runtime-counter-relocation`).
+Such files lack the targets of indirect calls, and `llvm-profdata` calls them truncated unless both builds have `-disable-vp`. So no indirect call is made direct, which may leave a little to gain.
