@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::budget::{Budget, Charge};
 use crate::deleted::Deleted;
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::{prefetch, prefetch_count};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
@@ -78,6 +78,7 @@ pub(crate) struct Traces {
 pub(crate) struct Hits {
     pub change: SegmentId,
     pub targets: Vec<(SegmentId, RoaringBitmap)>,
+    digest: u64,
 }
 
 /// A segment, with copies of what a scan needs to know before it touches it.
@@ -153,6 +154,16 @@ impl Part {
         self.deleted.as_ref().map_or(&[], |deleted| deleted.files())
     }
 
+    /// What a derivation looks at in every part.
+    fn prefetch_to_derive(&self) {
+        prefetch_count(&*self.segment);
+        self.segment.prefetch_outline();
+        if let Some(deleted) = self.deleted.as_deref() {
+            prefetch_count(deleted);
+            prefetch(deleted);
+        }
+    }
+
     fn digest(&self) -> u64 {
         let copies =
             self.bitmap_files().iter().fold(mix(self.segment.serial), |all, it| mix(all ^ it.serial));
@@ -161,17 +172,17 @@ impl Part {
 }
 
 impl Hits {
-    fn digest(&self) -> u64 {
+    pub fn new(change: SegmentId, targets: Vec<(SegmentId, RoaringBitmap)>) -> Hits {
         let add = |digest, (target, rows): &(SegmentId, RoaringBitmap)| {
             mix(mix(digest ^ target.0 as u64) ^ rows.len())
         };
-        self.targets.iter().fold(mix(self.change.0 as u64), add)
+        Hits { change, digest: targets.iter().fold(mix(change.0 as u64), add), targets }
     }
 }
 
 impl Traces {
     fn digests(&self) -> impl Iterator<Item = u64> {
-        self.hits.iter().map(|hits| hits.digest()).chain(self.markers.iter().map(|it| mix(!it.serial)))
+        self.hits.iter().map(|hits| hits.digest).chain(self.markers.iter().map(|it| mix(!it.serial)))
     }
 }
 
@@ -283,7 +294,12 @@ impl Contents {
     /// In the order of their links.
     pub(crate) fn parts_oldest_first(&self) -> Vec<Part> {
         let layers = Vec::from_iter(std::iter::successors(self.top(), |layer| layer.below.top()));
-        layers.iter().rev().flat_map(|layer| &layer.parts).cloned().collect()
+        // Counting a reference waits for all misses of the processor's cache before it, so those go first, together.
+        self.parts().for_each(Part::prefetch_to_derive);
+        let mut parts = Vec::with_capacity(layers.iter().map(|layer| layer.parts.len()).sum::<usize>() + 1);
+        layers.iter().rev().for_each(|layer| parts.extend_from_slice(&layer.parts));
+        parts.iter().for_each(|part| part.segment.prefetch_dates());
+        parts
     }
 
     pub(crate) fn digest(&self) -> Digest {
@@ -308,10 +324,10 @@ impl Contents {
             .all(|segment| segment.is_sound())
     }
 
-    /// Its top layer, and the count of references that lies just before it.
+    /// Its top layer, and the count of references to that.
     pub(crate) fn prefetch(&self) {
         if let Some(layer) = self.top() {
-            prefetch_line(std::ptr::from_ref(layer).cast::<u8>().wrapping_sub(size_of::<[usize; 2]>()));
+            prefetch_count(layer);
             prefetch(layer);
         }
     }

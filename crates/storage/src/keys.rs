@@ -70,13 +70,17 @@ impl Probe {
     }
 
     pub fn new(keys: Keys) -> Result<Probe> {
-        let (comparison, rows) = (Comparison::new(&keys, &keys)?, keys.hashes.len());
+        let (mut comparison, rows) = (None, keys.hashes.len());
         let [first, next, duplicates] = [rows.next_power_of_two(), rows, rows].map(|count| vec![NONE; count]);
         let mut probe =
             Probe { values: keys.columns.clone(), keys, distinct: Vec::new(), duplicates, first, next };
         for row in 0..rows as u32 {
             let hash = probe.keys.hashes[row as usize];
-            match probe.find(hash, |earlier| comparison.is_equal(earlier, row)) {
+            // Most changes have no hash twice, and few rows.
+            if comparison.is_none() && probe.find(hash, |_| true).is_some() {
+                comparison = Some(Comparison::new(&probe.keys, &probe.keys)?);
+            }
+            match comparison.as_ref().and_then(|it| probe.find(hash, |earlier| it.is_equal(earlier, row))) {
                 Some(earlier) => {
                     probe.duplicates[row as usize] = replace(&mut probe.duplicates[earlier as usize], row)
                 }

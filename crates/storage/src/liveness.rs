@@ -3,14 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, BooleanBufferBuilder, RecordBatch};
-use arrow::compute::filter_record_batch;
-use berth_types::{Error, Result};
+use berth_types::Result;
 use roaring::{MultiOps, RoaringBitmap};
 
 use crate::deleted::{Bitmaps, Deleted};
 use crate::key_cache::Match;
-use crate::stored::Segment;
+use crate::select::Rows;
+use crate::stored::{Group, Segment};
 use crate::{Part, Store};
 
 /// So many pieces of bitmap files stay with one who asks row by row: a few megabytes.
@@ -35,22 +34,21 @@ impl Store {
         Ok(rows)
     }
 
-    /// One row group at a time, and in order.
-    pub(crate) fn live_batches(&self, part: &Part) -> impl Iterator<Item = Result<RecordBatch>> {
-        let mut end = 0;
-        part.segment.batches().map(move |batch| {
-            let (batch, first) = (self.checked(&part.segment, batch)?, end);
-            end += batch.num_rows() as u32;
-            if part.deleted.is_none() {
-                return Ok(batch);
-            }
-            let mut is_live = BooleanBufferBuilder::new(batch.num_rows());
-            is_live.append_n(batch.num_rows(), true);
-            for row in self.deleted_rows(part, first..end)? {
-                is_live.set_bit((row - first) as usize, false);
-            }
-            filter_record_batch(&batch, &BooleanArray::new(is_live.finish(), None)).map_err(Error::internal)
-        })
+    /// Counted from the start of the row group. If any is deleted, the others are listed in `picks`.
+    pub(crate) fn live_rows_of<'a>(
+        &self,
+        part: &Part,
+        group: &Group,
+        picks: &'a mut Vec<u32>,
+    ) -> Result<Rows<'a>> {
+        let (first, rows) = (group.first_row as u32, group.rows as u32);
+        let deleted = self.deleted_rows(part, first..first + rows)?;
+        if deleted.is_empty() {
+            return Ok(Rows::Run(0..group.rows));
+        }
+        picks.clear();
+        picks.extend((0..rows).filter(|row| !deleted.contains(first + row)));
+        Ok(Rows::Picked(picks))
     }
 
     /// Their positions in the part's segment, as far as they are among `rows`.

@@ -15,6 +15,11 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// The count of references that lies just before a value in an `Arc`.
+pub(crate) fn prefetch_count<T>(value: &T) {
+    prefetch_line(std::ptr::from_ref(value).cast::<u8>().wrapping_sub(size_of::<[usize; 2]>()));
+}
+
 /// Some rows of a column that has `row_bytes` for each.
 #[inline]
 pub(crate) fn prefetch_rows<T>(column: &[T], row_bytes: usize, rows: &Rows) {

@@ -63,6 +63,7 @@ pub struct Store {
     pub(crate) indexes: Indexes,
     pub(crate) seal_room: SealRoom,
     pub(crate) merges: AtomicU64,
+    pub(crate) bisections: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
     pub(crate) set_aside_at: Mutex<Instant>,
@@ -132,6 +133,8 @@ pub struct Usage {
     /// Committed tombstones of tables without a key that found no row.
     pub stray_tombstones: u64,
     pub merges: u64,
+    /// Of row groups, in which keys were looked up so.
+    pub bisections: u64,
     pub seals: u64,
     pub written_bytes: u64,
 }
@@ -153,6 +156,7 @@ impl Store {
             follows: Mutex::default(),
             seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),
+            bisections: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),
             remnants: Mutex::default(),
@@ -559,6 +563,7 @@ impl Store {
             damaged_segments: self.damaged_segments(),
             stray_tombstones: self.stray_tombstones.load(Relaxed),
             merges: self.merges.load(Relaxed),
+            bisections: self.bisections.load(Relaxed),
             ..Usage::default()
         };
         for (_, replica) in self.replicas.read().iter().filter(|(key, _)| !tables.contains(&key.table)) {

@@ -89,8 +89,7 @@ impl<'a> Derivation<'a> {
         if segment.is_expiry() {
             return self.store.expire(&mut self.parts, segment, effect.key.columns[0].position).map(|()| 0);
         }
-        let (mut hits, mut late) =
-            (Hits { change: segment.label.id, targets: Vec::new() }, RoaringBitmap::new());
+        let (mut targets, mut late) = (Vec::new(), RoaringBitmap::new());
         let (is_upsert, mut has_emptied_any) = (effect.operation == Operation::Upsert, false);
         let has_same_key =
             |marker: &&Arc<Segment>| marker.effect.as_ref().is_some_and(|it| it.key == effect.key);
@@ -125,7 +124,7 @@ impl<'a> Derivation<'a> {
                     positions.into_iter().for_each(|position| deleted.insert(position));
                     has_emptied_any |= part.live_rows() == 0;
                     rows.sort_unstable();
-                    hits.targets.push((part.segment.label.id, RoaringBitmap::from_iter(rows)));
+                    targets.push((part.segment.label.id, RoaringBitmap::from_iter(rows)));
                 }
             }
         }
@@ -136,8 +135,8 @@ impl<'a> Derivation<'a> {
         if has_emptied_any {
             self.parts.retain(|part| part.live_rows() > 0);
         }
-        let count = hits.targets.iter().map(|(_, rows)| rows.len()).sum();
-        self.traces.hits.extend((count > 0).then(|| Arc::new(hits)));
+        let count = targets.iter().map(|(_, rows)| rows.len()).sum();
+        self.traces.hits.extend((count > 0).then(|| Arc::new(Hits::new(segment.label.id, targets))));
         Ok(count)
     }
 

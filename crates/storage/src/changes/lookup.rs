@@ -8,6 +8,8 @@
 //! zones    zones         fences          is among the change's                 in the change's hash table
 //! ```
 //!
+//! The last two steps are [bisections](super::seek) if there are few keys, which are numbers, and the rows are sorted by them.
+//!
 //! So a key costs a few pages of one row group, however old it is, and no memory grows with the table. Random keys lie in
 //! the zones of every file. Files that are often searched in vain get an index, which [rules most out](super::indexed).
 //!
@@ -18,6 +20,7 @@ use std::cell::{OnceCell, RefCell};
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::concat;
@@ -26,14 +29,15 @@ use berth_types::{
 };
 
 use super::indexed::{Hit, Questions};
+use super::seek::{Candidate, Candidates, seek};
 use crate::check::Passes;
 use crate::digests::{digest_columns, digests};
 use crate::gate::Pass;
 use crate::index::{KeyHash, STRIPE_ROWS, Subject};
 use crate::key_cache::{Cached, Match, Name};
 use crate::keys::{Comparison, Keys, NONE, Probe};
-use crate::segment::GROUP_BYTES_MAX;
 use crate::segment::directory::Directory;
+use crate::segment::{GROUP_BYTES_MAX, Shape};
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::picking::Picking;
 use crate::stored::{Group, Segment};
@@ -65,6 +69,8 @@ pub(super) struct Lookup<'a> {
     change: &'a Arc<Segment>,
     key: &'a Key,
     probe: Arc<Probe>,
+    /// The change is small and its keys were not cached, so it is not worth asking the cache for its matches.
+    is_first: bool,
     /// The [digests](crate::digests) of a change that has whole rows, for targets that have no more than that.
     digested: OnceCell<Result<Probe>>,
     /// The key columns that have an order and no NULL, those that segments are sorted by first.
@@ -83,10 +89,21 @@ struct Ranked {
     /// Among the key's columns, and among the table's.
     index: usize,
     position: usize,
+    /// Unless the change is too large to look at every key for every file.
+    is_time: bool,
     ranks: Vec<i128>,
     zone: Zone,
     /// None if no value fits 64 bits.
     values: OnceCell<Option<Arc<KeySet>>>,
+}
+
+/// What [`seek`] has left of a row group.
+struct Sought {
+    candidates: Candidates,
+    /// So many would have been searched without it.
+    fenced_rows: u64,
+    /// The candidates' rows have their keys.
+    is_exact: bool,
 }
 
 impl Ranked {
@@ -108,19 +125,20 @@ impl<'a> Lookup<'a> {
         let text_bytes = if has_text(change, key) { change.arrow_bytes } else { 0 };
         let _pass = store.probe_gate.pass(change.rows * PROBE_ROW_BYTES + 2 * text_bytes);
         let name = Name::Probe { change: change.serial };
-        let probe = match store.key_cache.get(&name) {
-            Some(Cached::Probe(probe)) => probe,
+        let (probe, is_first) = match store.key_cache.get(&name) {
+            Some(Cached::Probe(probe)) => (probe, false),
             _ => {
                 let columns = store.whole_columns(change, &key_columns(change, key))?;
                 let probe = Arc::new(Probe::of_change(key, columns)?);
                 store.key_cache.insert(name, Cached::Probe(probe.clone()));
-                probe
+                (probe, change.rows <= HASHED_ROWS_MAX)
             }
         };
         let ranked = key.columns.iter().enumerate().filter_map(|(index, &KeyColumn { position, .. })| {
             let ranks = probe.ranks(index)?;
             let zone = Zone { least: *ranks.iter().min()?, greatest: *ranks.iter().max()? };
-            Some(Ranked { index, position, ranks, zone, values: OnceCell::new() })
+            let is_time = probe.values[index].data_type().is_temporal() && change.rows <= HASHED_ROWS_MAX;
+            Some(Ranked { index, position, is_time, ranks, zone, values: OnceCell::new() })
         });
         let mut ranked = Vec::from_iter(ranked);
         if *operation == Operation::Insert && probe.distinct.len() as u64 == change.rows {
@@ -138,7 +156,20 @@ impl<'a> Lookup<'a> {
             |row: u32| ranked.iter().take(PRUNING_COLUMNS_MAX).map(move |it| it.ranks[row as usize]);
         rows.sort_by(|one, other| ranks_of(*one).cmp(ranks_of(*other)));
         let (digested, hashes) = Default::default();
-        Ok(Lookup { store, change, key, probe, digested, ranked, rows, subject, questions, hashes, _pass })
+        Ok(Lookup {
+            store,
+            change,
+            key,
+            probe,
+            is_first,
+            digested,
+            ranked,
+            rows,
+            subject,
+            questions,
+            hashes,
+            _pass,
+        })
     }
 
     /// The change's next row with the same key, or [`NONE`]. From a [`Match::row`], it leads to all that have the key.
@@ -159,9 +190,14 @@ impl<'a> Lookup<'a> {
     /// By what a part knows of its segment, which it takes a few misses of the processor's cache to look at.
     pub fn may_meet(&self, part: &Part) -> bool {
         let first = self.ranked.first().filter(|first| part.is_sorted_by(first.position));
-        first.is_none_or(|first| {
-            first.zone.overlaps(&part.sort_zone) && !self.within(part.sort_zone).is_empty()
-        })
+        // A bucket has a file for each time partition, and a change has keys in few of them.
+        let has_time = |Ranked { position, ranks, zone, .. }: &Ranked| {
+            let times = part.segment.date_zone(*position);
+            times.is_none_or(|times| times.overlaps(zone) && ranks.iter().any(|rank| times.holds(*rank)))
+        };
+        first.is_none_or(|first| first.zone.overlaps(&part.sort_zone))
+            && self.ranked.iter().filter(|it| it.is_time).all(has_time)
+            && first.is_none_or(|_| !self.within(part.sort_zone).is_empty())
     }
 
     /// With the target's deleted rows. The target may be tombstones too.
@@ -177,11 +213,16 @@ impl<'a> Lookup<'a> {
             return Ok(Arc::default());
         }
         let name = Name::Matches { change: self.change.serial, target: target.serial };
-        if let Some(Cached::Matches(matches)) = self.store.key_cache.get(&name) {
+        if !self.is_first
+            && let Some(Cached::Matches(matches)) = self.store.key_cache.get(&name)
+        {
             return Ok(matches);
         }
-        let matches: Arc<[Match]> = self.store.checked(target, self.search(target, hits.as_deref()))?.into();
-        self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
+        let (matches, was_cheap) = self.store.checked(target, self.search(target, hits.as_deref()))?;
+        let matches: Arc<[Match]> = if matches.is_empty() { Arc::default() } else { matches.into() };
+        if !was_cheap {
+            self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
+        }
         Ok(matches)
     }
 
@@ -244,12 +285,15 @@ impl<'a> Lookup<'a> {
         if has_text(self.change, self.key) { TEXT_ROW_NS } else { ROW_NS }
     }
 
-    fn search(&self, target: &Arc<Segment>, hits: Option<&[Hit]>) -> Result<Vec<Match>> {
+    /// Also says whether to do so again would cost less than to cache them.
+    fn search(&self, target: &Arc<Segment>, hits: Option<&[Hit]>) -> Result<(Vec<Match>, bool)> {
         let (mut matches, mut groups_searched, mut rows_searched) = (Vec::new(), 0u64, 0u64);
+        let (may_seek, mut is_cheap) =
+            (hits.is_none() && self.may_seek(target), self.change.rows <= HASHED_ROWS_MAX);
         if let Some(columns) = digest_columns(target) {
             let digests = self.store.whole_columns(target, &columns)?;
             compare(self.digested()?, &Keys::new(self.key, digests)?, |row| row, &mut matches)?;
-            return Ok(matches);
+            return Ok((matches, false));
         }
         for (index, group) in target.groups()?.iter().enumerate() {
             let hits = hits.map(|hits| {
@@ -262,9 +306,24 @@ impl<'a> Lookup<'a> {
                 continue;
             }
             let mut picking = Picking::new(target, index)?;
-            if !self.may_be_in(target, |column| picking.directory.chunks[column].zone) {
+            let sought = if may_seek { self.seek(target, group, &mut picking)? } else { None };
+            if sought.is_none() && !self.may_be_in(target, |column| picking.directory.chunks[column].zone) {
                 continue;
             }
+            is_cheap &= !picking.has_read();
+            if let Some(Sought { candidates, fenced_rows, is_exact }) = &sought {
+                (groups_searched, rows_searched) =
+                    (groups_searched + u64::from(*fenced_rows > 0), rows_searched + fenced_rows);
+                if *is_exact || candidates.is_empty() {
+                    for Candidate { row, run } in candidates {
+                        let position = |at| (group.first_row + at) as u32;
+                        let found = |at| Match { row: *row, position: position(at), is_late: false };
+                        matches.extend(run.clone().map(found));
+                    }
+                    continue;
+                }
+            }
+            is_cheap = false;
             let text_bytes = match target.may_be_overlong(group) {
                 _ if !has_text(target, self.key) => 0,
                 true => target.arrow_bytes,
@@ -273,12 +332,15 @@ impl<'a> Lookup<'a> {
             // Its pages, decoded and gathered.
             let _pass = self.store.search_gate.pass(3 * text_bytes);
             let mut picks = Vec::new();
-            let runs = match hits {
-                Some(hits) => self.fenced_hits(target, group, &picking.directory, hits),
-                None => self.fenced(target, group, &picking.directory),
+            let runs = match (&sought, hits) {
+                (Some(sought), _) => sought.candidates.iter().map(|it| it.run.clone()).collect(),
+                (_, Some(hits)) => self.fenced_hits(target, group, &picking.directory, hits),
+                _ => self.fenced(target, group, &picking.directory),
             };
             let rows = selection_of(runs, &mut picks);
-            (groups_searched, rows_searched) = (groups_searched + 1, rows_searched + rows.len() as u64);
+            if sought.is_none() {
+                (groups_searched, rows_searched) = (groups_searched + 1, rows_searched + rows.len() as u64);
+            }
             let rows = self.narrow(target, rows, &mut picking, &mut picks)?;
             let rows = rows.rows(&picks);
             if rows.len() == 0 {
@@ -306,7 +368,40 @@ impl<'a> Lookup<'a> {
                 + self.row_ns() * rows_searched.saturating_sub(found * u64::from(STRIPE_ROWS));
             self.store.indexes.demand.add(subject, target, wasted_ns);
         }
-        Ok(matches)
+        Ok((matches, is_cheap))
+    }
+
+    /// Whether its rows are sorted by the whole key, which is of numbers.
+    fn may_seek(&self, target: &Segment) -> bool {
+        let Shape { kinds, sort_by } = &*target.shape;
+        let is_next =
+            |(ranked, own): (&Ranked, &usize)| ranked.position == *own && kinds[*own] != ColumnType::Text;
+        self.key.is_unique
+            && self.ranked.iter().zip(sort_by).take_while(|pair| is_next(*pair)).count()
+                == self.key.columns.len()
+    }
+
+    /// None if the row group may have too many of the keys for that.
+    fn seek(&self, target: &Segment, group: &Group, picking: &mut Picking) -> Result<Option<Sought>> {
+        let (rows, first, directory) = (self.within(group.sort_zone), &self.ranked[0], &*picking.directory);
+        if rows.len() > FEW_ROWS.max(group.rows / FEW_ROWS) {
+            return Ok(None);
+        }
+        let is_in_zones = |row: &&u32| {
+            self.ranked.iter().all(|it| directory.chunks[it.position].zone.holds(it.ranks[**row as usize]))
+        };
+        let candidate = |&row: &u32| {
+            let (kind, rank) = (target.shape.kinds[first.position], first.ranks[row as usize]);
+            let run = directory.fences.around(kind, &Zone { least: rank, greatest: rank }, group.rows);
+            (!run.is_empty()).then_some(Candidate { row, run })
+        };
+        let mut candidates = Candidates::from_iter(rows.iter().filter(is_in_zones).filter_map(candidate));
+        let fenced_rows = candidates.iter().map(|it| it.run.len()).sum::<usize>().min(group.rows) as u64;
+        let is_done =
+            seek(picking, self.ranked.iter().map(|it| (it.position, &it.ranks[..])), &mut candidates)?;
+        self.store.bisections.fetch_add(u64::from(is_done), Relaxed);
+        // A version has yet to be compared.
+        Ok(Some(Sought { candidates, fenced_rows, is_exact: is_done && self.key.version.is_none() }))
     }
 
     fn digested(&self) -> Result<&Probe> {
@@ -488,6 +583,15 @@ pub(super) fn key_columns(change: &Segment, key: &Key) -> Vec<usize> {
 }
 
 impl Store {
+    /// The [`key_columns`] of a change, which are still cached if it was looked up lately. `key` has no version.
+    pub(super) fn keys_of(&self, change: &Arc<Segment>, key: &Key) -> Result<Vec<ArrayRef>> {
+        let is_own = key.is_unique && change.effect.as_ref().is_some_and(|it| it.key.columns == key.columns);
+        match self.key_cache.get(&Name::Probe { change: change.serial }) {
+            Some(Cached::Probe(probe)) if is_own && key.version.is_none() => Ok(probe.keys.columns.clone()),
+            _ => self.whole_columns(change, &key_columns(change, key)),
+        }
+    }
+
     pub(super) fn whole_columns(&self, segment: &Arc<Segment>, columns: &[usize]) -> Result<Vec<ArrayRef>> {
         let read = |group| {
             let (mut picking, rows) =

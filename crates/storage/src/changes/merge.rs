@@ -14,8 +14,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::compute::{concat, concat_batches, take};
+use arrow::compute::interleave;
 use berth_types::{Effect, Error, Head, Key, Operation, ReplicaKey, Result, SegmentId, hash};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
@@ -25,7 +24,9 @@ use super::apply::Derivation;
 use super::lookup::key_columns;
 use super::markers::are_alike;
 use crate::contents::{Hits, Part, Traces};
+use crate::decoded::Decoded;
 use crate::digests::made_alike;
+use crate::gather::Gather;
 use crate::segment::Shape;
 use crate::stored::Segment;
 use crate::{Contents, Store};
@@ -53,12 +54,14 @@ impl MergedTail {
     /// would drag its rows into every later merge.
     pub fn run_start(tail: &[Arc<Segment>], tier: u64) -> usize {
         let (mut start, mut bytes, mut newer_bytes) = (tail.len(), 0, None);
+        // That of the oldest so far which deletes.
+        let mut deleting = None;
         for (index, segment) in tail.iter().enumerate().rev() {
             let newer = &tail[index + 1..];
             let alike = newer.iter().find(|other| other.adds_rows() == segment.adds_rows());
-            let deleting = newer.iter().find_map(|other| deleting_key(other));
+            let own_key = deleting_key(segment);
             let fits = alike.is_none_or(|other| !segment.adds_rows() || other.shape == segment.shape)
-                && deleting.zip(deleting_key(segment)).is_none_or(|(ours, theirs)| ours == theirs)
+                && deleting.as_ref().zip(own_key.as_ref()).is_none_or(|(ours, theirs)| ours == theirs)
                 && newer
                     .iter()
                     .find(|other| other.is_marker())
@@ -66,6 +69,7 @@ impl MergedTail {
             if !fits || segment.is_expiry() || bytes + segment.arrow_bytes > RUN_BYTES_MAX {
                 break;
             }
+            deleting = own_key.or(deleting);
             bytes += segment.arrow_bytes;
             let before = index.checked_sub(1).and_then(|before| place(&tail[before]));
             if before.zip(place(segment)).is_some_and(|(before, own)| before < own) {
@@ -127,7 +131,7 @@ impl Store {
             if let Some(source) = run.iter().find(|segment| segment.deletes_by_value()) {
                 self.check_merged(&self.segment_in_memory(source, change, bytes)?, &tail, &targets)?;
             }
-            tail.traces.hits.push(Arc::new(Hits { change, targets }));
+            tail.traces.hits.push(Arc::new(Hits::new(change, targets)));
         }
         if !markers.is_empty() {
             tail.push(self.merge_markers(&markers)?);
@@ -143,37 +147,32 @@ impl Store {
         let Some((key, shape)) = run.iter().find_map(|segment| deleting_key(segment)) else {
             return Ok(None);
         };
-        let (mut columns, mut targets, mut count) = (vec![Vec::new(); shape.kinds.len()], Targets::new(), 0);
+        // Each pick is one of `sources`, and one of its rows.
+        let (mut sources, mut picks, mut targets) = (Vec::new(), Vec::new(), Targets::new());
         let in_run = |id| run.iter().find(|segment| segment.label.id == id);
-        for Hits { change, targets: hit } in hits.iter().map(|hits| &**hits) {
-            let mut rows = Vec::new();
+        for Hits { change, targets: hit, .. } in hits.iter().map(|hits| &**hits) {
+            let picked_before = picks.len();
             for (target, some) in hit.iter().filter(|(target, _)| in_run(*target).is_none()) {
-                let merged = RoaringBitmap::from_iter(count..count + some.len() as u32);
-                match targets.iter_mut().find(|(known, _)| known == target) {
-                    Some((_, known)) => *known |= merged,
-                    None => targets.push((*target, merged)),
-                }
-                count += some.len() as u32;
-                rows.extend(some);
+                let known = targets.iter().position(|(known, _)| known == target).unwrap_or_else(|| {
+                    targets.push((*target, RoaringBitmap::new()));
+                    targets.len() - 1
+                });
+                let first = picks.len() as u32;
+                picks.extend(some.iter().map(|row| (sources.len(), row as usize)));
+                targets[known].1.insert_range(first..picks.len() as u32);
             }
-            let (change, rows) =
-                (in_run(*change).expect("these are the run's hits"), UInt32Array::from(rows));
-            if rows.is_empty() {
-                continue;
-            }
-            for (pieces, values) in
-                columns.iter_mut().zip(self.whole_columns(change, &key_columns(change, &key))?)
-            {
-                pieces.push(take(&values, &rows, None).map_err(Error::internal)?);
+            if picks.len() > picked_before {
+                sources.push(self.keys_of(in_run(*change).expect("these are the run's hits"), &key)?);
             }
         }
-        if count == 0 {
+        if picks.is_empty() {
             return Ok(None);
         }
-        let whole = |pieces: &Vec<ArrayRef>| {
-            concat(&Vec::from_iter(pieces.iter().map(|it| it as &dyn Array))).map_err(Error::internal)
+        let whole = |column: usize| {
+            interleave(&Vec::from_iter(sources.iter().map(|it| &*it[column])), &picks)
+                .map_err(Error::internal)
         };
-        let columns = columns.iter().map(whole).collect::<Result<Vec<_>>>()?;
+        let columns = (0..shape.kinds.len()).map(whole).collect::<Result<Vec<_>>>()?;
         let has_digests = columns.len() > key.columns.len();
         let columns = if has_digests { made_alike(&columns)? } else { columns };
         Ok(Some((
@@ -197,19 +196,25 @@ impl Store {
 
     fn merge_rows(&self, parts: &[Part]) -> Result<Option<Bytes>> {
         let Some(shape) = parts.first().map(|part| &part.segment.shape) else { return Ok(None) };
-        let mut batches = Vec::new();
-        for part in parts {
-            for batch in self.live_batches(part) {
-                batches.push(batch?);
+        let live_rows = parts.iter().map(Part::live_rows).sum::<u64>() as usize;
+        let mut gathers = Vec::from_iter(shape.kinds.iter().map(|kind| Gather::new(*kind, live_rows)));
+        let (mut count, mut picks) = (0, Vec::new());
+        for part @ Part { segment, .. } in parts {
+            if segment.shape != *shape {
+                return Err(Error::internal("a merge's sources differ in shape"));
+            }
+            for (index, group) in self.checked(segment, segment.groups())?.iter().enumerate() {
+                let rows = self.live_rows_of(part, group, &mut picks)?;
+                let push = |column: usize, decoded: &Decoded| gathers[column].push(decoded, &rows, count);
+                self.checked(segment, segment.each_column(index, push))?;
+                count += rows.len();
             }
         }
-        let rows = concat_batches(&shape.schema(), &batches).map_err(Error::internal)?;
-        drop(batches);
         // The sources will be deleted on the strength of this.
-        if rows.num_rows() as u64 != parts.iter().map(Part::live_rows).sum::<u64>() {
+        if count != live_rows {
             return Err(Error::internal("a merge would not keep its sources' rows"));
         }
-        shape.encode(rows.columns()).map(Some)
+        shape.encode(&Vec::from_iter(gathers.into_iter().map(|gather| gather.finish(count)))).map(Some)
     }
 
     /// Gives the shortcut to `head` its contents, once it and the merged segments have been added.

@@ -14,6 +14,7 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `lookup` | where a change's keys are in one target, whether those rows are live or not |
+//! | `seek` | the same by bisection, in a row group that is sorted by the key |
 //! | `indexed` | which targets and rows an index spares that search |
 //! | `apply` | what the change then does to the bitmaps |
 //! | `expire` | the same for an expiry, which names a time and no keys |
@@ -41,6 +42,7 @@ mod join;
 mod lookup;
 mod markers;
 mod merge;
+mod seek;
 
 #[cfg(doc)]
 use berth_types::Effect;

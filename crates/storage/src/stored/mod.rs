@@ -220,6 +220,17 @@ impl Segment {
         self.dates.iter().find(|(own, _)| *own == column).map(|(_, zone)| *zone)
     }
 
+    /// What names it and rules it out.
+    pub fn prefetch_outline(&self) {
+        prefetch(&self.serial);
+        prefetch(&self.arrow_bytes);
+        prefetch(&self.dates);
+    }
+
+    pub fn prefetch_dates(&self) {
+        prefetch(&*self.dates);
+    }
+
     pub fn prefetch_groups(&self) {
         prefetch(&self.groups);
     }
@@ -339,6 +350,16 @@ impl Segment {
         let all = Rows::Run(0..self.groups()?[group].rows);
         let (directory, pages) = self.fetch(group, columns, &all)?;
         columns.iter().map(|column| pages.decode(self, &directory, *column, &all)).collect()
+    }
+
+    /// Gives `take` every column of one row group in turn, whole.
+    pub fn each_column(self: &Arc<Self>, group: usize, mut take: impl FnMut(usize, &Decoded)) -> Result<()> {
+        let all = Rows::Run(0..self.groups()?[group].rows);
+        let columns = SmallVec::<[usize; 32]>::from_iter(0..self.shape.kinds.len());
+        let (directory, pages) = self.fetch(group, &columns, &all)?;
+        columns
+            .into_iter()
+            .try_for_each(|column| pages.decode(self, &directory, column, &all).map(|it| take(column, &it)))
     }
 
     /// Of one row group, with the segment's own types.

@@ -4,6 +4,7 @@
 //!
 //! Invariant: each read is of no more rows than the one before, so a column is decoded once.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -39,16 +40,47 @@ impl<'a> Picking<'a> {
 
     /// They have at least `rows` of this column. Hold no others, and wait for nothing, until [`Picking::release`].
     pub fn hold(&mut self, column: usize, rows: &Rows) -> Result<Columns<'a>> {
+        self.hold_or(column, |this| this.read(column, rows))
+    }
+
+    /// The same for runs of rows, which may overlap. None is empty.
+    pub fn hold_runs(
+        &mut self,
+        column: usize,
+        runs: impl Iterator<Item = Range<usize>>,
+    ) -> Result<Columns<'a>> {
+        self.hold_or(column, |this| {
+            // A page is read for any of its rows, and all is decoded between two rows of one page.
+            let mut picks = Vec::new();
+            for run in runs {
+                let pages = this.directory.data_pages(column, run.clone());
+                picks.extend(
+                    pages.map(|(_, own)| own.start.max(run.start) as u32).chain([run.end as u32 - 1]),
+                );
+            }
+            picks.sort_unstable();
+            picks.dedup();
+            this.read(column, &Rows::Picked(&picks))
+        })
+    }
+
+    /// Whether some column that it has held was not in the cache.
+    pub fn has_read(&self) -> bool {
+        !self.decoded.is_empty()
+    }
+
+    fn hold_or(
+        &mut self,
+        column: usize,
+        read: impl FnOnce(&mut Self) -> Result<Decoded>,
+    ) -> Result<Columns<'a>> {
         let slots = &self.segment.group(self.group).slots;
         let mut columns = slots.lock().with_own(std::mem::take(&mut self.decoded));
         if columns.is_cached(column) {
             slots.touch(column);
         } else if columns.find(column).is_none() {
             let mut own = columns.into_own();
-            own.push((column, self.decode(column, rows)?));
-            if rows.len() < self.segment.group(self.group).rows {
-                self.admit_now_and_then(column)?;
-            }
+            own.push((column, read(self)?));
             columns = slots.lock().with_own(own);
         }
         Ok(columns)
@@ -67,6 +99,14 @@ impl<'a> Picking<'a> {
         gather.push(decoded, &rows.counted_from(decoded.rows.start, &mut scratch), 0);
         self.release(columns);
         Ok(gather.finish(rows.len()))
+    }
+
+    fn read(&mut self, column: usize, rows: &Rows) -> Result<Decoded> {
+        let decoded = self.decode(column, rows)?;
+        if rows.len() < self.segment.group(self.group).rows {
+            self.admit_now_and_then(column)?;
+        }
+        Ok(decoded)
     }
 
     fn decode(&mut self, column: usize, rows: &Rows) -> Result<Decoded> {

@@ -8,6 +8,7 @@ mod digests;
 mod held;
 mod indexed;
 mod paced;
+mod sought;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
