@@ -105,7 +105,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [When to seal](when-to-seal.md): steady feeds, a giant bucket, and slowing a load.
 - [Bitmap files](bitmap-files.md): with manifests in pages, and a start that reads no sealed file.
 - [Fed tables](fed-tables.md): what a feed costs workers and queries.
-- [The cost of a commit](cost-of-a-commit.md): upkeep that passes most buckets of a wide table by, and what only another format would gain.
+- [The cost of a commit](cost-of-a-commit.md): upkeep that passes most buckets of a wide table by, keys found by bisection, and what only another format would gain.
 - [Merge policy](merge-policy.md): how often a byte is written, and merging in memory so that scans do not pay for that.
 - [Partitions](partitions.md): why the catalog does not list them, and why an expiry is a commit.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.

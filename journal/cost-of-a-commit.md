@@ -80,3 +80,40 @@ Not tried:
 - **Letting tails that only grow wait.** They are still merged in every round, so that replicas have the same segments.
 
 `quick` gains little. Nearly every commit reaches each of its buckets, so its merges waited already: there are 81 a commit, before and after. And etcd and the coordinators are over half of its cost.
+
+## Later: looking keys up in `monday`
+
+The shares above are of small buckets. With `monday`'s 270 million rows and a cache that holds few of them, looking keys up was 47% of the workers' CPU under the feed alone, and merges 23%.
+A key took about 11 µs on each voter. Its row group's fences left some hundred rows, or for the giant account all, and each was tested against the change's keys. What passed was copied to Arrow, hashed and compared.
+
+**A commit now takes a sixth to a quarter less there, and about a seventh less in `quick`. We wanted half.** Nothing that is stored or sent has changed, nor when it is synced.
+
+| By itself, in samples of one profile of 24 commits, before and after | | |
+|---|---|---|
+| A few keys of numbers are [bisected](../crates/storage/src/changes/seek.rs), column by column, in files that are sorted by them. What a small change finds in cached columns is not cached again | 1,984 | 1,336 |
+| A derivation prefetches its bucket's sixty parts together, and the digest of what a change has hit is made once | 171 | 101 |
+| A merge gathers each column from all of its sources, and takes tombstones' keys from the cache of lookups | 1,017 | 667 |
+| Not changed: the coordinators, which show the host's noise | 641 | 710 |
+
+Three smaller savings came after that profile, and were not measured apart: one `interleave` for a merge's tombstones, one key for each segment in `run_start`, and no comparator for a change that has no hash twice.
+
+The feed alone, on five cores of a busy host, in turns. Each cell has three runs, in milliseconds of CPU for a commit. Processes whose work has not changed show how slow the host was in each.
+
+| | Workers, until it is confirmed | Coordinators and etcd meanwhile | Workers, until the next |
+|---|---|---|---|
+| `monday`, before | 447, 404, 437 | 62, 54, 66 | 208, 202, 235 |
+| **after** | **323, 451, 325** | 54, 81, 54 | 165, 221, 165 |
+| `quick`, before | 44, 42, 56 | 31, 29, 44 | 25, 22, 31 |
+| **after** | **34, 35, 29** | 34, 34, 26 | 23, 22, 18 |
+
+Against those processes the workers take a sixth less in `monday`, and a quarter less in `quick`. `bench/run monday quick --singly` did not show it: two runs gave 80 and 72 ms for 79 and 68, but its older binary was compiled in
+fewer units. `bench/run upserts`, with 20 million rows and a cache of 64 MiB, took 7.8 µs a row for 9.1 with recent keys, and 51 for 53 with old ones, in one run. The table of 8,192 buckets was not measured again.
+
+What we weighed and left:
+
+- **Bisecting only cached columns** was the first version, written from `quick`'s profile. In `monday` half of a search is reading and decoding pages, so it would have missed most.
+- **Keeping the recent months' keys in a full cache.** Reading them is still two fifths of a lookup. By arithmetic that takes about 28 MB of each worker's cache to save 4 ms a second, and dashboards have better use for it.
+- **One read of the version for a transaction's `COPY`s.** Each reads it, so the feed's commit has seven reads, which we estimate at a fifth of its cost in `quick`. But a `REVOKE` binds the next statement, and only a read can tell.
+- **Decoding only the wanted rows of a page** would save 2% by the profile.
+
+In `quick` half of what is left is etcd and the coordinators. Among the workers' functions none has over 6%: most of the time goes to misses of the processor's cache, for each link of each bucket.
