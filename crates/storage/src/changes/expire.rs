@@ -10,7 +10,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Error, Operation, Result, times_meet};
 
-use super::lookup::column_of;
+use super::key_columns::column_of;
 use crate::deleted::Bitmaps;
 use crate::select::Rows;
 use crate::stored::Segment;

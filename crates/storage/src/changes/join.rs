@@ -13,7 +13,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
 use super::apply::Derivation;
-use super::lookup::key_columns;
+use super::key_columns::key_columns;
 use super::merge::key_of;
 use crate::keys::Probe;
 use crate::segment::{Shape, arrow_bytes};

@@ -21,7 +21,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
 use super::apply::Derivation;
-use super::lookup::key_columns;
+use super::key_columns::key_columns;
 use super::markers::are_alike;
 use crate::contents::{Hits, Part, Traces};
 use crate::decoded::Decoded;

@@ -13,6 +13,7 @@
 //!
 //! | Module | Idea |
 //! |---|---|
+//! | `key_columns` | which of a segment's columns have a key |
 //! | `lookup` | where a change's keys are in one target, whether those rows are live or not |
 //! | `seek` | the same by bisection, in a row group that is sorted by the key |
 //! | `indexed` | which targets and rows an index spares that search |
@@ -39,6 +40,7 @@ mod difference;
 mod expire;
 mod indexed;
 mod join;
+mod key_columns;
 mod lookup;
 mod markers;
 mod merge;
