@@ -46,7 +46,7 @@ and *one row* has all its columns. Each table also has a column that numbers its
 
 Vortex scans large files 1.6 to 4.5 times as fast, and filters them 3 to 6 times as fast. It lost all the same:
 
-- History's files are twice as large, and the user's tables are bound by their disks. We did not find out why they are so large, and a tuned writer may do better.
+- History's files are twice as large, and the target's tables are bound by their disks. We did not find out why they are so large, and a tuned writer may do better.
 - Writing costs 1.5 to 2.7 times as much, and 35 times for small segments. Loading is already short of its goal.
 - The compact setting is smaller on three of the four tables, but takes 1.6 to 11 times as long over 50 rows, which is what dashboards read.
 - It needs libclang to build, and its API is not stable. DuckDB and pyarrow open Parquet as it is.

@@ -5,7 +5,7 @@ and do not reword a row or add a limit to make it pass. Only the last column cha
 
 **No recorded answer was wrong or stale, and no confirmed commit was lost.** [Two runs failed](#the-runs), and there were [six finds](#the-finds). One reproduced case makes a row broken, however rare it is.
 
-- **Sources:** the requirements ("brief"), their rule on failing nodes ("user"), `README.md`, and here: **G** [guarantees](../docs/guarantees.md), **S** [sql](../docs/sql.md), **O** [operations](../docs/operations.md),
+- **Sources:** the requirements (**Req**), their rule on failing nodes (**Rule**), `README.md`, and here: **G** [guarantees](../docs/guarantees.md), **S** [sql](../docs/sql.md), **O** [operations](../docs/operations.md),
   **F** [feeds](../docs/feeds.md), **St** [storage](../docs/storage.md), **Sc** [scans](../docs/scans.md), **V** [views](../docs/views.md), **Q** [query-cache](../docs/query-cache.md), **R** [roles](../docs/roles.md), **C** [clients](../docs/clients.md), **Pl** [plans](../docs/plans.md).
 - **[A commit]** marks a limit that was added after a run had failed or a fault was found. **[N]** marks one that narrows the requirements.
 - **Numbers** are the seeds of the runs. Their tables were small. [Earlier checks](outside-check.md) cover the rows that this one did not. The 134 [aimed cases](bugs) were not run again.
@@ -15,17 +15,17 @@ and do not reword a row or add a limit to make it pass. Only the last column cha
 
 | | Promise | Source | Limits | Check from the client's side | Verdict |
 |---|---|---|---|---|---|
-| P1 | A query returns exactly the rows of one machine on the same version, or an explicit error. Never partial, missing or repeated rows, also when a bucket is reassigned, or an attempt retried, hedged or moved | brief; G | Sums of floats depend on their order. **[N]** A large result may end in an error after some rows, which the client must discard | Every row carries its commit; compare each answer with a model of the commits that it names | Held: no answer of any run was wrong |
-| P2 | Every bucket and table is read at one version, no older than any commit confirmed, or answer given, before the query was sent, on any coordinator | brief; G | For each statement; under `REPEATABLE READ`, for the transaction | Order the answers and commits by the client's clock; read through another coordinator | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
-| P3 | If that version cannot be reached, the query fails or retries. Without a quorum of etcd that is `58000` | brief; G | 5 s to say so. **[A d3ab00c]** 20 s on a starved coordinator | Leave only laggards awake, or one member, and ask | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
-| P4 | Under overload a query is queued, answered, or refused with `53000`. None waits for ever | brief; G; O | `wait-max` 20 s, `statement-timeout` 5 min. **[A 5a3ee89, e37ee9a]** The aim of 80% of the peak became "84% and 76%" | 1,800 clients with a costly query, and a worker killed | Not checked. In the check before, it held |
-| P5 | A cancel, disconnect or timeout, or a killed, paused or cut-off coordinator, frees every instance, buffer, reservation and core within 10 s, also inside a join, function or window | brief; G | **[N]** A paused worker lets go when it wakes | Time `/v1/instances` and the workers' CPU after each | Held in 24156: under 4 s after a paused or cut-off coordinator. Not tried inside a long function |
-| P6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. With one worker failed at a time, 99.9% of queries and commits succeed with no retry | user; G | Tables of three replicas. **[A N ac226a6]** `58000` after 30 s of failing attempts. **[A N b674eb1]** `58000` at a second death (P13). **[A N]** Some large results (P12) | Count errors among the requests that met one fault | **Broken,** as the [known issues](../docs/known-issues.md) admit, and by find 5. In 24156 none of 32,203 requests failed beside one worker's fault |
-| P7 | A node that comes back with an old or empty disk catches up before it votes or answers. A replica that lags, or was wiped, rolled back or damaged, does not answer, and repairs itself | user; G | Damage is found by the next read or the scrub. For catalogs, see P42 and P43 | Put back a snapshot or an empty disk, stop the good replicas, and ask | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
-| P8 | Data that was confirmed as saved, or cannot be replaced, is never lost | user; G | **[N]** Synced on two replicas of three: one zone's disks and one member's at a time. **[N]** An embedded catalog is one file, and the only copy | Cut the power of all nodes under commits; the last answers must have every confirmed one | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
-| P9 | Dashboards get a p95 of 3 s, with 150 queries at once on 600 workers and 900 TB | brief; README | **[A N f2c969f]** Missed with five-year trends and no views. **[N]** A billion rows were held, not 900 TB. 600 workers were not run on these files and this executor | The benchmark | Not checked. In the check before, it was missed in part |
-| P10 | Each bucket is read from a lightly loaded replica, counting other queries' work. Co-located joins move no rows. Other fragments run next to their inputs | brief; README |  | `EXPLAIN ANALYZE`; each worker's CPU in a burst | Not checked. In the check before, it held |
-| P11 | A large bucket is split over several workers, and an exchange is sized by its bytes and does not need 360,000 streams | brief; README | **[N]** Not split: a fragment that reads a view, or whose partials are cached; a submitted one without `split` | `EXPLAIN ANALYZE` on a bucket of 50 times the mean | Not checked. In the check before, it held |
+| P1 | A query returns exactly the rows of one machine on the same version, or an explicit error. Never partial, missing or repeated rows, also when a bucket is reassigned, or an attempt retried, hedged or moved | Req; G | Sums of floats depend on their order. **[N]** A large result may end in an error after some rows, which the client must discard | Every row carries its commit; compare each answer with a model of the commits that it names | Held: no answer of any run was wrong |
+| P2 | Every bucket and table is read at one version, no older than any commit confirmed, or answer given, before the query was sent, on any coordinator | Req; G | For each statement; under `REPEATABLE READ`, for the transaction | Order the answers and commits by the client's clock; read through another coordinator | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
+| P3 | If that version cannot be reached, the query fails or retries. Without a quorum of etcd that is `58000` | Req; G | 5 s to say so. **[A d3ab00c]** 20 s on a starved coordinator | Leave only laggards awake, or one member, and ask | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
+| P4 | Under overload a query is queued, answered, or refused with `53000`. None waits for ever | Req; G; O | `wait-max` 20 s, `statement-timeout` 5 min. **[A 5a3ee89, e37ee9a]** The aim of 80% of the peak became "84% and 76%" | 1,800 clients with a costly query, and a worker killed | Not checked. In the check before, it held |
+| P5 | A cancel, disconnect or timeout, or a killed, paused or cut-off coordinator, frees every instance, buffer, reservation and core within 10 s, also inside a join, function or window | Req; G | **[N]** A paused worker lets go when it wakes | Time `/v1/instances` and the workers' CPU after each | Held in 24156: under 4 s after a paused or cut-off coordinator. Not tried inside a long function |
+| P6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. With one worker failed at a time, 99.9% of queries and commits succeed with no retry | Rule; G | Tables of three replicas. **[A N ac226a6]** `58000` after 30 s of failing attempts. **[A N b674eb1]** `58000` at a second death (P13). **[A N]** Some large results (P12) | Count errors among the requests that met one fault | **Broken,** as the [known issues](../docs/known-issues.md) admit, and by find 5. In 24156 none of 32,203 requests failed beside one worker's fault |
+| P7 | A node that comes back with an old or empty disk catches up before it votes or answers. A replica that lags, or was wiped, rolled back or damaged, does not answer, and repairs itself | Rule; G | Damage is found by the next read or the scrub. For catalogs, see P42 and P43 | Put back a snapshot or an empty disk, stop the good replicas, and ask | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
+| P8 | Data that was confirmed as saved, or cannot be replaced, is never lost | Rule; G | **[N]** Synced on two replicas of three: one zone's disks and one member's at a time. **[N]** An embedded catalog is one file, and the only copy | Cut the power of all nodes under commits; the last answers must have every confirmed one | **Broken** beside a coordinator of 0.1.0 after two bad disks of etcd, as the [known issues](../docs/known-issues.md) admit. Held in the runs |
+| P9 | Dashboards get a p95 of 3 s, with 150 queries at once on 600 workers and 900 TB | Req; README | **[A N f2c969f]** Missed with five-year trends and no views. **[N]** A billion rows were held, not 900 TB. 600 workers were not run on these files and this executor | The benchmark | Not checked. In the check before, it was missed in part |
+| P10 | Each bucket is read from a lightly loaded replica, counting other queries' work. Co-located joins move no rows. Other fragments run next to their inputs | Req; README |  | `EXPLAIN ANALYZE`; each worker's CPU in a burst | Not checked. In the check before, it held |
+| P11 | A large bucket is split over several workers, and an exchange is sized by its bytes and does not need 360,000 streams | Req; README | **[N]** Not split: a fragment that reads a view, or whose partials are cached; a submitted one without `split` | `EXPLAIN ANALYZE` on a bucket of 50 times the mean | Not checked. In the check before, it held |
 
 ## Answers while nodes fail
 
@@ -100,7 +100,7 @@ and do not reword a row or add a limit to make it pass. Only the last column cha
 |---|---|---|---|---|---|
 | P54 | SQL has PostgreSQL 15's meaning. Overflow and division by zero are errors. What Berth lacks gets `0A000` | S | **[N]** The listed differences give other rows without an error: the order of text, and others | Compare with PostgreSQL | **Broken,** as the [known issues](../docs/known-issues.md) admit. Not checked |
 | P55 | Values come back as they were stored. Literals, parameters and `COPY` read text as PostgreSQL does, in the session's time zone | S | No infinite dates. Zones before 1970. A plain `NUMERIC` in a key drops its last zeros | Round trips; compare with PostgreSQL | Not checked. In the check before, it was broken |
-| P56 | A submitted plan is admitted, versioned, placed and retried as SQL is. One that is malformed or would repeat rows is refused by its fragment's name. `EXPLAIN (FORMAT plan)` gives the same rows | brief; Pl | **[N]** That a body's outputs add up is not checked | A plan among the questions; bad plans | Not checked. In the check before, it held |
+| P56 | A submitted plan is admitted, versioned, placed and retried as SQL is. One that is malformed or would repeat rows is refused by its fragment's name. `EXPLAIN (FORMAT plan)` gives the same rows | Req; Pl | **[N]** That a body's outputs add up is not checked | A plan among the questions; bad plans | Not checked. In the check before, it held |
 | P57 | psql, psycopg, JDBC, Flight SQL and HTTP give the same rows, errors and atomic commits. The listed tools work. A cancel may go to any coordinator | C | Flight has no session. HTTP replies up to 64 MiB | The same questions and commits by each | Held for rows and commits in 24154. Tools and JDBC were not checked |
 | P58 | A cursor keeps its version, also `WITH HOLD`. A client that stops reading holds its result for a minute at most | G; S | Reading starts the minute again | Fetch slowly under commits; then stop | Not checked. In the check before, it held |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A replica that lagged, or had lost its disk, asked one peer for whole segments, under a fixed cap on the rate. That suited buckets of a
-thousand rows. The user's worker holds 4.5 TB, and one bad block in a file of 100 MB meant fetching all of it from a peer whose own copy had to be flawless.
+thousand rows. At the target's size a worker holds 4.5 TB, and one bad block in a file of 100 MB meant fetching all of it from a peer whose own copy had to be flawless.
 
 ## What we do
 

@@ -5,12 +5,12 @@
 On 600 workers with a core each, under Monday's pages and feed, how far is a page from the least time that the hardware needs, and where is the rest spent?
 
 One host cannot say. There 600 workers share 32 cores, so a busy worker takes an idle one's core, no stage has a tail, and there is no network.
-The brief's size is 600 workers and 8,192 buckets, so no smaller cluster answers it.
+The target is 600 workers and 8,192 buckets, so no smaller cluster answers it.
 
 ## The method
 
 `bench/run monday fleet --url URLS --seed 921 --with feed --timeline`: a mart of a billion rows in 8,192 buckets, and a commit of 30,000 rows each second. That is the work of all four of `marts`, on a quarter of their rows.
-The machines' disks of 24 GB hold no more for the judge. It is 75 GB with replicas, and so nowhere near the brief's 900 TB.
+The machines' disks of 24 GB hold no more for the judge. It is 75 GB with replicas, and so nowhere near the target's 900 TB.
 
 Eight workers shared each of 75 machines of eight virtual EPYC cores, each pinned, with 1.8 GiB of `memory` and 1.2 GiB of `cache`. There were three coordinators of eight cores, three members of etcd, and TLS.
 The network was tunnels that use the machines' own cores, with a round trip of about 2 ms, and machines' speeds may differ twofold. There were no jobs, analysts or faults. **Each column is one short run.**

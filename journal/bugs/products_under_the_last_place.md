@@ -2,7 +2,7 @@
 
 **How it showed.** `(1.0 / big) * (1.0 / big)` was 0 for 1e-22, and the square of a plain 1e-20 was 0, with no error. `round(sum(v * v * v / 1000), 2)` got `22003`, where fcc8f3c answered.
 
-**Who found it.** The developers of the [plain `NUMERIC`](plain_numeric_is_too_narrow.md). Both were known issues.
+**How it was found.** In the work on the [plain `NUMERIC`](plain_numeric_is_too_narrow.md). Both were known issues.
 
 **Cause.** Whether a result could become zero went by the operation and its operands' types. Whether that matters goes by what reads it.
 

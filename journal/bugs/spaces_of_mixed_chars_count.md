@@ -3,7 +3,7 @@
 **How it showed.** `GROUP BY coalesce(code, 'OSL  ')` made two groups of one value. So did `PARTITION BY`, `DISTINCT ON` and `count(DISTINCT ...)`, and `ORDER BY` parted ties.
 `lag(code, 1, 'zz ') || '|'` kept the space, as did `length`, a cast and an `INSERT` into a `TEXT`.
 
-**Who found it.** Developers, while checking what [earlier fixes](array_append_loses_padding.md) had left. A generated comparison with PostgreSQL showed the relatives.
+**How it was found.** By checking what [earlier fixes](array_append_loses_padding.md) had left. A generated comparison with PostgreSQL showed the relatives.
 
 **Cause.** A `CHAR` is kept without its spaces, but a constant or a text that was mixed with one had its own, and lost them only in a comparison or `DISTINCT`.
 
