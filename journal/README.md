@@ -88,6 +88,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Tables that a loss had created](lost-and-found.md): they may hold the only copy of earlier rows.
 - [The appender](appender.md): one append for every change that is ready.
 - [Many tables](many-tables.md): what idle tables cost, and default layouts.
+- [What a query of the catalog costs](cost-of-the-catalog.md): gathering only the tables that it can reach.
 - [Batches of changes](batches.md): a driver's batch as a few queries, with each statement's count and error.
 - [Writes on workers](writes-on-workers.md): receipts as rows, adopted segments, and dropping partitions.
 - [The real counts](real-counts.md): ten billion rows on a worker, and 5,000 tables on 600 workers through a lost zone.
@@ -158,6 +159,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Leaks that stay](leaks-that-stay.md): timing, the workers' key, and what a purge leaves of the catalog.
 - [One release back](one-release-back.md): the protocol beside 0.1.0 is deleted, and older clusters upgrade by a stop.
 - [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.
+- [Guiding an upgrade](guiding-an-upgrade.md): `berth upgrade`, and the Helm chart.
 
 ## Testing
 

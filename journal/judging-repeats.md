@@ -84,6 +84,14 @@ Now the digest is of the values that were sent, before defaults, and of whether 
 A scan of files already says which rows have a value of their own, so a labelled load's query carries those booleans to the conversion, and is hashed there.
 `berth load` fills in the defaults that lines of JSON lack, and marks them (`FILLED`). A COPY for each set of keys would have needed no option, but loses the order of upserts, or else takes a statement for each line.
 
+A value's hash was mixed with its column's position, so a copy of the table that closed the gap of a dropped column hid the repeat. By name, a rename would have. Now the digest does not say which column has which value, and has floats as `REAL`.
+Both can only refuse more, and only for a role that sends another's label and values.
+
+## A single table's restore
+
+A label from before the upgrade names only the tables that were loaded under it. We left it behind if that was one other table, and so a staged job, which loads one table and inserts into the restored one, was stored twice.
+Now all come along but those of parts. The price is `42710` for the repeat of another table's load on the new cluster.
+
 ## After an accepted loss
 
 A listed table may have rows whose labels are gone, so no label is known to be new. It refuses them all until `ALTER TABLE ... ALLOW LABELS`.
