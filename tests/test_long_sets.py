@@ -2,7 +2,8 @@
 
 import pytest
 
-from cluster import Cluster, settings
+from cluster import Cluster, ask, settings
+from known_bugs import expect, known_bug
 
 ROWS = 1_000_000
 VALUES = {
@@ -46,3 +47,13 @@ def test_a_distinct_count_of_rows_that_the_planner_took_for_few(session, value):
 def test_a_distinct_count_in_grouping_sets(session):
     sql = "SELECT label, count(DISTINCT id), count(*) FROM t GROUP BY ROLLUP (1) ORDER BY 2 DESC LIMIT 2"
     assert session.execute(sql).fetchall() == [(None, ROWS, ROWS), (1, 900_000, 900_000)]
+
+
+@known_bug("only a count spills one group's set")
+@pytest.mark.parametrize("call", ["sum(DISTINCT id)", "avg(DISTINCT id)"])
+def test_a_distinct_sum_where_one_group_has_most_values(session, call):
+    found = ask(session, f"SELECT label, {call}, max(n * 2) FROM t GROUP BY 1 ORDER BY label LIMIT 1 OFFSET 1")
+    expect(found != "53200")
+    assert found == ask(
+        session, f"SELECT label, {call.replace('DISTINCT', '')}, max(n * 2) FROM t WHERE label = 1 GROUP BY 1"
+    )
