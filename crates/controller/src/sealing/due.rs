@@ -2,9 +2,11 @@
 //!
 //! A table's fed buckets are sealed together, at its *beats*, so that they cost the catalog two changes. Tables beat at
 //! different moments, so that the workers' load is even.
+//!
+//! Every coordinator follows the tails, and has the same beats. So one that takes the lead begins no wait anew.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use berth_catalog::{Change, SealState, Snapshot};
 use berth_types::{Bucket, BucketState, Head, ReplicaKey, TableId, TableState};
@@ -49,6 +51,8 @@ struct TableTails {
 struct Tail {
     bucket: Bucket,
     head: Head,
+    /// Of the seal that it follows. One that does not lead may never see the next under way.
+    generation: u32,
     grown_rounds: u32,
     since: Instant,
     /// When it is due for another reason than its age.
@@ -61,6 +65,19 @@ pub(super) fn changed_tables(seen: &mut Snapshot, snapshot: &Snapshot) -> Vec<Ta
 }
 
 impl Tails {
+    /// With beats that count from 1970. Both times are now.
+    pub fn by_the_clock(config: &Config, now: Instant, clock: SystemTime) -> Tails {
+        let since_1970 = clock.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        let since_beat = since_1970 % (config.seal_after / BEATS).as_nanos().max(1);
+        Tails { origin: now.checked_sub(Duration::from_nanos(since_beat as u64)), ..Tails::default() }
+    }
+
+    pub fn follow(&mut self, snapshot: &Snapshot, config: &Config, now: Instant) {
+        for table in changed_tables(&mut self.seen, snapshot) {
+            self.review(snapshot, table, config, now);
+        }
+    }
+
     /// The buckets that are due, by table. A seal that `is_stalled` is not begun, and takes no other's place.
     pub fn due(
         &mut self,
@@ -69,9 +86,7 @@ impl Tails {
         is_stalled: impl Fn(ReplicaKey) -> bool,
         now: Instant,
     ) -> Vec<(TableId, Vec<Bucket>)> {
-        for table in changed_tables(&mut self.seen, snapshot) {
-            self.review(snapshot, table, config, now);
-        }
+        self.follow(snapshot, config, now);
         let under_way = self
             .tables
             .iter()
@@ -124,8 +139,9 @@ impl Tails {
             if seal.seals().next_base.is_some() {
                 own.under_way.push(bucket);
             } else if head != seal.seals().base || seal.owes_purge {
-                let mut tail =
-                    known.unwrap_or(Tail { bucket, head, grown_rounds: 1, since: now, urgent_at: None });
+                let generation = seal.seals().generation;
+                let new = Tail { bucket, head, generation, grown_rounds: 1, since: now, urgent_at: None };
+                let mut tail = known.filter(|tail| tail.generation == generation).unwrap_or(new);
                 tail.grown_rounds += u32::from(std::mem::replace(&mut tail.head, head) != head);
                 if seal.owes_purge || is_large(contents, &seal, config) {
                     tail.urgent_at = Some(tail.urgent_at.map_or(now, |at| at.min(now)));

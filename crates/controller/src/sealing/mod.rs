@@ -8,7 +8,7 @@ mod progress;
 #[cfg(test)]
 mod simulation;
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use berth_catalog::Snapshot;
 use berth_protocol::data::Addressee;
@@ -33,12 +33,13 @@ impl Controller {
     }
 
     pub(crate) async fn seal_buckets(&self) {
-        let (mut tails, mut progress) = (Tails::default(), Progress::default());
+        let mut tails = Tails::by_the_clock(&self.config, Instant::now(), SystemTime::now());
+        let mut progress = Progress::default();
         loop {
             sleep(ROUND_EVERY).await;
-            if self.is_leader()
-                && let Err(error) = self.seal_once(&mut tails, &mut progress).await
-            {
+            if !self.is_leader() {
+                tails.follow(&self.catalog.cached(), &self.config, Instant::now());
+            } else if let Err(error) = self.seal_once(&mut tails, &mut progress).await {
                 tracing::debug!(%error, "sealing must wait");
             }
         }

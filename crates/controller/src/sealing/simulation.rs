@@ -178,6 +178,36 @@ fn by_default_a_steady_feed_is_sealed_once_a_minute() {
 }
 
 #[test]
+fn a_new_leader_seals_a_feed_when_the_old_one_would_have() {
+    // The rounds in which the fed table's seals began.
+    let sealed_in = |dies_in: u32| {
+        let mut world = World::new(Config::default(), 0, 0.0, None);
+        let start = (world.now, SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_007));
+        let started = |config: &Config, after| Tails::by_the_clock(config, start.0 + after, start.1 + after);
+        world.leader.0 = started(&world.config, Duration::ZERO);
+        let (mut standby, mut rounds) = (started(&world.config, Duration::from_secs(23)), Vec::new());
+        for round in 0..600 {
+            if round == dies_in {
+                world.leader.0 = std::mem::take(&mut standby);
+            }
+            let begun = world.rows_at_base.get(&0).copied();
+            world.round();
+            rounds.extend((world.rows_at_base.get(&0).copied() != begun).then_some(round));
+            // Its view is coarse, and may skip a whole seal.
+            if round % 7 == 0 && round < dies_in {
+                standby.follow(&world.snapshot, &world.config, world.now);
+            }
+        }
+        rounds
+    };
+    let undisturbed = sealed_in(u32::MAX);
+    assert_eq!(undisturbed.len(), 5);
+    for dies_in in (230..370).step_by(10) {
+        assert_eq!(sealed_in(dies_in), undisturbed, "it died in round {dies_in}");
+    }
+}
+
+#[test]
 fn by_default_a_few_commits_wait_for_an_hour() {
     let mut world = World::new(Config::default(), 0, 0.0, None);
     for minutes in 0..=60 {
