@@ -13,6 +13,7 @@
 //!
 //! Invariant: a form decides only speed. Any column may come in any form, and in another from one chunk to the next.
 
+mod ahead;
 pub mod bits;
 mod calendar;
 mod chunk;
@@ -24,6 +25,7 @@ mod numbers;
 mod offsets;
 mod simd;
 
+pub use ahead::Ahead;
 pub use calendar::Calendar;
 pub use chunk::Chunk;
 pub use coded::Coded;

@@ -99,7 +99,7 @@ impl Since {
     pub fn gone(&self, summary: &Summary, files: &[File]) -> Slice {
         let own = |(at, count, history): &(usize, u32, History)| {
             let file = &files[*at];
-            let parts = summary.part(self.0, file).only(history.rows(*count, file.deleted_rows).collect());
+            let parts = summary.part(self.0, file).only(history.bitmap(*count, file.deleted_rows));
             parts.into_iter().map(|part| (file.bucket, part))
         };
         Slice::of(self.1.iter().flat_map(own))
@@ -109,7 +109,7 @@ impl Since {
     pub fn before(&self, summary: &Summary, files: &[File]) -> Slice {
         let mut parts = summary.parts(self.0, files);
         for (at, count, history) in &self.1 {
-            parts[*at].1 = parts[*at].1.with_deleted(history.rows(0, *count).collect());
+            parts[*at].1 = parts[*at].1.with_deleted(history.bitmap(0, *count));
         }
         Slice::of(parts)
     }
@@ -173,14 +173,22 @@ impl History {
         self.split().1[start as usize..end as usize].iter().map(|word| u32::from_le_bytes(*word))
     }
 
+    fn bitmap(&self, start: u32, end: u32) -> RoaringBitmap {
+        let mut rows = Vec::from_iter(self.rows(start, end));
+        rows.sort_unstable();
+        RoaringBitmap::from_sorted_iter(rows).expect("no row is deleted twice")
+    }
+
     /// With a mark for `deleted`. That may be of an older version, or of a transaction that will be rolled back. So its rows
     /// move to the front, and a mark goes unless one of the two has all the rows of the other.
-    fn with(&self, mut deleted: RoaringBitmap, digest: u64) -> History {
+    fn with(&self, deleted: RoaringBitmap, digest: u64) -> History {
         let ((marks, rows), count) = (self.split(), deleted.len() as u32);
         let (mut among, mut others) = (Vec::with_capacity(count as usize), Vec::new());
         let (mut before_any_other, mut after_all_among) = (0, 0);
+        let (mut new, mut is_known) = (Vec::from_iter(deleted), vec![false; count as usize]);
         for (end, row) in (1..).zip(self.rows(0, rows.len() as u32)) {
-            if deleted.contains(row) {
+            if let Ok(at) = new.binary_search(&row) {
+                is_known[at] = true;
                 among.push(row);
                 before_any_other = if others.is_empty() { end } else { before_any_other };
                 after_all_among = end;
@@ -188,10 +196,9 @@ impl History {
                 others.push(row);
             }
         }
-        let mut known = among.clone();
-        known.sort_unstable();
-        deleted -= RoaringBitmap::from_sorted_iter(known).expect("no row is deleted twice");
-        let holds = |mark: u32| mark <= before_any_other || deleted.is_empty() && mark >= after_all_among;
+        let mut is_known = is_known.into_iter();
+        new.retain(|_| is_known.next() == Some(false));
+        let holds = |mark: u32| mark <= before_any_other || new.is_empty() && mark >= after_all_among;
         let mut marks = Vec::from_iter(marks.iter().map(|mark| mark.map(u32::from_le_bytes)));
         marks.retain(|mark| mark[0] != count && holds(mark[0]));
         if marks.len() >= MARKS_MAX {
@@ -206,7 +213,7 @@ impl History {
             [count, digest as u32, (digest >> 32) as u32],
         );
         let words = [marks.len() as u32].into_iter().chain(marks.into_flattened());
-        let words = Vec::from_iter(words.chain(among).chain(deleted).chain(others).map(u32::to_le_bytes));
+        let words = Vec::from_iter(words.chain(among).chain(new).chain(others).map(u32::to_le_bytes));
         History(Bytes::copy_from_slice(words.as_flattened()))
     }
 }

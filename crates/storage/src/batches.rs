@@ -8,7 +8,7 @@ use std::mem::{replace, take};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use berth_columns::{Chunk, Column, Grain};
+use berth_columns::{Ahead, Chunk, Column, Grain};
 use berth_types::{ColumnType, Error, Result};
 
 use crate::decoded::{Values, presence_of};
@@ -175,9 +175,10 @@ impl Batches {
         }
     }
 
+    /// The `next` row group is fetched meanwhile.
     pub fn push(
         &mut self,
-        selected: &mut Selected,
+        (selected, next): (&mut Selected, Option<&Selected>),
         directory: Option<&Directory>,
         picks: &mut Vec<u32>,
         tally: &mut Tally,
@@ -203,7 +204,7 @@ impl Batches {
         let may_be_alone =
             self.gives_stored_forms && count >= OWN_CHUNK_ROWS_MIN && text_bytes <= BATCH_TEXT_BYTES;
         if !may_be_alone || !self.outputs.iter().any(is_spoiled) {
-            self.join(columns, directory, Taken::of(rows, picks), *is_exact);
+            self.join((columns, next), directory, Taken::of(rows, picks), *is_exact);
             return Ok(());
         }
         let column = |output: &Output| match output.stand_in_among(columns, directory) {
@@ -222,7 +223,13 @@ impl Batches {
         Ok(())
     }
 
-    fn join(&mut self, columns: &Columns, directory: Option<&Directory>, mut rows: Taken, is_exact: bool) {
+    fn join(
+        &mut self,
+        (columns, next): (&Columns, Option<&Selected>),
+        directory: Option<&Directory>,
+        mut rows: Taken,
+        is_exact: bool,
+    ) {
         let has_days = |it: &Output| {
             columns.find(it.column).and_then(|own| own.days_for(it.grain, rows.len())).is_some()
         };
@@ -252,7 +259,9 @@ impl Batches {
                     if replace(&mut first, values.rows.start) != first {
                         own = now.counted_from(first, &mut picks);
                     }
-                    joining.push((values, stand_in), &own, joined.rows, self.rows_hint);
+                    let ahead =
+                        next.map_or(Ahead::NONE, |it| it.columns.get(output.wanted()).ahead(&it.rows));
+                    joining.push((values, stand_in), (&own, ahead), joined.rows, self.rows_hint);
                     text_bytes += joining.text_bytes();
                 }
                 (joined.rows, joined.text_bytes) = (joined.rows + now.len(), text_bytes);

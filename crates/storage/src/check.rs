@@ -5,7 +5,7 @@ use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use arrow::array::StringViewArray;
-use berth_columns::{bits, lanes};
+use berth_columns::{Ahead, bits, lanes};
 use berth_types::{
     Bucket, ColumnRange, ColumnType, Condition, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes,
 };
@@ -185,6 +185,15 @@ impl Check {
         }
     }
 
+    /// What it will read of another row group.
+    #[inline]
+    pub fn ahead(&self, columns: &Columns, rows: &Selection) -> Ahead {
+        match self.passes {
+            Passes::Nulls(_) => Ahead::NONE,
+            _ => columns.get(self.column).ahead(rows),
+        }
+    }
+
     /// Whether its zone shows that every row of `chunk` passes.
     pub fn keeps_all(&self, chunk: &Chunk) -> bool {
         match &self.passes {
@@ -313,5 +322,5 @@ fn and_in_order(mask: &mut [u64], truths: Vec<u64>) {
     let (mut dense, mut spread) = (vec![0u8; 64 * packed.len()], vec![0; 64 * mask.len()]);
     lanes::unpack(packed.as_flattened(), 1, &mut dense);
     lanes::spread(&dense, mask, &mut spread);
-    and_compared(mask, &spread, |truth| *truth != 0);
+    and_compared(mask, &spread, Ahead::NONE, |truth| *truth != 0);
 }

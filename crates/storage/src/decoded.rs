@@ -7,11 +7,12 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
 use arrow::util::bit_chunk_iterator::{BitChunks, UnalignedBitChunk};
 use arrow::util::bit_util::get_bit;
+use berth_columns::Ahead;
 use berth_types::{ColumnType, fingerprint, text_hash};
 
 use crate::dictionary::Dictionary;
 use crate::prefetch::{prefetch, prefetch_rows};
-use crate::select::Rows;
+use crate::select::{Rows, Selection};
 
 /// Far above any position in a table.
 const PRESENCE: usize = 1 << 31;
@@ -292,6 +293,19 @@ impl Decoded {
                 self.prefetch_nulls(rows);
             }
             _ => self.prefetch_keys(rows),
+        }
+    }
+
+    /// Its numbers or codes, if a loop will go through all of the run of `rows`. It is a whole column.
+    #[inline]
+    pub fn ahead(&self, rows: &Selection) -> Ahead {
+        match &self.values {
+            Values::Numbers { offsets, .. } | Values::Text { codes: Some(offsets), .. }
+                if rows.is_dense() =>
+            {
+                each_width!(offsets, all => all.get(rows.run()).map_or(Ahead::NONE, Ahead::of))
+            }
+            _ => Ahead::NONE,
         }
     }
 

@@ -218,6 +218,14 @@ impl Deleted {
         self.digest = self.digest.wrapping_add(mix(row.into()));
     }
 
+    /// Brings the recent rows around `row` into the processor's cache. They lie behind five pointers, which no prefetch
+    /// can follow. But a short loop over many bitmaps waits for all of them at once.
+    #[inline]
+    pub fn warm(&self, row: u32) {
+        let block = self.blocks.get((row / BLOCK_ROWS) as usize).and_then(Option::as_ref);
+        std::hint::black_box(block.and_then(|block| block.min()));
+    }
+
     /// Takes the deleted rows out of a selection from the row group that begins at `first_row`.
     pub fn filter(&self, bitmaps: &Bitmaps, first_row: u32, selection: &mut Selection, picks: &mut Vec<u32>) {
         let run = selection.run();
@@ -230,20 +238,21 @@ impl Deleted {
         if selection.len() <= UNCOUNTED_ROWS_MAX {
             return selection.keep(picks, is_live);
         }
+        let clear = |mask: &mut [u64]| {
+            for rows in &around {
+                let offsets = rows.range(range.clone()).map(|row| row.wrapping_sub(range.start) as usize);
+                offsets.for_each(|offset| mask[offset / 64] &= !(1 << (offset % 64)))
+            }
+        };
+        if selection.is_dense() {
+            return selection.keep_masked(picks, |_, mask| clear(mask));
+        }
         let count = around.iter().map(|rows| rows.range_cardinality(range.clone())).sum::<u64>() as usize;
         if count == 0 {
             return;
         }
         if selection.len() < count / 4 {
             return selection.keep(picks, is_live);
-        }
-        let clear = |mask: &mut [u64]| {
-            let rows = around.iter().flat_map(|rows| rows.range(range.clone()));
-            let offsets = rows.map(|row| row.wrapping_sub(range.start) as usize);
-            offsets.for_each(|offset| mask[offset / 64] &= !(1 << (offset % 64)))
-        };
-        if selection.is_dense() {
-            return selection.keep_masked(picks, |_, mask| clear(mask));
         }
         let mut live: SmallVec<[u64; 8]> = smallvec![u64::MAX; run.len().div_ceil(64)];
         clear(&mut live);

@@ -49,7 +49,7 @@ pub(crate) fn among(
     rows: &mut Selection,
     picks: &mut Vec<u32>,
 ) {
-    let may_hold = keys.tester();
+    let (may_hold, ahead) = (keys.tester(), rows.ahead);
     match &column.values {
         &Values::Numbers { base, ref offsets } => each_width!(offsets, offsets => {
             let step = base.checked_sub(keys.least()).and_then(|step| i32::try_from(step).ok());
@@ -60,7 +60,7 @@ pub(crate) fn among(
                     return among_few(few, base, offsets, rows, picks);
                 }
                 _ if let Some((bits, step)) = bitmap => {
-                    rows.keep_masked(picks, |run, mask| lanes::keep_members(&offsets[run], step, bits, mask))
+                    rows.keep_masked(picks, |run, mask| lanes::keep_members(&offsets[run], step, bits, mask, ahead))
                 }
                 _ => rows.keep_compared(picks, offsets, move |offset| may_hold(number(base, *offset))),
             }
@@ -158,11 +158,12 @@ pub(crate) fn not_cut_off(
 fn among_few<T: Width>(keys: &[i64], base: i64, offsets: &[T], rows: &mut Selection, picks: &mut Vec<u32>) {
     let fitting = keys.iter().filter(|key| **key >= base && key.abs_diff(base) <= T::MAX.wide());
     let keys: SmallVec<[T; COMPARED_KEYS_MAX]> = fitting.map(|key| T::of(key.abs_diff(base))).collect();
-    let keys = &keys[..];
+    let (keys, ahead) = (&keys[..], rows.ahead);
     rows.keep_masked(picks, |run, mask| {
         and_tested(
             mask,
             &offsets[run],
+            ahead,
             #[inline(always)]
             move |offsets, truths| {
                 for key in keys {
@@ -228,7 +229,8 @@ fn by_code<T: Width>(
         0 => *rows = Selection::of(0..0),
         count if count == entries => {}
         _ if rows.is_dense() => {
-            rows.keep_masked(picks, |run, mask| lanes::keep_members(&codes[run], 0, passing, mask))
+            let ahead = rows.ahead;
+            rows.keep_masked(picks, |run, mask| lanes::keep_members(&codes[run], 0, passing, mask, ahead))
         }
         _ => rows
             .keep(picks, |row| passing[codes[row].wide() as usize / 64] >> (codes[row].wide() % 64) & 1 == 1),

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::ops::Range;
 
 pub(crate) use berth_columns::bits::{count_ones, list};
-use berth_columns::simd;
+use berth_columns::{Ahead, simd};
 
 /// A mask of fewer rows is not worth its allocation.
 const MASKED_ROWS_MIN: usize = 256;
@@ -28,6 +28,8 @@ pub(crate) struct Selection {
     picked: Option<Range<usize>>,
     /// With how many rows it has.
     masked: Option<(Box<[u64]>, usize)>,
+    /// For the next check to fetch, if that goes through all of its run.
+    pub ahead: Ahead,
 }
 
 impl<'a> Rows<'a> {
@@ -88,7 +90,7 @@ impl<'a> Rows<'a> {
 
 impl Selection {
     pub fn of(run: Range<usize>) -> Selection {
-        Selection { run, picked: None, masked: None }
+        Selection { run, picked: None, masked: None, ahead: Ahead::NONE }
     }
 
     /// Of the rows that `pick` appends to `picks`, in order, out of `run`.
@@ -99,7 +101,7 @@ impl Selection {
             picks.truncate(start);
             return Selection::of(run);
         }
-        Selection { run, picked: Some(start..picks.len()), masked: None }
+        Selection { run, picked: Some(start..picks.len()), masked: None, ahead: Ahead::NONE }
     }
 
     /// All its rows lie in this.
@@ -180,7 +182,8 @@ impl Selection {
             return self.keep(picks, |row| passes(&items[row]));
         }
         if self.is_dense() {
-            return self.keep_masked(picks, |run, mask| and_compared(mask, &items[run], passes));
+            let ahead = self.ahead;
+            return self.keep_masked(picks, |run, mask| and_compared(mask, &items[run], ahead, passes));
         }
         let run = self.run.clone();
         *self = Selection::picked(run.clone(), picks, |picks| pick(run.start, &items[run], passes, picks));
@@ -227,10 +230,16 @@ pub(crate) fn pick<T>(first: usize, items: &[T], passes: impl Fn(&T) -> bool, pi
 
 /// Clears the bits of the `items` that do not pass.
 #[inline(always)]
-pub(crate) fn and_compared<T>(mask: &mut [u64], items: &[T], passes: impl Fn(&T) -> bool + Copy) {
+pub(crate) fn and_compared<T>(
+    mask: &mut [u64],
+    items: &[T],
+    ahead: Ahead,
+    passes: impl Fn(&T) -> bool + Copy,
+) {
     and_tested(
         mask,
         items,
+        ahead,
         #[inline(always)]
         move |items, truths| {
             for (truth, item) in truths.iter_mut().zip(items) {
@@ -242,10 +251,16 @@ pub(crate) fn and_compared<T>(mask: &mut [u64], items: &[T], passes: impl Fn(&T)
 
 /// The same. `test` is given up to 64 items, and sets a byte to 1 for each that passes.
 #[inline(always)]
-pub(crate) fn and_tested<T>(mask: &mut [u64], items: &[T], test: impl Fn(&[T], &mut [u8; 64]) + Copy) {
+pub(crate) fn and_tested<T>(
+    mask: &mut [u64],
+    items: &[T],
+    ahead: Ahead,
+    test: impl Fn(&[T], &mut [u8; 64]) + Copy,
+) {
     simd!({
-        let (test, (whole, rest)) = (test, items.as_chunks::<64>());
+        let (test, mut ahead, (whole, rest)) = (test, ahead, items.as_chunks::<64>());
         for (word, items) in mask.iter_mut().zip(whole) {
+            ahead.fetch_64::<T>();
             let mut truths = [0; 64];
             test(items, &mut truths);
             *word &= word_of(&truths);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::NullBuffer;
-use berth_columns::{Width, lanes};
+use berth_columns::{Ahead, Width, lanes};
 
 use crate::decoded::Nulls;
 use crate::select::{Rows, Selection, count_ones, list};
@@ -102,14 +102,22 @@ impl<'a> Taken<'a> {
     }
 
     /// Appends its rows of `all` to `out`, and returns them there.
-    pub fn append<'b, T: Width>(&self, all: &[T], out: &'b mut Vec<T>) -> &'b mut [T] {
+    pub fn append<'b, T: Width>(&self, all: &[T], out: &'b mut Vec<T>, mut ahead: Ahead) -> &'b mut [T] {
         let start = out.len();
         match self {
-            Taken::Rows(Rows::Run(run)) => out.extend_from_slice(&all[run.clone()]),
+            Taken::Rows(Rows::Run(run)) => {
+                let (whole, rest) = all[run.clone()].as_chunks::<64>();
+                out.reserve(run.len());
+                for values in whole {
+                    ahead.fetch_64::<T>();
+                    out.extend_from_slice(values);
+                }
+                out.extend_from_slice(rest)
+            }
             Taken::Rows(Rows::Picked(picked)) => out.extend(picked.iter().map(move |row| all[*row as usize])),
             Taken::Masked { run, mask, count } => {
                 out.resize(start + count, T::default());
-                lanes::compress(&all[run.clone()], mask, &mut out[start..]);
+                lanes::compress(&all[run.clone()], mask, &mut out[start..], ahead);
             }
         }
         &mut out[start..]
@@ -117,7 +125,7 @@ impl<'a> Taken<'a> {
 
     pub fn values<T: Width>(&self, all: &[T]) -> Vec<T> {
         let mut own = Vec::with_capacity(self.len());
-        self.append(all, &mut own);
+        self.append(all, &mut own, Ahead::NONE);
         own
     }
 

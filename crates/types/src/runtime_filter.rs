@@ -313,13 +313,14 @@ impl KeySet {
     /// Those, if they are integers that are hashed to `buckets`: each once, after its bucket, ascending.
     pub fn by_bucket(&self, buckets: u32) -> Option<Vec<(Bucket, i64)>> {
         let mut keys = self.listed()?.to_vec();
+        keys.sort_unstable();
         keys.dedup();
         let hashes = hash::rows(&[Arc::new(Int64Array::from(keys.clone()))], keys.len()).ok()?;
-        let mut found = Vec::from_iter(hashes.into_iter().map(|each| hash::bucket(each, buckets)).zip(keys));
-        // Keys mostly come in order within each bucket, and this sort merges such runs.
-        found.sort();
-        found.dedup();
-        Some(found)
+        // Single words are sorted several times as fast as pairs.
+        let word = |(at, each): (u64, _)| u64::from(hash::bucket(each, buckets)) << 32 | at;
+        let mut found = Vec::from_iter((0..).zip(hashes).map(word));
+        found.sort_unstable();
+        Some(found.into_iter().map(|word| ((word >> 32) as Bucket, keys[word as u32 as usize])).collect())
     }
 
     pub fn least(&self) -> i64 {

@@ -6,7 +6,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::Width;
+use crate::{Ahead, Width};
 
 use super::portable::{self, POSITIONS_IN_BYTE};
 
@@ -97,8 +97,9 @@ pub fn spread<T: Width>(mut values: &[T], mut mask: &[u64], mut out: &mut [T]) {
 }
 
 #[target_feature(enable = "avx2,popcnt")]
-pub fn compress<T: Width>(mut values: &[T], mut mask: &[u64], mut out: &mut [T]) {
+pub fn compress<T: Width>(mut values: &[T], mut mask: &[u64], mut out: &mut [T], mut ahead: Ahead) {
     while size_of::<T>() < 8 && values.len() >= 64 && out.len() >= 64 {
+        ahead.fetch_64::<T>();
         for byte in mask.split_off_first().expect("it has all rows").to_le_bytes() {
             let eight = load(values.split_off(..8).expect("it has 64"));
             // The next one overwrites what is too much.
@@ -106,12 +107,12 @@ pub fn compress<T: Width>(mut values: &[T], mut mask: &[u64], mut out: &mut [T])
             out = &mut out[byte.count_ones() as usize..];
         }
     }
-    portable::compress(values, mask, out)
+    portable::compress(values, mask, out, ahead)
 }
 
 #[target_feature(enable = "avx2")]
-pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]) {
-    portable::keep_members(values, step, bits, mask)
+pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64], ahead: Ahead) {
+    portable::keep_members(values, step, bits, mask, ahead)
 }
 
 #[target_feature(enable = "avx2,popcnt")]

@@ -13,7 +13,7 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use crate::Width;
+use crate::{Ahead, Width};
 
 use super::portable;
 
@@ -186,9 +186,10 @@ pub fn spread<T: Width>(mut values: &[T], mask: &[u64], out: &mut [T]) {
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
-pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
+pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T], mut ahead: Ahead) {
     let mut row = 0;
     for values in values.chunks(VECTOR_BYTES / size_of::<T>()) {
+        ahead.fetch_line();
         let rows = next_bits::<T>(mask, &mut row);
         let kept = by_lane!(
             T: _mm512_maskz_compress_epi8 _mm512_maskz_compress_epi16 _mm512_maskz_compress_epi32
@@ -202,14 +203,15 @@ pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
-pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]) {
+pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64], mut ahead: Ahead) {
     if size_of::<T>() == 8 {
-        return portable::keep_members(values, step, bits, mask);
+        return portable::keep_members(values, step, bits, mask, ahead);
     }
     if size_of::<T>() == 1 {
         let window = window(bits, step);
         let bit_of = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
         for (word, values) in mask.iter_mut().zip(values.chunks(VECTOR_BYTES)) {
+            ahead.fetch_line();
             let (values, low) = (load(values), |all, bits| _mm512_and_si512(all, _mm512_set1_epi8(bits)));
             let bytes = _mm512_permutexvar_epi8(low(_mm512_srli_epi16::<3>(values), 31), load(&window));
             *word = _mm512_mask_test_epi8_mask(*word, bytes, _mm512_shuffle_epi8(bit_of, low(values, 7)));
@@ -219,7 +221,7 @@ pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut 
     // A short bitmap lies in registers, where to look sixteen words up takes an instruction for each 1,024 bits.
     let vectors: [__m512i; 4] = std::array::from_fn(|at| load(bits.get(8 * at..).unwrap_or_default()));
     let in_two = |at: usize, places| _mm512_permutex2var_epi32(vectors[at], places, vectors[at + 1]);
-    let each = (values, step, 64 * bits.len(), mask);
+    let each = (values, step, 64 * bits.len(), mask, ahead);
     match bits.len() {
         ..=16 => keep_members_by(each, |_, places| in_two(0, places)),
         17..=32 => keep_members_by(each, |_, places| {
@@ -246,7 +248,7 @@ fn window(bits: &[u64], first: i32) -> [u64; 4] {
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
 fn keep_members_by<T: Width>(
-    (values, step, bits, mask): (&[T], i32, usize, &mut [u64]),
+    (values, step, bits, mask, mut ahead): (&[T], i32, usize, &mut [u64], Ahead),
     words: impl Fn(__mmask16, __m512i) -> __m512i,
 ) {
     // Compared before the step is added, since that may wrap.
@@ -262,6 +264,7 @@ fn keep_members_by<T: Width>(
     };
     let (whole, rest) = values.as_chunks::<64>();
     for (word, values) in mask.iter_mut().zip(whole) {
+        ahead.fetch_64::<T>();
         let mut kept = 0;
         for at in [0, 16, 32, 48] {
             kept |= sixteen(&values[at..][..16], (*word >> at) as u16) << at;

@@ -13,7 +13,7 @@ mod portable;
 use arrow::array::BooleanBufferBuilder;
 
 pub(crate) use self::portable::test_word;
-use crate::Width;
+use crate::{Ahead, Width};
 
 macro_rules! dispatch {
     ($($(#[$doc:meta])* fn $name:ident($($argument:ident: $kind:ty),*) $(-> $result:ty)?;)*) => {$(
@@ -60,9 +60,9 @@ dispatch! {
     /// Puts `values` at the rows of a mask. The other rows of `out` are zero, and stay so.
     fn spread(values: &[T], mask: &[u64], out: &mut [T]);
     /// Fills `out` with the `values` at the rows of a mask.
-    fn compress(values: &[T], mask: &[u64], out: &mut [T]);
+    fn compress(values: &[T], mask: &[u64], out: &mut [T], ahead: Ahead);
     /// Clears the rows of a mask whose `values`, plus `step`, are not the positions of set `bits`. Those are under 2^31.
-    fn keep_members(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]);
+    fn keep_members(values: &[T], step: i32, bits: &[u64], mask: &mut [u64], ahead: Ahead);
     /// Fills `out` with the rows of a mask, counted from `first`.
     fn list(mask: &[u64], first: T, out: &mut [T]);
 }
@@ -72,24 +72,37 @@ pub use portable::spread as spread_any;
 /// The `values` at the `count` rows of a mask.
 pub fn compressed<T: Width>(values: &[T], mask: &[u64], count: usize) -> Vec<T> {
     let mut kept = vec![T::default(); count];
-    compress(values, mask, &mut kept);
+    compress(values, mask, &mut kept, Ahead::NONE);
     kept
 }
 
 /// Appends to `out` the bits of `words` that are at the rows of a mask.
 #[inline]
-#[allow(unsafe_code)]
 pub fn compress_bits(words: impl Iterator<Item = u64>, mask: &[u64], out: &mut BooleanBufferBuilder) {
-    for (word, mask) in words.zip(mask) {
-        let kept = match word | !mask {
-            u64::MAX => u64::MAX,
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: the processor has that instruction.
-            _ if is_x86_feature_detected!("bmi2") => unsafe { std::arch::x86_64::_pext_u64(word, *mask) },
-            _ => portable::compress_word(word, *mask),
-        };
-        out.append_word(kept, mask.count_ones() as usize);
+    // The builder takes a word a byte at a time, so it is given all at once.
+    let (mut kept, mut count) = (vec![[0; 8]; mask.len() + 1], 0usize);
+    crate::simd!({
+        let mut last = 0;
+        for (word, mask) in words.zip(mask) {
+            let both = u128::from(last) | u128::from(compress_word(word, *mask)) << (count % 64);
+            let (at, end) = (count / 64, count.wrapping_add(mask.count_ones() as usize));
+            last = if end / 64 == at { both as u64 } else { (both >> 64) as u64 };
+            (kept[at], kept[end / 64], count) = ((both as u64).to_le_bytes(), last.to_le_bytes(), end);
+        }
+    });
+    out.append_packed_range(0..count, kept.as_flattened());
+}
+
+/// The bits of `word` that `mask` has, side by side. The others are clear.
+#[inline(always)]
+#[allow(unsafe_code)]
+fn compress_word(word: u64, mask: u64) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("bmi2") {
+        // SAFETY: the processor has that instruction.
+        return unsafe { std::arch::x86_64::_pext_u64(word, mask) };
     }
+    portable::compress_word(word, mask) & !u64::MAX.unbounded_shl(mask.count_ones())
 }
 
 #[cfg(test)]
@@ -147,7 +160,7 @@ mod tests {
             let dense = Vec::from_iter(rows.iter().map(|row| values[*row]));
             for compress in compress::versions::<T>() {
                 let mut out = zeros(rows.len());
-                compress(&values, &mask, &mut out);
+                compress(&values, &mask, &mut out, Ahead::of(&bytes));
                 assert_eq!(out, dense);
             }
             let (word, mut kept) = (random.random::<u64>(), BooleanBufferBuilder::new(0));
@@ -156,6 +169,12 @@ mod tests {
                 let bits = [kept.get_bit(at).into(), portable::compress_word(word, mask[0]) >> at & 1];
                 assert_eq!(bits, [word >> row & 1; 2]);
             }
+            let words = Vec::from_iter(mask.iter().map(|_| random.random::<u64>()));
+            kept.truncate(kept.len().min(usize::from(width)));
+            let before = kept.len();
+            compress_bits(words.iter().copied(), &mask, &mut kept);
+            let bits = (before..kept.len()).map(|at| kept.get_bit(at));
+            assert!(bits.eq(rows.iter().map(|row| words[row / 64] >> (row % 64) & 1 == 1)));
             for list in list::versions::<T>() {
                 let mut out = zeros(rows.len());
                 list(&mask, first, &mut out);
@@ -170,7 +189,7 @@ mod tests {
             let step = [0, random.random_range(-300..300), random.random()][random.random_range(0..3)];
             for keep_members in keep_members::versions::<T>() {
                 let mut kept = mask.clone();
-                keep_members(&values, step, &bits, &mut kept);
+                keep_members(&values, step, &bits, &mut kept, Ahead::of(&bytes));
                 for (row, value) in values.iter().enumerate() {
                     let place =
                         usize::try_from(i128::from(value.wide()) + i128::from(step)).unwrap_or(usize::MAX);

@@ -1,6 +1,6 @@
 //! For any processor.
 
-use crate::Width;
+use crate::{Ahead, Width};
 
 /// For each byte, the positions of its bits.
 pub static POSITIONS_IN_BYTE: [[u8; 8]; 256] = {
@@ -52,8 +52,9 @@ pub fn spread<T: Copy>(mut values: &[T], mask: &[u64], out: &mut [T]) {
     }
 }
 
-pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
+pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T], mut ahead: Ahead) {
     for (values, &(mut word)) in values.chunks(64).zip(mask) {
+        ahead.fetch_64::<T>();
         let out = out.split_off_mut(..word.count_ones() as usize).expect("each row has a place");
         if word == u64::MAX {
             out.copy_from_slice(values);
@@ -68,13 +69,14 @@ pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
 
 /// It is vectorised where it is inlined.
 #[inline(always)]
-pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64]) {
+pub fn keep_members<T: Width>(values: &[T], step: i32, bits: &[u64], mask: &mut [u64], mut ahead: Ahead) {
     let (last, end) = (bits.len().checked_sub(1).expect("it has bits"), 64 * bits.len() as u64);
     let is_member = move |value: T| {
         let place = value.wide().min(1 << 32).wrapping_add_signed(step.into());
         (place < end) & (bits[(place as usize / 64).min(last)] >> (place % 64) & 1 == 1)
     };
     for (word, values) in mask.iter_mut().zip(values.chunks(64)) {
+        ahead.fetch_64::<T>();
         *word &= test_word(values, is_member);
     }
 }

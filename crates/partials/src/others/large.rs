@@ -235,7 +235,7 @@ impl Large {
         };
         let all = rows::integers(column).into_iter().zip(0..);
         let mut keys = Vec::from_iter(all.filter(|(_, row)| column.is_valid(*row as usize)));
-        keys.sort_unstable();
+        keys.sort_unstable_by_key(|(key, _)| *key);
         keys
     }
 }

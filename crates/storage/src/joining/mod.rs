@@ -15,7 +15,7 @@ mod texts;
 use std::sync::Arc;
 
 use arrow::array::Float64Array;
-use berth_columns::{Column, Grain};
+use berth_columns::{Ahead, Column, Grain};
 use berth_types::ColumnType;
 
 use self::numbers::Pieces;
@@ -79,7 +79,7 @@ impl Joining {
     pub fn push(
         &mut self,
         (column, stand_in): (&Decoded, Option<i64>),
-        rows: &Taken,
+        (rows, ahead): (&Taken, Ahead),
         rows_before: usize,
         rows_hint: usize,
     ) {
@@ -96,10 +96,10 @@ impl Joining {
                 days.runs(rows).for_each(|(day, rows)| pieces.push_constant(day, rows))
             }
             (Form::Numbers(pieces, _), None, Values::Numbers { base, offsets }) => {
-                pieces.push((*base, offsets), column.is_real, rows, rows_hint)
+                pieces.push((*base, offsets), column.is_real, (rows, ahead), rows_hint)
             }
             (Form::Texts(texts), None, Values::Text { codes, views, data, .. }) => {
-                texts.push((codes.as_ref(), views, data), rows, rows_hint)
+                texts.push((codes.as_ref(), views, data), (rows, ahead), rows_hint)
             }
             _ => unreachable!("a column is only ever widened"),
         }

@@ -4,7 +4,7 @@
 //! chunk's base and width.
 
 use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
-use berth_columns::{Numbers, Width, simd};
+use berth_columns::{Ahead, Numbers, Width, simd};
 use berth_types::ColumnType;
 
 use crate::decoded::{Offsets, each_width, number, real_as_double};
@@ -61,13 +61,18 @@ impl Pieces {
         &mut self,
         (base, offsets): (i64, &Offsets),
         are_reals: bool,
-        rows: &Taken,
+        (rows, ahead): (&Taken, Ahead),
         rows_hint: usize,
     ) {
-        fn append<T: Width>(all: &[T], out: &mut Vec<T>, rows: &Taken, rows_hint: usize) -> (usize, usize) {
+        fn append<T: Width>(
+            all: &[T],
+            out: &mut Vec<T>,
+            (rows, ahead): (&Taken, Ahead),
+            rows_hint: usize,
+        ) -> (usize, usize) {
             let start = out.len();
             out.reserve(rows_hint.saturating_sub(start));
-            rows.append(all, out);
+            rows.append(all, out, ahead);
             (size_of::<T>(), start)
         }
         let (width, start) = match offsets {
@@ -75,10 +80,10 @@ impl Pieces {
                 return self.push_wide(offsets, rows, |bits| real_as_double(number(base, bits)));
             }
             _ if rows.len() < PIECE_ROWS_MIN => return self.push_wide(offsets, rows, |it| number(base, it)),
-            Offsets::U8(all) => append(all, &mut self.u8s, rows, rows_hint),
-            Offsets::U16(all) => append(all, &mut self.u16s, rows, rows_hint),
-            Offsets::U32(all) => append(all, &mut self.u32s, rows, rows_hint),
-            Offsets::U64(all) => append(all, &mut self.u64s, rows, rows_hint),
+            Offsets::U8(all) => append(all, &mut self.u8s, (rows, ahead), rows_hint),
+            Offsets::U16(all) => append(all, &mut self.u16s, (rows, ahead), rows_hint),
+            Offsets::U32(all) => append(all, &mut self.u32s, (rows, ahead), rows_hint),
+            Offsets::U64(all) => append(all, &mut self.u64s, (rows, ahead), rows_hint),
         };
         self.all.push(Piece { base, width, start, rows: rows.len() });
     }

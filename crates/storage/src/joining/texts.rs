@@ -7,7 +7,7 @@ use std::mem::take;
 
 use arrow::array::{ArrayRef, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{Buffer, NullBuffer};
-use berth_columns::{Coded, Column, lanes};
+use berth_columns::{Ahead, Coded, Column, lanes};
 use berth_types::{same_bytes, text_hash};
 
 use crate::decoded::{Offsets, each_width, entry, long_string, own_view};
@@ -54,10 +54,10 @@ impl Texts {
         self.data.len()
     }
 
-    pub fn push(&mut self, stored: Stored, rows: &Taken, rows_hint: usize) {
+    pub fn push(&mut self, stored: Stored, (rows, ahead): (&Taken, Ahead), rows_hint: usize) {
         if let Codes::Few { codes, .. } = &self.codes {
             let rows_before = codes.len();
-            match (self.push_among_few(stored, rows, rows_hint), &self.codes) {
+            match (self.push_among_few(stored, (rows, ahead), rows_hint), &self.codes) {
                 (None, Codes::Few { codes, .. }) => {
                     self.codes = Codes::Many(codes[..rows_before].iter().copied().map(u16::from).collect())
                 }
@@ -83,7 +83,12 @@ impl Texts {
     }
 
     /// `None` if they turn out to be too many.
-    fn push_among_few(&mut self, (codes, views, own): Stored, rows: &Taken, rows_hint: usize) -> Option<()> {
+    fn push_among_few(
+        &mut self,
+        (codes, views, own): Stored,
+        (rows, ahead): (&Taken, Ahead),
+        rows_hint: usize,
+    ) -> Option<()> {
         let Texts { entries, data, codes: Codes::Few { codes: out, slots, .. } } = self else { return None };
         let mut are_many = false;
         let mut code_of = |view: u128| {
@@ -114,7 +119,7 @@ impl Texts {
             Some(Offsets::U8(codes)) if views.len() <= rows.len().min(FEW_ENTRIES_MAX) => {
                 let mut places = [0; FEW_ENTRIES_MAX];
                 places.iter_mut().zip(views).for_each(|(place, view)| *place = code_of(*view));
-                lanes::look_up(rows.append(codes, out), &places[..views.len()]);
+                lanes::look_up(rows.append(codes, out, ahead), &places[..views.len()]);
             }
             Some(codes) => each_width!(codes, all => {
                 widen(out, all, &rows.listed(&mut Vec::new()), |code| code_of(views[entry(code)]))

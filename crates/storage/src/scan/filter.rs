@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use berth_columns::Ahead;
 use berth_types::{ColumnType, Result, RuntimeFilter, Scan, Test};
 use smallvec::SmallVec;
 
@@ -335,9 +336,11 @@ impl Filter {
         batches: &mut Batches,
         tally: &mut Tally,
     ) -> Result<Window<'a>> {
+        window.iter().for_each(|&(part, index)| prefetch(part.segment.group(index)));
         for &(part, index) in &window {
             let chunks = part.segment.group(index).resident_directory().map_or(&[][..], |it| &it.chunks);
-            self.limits.iter().filter_map(|(column, _)| chunks.get(*column)).for_each(prefetch);
+            let spans = self.spans.iter().filter(|_| part.groups > 1);
+            self.limits.iter().chain(spans).filter_map(|(column, _)| chunks.get(*column)).for_each(prefetch);
         }
         window.retain(|(part, index)| self.may_read_group(part, *index));
 
@@ -405,9 +408,12 @@ impl Filter {
             self.prefetch(visit, 0, batches);
         }
         for turn in 0..self.checks.len() {
-            for visit in visits.iter_mut().filter(|visit| visit.rows() > 0) {
+            let mut left = visits.iter_mut().filter(|visit| visit.rows() > 0).peekable();
+            while let Some(visit) = left.next() {
                 let (check, Selected { columns, rows, is_exact }) =
                     (&mut self.checks[turn], &mut visit.selected);
+                let next = left.peek().map(|it| &it.selected);
+                rows.ahead = next.map_or(Ahead::NONE, |it| check.ahead(&it.columns, &it.rows));
                 let directory = visit.group.resident_directory().or(columns.directory());
                 let chunk = directory.and_then(|directory| directory.chunks.get(check.column));
                 *is_exact &= !check.is_left_out(rows.len(), rows.len() * batches.wanted().len(), false)
@@ -415,13 +421,18 @@ impl Filter {
                 self.prefetch(visit, turn + 1, batches);
             }
         }
-        for visit in visits.iter_mut().filter(|visit| visit.rows() > 0) {
+        for Visit { part, group, .. } in visits.iter().filter(|visit| visit.rows() > 0 && !has_conditions) {
+            part.deleted.iter().for_each(|deleted| deleted.warm(group.first_row as u32));
+        }
+        let mut left = visits.iter_mut().filter(|visit| visit.rows() > 0).peekable();
+        while let Some(visit) = left.next() {
             if !has_conditions {
                 visit.drop_deleted(&self.bitmaps, &mut self.picks);
             }
             let directory =
                 visit.group.resident_directory().filter(|_| has_periods || visit.rows() >= ZONED_ROWS_MIN);
-            batches.push(&mut visit.selected, directory, &mut self.picks, tally)?;
+            let next = left.peek().map(|it| &it.selected);
+            batches.push((&mut visit.selected, next), directory, &mut self.picks, tally)?;
         }
         Ok(())
     }

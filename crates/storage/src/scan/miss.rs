@@ -324,7 +324,7 @@ impl Step<'_> {
             ready!(self.load(visit, filter, wanted.iter().copied()))?;
             visit.selected.is_exact = progress.is_exact;
             batches.push(
-                &mut visit.selected,
+                (&mut visit.selected, None),
                 Some(self.directory),
                 &mut filter.picks,
                 &mut self.reader.tally,

@@ -71,6 +71,6 @@ pub(super) fn among(set: &KeySet, keys: &Numbers) -> BooleanBuffer {
 fn members(places: &[u32], nulls: &Option<NullBuffer>, words: &[u64]) -> BooleanBuffer {
     let present = nulls.as_ref().map_or_else(|| bits::all(true, places.len()), |it| it.inner().clone());
     let mut mask = bits::words(&present);
-    lanes::keep_members(places, 0, words, &mut mask);
+    lanes::keep_members(places, 0, words, &mut mask, berth_columns::Ahead::NONE);
     BooleanBuffer::new(Buffer::from_vec(mask), 0, places.len())
 }
