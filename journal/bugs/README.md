@@ -280,6 +280,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## The planner and the executor
 
+- [A correlated subquery over a join counted other outer rows' matches](both_sides_of_a_join_had_one_column.md)
 - x1: [A WITH query with GROUP BY was evaluated once for each use](x1_with_query_is_evaluated_twice.md)
 - x2: [A sample of groups was a sample of their input](x2_random_filter_moves_below_aggregate.md)
 - x3: [A submitted plan sent equal keys to different runs](x3_submitted_keys_hash_apart.md)

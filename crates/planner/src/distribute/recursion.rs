@@ -8,7 +8,7 @@ use berth_sql::search::round_read_by;
 use datafusion::logical_expr::LogicalPlan;
 
 use super::{Distributor, Placed, in_place};
-use crate::tree::{Distribution, Node, Op, Route, Tree};
+use crate::tree::{ColSet, Distribution, Node, Op, Route, Tree};
 
 impl Distributor<'_> {
     pub(super) fn recursive(&mut self, query: &Tree) -> Placed {
@@ -23,8 +23,17 @@ impl Distributor<'_> {
         if let Some(known) = done.get(&Rc::as_ptr(tree)) {
             return known.clone();
         }
-        let new = match tree.op {
+        let new = match &tree.op {
             Op::Exchange { .. } => tree.clone(),
+            // Only a use under the tree's own columns is read in place.
+            Op::Shared(pairs) if reads_outer_round(tree) => {
+                let own = ColSet::from_iter(pairs.iter().map(|(_, there)| *there));
+                let input = self.with_exchanges(&tree.inputs[0], done);
+                let rows = Node::new(Op::Shared(own.into_iter().map(|it| (it, it)).collect()), vec![input]);
+                let copies = pairs.iter().filter(|(here, there)| here != there);
+                Node::compute(rows, copies.map(|(here, there)| (*here, there.expr())).collect())
+                    .keep(&tree.output.iter().copied().collect())
+            }
             _ if reads_outer_round(tree) => {
                 let inputs = tree.inputs.iter().map(|input| self.with_exchanges(input, done)).collect();
                 Rc::new(Node { inputs, ..Node::clone(tree) })

@@ -101,7 +101,12 @@ fn import_with(
         importer.shared.push(Relation { tree, columns });
     }
     importer.is_gathered = false;
-    importer.relation(&bound.plan)
+    let Relation { tree, columns } = importer.relation(&bound.plan)?;
+    // Only a whole query is rewritten.
+    Ok(Relation {
+        tree: if tables.is_some() { tree.with_sides_apart(importer.columns) } else { tree },
+        columns,
+    })
 }
 
 struct Importer<'a> {

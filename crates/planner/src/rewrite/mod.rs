@@ -70,6 +70,7 @@ impl Rewriter<'_> {
             return self.tree(side, &needed).keep(&output);
         }
         if let Some(plain) = self.without_digests(tree, &needed).or_else(|| self.without_finer_groups(tree)) {
+            let plain = plain.with_sides_apart(self.columns);
             return self.tree(&plain, &needed).keep(&output);
         }
         let mut op = tree.op.clone();
@@ -100,7 +101,7 @@ impl Rewriter<'_> {
             Op::Sort { order, fetch: Some(fetch), .. } => self.top_before_join(order, *fetch, &new.inputs[0]),
             _ => None,
         };
-        better.unwrap_or(new).keep(&output)
+        better.map_or(new, |better| better.with_sides_apart(self.columns)).keep(&output)
     }
 
     /// The side of a join that gives each of its rows exactly once, if nothing is `needed` of the other.

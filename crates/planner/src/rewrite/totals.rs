@@ -130,10 +130,6 @@ impl Rewriter<'_> {
             };
             let mut inputs = joined.inputs.clone();
             inputs[side] = Node::compute(rows.clone(), of_keys(own));
-            // The side may have hidden columns that the other has too, as a subquery's arguments.
-            if inputs[0].output.iter().any(|column| inputs[1].output.contains(column)) {
-                return None;
-            }
             let all = Node::compute(Node::new(joined.op.clone(), inputs), of_keys(values));
             let asked = Vec::from_iter(upper.calls.iter().map(|(column, call)| (*column, whole(call))));
             let (calls, results) = self.merged_calls(&asked, lower, rows)?;

@@ -3,6 +3,7 @@
 //! It holds DataFusion's expressions, but none of its names: there are no aliases and no projections,
 //! only columns that an operator adds and the list of those that it passes on.
 
+mod apart;
 mod assumptions;
 pub mod barrier;
 mod bucket_sets;

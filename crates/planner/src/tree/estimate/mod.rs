@@ -252,6 +252,14 @@ impl Estimate {
         self.columns.push((column, values));
     }
 
+    /// Every mention of a column.
+    pub(super) fn columns_mut(&mut self) -> impl Iterator<Item = &mut Col> {
+        let known = self.columns.iter_mut().flat_map(|(column, values)| {
+            std::iter::once(column).chain(values.origin.as_mut().map(|(scan, _)| scan))
+        });
+        known.chain(self.uneven.iter_mut().map(|(column, _)| column))
+    }
+
     fn renamed(&self, pairs: impl Iterator<Item = (Col, Col)>) -> Estimate {
         Estimate {
             uneven: Vec::new(),
