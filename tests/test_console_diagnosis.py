@@ -115,13 +115,15 @@ def test_each_statement_and_run_says_what_served_it(start_cluster, page, time_ra
     served = "SELECT served_by FROM system.query_history WHERE shape LIKE '%AS summed FROM%' ORDER BY started_at"
 
     def is_served_by_a_summary():
-        cluster.sql(SUMMED)
+        with cluster.connect(application_name="an application with a name that is long enough for a line") as db:
+            db.execute(SUMMED)
         return cluster.sql(served)[-1:] == [("summary",)]
 
     wait_until(is_served_by_a_summary, "a summary", 120)
     log_in(page, cluster.coordinators[0], "statements")
     page.get_by_label("Time range").select_option(time_range)
     expect(row_of(page, "AS summed FROM facts")).to_contain_text(re.compile(r"summary \d.*since \w+"))
+    assert fits(page)
     page.get_by_role("link", name="Queries").click()
     runs = page.get_by_role("link", name="AS summed FROM facts")
     runs.first.click()

@@ -119,7 +119,7 @@ function row(query) {
     statePill(query),
     html("a.sql", { href: `#/queries/${query.id}` }, query.text.slice(0, 400)),
     query.user,
-    query.application,
+    html("span.name", { title: query.application }, query.application),
     query.coordinator,
     clock(query.started_unix_us / 1e6),
     html(query.elapsed_us >= 1e6 ? "b" : "span", time(query.elapsed_us)),

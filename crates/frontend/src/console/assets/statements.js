@@ -57,12 +57,12 @@ export function statementsPage(main, signal, item) {
 
 function applicationRow(group) {
   const [application] = group.applications;
-  const link = html("a", { href: `#/statements/:${encodeURIComponent(application)}` }, named(application));
+  const link = html("a.name", { title: application, href: `#/statements/:${encodeURIComponent(application)}` }, named(application));
   return [link, html("span.wide", names(group.users)), ...counts(group)];
 }
 
 const statementRow = (texts) => (group, at) => [
-  names(group.applications.map(named), 2),
+  html("span.name", { title: names(group.applications.map(named), 20) }, names(group.applications.map(named), 2)),
   html("a.sql", { href: `#/queries/${group.slowest_id}`, title: group.slowest_text }, texts[at]),
   ...counts(group),
 ];
@@ -84,6 +84,6 @@ function counts(group) {
     time(Math.max(0, group.total_us - waitedUs)),
     [time(waitedUs), label && html("small", { title }, label)],
     time(group.cpu_us),
-    [sources.join(", "), why && html("small.cause", `since ${group.why_no_summary}`)].filter(Boolean),
+    html("div.cause", sources.join(", "), why && html("small", `rows, since ${group.why_no_summary}`)),
   ];
 }
