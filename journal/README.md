@@ -10,6 +10,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [Peaks](peaks.md): Monday's peak, and workers with little memory.
 - [Herding](herding.md): choosing replicas so that queries that arrive together do not pick the same ones.
+- [Placement beside a worker that refills](refilling-workers.md): sparing an empty worker until it has its buckets.
+- [Read replicas of a large bucket](large-read-replicas.md): copying a bucket that is too large to fetch as a query needs it.
 - [Skew](skew.md): cutting a bucket that is fifty times the rest.
 - [Join variants](join-variants.md): swapping a join's sides and spreading a hot key, once the inputs are known.
 - [Streaming results](streaming-results.md): waves, and how a result that is partly sent outlives its worker.
@@ -168,11 +170,13 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Runs on one host](one-host.md): 4 and 600 workers beside DuckDB and Trino, with faults, small caches and feeds, up to 0.1.0.
 - [The fleet with TLS](fleet-with-tls.md): the target on many machines, with sealed files and the present executor.
 - [The fleet](fleet.md): 600 workers with a core each, on 75 machines.
+- [Where the time goes](where-the-time-goes.md): pages and a feed on 600 workers, against the least that the hardware needs.
 - [Deep](deep.md): data far larger than memory, on 60 machines.
 - [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
 - [The Monday workload](monday-workload.md): how its answers are checked, how heavy its pages are, and the first results.
 - [Monday, measured](monday-figures.md): on an idle machine, and at its real size.
+- [A page's CPU beside 0.2.1](page-figures.md): both builds in turn, on an idle machine.
 - [Monday's driver](monday-driver.md): how it came to be on time in an overload, and why every run ends.
 - [Compiler settings](compiler-settings.md): LTO and AVX2 gave little, and a profile a seventh.
 - [Build time](build-time.md): why the demo is not optimised.
