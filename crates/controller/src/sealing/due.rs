@@ -36,6 +36,8 @@ pub(super) struct Tails {
     tables: BTreeMap<TableId, TableTails>,
     /// Beats count from here.
     origin: Option<Instant>,
+    /// Of its first look. The tails that it found then may be of any age.
+    began: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl Tails {
     }
 
     pub fn follow(&mut self, snapshot: &Snapshot, config: &Config, now: Instant) {
+        self.began.get_or_insert(now);
         for table in changed_tables(&mut self.seen, snapshot) {
             self.review(snapshot, table, config, now);
         }
@@ -146,7 +149,8 @@ impl Tails {
                 if seal.owes_purge || is_large(contents, &seal, config) {
                     tail.urgent_at = Some(tail.urgent_at.map_or(now, |at| at.min(now)));
                 } else if tail.grown_rounds >= FED_ROUNDS {
-                    let rested_at = tail.since + beat / 2 + beat * (seal.bytes / BYTES_PER_BEAT) as u32;
+                    let rest = beat / 2 + beat * (seal.bytes / BYTES_PER_BEAT) as u32;
+                    let rested_at = if Some(tail.since) == self.began { now } else { tail.since + rest };
                     tail.urgent_at.get_or_insert_with(|| beat_from(rested_at.max(now)));
                 }
                 own.tails.push(tail);

@@ -180,7 +180,7 @@ fn by_default_a_steady_feed_is_sealed_once_a_minute() {
 #[test]
 fn a_new_leader_seals_a_feed_when_the_old_one_would_have() {
     // The rounds in which the fed table's seals began.
-    let sealed_in = |dies_in: u32| {
+    let sealed_in = |dies_in: u32, has_followed: bool| {
         let mut world = World::new(Config::default(), 0, 0.0, None);
         let start = (world.now, SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_007));
         let started = |config: &Config, after| Tails::by_the_clock(config, start.0 + after, start.1 + after);
@@ -188,7 +188,8 @@ fn a_new_leader_seals_a_feed_when_the_old_one_would_have() {
         let (mut standby, mut rounds) = (started(&world.config, Duration::from_secs(23)), Vec::new());
         for round in 0..600 {
             if round == dies_in {
-                world.leader.0 = std::mem::take(&mut standby);
+                let restarted = started(&world.config, ROUND_EVERY * round);
+                world.leader.0 = if has_followed { std::mem::take(&mut standby) } else { restarted };
             }
             let begun = world.rows_at_base.get(&0).copied();
             world.round();
@@ -200,10 +201,14 @@ fn a_new_leader_seals_a_feed_when_the_old_one_would_have() {
         }
         rounds
     };
-    let undisturbed = sealed_in(u32::MAX);
+    let undisturbed = sealed_in(u32::MAX, true);
     assert_eq!(undisturbed.len(), 5);
     for dies_in in (230..370).step_by(10) {
-        assert_eq!(sealed_in(dies_in), undisturbed, "it died in round {dies_in}");
+        assert_eq!(sealed_in(dies_in, true), undisturbed, "it died in round {dies_in}");
+        // One that has just started must first see that the tails grow.
+        if !undisturbed.iter().any(|round| (dies_in..dies_in + 8).contains(round)) {
+            assert_eq!(sealed_in(dies_in, false), undisturbed, "it started in round {dies_in}");
+        }
     }
 }
 
