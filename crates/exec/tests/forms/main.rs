@@ -226,17 +226,23 @@ async fn nor_to_a_join_by_bits() {
 async fn nor_to_a_join_of_many_rows_with_few_scattered_keys() {
     const JOINS: &str = "SELECT a.h % 3, count(*), sum(a.k), sum(b.h) FROM t a {way} JOIN t b ON a.v = b.v {more} GROUP BY 1; \
         SELECT count(*), sum(a.k) FROM t a JOIN t b ON a.v = b.v {more}; SELECT count(*), sum(b.k) FROM t a JOIN t b ON a.v = b.v; \
+        SELECT a.h, sum(a.k) FROM t a WHERE a.v IN (SELECT b.v FROM t b) GROUP BY 1; \
         SELECT count(*), sum(a.k) FROM t a WHERE {maybe_not} EXISTS (SELECT FROM t b WHERE a.v = b.v {more})";
     for seed in 0..200u64 {
         let mut draws = Draws(seed << 32);
         let template = draws.pick(&Vec::from_iter(JOINS.split(';')));
         let more = draws.pick(&["", "", "", "AND a.h = b.h", "AND a.k > b.k"]);
         let sql = expanded(&template.replace("{more}", more), &mut draws);
-        let ((plan, read), few, stride) = (planned(&sql), draws.below(2), draws.pick(&[70, 500, 1 << 30]));
+        let ((plan, read), few) = (planned(&sql), draws.below(2));
+        let (count, stride) = draws.pick(&[(60, 500), (60, 500), (60, 500), (300, 70), (300, 1 << 30)]);
         let (repeats, nulls_in_ten) = (draws.pick(&[1, 1, 1, 2]), draws.below(2));
+        // Most rows have a partner, or few do.
+        let step = draws.pick(&[1, 3, 3]);
         let mut side = |index: usize| {
-            let key = |row: usize| if index == few { row / repeats * 3 } else { draws.below(1200) };
-            let keys = Vec::from_iter((0..if index == few { 300 } else { 6000 }).map(key));
+            let key = |row: usize| {
+                if index == few { row / repeats * 3 } else { draws.below(4 * count) / step * step }
+            };
+            let keys = Vec::from_iter((0..if index == few { count } else { 6000 }).map(key));
             let keys = keys.into_iter().map(|key| (draws.below(10) >= nulls_in_ten).then_some(key as i64));
             let keys = Vec::from_iter(keys);
             let column = |at: &usize| {
@@ -255,11 +261,12 @@ async fn nor_to_a_join_of_many_rows_with_few_scattered_keys() {
             let sides = sides.clone();
             move |Request { index, .. }| {
                 let rows = sides[index][0].len();
+                let length = rows.min(300);
                 let chunk = |start: usize| {
-                    let columns = sides[index].iter().map(|all| form(all.slice(start, 300)));
-                    Chunk { columns: columns.collect(), rows: 300 }
+                    let columns = sides[index].iter().map(|all| form(all.slice(start, length)));
+                    Chunk { columns: columns.collect(), rows: length }
                 };
-                (0..rows).step_by(300).map(chunk).collect()
+                (0..rows).step_by(length).map(chunk).collect()
             }
         };
         let narrow = in_form(|values| Column::Numbers(Numbers::of(&values).unwrap()));

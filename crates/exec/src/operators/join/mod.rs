@@ -35,7 +35,8 @@
 //! Such a join with an empty build side ends at once.
 //!
 //! An estimate cannot say how many rows those filters will leave. So before it indexes a large build side, a join reads as
-//! much of the probe side. If that ends first, the sides change places.
+//! much of the probe side. If that ends first, the sides change places. If it was far shorter, its keys then *sift* the
+//! rows that were held, which have passed no such filter.
 //!
 //! Where a key has many build rows, inequalities between the sides narrow them by a [sorted lookup](sorted).
 //!
