@@ -66,6 +66,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The stored form](stored-form.md): operators on dictionary codes and narrow integers, and percentiles by counts.
 - [Joins on stored forms](join-lookups.md): with sorts, running sums, and what bounds the heavy queries.
 - [Joins of facts](joins-of-facts.md): choosing the side to build on as the join runs.
+- [What is left in a page's joins](joins-of-a-page.md): six small changes, and why whole pages hardly show them.
 - [Group numbers](group-numbers.md): keys that are packed by their ranges.
 - [Long chunks](long-chunks.md): dictionaries that last for a scan, and how far a star is from a bare interpreter.
 - [Groups by an id](groups-by-id.md): distinct values in bitmaps, and why the hash table was not the cost.

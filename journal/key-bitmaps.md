@@ -60,5 +60,5 @@ With dashboards never seen it was 293 and 229, against 269 and 226. With three w
 ## What is left
 
 - Each tile sends the dimension again, for about 100 ms at the real size, though all the tiles of a page want the same bitmaps.
-- A worker's share of a block is a list of two bytes for each key, which is too large for a summary. So with many workers the dimension is read each time.
+- A worker's share of a block is a list of two bytes for each key. With many workers, a tile whose summaries of the dimension all hit still shuffles up to 13 MB ([measured later](joins-of-a-page.md)).
 - One key far from the others, such as a sentinel, makes the planner expect many blocks.

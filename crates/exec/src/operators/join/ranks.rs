@@ -1,4 +1,4 @@
-//! A lookup of one integer key by its *rank* among the build side's (journal/join-lookups.md).
+//! A lookup of one integer key by its *rank* among the build side's (journal/joins-of-a-page.md).
 //!
 //! Some buckets of a dimension have too few of the keys in their range to give each a slot. But there is room for a bit.
 //!
