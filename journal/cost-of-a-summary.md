@@ -77,3 +77,5 @@ So bulky records now leave a quarter of that room to others, and a flood of them
 - A miss of a plain star still pays for naming the joined tables, and for larger morsels.
 - One keyed hit on `dense` still took 300 ms, and its newest ranges were spoiled. It read about 680,000 rows beside its runs, which I take to be loose ones: a seal puts late rows into a bucket's last
   small file, which then spans five years. If late rows had a file of their own, most of those would stay firm.
+  **That was not built, since whole pages would hardly gain.** Reading, digesting and sorting loose rows is about 2% of the workers' time on `dense`, and the same on `quick` after seven minutes of its feed.
+  And a firm file that each seal replaces would spoil the newest units once a minute, where loose rows are corrected. After an hour of the feed the share may be larger, which was not measured.

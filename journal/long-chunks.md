@@ -40,6 +40,33 @@ The workers' CPU ms for 380 plain stars of `quick`, with stored results off and 
 What steps 3 and 4 gain by themselves is within that noise. So is the cost to history's small queries: `bench/run versus` at scale 0.05 gave 0.95 to 1.07 in 21 passes for the seven shapes that had seemed slowest.
 Three passes had given up to 1.9, and eleven 1.5.
 
+## Fetching the next row group
+
+On an Intel Xeon, scans took 30% of the workers' time over whole pages of `quick`, and a third of that was in two loops that wait for memory. A loop in C that compresses scattered runs of 2 to 8 kB, in small pages, read so many GB a second:
+
+| What is asked for beforehand | 2 kB | 4 kB | 8 kB |
+|---|---|---|---|
+| The first six lines of each run, as scans did | 6.0 | 6.2 | 7.6 |
+| All of 64 runs at once | 7.6 | 7.3 | 7.2 |
+| The next four runs, in a burst | 6.3 | 7.3 | 7.6 |
+| The same run, 1 kB further on (in a slower round, where the first row had 4.5, 6.0 and 7.0) | 5.4 | 5.7 | 7.5 |
+| **A line of a later run for each line of this one** | 8.5 | 8.7 | 11.5 |
+
+So a check or a copy now fetches the same column of the window's next row group (`columns/src/ahead.rs`). With it came smaller changes: NULLs are appended for a row group at once, a dense selection no longer counts its deleted rows first,
+a window's delete bitmaps are touched in one loop, and histories of deletes and lists of bucket keys sort less.
+
+The host was too busy for a page's CPU to show so little. So the table also counts the query threads' samples, in `perf`, over those in the executor's code, which did not change. Each figure is one run of `--singly`, with seed 901.
+
+| | `quick` before | Fetching and NULLs alone | All | `dense` before | All |
+|---|---|---|---|---|---|
+| Storage and its loops | 1.85, 1.71 | 1.60 | 1.60, 1.63 | 1.63 | 1.43 |
+| The two loops | 0.64, 0.60 | 0.51 | 0.54, 0.54 | 0.67 | 0.53 |
+| Deleted rows | 0.13, 0.11 | | 0.08, 0.09 | 0.06 | 0.04 |
+| CPU ms a page | 123, 137 | 117 | 119, 105 | 264 | 245 |
+
+**That is a tenth of the scan, and about 2% of a page.** The last row's larger gaps are noise. In 30 pages only 53% of the rows under a mask or in a long run were fetched in this way: a window keeps three row groups in the mean, and nothing precedes its first.
+Fetching across windows might gain another 1% of the workers' time, and was not built.
+
 ## What failed
 
 - **Huge pages.** With freed memory never given back, 97% of the heap was in huge pages, where 20% had been. The time stayed: 2,526 ms against 2,425.

@@ -32,6 +32,21 @@ The merge policy needed no change, since a small file takes in only those that a
 
 A seal writes its bucket's whole manifest, so a bucket lets a beat pass for each 32 GiB that it holds. That figure is arithmetic: about 0.5 kB a second for each replica.
 
+## A change of leader
+
+A short run with faults ended with more unsealed bytes than it began with: 6.3 MB against 5.2. In ten minutes of `quick` at 6 pages a second, tails did not grow: they rose and fell between 2 and 5.5 MB.
+But when the leading coordinator was killed, tables missed their beats, and tails doubled. Beats counted from a leader's first round, and it took every tail for new, and let it rest for half a beat.
+
+| The leader is killed at 360 s, and is back at 371 | Most MB before | Most after | Under 5 MB again at |
+|---|---|---|---|
+| As it was | 5.5 | 10.6 | 457 s |
+| Beats count from 1970, and every coordinator follows the tails | 4.9 | 9.6 | 461 s |
+| **And the tails that one finds when it starts need no rest** | 4.9 | **4.7** | It never rose |
+
+One run each, leaving out the first minute. The first two shared their cores with compilers, and had 51 and 244 of 3,921 pages refused as busy. The third had a quieter host, and none.
+The second row was our wrong guess that the other coordinator keeps the lead. It sealed on time at 365 s, but then two beats were missed, as they would be if the one that came back had taken the lead again.
+A beat is still missed if it falls in the first eight rounds of a leader that has just started, since that cannot yet tell a fed tail from an idle one.
+
 ## The controller
 
 It keeps the tables that have tails, and looks at a table's buckets only when the catalog says that it has changed. Tails that are merely old leave half of the free places to the others.
