@@ -38,3 +38,32 @@ So **what `cargo install` and `cargo build --release` make is about a sixth slow
 
 A process writes its counts when it exits, but planners are killed, and so is a node that takes over three seconds to stop. LLVM can instead keep the counters in a mapped file (`%c`, with `-runtime-counter-relocation`).
 Such files lack the targets of indirect calls, and `llvm-profdata` calls them truncated unless both builds have `-disable-vp`. So no indirect call is made direct, which may leave a little to gain.
+
+**The script has not been seen to its end.** The variants above were built by the same flags and training, but from a trial's own script.
+The one run of `scripts/package` shared its host with another build, and its limit of 24 minutes ended it among the last crates of the second build. No test has run on a profiled binary, beyond the benchmarks' checks of answers.
+
+## Other workloads, beside 0.2.1
+
+The aim is that no query takes a fifth more CPU than on 069de347, and no load a tenth. This is af413d87, in an incremental release build without a profile.
+Both builds ran at once, with four workers each on five cores, and took each query in turn. The data is small, so most queries take a few milliseconds.
+
+| Workload | Queries | CPU over 069de347's, geometric mean | Over a fifth more | A load's CPU, in each run |
+|---|---|---|---|---|
+| `forms`, 3 million rows | 135 | 0.95 | Three, by the choice of a zone with two workers. None with three workers | 0.93, 1.10 |
+| `shapes`, scale 0.1 | 82 | 1.01 | None. With three workers, see below | 0.98, 0.85, 1.13, 1.05 |
+| TPC-H, scale 1 | 22 | 0.95 | None | 1.23, 1.03 |
+| TPC-DS, scale 1 | 99 | 0.94 | 37, and 61 once | 1.00, 1.27, 1.00 |
+| The wide table, scale 1 | 35 | 0.96 | 34 | 0.96, 1.11 |
+| `versus`, scale 0.1 | 17 | 0.99, of the mix | None | |
+
+Loads ran one after the other, and the host's drift hides a tenth. **The aim for queries is missed,** by a millisecond or two each, and none of these was mended:
+
+| Query | Ratio, in each run | Cause |
+|---|---|---|
+| `return_rate` | 1.18, 1.20, 1.38, 1.56 | The same plan runs in three instances and not one. It ends sooner |
+| `daily_median` | 1.19, 1.25, 1.25, 1.19 | The same plan. Its scan takes 0.9 ms and not 0.6, and we do not know why |
+| `too_hot` | 1.32, 1.23, 1.02 | As `return_rate`, in the run whose plan we read |
+| TPC-DS 37 | 1.29, 1.21, 1.09 | A `key_bitmap` is made of all 1.4 million keys. The old plan first dropped those that could not match |
+| The wide table's 34 | 1.34, 1.05 | A larger estimate chose a shuffle over a gather |
+
+`best_in_category`, `retention` and `one_trade` each reached 1.20 to 1.25 once. Timing the builds one after the other on a busy host had been useless: it made 128 of the 135 forms seem slower.
