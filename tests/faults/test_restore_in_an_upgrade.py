@@ -43,7 +43,7 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
             ("two", "tu", ""),
             ("sql", "t", "INSERT INTO u VALUES (0)"),
             ("other", "v", ""),
-            ("staged", "v", "INSERT INTO t VALUES (6)"),
+            ("staged", "u", "INSERT INTO t VALUES (6)"),
         ]:
             db.execute("BEGIN")
             failures = [load(db, label, [len(errors) + 2], table) for table in tables]
@@ -66,9 +66,26 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
     with start_cluster(workers=1).connect() as db:
         db.execute(others)
         db.execute(f"RESTORE TABLE t FROM '{folder}'")
-        assert jobs(db) == [None, "42710", "42710", "42710", "42710"]
+        assert jobs(db) == [None, "42710", "42710", None, "42710"]
         assert [ask(db, f"SELECT k FROM {table} ORDER BY k") for table in "tuv"] == [
             [(1,), (2,), (3,), (4,), (6,)],
             [],
-            [],
+            [(5,)],
         ]
+
+
+@pytest.mark.parametrize("restore", ["RESTORE", "RESTORE TABLE v"])
+def test_a_label_that_came_with_another_table_skips_no_load_after_a_second_restore(
+    start_cluster, earlier, tmp_path, restore
+):  # noqa: F811
+    with earlier[0].connect() as db:
+        db.execute("CREATE TABLE v (k INT)")
+        assert load(db, "other", [5], "v") is None
+        db.execute(f"BACKUP TO '{tmp_path}/first'")
+    with start_cluster(workers=1).connect() as db:
+        db.execute("CREATE TABLE v (k INT)")
+        db.execute(f"RESTORE TABLE t FROM '{tmp_path}/first'")
+        db.execute(f"BACKUP TO '{tmp_path}/second'")
+    with start_cluster(workers=1).connect() as db:
+        db.execute(f"{restore} FROM '{tmp_path}/second'")
+        assert (load(db, "other", [5], "v"), ask(db, "TABLE v")) == ("42710", [])

@@ -87,16 +87,23 @@ impl Snapshot {
         earlier: &[Label],
     ) -> (Holdings, Vec<Gap>, Vec<Cut>) {
         let holdings = self.holdings_at(table, self.version);
-        let gap = holdings.restores.as_ref().and_then(|restores| {
-            let is_concerned =
-                |it: &&Entry| restores.concern(Moment { cluster: self.cluster, version: it.1 });
-            let concerned =
-                HashSet::<_>::from_iter(self.labels.earlier().filter(is_concerned).map(|it| it.0));
-            let first = earlier.iter().position(|label| label.2.is_some_and(|it| concerned.contains(&it.1)));
+        let (restores, lineages) = (holdings.restores.as_ref(), &self.labels.lineages);
+        let may_lack = |it: &&Entry| match restores {
+            Some(restores) if restores.concern(Moment { cluster: self.cluster, version: it.1 }) => true,
+            // One that came with another table's restore may be of a load into a table of this name.
+            _ => lineages.is_brought(it.2) && !self.surely_holds(table.id, it),
+        };
+        let gap = (restores.is_some() || lineages.has_brought()).then(|| {
+            let doubted = HashSet::<_>::from_iter(self.labels.earlier().filter(may_lack).map(|it| it.0));
+            let first = earlier.iter().position(|label| label.2.is_some_and(|it| doubted.contains(&it.1)));
             Gap::over(first?..earlier.len())
         });
         let cuts = holdings.restores.iter().map(|it| cut(it.oldest_taken_us, it.restored_us)).collect();
-        (if self.records_loads() { holdings } else { Holdings::default() }, Vec::from_iter(gap), cuts)
+        (
+            if self.records_loads() { holdings } else { Holdings::default() },
+            Vec::from_iter(gap.flatten()),
+            cuts,
+        )
     }
 
     /// They have its own id among the earlier ones, and all of its names.

@@ -157,13 +157,24 @@ impl Snapshot {
                 holdings.of(own, at, |id| entry.kind().written.iter().any(|it| it.1 == id))
             }
             Try::Earlier(entry) if self.surely_holds(table.id, entry) => Holding::Whole,
+            // It came with another table's restore.
+            Try::Earlier(entry) if is_brought && restores.is_none() && self.awaits(table, entry) => {
+                Holding::Lacked
+            }
             Try::Earlier(_) if is_brought => Holding::Unknown,
             Try::Earlier(_) => holdings.of(own, at, |_| false),
         }
     }
 
+    /// Whether the table is empty, and the only one that was loaded under the label.
+    fn awaits(&self, table: &Table, entry: &earlier::Entry) -> bool {
+        self.records_loads()
+            && entry.3 == Some(digest_of(&table.name))
+            && self.table(table.id).is_some_and(|state| state.rows == 0)
+    }
+
     /// Whether the table was there under its name for a commit that recorded no ids, and has lost no row since.
-    fn surely_holds(
+    pub(crate) fn surely_holds(
         &self,
         table: TableId,
         &earlier::Entry(_, version, position, _): &earlier::Entry,

@@ -178,6 +178,10 @@ impl Lineages {
         names.truncate(FORMER_NAMES_MAX);
     }
 
+    pub fn has_brought(&self) -> bool {
+        !self.brought.is_empty()
+    }
+
     pub fn is_brought(&self, position: usize) -> bool {
         self.brought.iter().any(|gap| gap.positions.contains(&position))
     }
