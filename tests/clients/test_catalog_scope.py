@@ -56,6 +56,8 @@ def catalog(cluster):
         CREATE POLICY ports ON ships USING (id > 0); CREATE POLICY ships ON ports USING (id > 1);
         GRANT SELECT ON yard.ships, ports, afloat, "Ships", yard.by_name TO clerk;
         INSERT INTO ports VALUES (1), (2)""")
+    # Its table is made at the first use, which must not come between two answers.
+    cluster.sql("SELECT count(*) FROM system.query_history")
     return cluster
 
 
@@ -128,6 +130,12 @@ def test_random_queries_give_what_they_give_when_told_of_every_table(catalog, se
             narrowed += costs[0] < costs[1] and isinstance(answer, list) and bool(answer)
         db.rollback()
     assert narrowed >= 10
+
+
+def test_a_function_that_is_true_of_null_bounds_nothing(catalog):
+    assert catalog.sql("SELECT count(*) FROM pg_class WHERE pg_has_role(relname, NULL)") == catalog.sql(
+        "SELECT count(*) FROM pg_class"
+    )
 
 
 def test_what_tools_ask_of_one_table_gathers_no_other(start_cluster):

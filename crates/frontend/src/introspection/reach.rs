@@ -170,14 +170,15 @@ impl Reach<'_> {
             }
             _ => return None,
         };
+        // Other functions can be true of NULL.
+        let operator = ["=", "~~", "~"].into_iter().find(|known| *known == operator)?;
         let key = |value: String| match operator {
             _ if value.len() > NAME_BYTES_MAX => None,
             "=" if is_id(owner.of) => value.parse().ok().filter(|id| *id >= 0).map(Key::Id),
             "=" => Some(Key::Name(value)),
             "~~" if !value.contains(['%', '_', '\\']) => Some(Key::Name(value)),
             "~~" => Some(Key::Like(value)),
-            "~" => Some(Key::Name(only_match(&value)?.to_owned())),
-            _ => None,
+            _ => Some(Key::Name(only_match(&value)?.to_owned())),
         };
         values.into_iter().map(key).collect()
     }
