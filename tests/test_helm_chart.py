@@ -43,7 +43,10 @@ def render(*more):
 
 def test_the_chart_passes_the_linter_and_kubernetes_schemas():
     helm("lint", "--strict", *in_guide("helm install")[1:])
-    objects = render("--set=worker.storageClass=fast,worker.perZone=200", *SMALL)
+    extra = "env[0].name=AWS_REGION,env[0].value=x,envFrom[0].secretRef.name=keys,volumes[0].name=ldap"
+    extra += ",volumes[0].secret.secretName=ldap,volumeMounts[0].name=ldap,volumeMounts[0].mountPath=/ldap"
+    objects = render("--set=worker.storageClass=fast,worker.perZone=200", f"--set={extra}", *SMALL)
+    assert sum(all(word in str(each) for word in ("AWS_REGION", "secretRef", "/ldap")) for each in objects) == 6
     assert sum(each["spec"].get("replicas", 0) for each in objects) == 606
     for each in objects:
         kubernetes_validate.validate(each, kubernetes_validate.latest_version(), strict=True)

@@ -2,5 +2,6 @@ apiVersion: v2
 name: berth
 description: A Berth cluster over three zones
 type: application
+kubeVersion: ">=1.30.0-0"
 version: 0.3.0
 appVersion: 0.3.0

@@ -46,5 +46,12 @@ worker:
   podAnnotations: {}
   tolerations: []
 
-# Longer than any `drain-timeout` in the settings.
+# For coordinators and workers, as Kubernetes writes them: keys for S3, a file with LDAP's password, and the like.
+env: []
+envFrom: []
+volumes: []
+volumeMounts: []
+serviceAccountName: default
+
+# Longer than any `drain-timeout` in the settings, and 5 s.
 terminationGracePeriodSeconds: 75

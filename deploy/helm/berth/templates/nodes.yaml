@@ -9,6 +9,7 @@
 {{- range $role := list "catalog" "coordinator" "worker" }}
 {{- range $zone, $zoneName := $.Values.zones }}
 {{- $values := get $.Values $role }}
+{{- $extra := ternary (dict) $.Values (eq $role "catalog") }}
 {{- $this := dict "root" $ "role" $role "zone" $zone }}
 ---
 apiVersion: apps/v1
@@ -38,6 +39,7 @@ spec:
       tolerations: {{ toJson $values.tolerations }}
       imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
       terminationGracePeriodSeconds: {{ int $.Values.terminationGracePeriodSeconds }}
+      serviceAccountName: {{ $extra.serviceAccountName | default "default" | quote }}
       automountServiceAccountToken: false
       # A Service named berth would set BERTH_PORT.
       enableServiceLinks: false
@@ -66,6 +68,14 @@ spec:
             - name: BERTH_{{ $name | upper | replace "-" "_" }}
               value: {{ include "berth.value" $value | replace "$" "$$" | quote }}
             {{- end }}
+            {{- range $extra.env }}
+            - {{ toJson . }}
+            {{- end }}
+          envFrom: {{ $extra.envFrom | default (list) | toJson }}
+          {{- if eq $role "coordinator" }}
+          # SIGTERM closes the port at once, and the Service takes a moment to stop sending clients here.
+          lifecycle: {preStop: {sleep: {seconds: 5}}}
+          {{- end }}
           ports:
             - {name: http, containerPort: {{ get $httpPorts $role }}}
             {{- if eq $role "coordinator" }}
@@ -86,7 +96,13 @@ spec:
             - {name: data, mountPath: /var/lib/berth}
             - {name: tmp, mountPath: /tmp}
             - {name: credentials, mountPath: /etc/berth/credentials, readOnly: true}
+            {{- range $extra.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
+        {{- range $extra.volumes }}
+        - {{ toJson . }}
+        {{- end }}
         - {name: tmp, emptyDir: {}}
         - name: credentials
           secret:
