@@ -19,7 +19,9 @@ def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_c
 
     def follow(binary, most):
         names = []
-        while len(names) < most and (said := berth("upgrade", "--url", url, "--to", build_of(binary)).stdout.split()):
+        while len(names) < most and (
+            said := berth("upgrade", "--url", url, "--wait=1m", "--to", build_of(binary)).stdout.split()
+        ):
             node = cluster.node(said[1]) if said[0] == "worker" else coordinators[said[1]]
             node.stop()
             node.argv[0] = str(binary)
@@ -38,7 +40,14 @@ def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_c
 
         assert follow(BERTH, most=4) == ["w0", "w3", "c0", "w1"]
         assert follow(releases.LAST, most=9) == ["w1", "c0", "w0", "w3"]
-        assert follow(BERTH, most=9) == ["w0", "w3", "c0", "w1", "w4", "c1", "w2", "w5"]
+
+        # As an evicted pod would, it comes out of turn.
+        early = cluster.coordinators[0]
+        early.stop()
+        early.argv[0] = str(BERTH)
+        early.start(wait=False)
+        wait_until(lambda: "stands_aside" in early.log.read_text().rpartition('"starting"')[2], "it to stand aside")
+        assert follow(BERTH, most=9) == ["w0", "w3", "w1", "w4", "c1", "w2", "w5"]
         assert total(cluster, 0) == total(cluster, 1) == expected
     finally:
         for node in cluster.nodes:

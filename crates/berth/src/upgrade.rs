@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::future::join_all;
 
 use crate::BUILD;
-use crate::client::Session;
+use crate::client::{Session, is_sent_away};
 
 const ZONES: usize = 3;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,19 +36,26 @@ struct Worker {
     build: String,
 }
 
-struct Coordinator {
-    host: String,
+/// What a coordinator says.
+struct View {
     build: String,
+    workers: Vec<Worker>,
+}
+
+struct Cluster<'a> {
+    /// Each with whether it runs the build to go to.
+    coordinators: Vec<(&'a str, bool)>,
     workers: Vec<Worker>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let urls = url_of_each_host(&args.url).context("cannot read the URL")?;
     ensure!(urls.len() > 1, "a rolling upgrade needs two or more coordinators: name them all in the URL");
+    let build = args.to.trim().trim_start_matches("berth ");
     let (began, mut told) = (Instant::now(), String::new());
-    let coordinators = loop {
-        match survey(&urls).await.map_err(|why| format!("{why:#}")) {
-            Ok(coordinators) => break coordinators,
+    let cluster = loop {
+        match survey(&urls, build).await.map_err(|why| format!("{why:#}")) {
+            Ok(cluster) => break cluster,
             Err(why) if began.elapsed() >= args.wait => bail!("the cluster is not ready: {why}"),
             Err(why) if why != told => {
                 eprintln!("Waiting: {why}");
@@ -58,15 +65,14 @@ pub async fn run(args: Args) -> Result<()> {
         }
         tokio::time::sleep(ASK_AGAIN_AFTER).await;
     };
-    match next(&coordinators, &args.to)? {
+    match next(&cluster, build)? {
         Some(node) => {
-            eprintln!("Restart this node with {}, wait for its /healthz, and ask again:", args.to);
+            eprintln!("Restart this node with {build}, wait for its /healthz, and ask again:");
             println!("{node}");
         }
         None => eprintln!(
-            "All workers and coordinators run {}. Restart the members of etcd, one at a time. \
-             Run FINISH UPGRADE once you will not go back.",
-            args.to
+            "All workers and coordinators run {build}. Restart the members of etcd, one at a time. \
+             Run FINISH UPGRADE once you will not go back."
         ),
     }
     Ok(())
@@ -81,18 +87,47 @@ fn url_of_each_host(url: &str) -> Option<BTreeMap<&str, String>> {
 }
 
 /// Fails with what there is to wait for.
-async fn survey(urls: &BTreeMap<&str, String>) -> Result<Vec<Coordinator>> {
+async fn survey<'a>(urls: &BTreeMap<&'a str, String>, build: &str) -> Result<Cluster<'a>> {
     let asked = urls.iter().map(async |(host, url)| {
-        let answer = tokio::time::timeout(ANSWER_TIMEOUT, ask(host, url)).await;
-        answer.context("no answer").flatten().with_context(|| format!("coordinator {host}"))
+        let answer = tokio::time::timeout(ANSWER_TIMEOUT, ask(url)).await;
+        (*host, answer.context("no answer").flatten().with_context(|| format!("coordinator {host}")))
     });
-    let coordinators = try_join_all(asked).await?;
-    let agree = coordinators.iter().all(|each| each.workers == coordinators[0].workers);
-    ensure!(agree, "the coordinators have not all heard of a worker's start");
-    Ok(coordinators)
+    let (mut coordinators, mut views, mut aside) = (Vec::new(), Vec::new(), Vec::new());
+    for (host, answer) in join_all(asked).await {
+        match answer {
+            Ok(view) => {
+                coordinators.push((host, view.build == build));
+                views.push(view.workers);
+            }
+            Err(error) if is_sent_away(&error) => aside.push((host, error)),
+            Err(error) => return Err(error),
+        }
+    }
+    let workers = views.pop().unwrap_or_default();
+    ensure!(
+        views.iter().all(|each| *each == workers),
+        "the coordinators have not all heard of a worker's start"
+    );
+    let has_a_zone = |is_done: bool| {
+        zones(&workers).values().any(|zone| zone.iter().all(|worker| (worker.build == build) == is_done))
+    };
+    for (host, error) in aside {
+        // After a restart out of turn, it is of the build that has no whole zone. If both have one, a worker there is down.
+        if has_a_zone(true) == has_a_zone(false) {
+            return Err(error);
+        }
+        coordinators.push((host, has_a_zone(false)));
+    }
+    Ok(Cluster { coordinators, workers })
 }
 
-async fn ask(host: &str, url: &str) -> Result<Coordinator> {
+fn zones(workers: &[Worker]) -> BTreeMap<&str, Vec<&Worker>> {
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    workers.iter().for_each(|worker| zones.entry(&*worker.zone).or_default().push(worker));
+    zones
+}
+
+async fn ask(url: &str) -> Result<View> {
     let sql = "SELECT name, zone, build, state FROM system.workers WHERE state <> 'removed' ORDER BY name";
     let (mut workers, mut own_build) = (Vec::new(), None);
     for row in Session::open(url).await?.query(sql).await?.rows {
@@ -108,15 +143,12 @@ async fn ask(host: &str, url: &str) -> Result<Coordinator> {
         }
         workers.push(Worker { name, zone, build });
     }
-    Ok(Coordinator { host: host.into(), build: own_build.context("no worker of its build is up")?, workers })
+    Ok(View { build: own_build.context("no worker of its build is up")?, workers })
 }
 
 /// A zone, half of the coordinators, a zone, the other coordinators, a zone: so each coordinator has a whole zone of its build.
-fn next(coordinators: &[Coordinator], build: &str) -> Result<Option<String>> {
-    let mut zones = BTreeMap::<&str, Vec<&Worker>>::new();
-    for worker in &coordinators[0].workers {
-        zones.entry(&worker.zone).or_default().push(worker);
-    }
+fn next(Cluster { coordinators, workers }: &Cluster, build: &str) -> Result<Option<String>> {
+    let zones = zones(workers);
     ensure!(
         zones.len() == ZONES,
         "a rolling upgrade needs {ZONES} zones, and this cluster has {}: upgrade it by a stop",
@@ -127,10 +159,12 @@ fn next(coordinators: &[Coordinator], build: &str) -> Result<Option<String>> {
         Some((is_untouched, &zone.iter().find(|worker| worker.build != build)?.name))
     });
     let left = Vec::from_iter(left);
-    let (done, waiting): (Vec<_>, Vec<_>) = coordinators.iter().partition(|each| each.build == build);
+    let (done, waiting): (Vec<_>, Vec<&(&str, bool)>) =
+        coordinators.iter().partition(|(_, is_done)| *is_done);
+    let has_untouched_zone = left.iter().any(|(is_untouched, _)| *is_untouched) || left.len() == ZONES;
     let due = coordinators.len() * (ZONES - left.len()) / (ZONES - 1);
     Ok(match waiting.first() {
-        Some(coordinator) if done.len() < due => Some(format!("coordinator {}", coordinator.host)),
+        Some((host, _)) if done.len() < due || !has_untouched_zone => Some(format!("coordinator {host}")),
         _ => {
             left.iter().min_by_key(|(is_untouched, _)| is_untouched).map(|(_, name)| format!("worker {name}"))
         }
@@ -148,12 +182,8 @@ mod tests {
     fn step(builds: &mut Builds, to: &'static str) -> Option<usize> {
         let worker =
             |at: usize| Worker { name: at.to_string(), zone: (at % 3).to_string(), build: builds[at].into() };
-        let coordinator = |at: usize| Coordinator {
-            host: at.to_string(),
-            build: builds[at].into(),
-            workers: (3..9).map(worker).collect(),
-        };
-        let node = next(&Vec::from_iter((0..3).map(coordinator)), to).unwrap()?;
+        let coordinators = ["0", "1", "2"].into_iter().zip(builds.map(|build| build == to)).collect();
+        let node = next(&Cluster { coordinators, workers: (3..9).map(worker).collect() }, to).unwrap()?;
         let at = node.split_once(' ').unwrap().1.parse().unwrap();
         builds[at] = to;
         for build in &builds[..3] {

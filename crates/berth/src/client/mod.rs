@@ -151,6 +151,11 @@ impl std::fmt::Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
+/// Whether a coordinator has told the client to go to another.
+pub fn is_sent_away(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Refusal>().is_some_and(|refusal| refusal.code == SqlState::ADMIN_SHUTDOWN)
+}
+
 /// The library's own text for an error of the server is just "db error".
 fn readable(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
