@@ -11,7 +11,7 @@ import pytest
 
 import machines
 from cluster import Cluster, comes_true, wait_until
-from keepers import commit
+from keepers import commit, keepers_of, way_on
 from test_etcd import complaint
 
 pytestmark = pytest.mark.root
@@ -167,5 +167,17 @@ def test_a_coordinator_that_is_cut_off_from_a_sound_cluster_accepts_no_loss(star
             db.execute("TABLE t")
         version = re.search(r"accept-loss-after (\d+)", str(advice.value))[1]
         offered = subprocess.run([*first.argv, "--accept-loss-after", version], capture_output=True, text=True)
+        assert offered.returncode != 0 and "another coordinator serves" in offered.stderr
+    assert cluster.sql("TABLE system.losses", coordinator=1) == []
+
+
+def test_no_loss_is_accepted_beside_a_coordinator_that_serves_though_most_workers_are_in_reach(start_cluster):
+    cluster = start_cluster(workers=7, coordinators=2)
+    first = cluster.coordinators[0]
+    cluster.sql("CREATE TABLE t (n INT) WITH (buckets = 1)")
+    wait_until(lambda: len(keepers_of(cluster)) == 5, "five keepers")
+    with machines.cut([first], keepers_of(cluster)[:3]):
+        version, _ = way_on(first, "TABLE t; CREATE SCHEMA IF NOT EXISTS s")
+        offered = subprocess.run([*first.argv, "--accept-loss-after", str(version)], capture_output=True, text=True)
         assert offered.returncode != 0 and "another coordinator serves" in offered.stderr
     assert cluster.sql("TABLE system.losses", coordinator=1) == []

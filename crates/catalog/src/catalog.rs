@@ -339,6 +339,11 @@ impl Catalog {
         self.shared.publisher.keepers()
     }
 
+    /// Whether it is up to date, and has most of its keepers.
+    pub async fn needs_no_help(&self) -> bool {
+        self.shared.publisher.check_needs_no_help().await.is_ok()
+    }
+
     /// Gives up all versions after `kept`, if the catalog is held up and that is the newest that can be found.
     pub async fn accept_loss(&self, kept: Version) -> Result<()> {
         self.shared.publisher.accept_loss(kept).await

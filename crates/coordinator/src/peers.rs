@@ -11,7 +11,8 @@ use berth_catalog::Presence;
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelRequest, CancelSession, DescribeBuild, Detail, FindQueries, HasServedFor,
     InFlight, ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements,
-    QueryRecord, ReachesMostWorkers, RelayCancel, RelayedCancel, SealedQuestion, SessionKey, SignalSession,
+    NeedsNoHelp, QueryRecord, ReachesMostWorkers, RelayCancel, RelayedCancel, SealedQuestion, SessionKey,
+    SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_types::{Code, ReplicaKey, Result, WorkerId};
@@ -140,6 +141,11 @@ impl Coordinator {
         router.on(move |HasServedFor(time)| ready(this.has_served_for(time)));
         let this = self.clone();
         router.on(move |_: ReachesMostWorkers| ready(this.reaches_most_workers()));
+        let catalog = self.catalog.clone();
+        router.on(move |_: NeedsNoHelp| {
+            let catalog = catalog.clone();
+            async move { catalog.needs_no_help().await }
+        });
         let controller = self.controller.clone();
         router.on(move |_: ListLagging| ready(controller.lagging()));
         let this = self.clone();
@@ -160,6 +166,15 @@ impl Coordinator {
             }
             tokio::time::sleep(TELL_EVERY).await;
         }
+    }
+
+    /// If so, whatever holds this one's catalog up is its own trouble, and not the cluster's.
+    pub async fn does_another_serve(&self) -> bool {
+        /// One that is held up too says nothing for this long.
+        const WAIT_MAX: Duration = Duration::from_secs(3);
+        let others = self.others();
+        let calls = others.iter().map(|other| self.network.peer(other.address).call(&NeedsNoHelp, WAIT_MAX));
+        join_all(Vec::from_iter(calls)).await.into_iter().flatten().any(|serves| serves)
     }
 
     pub(crate) async fn ask_others<C: Call>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {

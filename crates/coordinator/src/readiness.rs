@@ -42,11 +42,6 @@ impl Coordinator {
         contact.check()
     }
 
-    /// Whether another that reaches most workers serves, while this one does not reach them. The trouble is then its own.
-    pub async fn is_alone_in_trouble(&self) -> bool {
-        self.check_reach().is_err() && self.ask_others(&HasServedFor(Duration::ZERO)).await.any(|has| has)
-    }
-
     pub(crate) fn has_served_for(&self, time: Duration) -> bool {
         self.ready().is_ok() && self.catalog.contact().since.elapsed() > time
     }

@@ -299,6 +299,11 @@ call!(217, Control, HasServedFor => bool, false);
 pub struct ReachesMostWorkers;
 call!(218, Control, ReachesMostWorkers => bool, false);
 
+/// Asks whether the catalog is up to date there, and has most of its keepers. Only a coordinator of the same build answers.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct NeedsNoHelp;
+call!(219, Control, NeedsNoHelp => bool, false);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryRecord {
     pub id: QueryId,

@@ -61,8 +61,8 @@ pub async fn keep_listening(
         }
         let losses = catalog.cached().losses.len();
         let accepted = match coordinator.get() {
-            Some(own) if own.is_alone_in_trouble().await => Err(Code::InvalidStatement.error(
-                "another coordinator serves, so nothing was given up: check this one's links to the workers",
+            Some(own) if own.does_another_serve().await => Err(Code::InvalidStatement.error(
+                "another coordinator serves, so nothing was given up: the catalog is up to date there. If this one is held up, check its links to the keepers",
             )),
             _ => catalog.accept_loss(word.kept).await,
         };

@@ -502,9 +502,13 @@ impl Publisher {
         error
     }
 
-    pub async fn accept_loss(&self, kept: Version) -> Result<()> {
+    pub async fn check_needs_no_help(&self) -> Result<()> {
         let settled = self.settle(true, Instant::now() + READ_WAIT_MAX).await;
-        let Err(mut error) = settled.and(self.wait_for_most_keepers().await) else {
+        settled.and(self.wait_for_most_keepers().await)
+    }
+
+    pub async fn accept_loss(&self, kept: Version) -> Result<()> {
+        let Err(mut error) = self.check_needs_no_help().await else {
             return Err(Code::InvalidStatement.error("the catalog is up to date, so nothing was given up"));
         };
         let deadline = Instant::now() + APPEND_WAIT_MAX;
