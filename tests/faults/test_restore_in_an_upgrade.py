@@ -76,8 +76,11 @@ def test_a_single_table_brings_its_labels_from_before_the_upgrade(start_cluster,
 
 @pytest.mark.parametrize("restore", ["RESTORE", "RESTORE TABLE v"])
 def test_a_label_that_came_with_another_table_skips_no_load_after_a_second_restore(
-    start_cluster, earlier, tmp_path, restore
-):  # noqa: F811
+    start_cluster,
+    earlier,  # noqa: F811
+    tmp_path,
+    restore,
+):
     with earlier[0].connect() as db:
         db.execute("CREATE TABLE v (k INT)")
         assert load(db, "other", [5], "v") is None
