@@ -28,6 +28,17 @@ def commit(cluster, schema):
     wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}") is None, "a commit")
 
 
+def finish_upgrade(cluster, coordinator=0):
+    """Runs it again after 40001, as the manual says, and after nothing else."""
+
+    def is_finished():
+        outcome = answer(cluster, "FINISH UPGRADE", coordinator)
+        assert outcome in (None, "40001"), outcome
+        return outcome is None
+
+    wait_until(is_finished, "the upgrade")
+
+
 def keepers_of(cluster):
     return [cluster.node(name) for (name,) in first_rows(cluster, "SELECT worker FROM system.keepers ORDER BY 1")]
 

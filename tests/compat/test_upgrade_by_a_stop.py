@@ -7,8 +7,8 @@ import pytest
 
 import releases
 from archives import each_archive, unpack
-from cluster import BERTH, Cluster, wait_until
-from keepers import answer, cut_power, first_rows, start
+from cluster import BERTH, Cluster, ask, wait_until
+from keepers import answer, cut_power, finish_upgrade, first_rows, freeze, start
 from kinds import answers
 from test_snapshots import as_of, take_automatic
 
@@ -18,10 +18,10 @@ def on_the_last_release(tmp_path):
     """Starts an archive's cluster on 0.2.1, which leaves its feature version as it is."""
     with contextlib.ExitStack() as stack:
 
-        def started(archive):
+        def started(archive, coordinators=1):
             recorded = unpack(archive, tmp_path)
             with mock.patch("cluster.BERTH", releases.LAST):
-                return stack.enter_context(Cluster(tmp_path, workers=3)), recorded
+                return stack.enter_context(Cluster(tmp_path, workers=3, coordinators=coordinators)), recorded
 
         yield started
 
@@ -66,6 +66,33 @@ def test_a_rolling_upgrade_is_refused_until_the_one_before_is_finished(archive, 
     switch(cluster.nodes, BERTH)
     assert first_rows(cluster, "TABLE later") == [(1,)]
     assert (feature_version(cluster), answers(cluster)) == (7, recorded)
+
+
+@each_archive("folders/c10d57bf-kinds-etcd")
+@pytest.mark.parametrize(("version", "refusal"), [(7, "40001"), (8, "58000")])
+def test_a_coordinator_that_was_only_paused_commits_nothing(archive, on_the_last_release, version, refusal):
+    """0.2.1 knows version 7, so there it finds its table replaced. Version 8 shuts it out, as 7 does older releases."""
+    cluster, _ = on_the_last_release(archive, coordinators=2)
+    paused, other = cluster.coordinators
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
+    assert feature_version(cluster) == 6
+    with paused.connect() as old:
+        old.execute("BEGIN; INSERT INTO t VALUES (2)")
+        freeze(paused)
+        try:
+            for node in other, *cluster.workers:
+                node.kill()
+            switch([other, *cluster.workers], BERTH)
+            assert first_rows(cluster, "TABLE t", coordinator=1) == [(1,)]
+            if version == 8:
+                finish_upgrade(cluster, coordinator=1)
+            assert other.metric("berth_feature_version") == version
+            swap = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
+            cluster.sql(swap, coordinator=1)
+        finally:
+            paused.resume()
+        assert ask(old, "COMMIT") == refusal
+    assert cluster.sql("TABLE t UNION ALL TABLE earlier", coordinator=1) == [(1,), (1,)]
 
 
 @each_archive("folders/5c98419e-halfway-*")

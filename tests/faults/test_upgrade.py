@@ -234,6 +234,19 @@ def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote
     assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
 
 
+def test_the_release_before_reads_the_rarest_numerics_in_an_array_that_this_build_wrote(half_upgraded):
+    _, old, new = half_upgraded
+    values = ["1e38", "1e-39", "NaN", "-Infinity"]
+    new.execute("CREATE TABLE rates (k INT, many NUMERIC[])")
+    for k, value in enumerate(values):
+        new.execute(f"INSERT INTO rates SELECT {k}, ARRAY['{value}'::numeric, 2.50]")
+    texts = [f"{Decimal(value):f}" for value in values]
+    query = "SELECT many::text, many[1]::text FROM rates ORDER BY k"
+    assert ask(old, query) == ask(new, query) == [(f"{{{text},2.50}}", text) for text in texts]
+    for k, value in enumerate(values):
+        assert ask(old, f"SELECT k FROM rates WHERE '{value}'::numeric = ANY (many)") == [(k,)]
+
+
 #: A statement, a query, and what the query then gives.
 FEATURES = [
     (
