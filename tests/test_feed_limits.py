@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_keys import copy
 
@@ -242,3 +243,18 @@ def test_no_change_of_its_columns_hides_another_roles_repeat(db, sends, routes, 
     assert sends(routes[0], "k,x", "1,1.1") is None
     db.execute(between)
     assert (sends(routes[1], "k,x", "1,1.1"), ask(db, "SELECT k FROM t")) == ("42710", [(1,)])
+
+
+@known_bug("the digest is of values as their column has rounded them")
+def test_a_widened_timestamp_hides_no_other_roles_repeat(db, sends):
+    db.execute("CREATE TABLE t (k INT, x TIMESTAMP(0))")
+    assert sends("workers", "k,x", "1,2020-01-01 01:00:00.6") is None
+    db.execute("ALTER TABLE t ALTER x TYPE TIMESTAMP")
+    expect(sends("workers", "k,x", "1,2020-01-01 01:00:00.6") == "42710")
+
+
+@known_bug("the digest does not say which column has which value")
+def test_the_same_values_in_other_columns_are_no_repeat(db, sends):
+    db.execute("CREATE TABLE t (k INT, x INT)")
+    assert sends("client", "k,x", "1,2") is None
+    expect(sends("client", "k,x", "2,1") is None)
