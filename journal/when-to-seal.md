@@ -46,6 +46,7 @@ But when the leading coordinator was killed, tables missed their beats, and tail
 One run each, leaving out the first minute. The first two shared their cores with compilers, and had 51 and 244 of 3,921 pages refused as busy. The third had a quieter host, and none.
 The second row was our wrong guess that the other coordinator keeps the lead. It sealed on time at 365 s, but then two beats were missed, as they would be if the one that came back had taken the lead again.
 A beat is still missed if it falls in the first eight rounds of a leader that has just started, since that cannot yet tell a fed tail from an idle one.
+A coordinator looks for the tails to find as it starts, and not in its first round. Otherwise a feed that began in that half second was sealed after as little as four seconds.
 
 ## The controller
 

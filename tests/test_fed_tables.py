@@ -3,8 +3,11 @@
 import contextlib
 import random
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from cluster import Cluster, wait_until
 from test_keys import SECRET, files_with
@@ -65,3 +68,18 @@ def test_rows_are_erased_and_room_is_freed_beside_a_feed(start_cluster) -> None:
     for worker in cluster.workers:
         worker.restart()
     assert dict(cluster.sql("SELECT id, note FROM t")) == rows
+
+
+@pytest.mark.without_history
+def test_a_feed_that_begins_as_its_coordinator_starts_rests_before_its_first_seal(start_cluster) -> None:
+    began, half_a_beat_s = time.monotonic(), 30
+    cluster = start_cluster(workers=1)
+    # So many that one of them has its beat in any few seconds.
+    tables = [f"t{number}" for number in range(16)]
+    with cluster.connect() as db:
+        for table in tables:
+            db.execute(f"CREATE TABLE {table} WITH (buckets = 1) AS SELECT 0 AS n")
+        while time.monotonic() < began + 12:
+            db.execute(";".join(f"INSERT INTO {table} VALUES (1)" for table in tables))
+            time.sleep(0.2)
+    assert not cluster.workers[0].metric("berth_seals_total") or time.monotonic() > began + half_a_beat_s

@@ -35,6 +35,8 @@ impl Controller {
     pub(crate) async fn seal_buckets(&self) {
         let mut tails = Tails::by_the_clock(&self.config, Instant::now(), SystemTime::now());
         let mut progress = Progress::default();
+        // At once, or a tail that begins before the first round would be taken for an old one, and get no rest.
+        tails.follow(&self.catalog.cached(), &self.config, Instant::now());
         loop {
             sleep(ROUND_EVERY).await;
             if !self.is_leader() {
