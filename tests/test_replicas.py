@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import fill, total, wait_until
+from cluster import fill, settings, total, wait_until
 
 BUCKETS = 64
 LOADED = 100_000
@@ -50,14 +50,23 @@ class Trickle:
         assert (total, whole) == (rows * (rows - 1) // 2, rows)
 
 
-@pytest.fixture
-def trickle(start_cluster):
-    cluster = start_cluster(workers=3)
+def trickling(cluster):
     cluster.sql(f"CREATE TABLE t (id BIGINT, note TEXT) WITH (bucket_by = 'id', buckets = {BUCKETS}, sort_by = 'id')")
     cluster.sql(f"INSERT INTO t SELECT n, 'row ' || n FROM generate_series(0, {LOADED - 1}) AS s(n)")
     trickle = Trickle(cluster)
     yield trickle
     trickle.stop()
+
+
+@pytest.fixture
+def trickle(start_cluster):
+    yield from trickling(start_cluster(workers=3))
+
+
+@pytest.fixture
+def unsealed_trickle(start_cluster):
+    """On a slow host a feed lasts until its first seal, which does compaction's work, and is a link of its own."""
+    yield from trickling(start_cluster(workers=3, flags=settings(coordinator="seal-after=100h")))
 
 
 def packs(worker):
@@ -135,8 +144,8 @@ def test_a_worker_becomes_healthy_though_a_bucket_is_lost_for_good(start_cluster
 
 
 @pytest.mark.without_history
-def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(trickle):
-    workers = trickle.cluster.workers
+def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(unsealed_trickle):
+    trickle, workers = unsealed_trickle, unsealed_trickle.cluster.workers
     trickle.await_commits(400)
     trickle.stop()
     for worker in workers:
