@@ -69,3 +69,8 @@ On a host that other work overloaded five times, with one worker, torn pages was
 A gate remembered only the cohorts that it had let in, and only while it was holding. So a named page whose tiles were half a second apart was torn one time in six on a real cluster:
 its later tiles were let in after its first had been refused. Now a pass and a refusal are remembered too, for 5 s, and coordinators tell each other of refusals.
 With tiles spread over 2 s, at twice the capacity, the simulation's torn pages went from 23 to 29% of the refused to under 5%, and its goodput from 0.63 to 0.91 to 0.72 to 0.99.
+
+## A burst that was shed while it drained
+
+On a slow host, 150 queries that arrived within about a second lost some 30 to `53000`. The gate began to hold in mid-burst. A goal later it compared the queue with its length then, and took the rest of the burst for three seconds of growth.
+Now the queue must also have grown since the last tick. What is left of a burst never does, and an overload does within a few ticks. Asking for a new peak would have missed a queue that stands at `waiting-max`.

@@ -23,6 +23,8 @@ pub enum Surge {
     Holding {
         first: Mark,
         last: Mark,
+        /// The queue at the tick before. What is left of a burst may be long, but only shrinks.
+        previous: usize,
     },
     Shedding {
         last_refusal: Duration,
@@ -74,24 +76,48 @@ impl Surge {
             Surge::Calm { rises, .. } if rises + 1 < RISES_MIN => {
                 Surge::Calm { peak: here, rises: rises + 1 }
             }
-            Surge::Calm { .. } => Surge::Holding { first: here, last: here },
+            Surge::Calm { .. } => Surge::Holding { first: here, last: here, previous: queue },
             Surge::Holding { .. } if queue == 0 => calm,
-            Surge::Holding { first, .. }
+            Surge::Holding { first, previous, .. }
                 if now >= first.at + goal
+                    && queue > previous
                     && here.queue > first.queue + answers * wait_max.as_secs_f64() * GROWTH_OF_WAIT =>
             {
                 Surge::Shedding { last_refusal: now }
             }
-            Surge::Holding { last, .. } if now < last.at + calm_after => return,
-            Surge::Holding { first, last } => {
+            Surge::Holding { first, last, .. } if now < last.at + calm_after => {
+                Surge::Holding { first, last, previous: queue }
+            }
+            Surge::Holding { first, last, .. } => {
                 let same_within = answers * calm_after.as_secs_f64() * SAME_WITHIN;
                 match stands && (here.queue - last.queue).abs() > same_within {
-                    true => Surge::Holding { first, last: here },
+                    true => Surge::Holding { first, last: here, previous: queue },
                     false => calm,
                 }
             }
             Surge::Shedding { last_refusal } if now >= last_refusal + calm_after => calm,
             Surge::Shedding { .. } => return,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The queue grows by 150 a second for so many ticks, and then only gives 5 answers a second.
+    fn first_shed(growing_ticks: u32) -> Option<u32> {
+        let (mut surge, limits) = (Surge::default(), (Duration::from_secs(3), Duration::from_secs(20)));
+        (1..200).find(|&tick| {
+            let queue = 15 * tick.min(growing_ticks) - tick / 2;
+            surge.watch(Duration::from_millis(100) * tick, queue as usize, 5.0, limits);
+            assert!(tick != 10 || surge.is_holding());
+            surge.is_shedding()
+        })
+    }
+
+    #[test]
+    fn a_burst_that_has_ended_within_the_goal_is_not_shed_while_it_drains() {
+        assert_eq!([10, 20, 30, 200].map(first_shed), [None, None, None, Some(37)]);
     }
 }
