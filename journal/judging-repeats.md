@@ -92,6 +92,7 @@ Both can only refuse more, and only for a role that sends another's label and va
 A label from before the upgrade names only the tables that were loaded under it. We left it behind if that was one other table, and so a staged job, which loads one table and inserts into the restored one, was stored twice.
 Now all come along but those of parts. The price is `42710` for the repeat of another table's load on the new cluster, unless that table is empty and so surely lacks it.
 That first opened a worse hole: the new cluster's own backups did not say that its other tables lack those loads, so after a second restore one was skipped in silence. A backup now has a gap for every label that was brought and is not surely held.
+And all tables of one commit count as holding what it brings, so restores of different ages may not share a transaction with such labels.
 
 ## After an accepted loss
 

@@ -92,3 +92,21 @@ def test_a_label_that_came_with_another_table_skips_no_load_after_a_second_resto
     with start_cluster(workers=1).connect() as db:
         db.execute(f"{restore} FROM '{tmp_path}/second'")
         assert (load(db, "other", [5], "v"), ask(db, "TABLE v")) == ("42710", [])
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_backups_in_one_transaction_skip_no_load(start_cluster, earlier, tmp_path, order):  # noqa: F811
+    with earlier[0].connect() as db:
+        db.execute("CREATE TABLE v (k INT)")
+        db.execute(f"BACKUP TO '{tmp_path}/monday'")
+        assert load(db, "late", [2], "v") is None
+        db.execute(f"BACKUP TO '{tmp_path}/tuesday'")
+
+    def restore(day_of_v):
+        both = [f"RESTORE TABLE t FROM '{tmp_path}/tuesday'", f"RESTORE TABLE v FROM '{tmp_path}/{day_of_v}'"]
+        return [ask(db, sql) for sql in ["BEGIN", *both[::order], "COMMIT"]][-1]
+
+    with start_cluster(workers=1).connect() as db:
+        assert restore("monday") == "0A000"
+        assert restore("tuesday") is None
+        assert (load(db, "late", [2], "v"), ask(db, "TABLE v")) == (None, [(2,)])

@@ -100,6 +100,12 @@ pub(crate) struct Lineages {
 }
 
 impl Origin {
+    /// Whether one commit may have both. Its tables all count as holding the earlier labels that it brings.
+    pub fn agrees_with(&self, other: &Origin) -> bool {
+        let taken_us = |origin: &Origin| origin.cuts.last().map(|cut| cut.taken_us);
+        self.brought + other.brought == 0 || taken_us(self) == taken_us(other)
+    }
+
     pub fn brings(&self, label: Label) -> bool {
         let Some((restored, (role, digest))) = self.restored.as_ref().zip(label.2) else { return false };
         restored.brought.named(name_of(digest)).any(|it| it.role() == role)

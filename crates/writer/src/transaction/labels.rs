@@ -106,10 +106,18 @@ impl Transaction {
     /// Completes its label and its restores for the commit. Fails if doing nothing would leave out some of its effects, or
     /// doing all could double some.
     pub(super) fn settle_label(&mut self) -> Result<()> {
+        let mut origins = Vec::new();
         for edit in &mut self.edits {
             if let Edit::Rewind { table, origin } = edit {
                 self.by_sql.iter().filter(|it| it.0 == *table).for_each(|it| origin.note_writes(it.1));
+                origins.push(&*origin);
             }
+        }
+        if !origins.iter().all(|one| origins.iter().all(|other| one.agrees_with(other))) {
+            return Err(Code::Unsupported.error(
+                "a backup with labels from before an upgrade cannot be restored in one transaction with another backup or \
+                 a snapshot: commit each restore by itself",
+            ));
         }
         let Some(label) = self.labelled.label else { return Ok(()) };
         let now = self.context().catalog.cached();
