@@ -11,8 +11,9 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use datafusion::logical_expr::Expr;
+use fixedbitset::FixedBitSet;
 
-use super::{Col, ColSet, Columns, Files, Node, Op, RollupScan, Scan, SortKey, Tree, substitute};
+use super::{Col, Columns, Files, Node, Op, RollupScan, Scan, SortKey, Tree, substitute};
 
 impl Node {
     /// The same rows and output. It must name no outer column, and have no exchange yet.
@@ -28,27 +29,27 @@ struct Separator<'a> {
 }
 
 impl Separator<'_> {
-    /// With every column that is anywhere in it.
-    fn tree(&mut self, tree: &Tree) -> (Tree, ColSet) {
-        let (mut inputs, mut within): (Vec<Tree>, Vec<ColSet>) = match tree.op {
+    /// With the number of every column that is anywhere in it. Bits, since each rewrite walks all that is below it again.
+    fn tree(&mut self, tree: &Tree) -> (Tree, FixedBitSet) {
+        let (mut inputs, mut within): (Vec<Tree>, Vec<FixedBitSet>) = match tree.op {
             Op::Shared(_) => (vec![self.shared(&tree.inputs[0])], Vec::new()),
             _ => tree.inputs.iter().map(|input| self.tree(input)).unzip(),
         };
         if let Op::Join(join) = &tree.op {
             let mut new = [Renaming::default(), Renaming::default()];
-            for column in &within[0] & &within[1] {
+            for column in (&within[0] & &within[1]).into_ones().map(Col::numbered) {
                 let is_of_right = inputs[1].output.contains(&column)
                     && (!inputs[0].output.contains(&column) || !join.gives_side(0));
                 let copy = self.columns.add_copy(column);
                 new[usize::from(!is_of_right)].0.insert(column, copy);
-                within[0].insert(copy);
+                within[0].grow_and_insert(copy.number());
             }
             for (input, new) in inputs.iter_mut().zip(new).filter(|(_, new)| !new.0.is_empty()) {
                 *input = new.tree(input);
             }
         }
         let mut all = within.into_iter().reduce(|all, more| &all | &more).unwrap_or_default();
-        all.extend(tree.op.columns(&inputs));
+        all.extend(tree.op.columns(&inputs).into_iter().map(Col::number));
         match inputs.iter().zip(&tree.inputs).all(|(new, old)| Rc::ptr_eq(new, old)) {
             true => (tree.clone(), all),
             false => (Rc::new(Node { inputs, ..Node::clone(tree) }), all),

@@ -201,10 +201,11 @@ impl Node {
                 "a join compares a column that both of its sides have"
             );
         }
-        let estimate = Estimate::of(&op, &inputs);
+        let output = op.columns(&inputs);
+        let estimate = Estimate::of(&op, &inputs).bounded_by(&output);
         let below = inputs.iter().filter(|_| !matches!(op, Op::Exchange { .. })).map(|input| input.height);
         let height = 1 + below.max().unwrap_or(0);
-        Rc::new(Node { output: op.columns(&inputs), op, inputs, estimate, height })
+        Rc::new(Node { output, op, inputs, estimate, height })
     }
 
     pub fn compute(input: Tree, values: Vec<(Col, Expr)>) -> Tree {

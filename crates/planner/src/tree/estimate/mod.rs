@@ -110,6 +110,18 @@ impl Estimate {
         estimate.with_rows(rows)
     }
 
+    /// Every node has a copy, so a long chain of joins must not carry all the columns that it has dropped. A rewrite may yet
+    /// ask about the last few.
+    pub(super) fn bounded_by(mut self, output: &[Col]) -> Estimate {
+        const DROPPED_MAX: usize = 256;
+        if self.columns.len() > output.len() + DROPPED_MAX {
+            let output = super::ColSet::from_iter(output.iter().copied());
+            self.columns.retain(|(column, _)| output.contains(column));
+        }
+        self.columns.shrink_to_fit();
+        self
+    }
+
     pub fn with_rows(self, rows: f64) -> Estimate {
         Estimate { rows: rows.clamp(1.0, 1e30), ..self }
     }
