@@ -2,9 +2,12 @@
 
 from unittest import mock
 
+import pytest
+
 import cluster as clusters
 import releases
 from cluster import BERTH, berth, build_of, fill, total, wait_until
+from nemesis import attempt
 
 
 def url_of_all(cluster):
@@ -49,6 +52,27 @@ def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_c
         wait_until(lambda: "stands_aside" in early.log.read_text().rpartition('"starting"')[2], "it to stand aside")
         assert follow(BERTH, most=9) == ["w0", "w3", "w1", "w4", "c1", "w2", "w5"]
         assert total(cluster, 0) == total(cluster, 1) == expected
+    finally:
+        for node in cluster.nodes:
+            node.kill()
+
+
+@pytest.mark.parametrize(("early", "next_role"), [("coordinators", "worker"), ("workers", "coordinator")])
+def test_the_guide_goes_on_after_a_whole_role_came_out_of_turn(start_cluster, early, next_role):
+    with mock.patch.object(clusters, "BERTH", releases.LAST):
+        cluster = start_cluster(workers=3, coordinators=2)
+    try:
+        for node in getattr(cluster, early):
+            node.stop()
+            node.argv[0] = str(BERTH)
+            node.start(wait=False)
+
+        def named():
+            return berth("upgrade", "--url", url_of_all(cluster)[0], "--wait=0s", check=False).stdout.split()[:1]
+
+        up = "SELECT 1 FROM system.workers WHERE state <> 'other build'"
+        wait_until(lambda: all(attempt(cluster.sql, up, coordinator=at) == [] for at in (0, 1)), "no worker to be up")
+        assert wait_until(named, "the guide to name a node") == [next_role]
     finally:
         for node in cluster.nodes:
             node.kill()

@@ -38,7 +38,8 @@ struct Worker {
 
 /// What a coordinator says.
 struct View {
-    build: String,
+    /// None if no worker has it.
+    build: Option<String>,
     workers: Vec<Worker>,
 }
 
@@ -96,7 +97,8 @@ async fn survey<'a>(urls: &BTreeMap<&'a str, String>, build: &str) -> Result<Clu
     for (host, answer) in join_all(asked).await {
         match answer {
             Ok(view) => {
-                coordinators.push((host, view.build == build));
+                let lacks_workers = || view.workers.iter().all(|worker| worker.build != build);
+                coordinators.push((host, view.build.as_ref().map_or_else(lacks_workers, |own| own == build)));
                 views.push(view.workers);
             }
             Err(error) if is_sent_away(&error) => aside.push((host, error)),
@@ -143,7 +145,7 @@ async fn ask(url: &str) -> Result<View> {
         }
         workers.push(Worker { name, zone, build });
     }
-    Ok(View { build: own_build.context("no worker of its build is up")?, workers })
+    Ok(View { build: own_build, workers })
 }
 
 /// A zone, half of the coordinators, a zone, the other coordinators, a zone: so each coordinator has a whole zone of its build.
