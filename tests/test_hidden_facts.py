@@ -69,5 +69,7 @@ def test_explain_shows_no_hidden_bound(cluster, eve, query):
            CREATE OR REPLACE VIEW staff AS SELECT n FROM wages WHERE n % 100 <> 47;
            GRANT SELECT ON staff TO eve"""
     )
-    assert "12347" in str(cluster.sql(f"EXPLAIN {query.replace('staff', 'wages')}"))
+    # Its bins begin at the least value.
+    of_table = str(cluster.sql(f"EXPLAIN {query.replace('staff', 'wages')}"))
+    assert "histogram_bin(" in of_table and "12347" not in of_table
     assert "12347" not in str(eve.execute(f"EXPLAIN {query}").fetchall())

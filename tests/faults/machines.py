@@ -11,6 +11,8 @@ import struct
 import subprocess
 import tempfile
 
+from cluster import wait_until
+
 ROOMY = "4g"
 IMAGES = "/var/tmp"
 
@@ -147,6 +149,8 @@ class PoweredDisk:
     def restore_power(self):
         """Once no process uses it."""
         _run("umount", self.folder)
+        # Another test's new mount namespace holds it for a moment, and `mount` would then find it still shut down.
+        wait_until(lambda: not _run("losetup", "--associated", self.image), "the disk to be let go")
         _run("mount", "-o", "loop", self.image, self.folder)
 
 
