@@ -22,7 +22,7 @@ The figures are CPU ms a page, of `bench/run monday --singly --no-pin --seed 921
 
 ## What was chosen
 
-`scripts/build-profiled` makes the fourth variant, and `scripts/package` packs that. The release profile is unchanged.
+`scripts/build-profiled` makes the fourth variant, and `scripts/package` packs that if it is given the file. It is not the default, since a package would then take hours on a small machine. The release profile is unchanged.
 
 | Option | Why not |
 |---|---|
@@ -32,15 +32,15 @@ The figures are CPU ms a page, of `bench/run monday --singly --no-pin --seed 921
 | A profile in the repository, for `cargo build` | The last row but one shows how easily one goes stale. It is also bound to one compiler |
 | The profile in `scripts/build` and CI | Two cold builds for each change |
 
-So **what `cargo install` and `cargo build --release` make is about a sixth slower than the package,** and CI tests the former.
+So **what `cargo install` and `cargo build --release` make is about a sixth slower than the profiled build,** and CI tests the former.
 
 ## Counting in processes that are killed
 
 A process writes its counts when it exits, but planners are killed, and so is a node that takes over three seconds to stop. LLVM can instead keep the counters in a mapped file (`%c`, with `-runtime-counter-relocation`).
 Such files lack the targets of indirect calls, and `llvm-profdata` calls them truncated unless both builds have `-disable-vp`. So no indirect call is made direct, which may leave a little to gain.
 
-**The script has not been seen to its end.** The variants above were built by the same flags and training, but from a trial's own script.
-The one run of `scripts/package` shared its host with another build, and its limit of 24 minutes ended it among the last crates of the second build. No test has run on a profiled binary, beyond the benchmarks' checks of answers.
+The variants above were built by the same flags and training, but from a trial's own script. The script itself took 33 minutes and 208 of CPU for c9a4d46e, on a busy host.
+Its package answered a query, and its binary passed the tests of `tests/sql/test_rewrites.py`, `test_keys.py` and `test_summaries.py`. The whole suite has not run on it.
 
 ## Other workloads, beside 0.2.1
 

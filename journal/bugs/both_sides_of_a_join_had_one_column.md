@@ -17,4 +17,9 @@ it is made would have to tell a tree's own columns from outer ones, which in nes
 **Test.** `tests/sql/test_correlated.py`, and the correlated join of many groups in `test_rewrites.py`.
 Of one seed's random correlated aggregates over joins and views, 32 of 2,427 differed from PostgreSQL before, and none of 4,027 after.
 
-**Cost.** One more walk of the tree, and one of each rewritten part. Only what has a column twice is copied. It was not timed.
+**Cost.** One more walk of the tree, and one of each rewritten part. Only what has a column twice is copied.
+
+## What it cost the planner
+
+A statement with 100 correlated subqueries then took 2.5 times the CPU to plan, and passed the 256 MiB that a small coordinator allows. Each rewrite walks all below it again, and the walk joined ordered sets at every node. As bits, that is 1.3 to 1.7 times.
+The memory was the nodes' estimates, each with every column that had ever been below it. Giving back their spare room was not enough. They now forget dropped columns beyond 256, and the statement fits in 212 MiB, which it had not done before either.
