@@ -195,3 +195,4 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Which loads a restored table holds](lineage-of-restored-tables.md): the tracing of rows that this has replaced.
 - [The cost of fixes](cost-of-fixes.md): sixteen kinds of work, timed before and after.
 - [The record of clients before 0.2.1](record-of-0.2.1.md): what held, and what was not checked.
+- [The record of clients before 0.3.0](record-of-0.3.0.md): its promises, every run, and the ones that failed.
