@@ -2,7 +2,6 @@
 
 import upgrade
 from cluster import BERTH, ask, wait_until
-from keepers import finish_upgrade
 from test_upgrade import earlier  # noqa: F401
 
 
@@ -27,7 +26,7 @@ def test_the_history_gets_its_later_columns_and_keeps_its_rows(earlier):  # noqa
             assert {("by the new",), ("by the old",)} <= set(listed)
     for node in cluster.workers[1], cluster.coordinators[0], cluster.workers[2]:
         upgrade.replace(cluster, node, BERTH)
-    finish_upgrade(cluster)
+    cluster.sql("FINISH UPGRADE")
     record("after", 0)
     record("also after", 1)
     names = "'before', 'by the new', 'by the old', 'after', 'also after'"
