@@ -74,3 +74,5 @@ With tiles spread over 2 s, at twice the capacity, the simulation's torn pages w
 
 On a slow host, 150 queries that arrived within about a second lost some 30 to `53000`. The gate began to hold in mid-burst. A goal later it compared the queue with its length then, and took the rest of the burst for three seconds of growth.
 Now the queue must also have grown since the last tick. What is left of a burst never does, and an overload does within a few ticks. Asking for a new peak would have missed a queue that stands at `waiting-max`.
+
+The fix is partial. In a model of the gate, with another query every two seconds, a draining burst was still shed in 28 of 30 seeds. In the same model a lasting overload is shed at most 0.2 s later than before. `bench/run overload` has not run since.

@@ -113,9 +113,29 @@ Each of 306 scripts repeats one bug of an earlier release. On the final code 291
 | 1 | Met the `42710` of find 5. It held before the last fixes |
 | 1 | Its control, a query on a coordinator that is cut off from the workers, got `58000`. It held before the last fixes |
 
+## Again, on the last code
+
+A few fixes followed c9a4d46e, which the tables above call final: of seals, the gate, restores in one transaction, the planner's memory, and `berth upgrade`. Another checker then ran these on 085e6684, once each. **All held.**
+
+| Run | Seed | Counts |
+|---|---|---|
+| Dashboards: one fault at a time | 9101 | 6,933 requests, 28 faults |
+| Storms; with zones | 9102; 9103 | 6,092, 72; 3,186, 59 |
+| An upgrade and its rollback | 9104 | 5,542, 34 |
+| Limits | 9105 | 5,474, 13 |
+| labels | 9108 | 1,755, 18 |
+| keys | 9110 | 14,085, 15 |
+| overload | 9106 | 2,490 pages, 1,768 tiles refused |
+| proofs | 9107 | 6,580 comparisons |
+| Old labels through random restores | 9109 | 126 histories |
+| subqueries | 9111 | 13,901 statements |
+| freeing | | 12 cases. Six more, of proofs, ended before their faults and show nothing |
+
+Six errors had no fault beside them. Each was a client's first statement on a connection whose coordinator had restarted since.
+
 ## What this check would miss
 
-- **Two later commits change the code, and were not checked:** ae89c4ce, on when a feed is sealed, and 0d561bbf, on which queries are refused after a burst.
+- Only the runs of the section above are of the very last code.
 - Each run took four minutes at most, on three to six workers of one machine. No fault lasted much over half a minute.
 - Dashboards allows any `58000` while several nodes fail, and other unexplained errors up to one in a thousand requests. Those were read by hand: each was a client's first statement on a connection whose coordinator had stopped since.
 - A killed coordinator may lose rows of the history. None was lost, so the limit of about 10 s was not measured.
