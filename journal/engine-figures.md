@@ -1,5 +1,48 @@
 # The engine beside 0.1.0 and its peers
 
+## Beside the peers, at bc6ee073 (0.3.0)
+
+This is an ordinary release build, not a profiled one, on a virtual machine with 32 cores of an AMD EPYC. The peers are chdb 4.6.0 and DuckDB 2.0.1.
+Each command ran three times, and **every answer was right.** Figures are in the order of the runs.
+
+```sh
+V="bench/run versus --scale 1 --seed 914 --cores 4 --peer clickhouse"
+taskset -c 8-11 $V --variants 8                        # or on 12-15 or 16-19: three of these six runs at a time
+taskset -c 12-15 $V --variants 6 --workload charging
+taskset -c 20-31 bench/run analytics --suites tpch --dir DIR   # DIR in memory (tmpfs)
+```
+
+[A run of Monday](page-figures.md) had cores 0 to 7 throughout, and its pages on DuckDB had 26 to 31 after TPC-H. The processors waited 1 s for the host's, against 3,821 s of work.
+
+| | bc6ee073 | Median | Median at 8a42f52c, below |
+|---|---|---|---|
+| History: the mix's CPU over ClickHouse's | 0.518, 0.514, 0.551 | **0.52** | 0.49 |
+| History: Berth's CPU ms | 11.18, 10.28, 10.54 | 10.5 | 15.8 |
+| History: ClickHouse's CPU ms | 21.60, 20.01, 19.14 | 20.0 | 31.6 |
+| `market_by_month`, ns a row | 18.2, 16.6, 16.3 | 16.6 | 26.8 |
+| Charging: the mix's CPU over ClickHouse's | 0.738, 0.708, 0.743 | **0.74** | 0.68 |
+| Charging: Berth's CPU ms | 16.22, 15.14, 15.18 | 15.2 | 23.5 |
+| Charging: ClickHouse's CPU ms | 21.98, 21.38, 20.42 | 21.4 | 34.8 |
+| TPC-H at scale 10: time over DuckDB's, geometric mean | 0.50, 0.54, 0.50 | **0.50** | 0.51 |
+| TPC-H: CPU over DuckDB's | 0.31, 0.30, 0.30 | **0.30** | 0.33 |
+| TPC-H: all 22 queries, ms | 1,725, 1,970, 1,992 | 1,970 | 2,795 |
+
+**The ratios to ClickHouse are worse than at 8a42f52c, though Berth's own times are a third lower.** ClickHouse's fell further: that machine was crowded, and the seed differs.
+No earlier build ran beside this one, so these runs show neither a gain nor a loss of Berth's. The goals of 0.33 and 10 ns a row for history, and 0.45 for TPC-H, are still missed.
+
+| What costs most against the peer | |
+|---|---|
+| History: `text_search` | 1.14, 1.16, 1.28 |
+| History: `reach` | 1.11, 1.13, 1.17 |
+| Charging: the worst shape | 1.50, 1.39, 1.46 |
+| Charging: the second worst | 1.30, 1.26, 1.26 |
+| TPC-H 11 | 2.07, 2.30, 2.08 |
+| TPC-H 18 | 1.10, 0.96, 1.34 |
+| TPC-H 15 | 1.03, 1.22, 1.08 |
+| TPC-H 16 | 1.03, 1.04, 1.12 |
+
+The runs that loaded the data had one variant and one pass. They gave 0.39 for history and 0.72 for charging, and are not counted.
+
 ## Beside the peers, at 8a42f52c
 
 This is a release build on a virtual machine with 32 cores of an AMD EPYC. Each command ran three times, and **every answer was right.** Figures are in the order of the runs.

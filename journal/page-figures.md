@@ -1,5 +1,45 @@
 # A page's CPU beside 0.2.1
 
+c9a4d46e (0.3.0) beside 069de347 (0.2.1), in turn, three runs each, on 32 cores of an AMD EPYC with nothing else of ours running. Both are ordinary release builds, not profiled ones.
+It is `bench/monday/figures run DIR --seed 914` without its run of faults, on rows that 069de347 loaded. Both ran under the driver of c9a4d46e.
+
+| CPU ms, in all processes | 069de347 | c9a4d46e | Each pair | Medians | The goal |
+|---|---|---|---|---|---|
+| A page of `quick --singly` | 201, 207, 159 | 134, 142, 128 | 0.67, 0.69, 0.81 | 0.67 | 0.33 |
+| Dashboards never seen | 301, 309, 244 | 215, 234, 208 | 0.71, 0.76, 0.86 | 0.71 | 0.5 |
+| `--no-reuse` | 236, 232, 173 | 137, 161, 147 | 0.58, 0.69, 0.85 | 0.63 | 0.5 |
+| `dense`, 200 pages | 289, 353, 323 | 207, 227, 207 | 0.72, 0.64, 0.64 | 0.64 | 0.25 |
+| `monday --singly`, 100 pages | 2,679, 2,913, 2,707 | 1,825, 1,821, 1,812 | 0.68, 0.63, 0.67 | 0.67 | 0.17 |
+| A commit in `quick` | 93, 94, 72 | 66, 72, 66 | 0.71, 0.76, 0.92 | 0.71 | 0.5 |
+| With dashboards never seen | 93, 106, 72 | 64, 70, 66 | 0.69, 0.66, 0.91 | 0.71 | |
+| With `--no-reuse` | 94, 94, 69 | 61, 71, 62 | 0.65, 0.76, 0.90 | 0.67 | |
+| In `dense` | 68, 76, 73 | 74, 82, 64 | 1.09, 1.08, 0.87 | 1.01 | |
+| In `monday` | 719, 815, 750 | 642, 621, 640 | 0.89, 0.76, 0.85 | 0.85 | |
+
+| Time that the host stole, % | 069de347 | c9a4d46e |
+|---|---|---|
+| `quick --singly` | 0.1, 4.6, 0.0 | 0.0, 0.3, 0.0 |
+| Dashboards never seen | 0.1, 4.4, 0.0 | 0.0, 0.5, 0.0 |
+| `--no-reuse` | 0.0, 4.4, 0.0 | 0.0, 0.2, 0.0 |
+| `dense` | 0.1, 16.2, 5.4 | 0.1, 8.9, 0.1 |
+| `monday` | 0.0, 15.9, 2.1 | 0.0, 3.7, 0.0 |
+
+**A page takes 29 to 37% less CPU by the medians, and every goal is missed.** The two builds' ranges overlap in no row of pages.
+
+**The medians may flatter the three variations of `quick`.** The third run of 069de347 was a fifth to a quarter cheaper than its first, with no time stolen in either. In that pair a page gains only 14 to 19%, and a commit 8 to 10%.
+The host also stole more from 069de347 than from c9a4d46e. With `--no-reuse`, a page costs only a tenth more than with summaries and stored results.
+
+No tile failed, at the real size either. No answer that was checked was wrong or undecided: 6,385 of 069de347 and 6,519 of c9a4d46e.
+
+**DuckDB takes 559 ms for a page of `quick`,** so Berth takes about a quarter of that, where the aim is a tenth. That is one run with the same seed, on another such machine, beside [the engine's benchmarks](engine-figures.md).
+Its six runs beside those above were ended when Berth's were done, and gave no figure.
+
+**`quick` at 24 pages a second, with faults, has no verdict on any line.** One run began: `bench/run monday quick --seed 914 --rate 24 --with feed,jobs,analysts,faults`.
+The driver stopped when it came to cut a node off, because the machine had been set up with `scripts/setup --profiled`, which does not install `nft`. That says nothing of Berth, and it was not run again.
+At the real size a page still takes about twice the 850 ms that the peak allows. `monday` was not run at full length, and the figures above are of one seed, not three.
+
+## Earlier: at 445c836a
+
 445c836a beside 069de347 (0.2.1), in turn, three runs each, on 32 cores of an AMD EPYC with nothing else of ours running. It is `bench/monday/figures run DIR --seed 913` without its runs of DuckDB and of faults, on rows that 069de347 loaded. Both ran under the driver of 445c836a.
 
 | CPU ms, in all processes | 069de347 | 445c836a | Each pair | Medians |
