@@ -87,6 +87,8 @@ def test_an_operator_finds_what_was_slow_and_why_before_and_after_a_restart(star
     log_in(page, node, "queries")
     expect(row_of(page, "AS hog")).to_contain_text("Cancelled")
     page.get_by_role("link", name="Statements").click()
+    # The last page, with a row for each run, stays for a moment, and two matches fail a test of text at once.
+    expect(row_of(page, "AS patient")).to_have_count(1)
     expect(row_of(page, "AS patient")).to_contain_text("kept result")
 
     page.get_by_label("Time range").select_option("Last 15 minutes")
@@ -126,9 +128,11 @@ def test_each_statement_and_run_says_what_served_it(start_cluster, page, time_ra
     assert fits(page)
     page.get_by_role("link", name="Queries").click()
     runs = page.get_by_role("link", name="AS summed FROM facts")
+    expect(runs.nth(1)).to_be_visible()
     runs.first.click()
     expect(page.locator(".findings")).to_contain_text("A summary served it")
     page.go_back()
+    expect(runs.nth(1)).to_be_visible()
     runs.last.click()
     expect(page.locator(".findings")).to_contain_text(re.compile("No summary served it. It read rows, since"))
 
