@@ -338,7 +338,7 @@ def test_a_copy_from_a_snapshot_is_open_to_nobody_whom_it_was_not_then(cluster):
 
 @pytest.mark.without_history
 def test_a_snapshot_without_its_rights_opens_only_unchanged_tables(start_cluster, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster = start_cluster(workers=1)
     cluster.sql(f"{SETUP}; CREATE TABLE same AS SELECT 1 AS n; GRANT SELECT ON same TO ann")
     cluster.sql("CREATE SNAPSHOT before")

@@ -298,7 +298,7 @@ def test_copies_of_all_nodes_that_may_still_run_ask_an_operator(start_cluster, t
 @pytest.mark.without_history
 @pytest.mark.parametrize("keeper", ["empty", "with its disk"])
 def test_a_coordinator_of_the_last_release_is_not_taken_to_have_ended(start_cluster, twin, monkeypatch, keeper):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster = start_cluster(workers=3)
     commit(cluster, "s")
     cut_power(old := [*cluster.coordinators, cluster.workers[0]])
@@ -310,7 +310,7 @@ def test_a_coordinator_of_the_last_release_is_not_taken_to_have_ended(start_clus
 
 @pytest.mark.without_history
 def test_a_coordinator_of_the_last_release_gives_no_stale_answer_beside_copied_disks(start_cluster, twin, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster = start_cluster(workers=3)
     commit(cluster, "earlier")
     old = [*cluster.coordinators, cluster.workers[0]]

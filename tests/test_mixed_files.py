@@ -30,7 +30,7 @@ def earlier(tmp_path_factory):
 
 
 def as_released():
-    return mock.patch("cluster.BERTH", releases.LAST)
+    return mock.patch("cluster.BERTH", releases.V0_2_1)
 
 
 class Writer:

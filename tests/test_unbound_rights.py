@@ -150,7 +150,7 @@ def test_a_restore_fails_if_the_table_that_it_has_bound_is_replaced_before_its_c
 
 @pytest.mark.without_history
 def test_nothing_is_bound_by_name_during_an_upgrade_or_after_it(start_cluster, monkeypatch, tmp_path):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster, tables = start_cluster(workers=1), ["waiting", "during", "after"]
     cluster.sql(f"{SETUP}; CREATE VIEW v AS TABLE t; ALTER VIEW v OWNER TO bob")
     cluster.sql(f"BACKUP TABLE v TO '{tmp_path}/b'")

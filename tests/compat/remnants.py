@@ -50,7 +50,7 @@ def halfway(cluster):
     cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
     for node in cluster.workers[0], cluster.coordinators[0]:
         node.stop()
-        node.argv[0] = str(releases.LAST)
+        node.argv[0] = str(releases.V0_2_1)
         node.start()
     wait_until(lambda: cluster.sql("SELECT * FROM system.keepers"), "a keeper")
     cluster.sql("INSERT INTO t VALUES (2)")

@@ -20,7 +20,7 @@ def on_the_last_release(tmp_path):
 
         def started(archive, coordinators=1):
             recorded = unpack(archive, tmp_path)
-            with mock.patch("cluster.BERTH", releases.LAST):
+            with mock.patch("cluster.BERTH", releases.V0_2_1):
                 return stack.enter_context(Cluster(tmp_path, workers=3, coordinators=coordinators)), recorded
 
         yield started
@@ -45,7 +45,7 @@ def test_the_earlier_release_is_shut_out_before_the_first_statement(archive, tmp
         assert feature_version(cluster) == 7
         cluster.sql("INSERT INTO ports VALUES ('ORK', 'Cork')")
         cluster.sql("FINISH UPGRADE")
-        assert feature_version(cluster) == 8
+        assert feature_version(cluster) == 9
         cut_power(cluster.nodes)
         start(cluster.nodes)
         assert first_rows(cluster, "SELECT count(*) FROM ports") == [(4,)]
@@ -59,7 +59,7 @@ def test_a_rolling_upgrade_is_refused_until_the_one_before_is_finished(archive, 
     wait_until(lambda: "stop all coordinators and workers" in cluster.coordinators[0].log.read_text(), "the refusal")
     assert not cluster.coordinators[0].is_healthy()
 
-    switch([cluster.workers[0], *cluster.coordinators], releases.LAST)
+    switch([cluster.workers[0], *cluster.coordinators], releases.V0_2_1)
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS later AS SELECT 1") is None, "a commit")
     assert feature_version(cluster) == 6
 
@@ -105,7 +105,7 @@ def test_a_cluster_that_is_halfway_up_is_told_how_to_finish_and_loses_nothing(ar
             cluster.up(*cluster.flags)
         cluster.down()
 
-        with mock.patch("cluster.BERTH", releases.LAST):
+        with mock.patch("cluster.BERTH", releases.V0_2_1):
             cluster.up(*cluster.flags)
         assert cluster.sql("SELECT k FROM t ORDER BY k") == [(1,), (2,)]
         assert feature_version(cluster) == 5

@@ -17,7 +17,7 @@ def test_files_are_read_while_workers_are_of_two_builds(tmp_path, coordinator):
     for number in range(200):
         text(tmp_path / f"files/{number}.csv", "price;day\n2,5;25/04/2024\n")
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", releases.LAST):
+        with mock.patch.object(clusters, "BERTH", releases.V0_2_1):
             cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=3))
         for node in cluster.workers[:1] + (cluster.coordinators if coordinator == "new" else []):
             upgrade.replace(cluster, node, BERTH)

@@ -16,7 +16,7 @@ def url_of_all(cluster):
 
 
 def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_cluster, uncached):
-    with mock.patch.object(clusters, "BERTH", releases.LAST):
+    with mock.patch.object(clusters, "BERTH", releases.V0_2_1):
         cluster = start_cluster(workers=6, coordinators=2)
     expected, (url, coordinators) = fill(cluster), url_of_all(cluster)
 
@@ -42,7 +42,7 @@ def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_c
         cluster.workers[4].start()
 
         assert follow(BERTH, most=4) == ["w0", "w3", "c0", "w1"]
-        assert follow(releases.LAST, most=9) == ["w1", "c0", "w0", "w3"]
+        assert follow(releases.V0_2_1, most=9) == ["w1", "c0", "w0", "w3"]
 
         # As an evicted pod would, it comes out of turn.
         early = cluster.coordinators[0]
@@ -59,7 +59,7 @@ def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_c
 
 @pytest.mark.parametrize(("early", "next_role"), [("coordinators", "worker"), ("workers", "coordinator")])
 def test_the_guide_goes_on_after_a_whole_role_came_out_of_turn(start_cluster, early, next_role):
-    with mock.patch.object(clusters, "BERTH", releases.LAST):
+    with mock.patch.object(clusters, "BERTH", releases.V0_2_1):
         cluster = start_cluster(workers=3, coordinators=2)
     try:
         for node in getattr(cluster, early):

@@ -16,7 +16,7 @@ import upgrade
 from cluster import BERTH, ask, comes_true, wait_until
 from keepers import SCHEMA, answer, commit, cut_power, first_rows, keepers_of, snapshot, start
 
-RELEASED = releases.LAST
+RELEASED = releases.V0_2_1
 # So many changes take the log past two checkpoints.
 TRIMMED_AFTER = 3500
 STEPS = "SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'step%'"
@@ -117,7 +117,7 @@ def test_no_commit_is_lost_at_any_step_of_an_upgrade_its_rollback_and_another(st
         wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
         put_back()
         check_commits_go_on(cluster, confirmed)
-    assert cluster.coordinators[0].metric("berth_feature_version") == 8
+    assert cluster.coordinators[0].metric("berth_feature_version") == 9
 
 
 def test_this_build_repairs_etcd_for_a_coordinator_of_the_release(start_released):

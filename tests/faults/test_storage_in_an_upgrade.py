@@ -19,7 +19,7 @@ def switch(cluster, binary):
 
 @pytest.fixture
 def upgrading(start_cluster, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster = start_cluster(workers=1)
     cluster.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
     switch(cluster, BERTH)
@@ -29,7 +29,7 @@ def upgrading(start_cluster, monkeypatch):
 
 @pytest.mark.without_history
 def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_back(start_cluster, monkeypatch):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster = start_cluster(workers=1)
     right = change_and_merge(cluster, "DELETE FROM t")
     cluster.sql("CREATE SNAPSHOT named")
@@ -43,19 +43,19 @@ def test_merged_tombstones_and_a_named_snapshot_outlast_an_upgrade_and_the_way_b
         db.execute("VACUUM t")
         assert [as_of(db, name, COUNT) for name in ("named", automatic)] == [right, "72000"]
         db.execute("INSERT INTO t (status, note) VALUES (7, '')")
-    switch(cluster, releases.LAST)
+    switch(cluster, releases.V0_2_1)
     assert first_rows(cluster, COUNT) == [(1, 7)]
 
 
 @pytest.mark.without_history
-@pytest.mark.parametrize("merger", [releases.LAST, BERTH], ids=["the release", "this build"])
+@pytest.mark.parametrize("merger", [releases.V0_2_1, BERTH], ids=["the release", "this build"])
 def test_unsealed_equal_rows_stay_deleted_back_on_the_earlier_release(start_cluster, monkeypatch, uncached, merger):
-    monkeypatch.setattr("cluster.BERTH", releases.LAST)
+    monkeypatch.setattr("cluster.BERTH", releases.V0_2_1)
     cluster = start_cluster(workers=1)
     switch(cluster, merger)
     first_rows(cluster, "SELECT 1")
     right = change_and_merge(cluster, "DELETE FROM t")
-    for binary in BERTH, releases.LAST:
+    for binary in BERTH, releases.V0_2_1:
         switch(cluster, binary)
         assert first_rows(cluster, COUNT) == right
 

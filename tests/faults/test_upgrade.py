@@ -29,7 +29,7 @@ def renamed(tmp_path_factory):
 
 @pytest.fixture
 def released():
-    return releases.LAST
+    return releases.V0_2_1
 
 
 @pytest.mark.root
@@ -121,7 +121,7 @@ def test_an_upgraded_coordinator_that_is_ready_stays_so(start_cluster, renamed):
 def earlier(tmp_path):
     """A cluster of the release before, and what upgrades a worker and its second coordinator."""
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", releases.LAST):
+        with mock.patch.object(clusters, "BERTH", releases.V0_2_1):
             cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
         cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
 

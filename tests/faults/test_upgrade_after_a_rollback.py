@@ -14,14 +14,14 @@ from test_etcd import etcdctl
 
 @pytest.mark.parametrize("is_slow", [False, True], ids=["at once", "after its session has expired"])
 def test_restarts_between_two_upgrades_need_no_operator(tmp_path, is_slow):
-    with mock.patch.object(clusters, "BERTH", releases.LAST), clusters.Cluster(tmp_path / "cluster", 3, 2) as cluster:
+    with mock.patch.object(clusters, "BERTH", releases.V0_2_1), clusters.Cluster(tmp_path / "cluster", 3, 2) as cluster:
         worker, (first, second) = cluster.workers[0], cluster.coordinators
         commit(cluster, "s")
         for node in (worker, first):
             upgrade.replace(cluster, node, BERTH)
         assert first_rows(cluster, SCHEMA) == [(1,)]
         for node in (first, worker, *cluster.catalogs, second):
-            upgrade.replace(cluster, node, releases.LAST)
+            upgrade.replace(cluster, node, releases.V0_2_1)
         upgrade.replace(cluster, worker, BERTH)
         first.argv[0] = str(BERTH)
         first.kill()

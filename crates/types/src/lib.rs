@@ -94,4 +94,5 @@ pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 /// | 6 | the log's keepers, changes of layout, resolved definitions, and a scale for each `NUMERIC` |
 /// | 7 | what the fixes after 0.2.0 store and send |
 /// | 8 | what 0.3.0 stores and sends |
-pub const FEATURE_VERSION: u32 = 8;
+/// | 9 | what the fixes after 0.3.0 store and send |
+pub const FEATURE_VERSION: u32 = 9;
