@@ -10,7 +10,8 @@ use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Fr
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
 use berth_types::{
-    Fragment, FragmentId, Graph, OperatorStats, Output, PartialCounts, Purpose, Result, Version, WorkerId,
+    Fragment, FragmentId, Graph, Operator, OperatorStats, Output, PartialCounts, Purpose, Result, Version,
+    WorkerId,
 };
 use futures::{StreamExt, stream};
 
@@ -21,12 +22,13 @@ use crate::workers::Workers;
 use crate::{Answer, Caller, Quota};
 
 const ON_DEMAND: &str = "no instances, unless a join turns out to have a hot key or a large broadcast";
+const LEFT_OUT: &str = "How it runs is left out, since that goes by the rows that a view hides too: an admin can see it, after SET ROLE";
 const WORKERS_NAMED_MAX: usize = 12;
 const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";
 
 pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>) -> Vec<String> {
     let snapshot = workers.snapshot.clone();
-    if let Some(lines) = without_counts(planned, &snapshot, caller) {
+    if let Some(lines) = as_written(planned, caller) {
         return lines;
     }
     let mut sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
@@ -57,20 +59,15 @@ pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>
     lines
 }
 
-/// The operators alone, if a view hides rows from `caller`.
-fn without_counts(planned: &Planned, snapshot: &Snapshot, caller: Option<&Caller>) -> Option<Vec<String>> {
+/// All that `caller` is shown, if a view hides rows from it. The statistics count those, and have chosen the rest of the plan.
+fn as_written(planned: &Planned, caller: Option<&Caller>) -> Option<Vec<String>> {
     caller.filter(|caller| !caller.is_admins_session && planned.rules.hides_rows())?;
-    let mut lines = Vec::new();
-    for fragment in &planned.graph.fragments {
-        lines.push(heading(fragment));
-        lines.extend(
-            operators(fragment)
-                .map(|line| line.rsplit_once("  (~").map_or(&*line, |(start, _)| start).to_owned()),
-        );
-    }
-    lines.extend(notes(planned, snapshot, caller));
-    lines.push("Estimates and counts are left out, since they include the rows that a view hides".into());
-    Some(lines)
+    let line = |(depth, operator): &(usize, Operator)| match operator {
+        Operator::Scan { table, .. } => format!("{:1$}scan {table}", "", 2 * depth),
+        Operator::Other(words) => format!("{:1$}{words}", "", 2 * depth),
+        Operator::Read(_) => unreachable!("it has not been cut into fragments"),
+    };
+    Some(planned.as_written.iter().map(line).chain([LEFT_OUT.to_owned()]).collect())
 }
 
 /// Without those on unused views that `caller` has no privilege on.
@@ -95,7 +92,7 @@ pub fn analysis(
     snapshot: &Snapshot,
     caller: Option<&Caller>,
 ) -> Vec<String> {
-    if let Some(lines) = without_counts(planned, snapshot, caller) {
+    if let Some(lines) = as_written(planned, caller) {
         return lines;
     }
     let record = live.record();
@@ -134,6 +131,7 @@ pub fn fragments(graph: &Graph) -> Vec<FragmentRecord> {
     let record = |fragment: &Fragment| FragmentRecord {
         name: fragment.name.clone(),
         outline: fragment.outline.clone(),
+        bare_outline: fragment.operators.clone(),
         reads: fragment.sources().collect(),
         placement: String::new(),
         streams: 0,
@@ -149,6 +147,7 @@ pub fn note_placement(live: &Live, fragment: FragmentId, supervisor: &Supervisor
     let as_run = supervisor.graph().fragment(fragment);
     if noted.outline != as_run.outline {
         (noted.outline, noted.reads) = (as_run.outline.clone(), as_run.sources().collect());
+        noted.bare_outline = as_run.operators.clone();
     }
     noted.streams = summary.streams as u64;
     noted.placement = placement(summary.instances, reason);

@@ -1,23 +1,18 @@
 //! What the history keeps of a query's tables and of its plan.
 //!
-//! Invariant: no word of an outline is copied, since any may be part of a constant, which a purge could not erase. A
-//! kept plan is made of this file's own words, of the catalog's names for what the user may see, and of measurements.
+//! Invariant: no text of an outline is copied, since any may be part of a constant, which a purge could not erase. A
+//! kept plan is made of [operators](Operator), of the catalog's names for what the user may see, and of measurements.
 
 use std::fmt::Write;
 use std::sync::Arc;
 
 use berth_catalog::{Principal, Snapshot};
 use berth_protocol::coordinators::{AttemptState, QueryRecord};
-use berth_types::Table;
+use berth_types::{Operator, Table};
 
 use crate::measurements::{actual, time};
 
 const PLAN_BYTES_MAX: usize = 16 << 10;
-/// How the lines of operators begin, but for scans, joins and exchanges.
-const OPERATORS: &str = "filter,compute,early aggregate,partial aggregate,final aggregate,aggregate,window,top,sort,\
-    limit,offset,union all,unnest,recursive query,last round,call,values";
-const JOIN_WORDS: &str =
-    "co-located,broadcast,shuffle,bucket,borrowed,cross,inner,left,right,full,semi,anti,mark";
 
 /// Of the tables and views that a query reads, those that its user has some privilege on.
 #[derive(Default)]
@@ -60,10 +55,9 @@ impl TablesSeen {
                 time(ends.max().unwrap_or(0).saturating_sub(began_us)),
                 time(attempts().map(|it| it.usage.cpu_us).sum()),
             );
-            for (at, line) in fragment.outline.lines().enumerate() {
-                let text = line.trim_start_matches(' ');
+            for (at, (depth, operator)) in fragment.bare_outline.iter().enumerate() {
                 let stats = fragment.operators.get(at).map(|it| format!(" ({})", actual(it)));
-                let (indent, operator) = (line.len() - text.len() + 2, self.operator(text, query));
+                let (indent, operator) = (2 * depth + 2, self.in_words(operator));
                 let _ = writeln!(plan, "{:indent$}{operator}{}", "", stats.unwrap_or_default());
             }
         }
@@ -71,30 +65,14 @@ impl TablesSeen {
         Some(plan)
     }
 
-    fn operator(&self, line: &str, query: &QueryRecord) -> String {
-        let after = |start: &str| line.strip_prefix(start).filter(|rest| rest.starts_with(' '));
-        if let Some(rest) = after("scan view").or(after("scan")) {
-            let scan = |table: &Arc<Table>| {
-                let (names, _) = rest[1..].strip_prefix(&table.name)?.strip_prefix(" (")?.split_once(')')?;
-                let column = |name| Some(table.columns.iter().find(|it| it.name == name)?.name.as_str());
-                Some(format!(
-                    "scan {} ({})",
-                    table.name,
-                    Vec::from_iter(names.split(", ").filter_map(column)).join(", ")
-                ))
-            };
-            return self.tables.iter().find_map(scan).unwrap_or_else(|| "scan".into());
+    fn in_words(&self, operator: &Operator) -> String {
+        match operator {
+            Operator::Scan { table, columns } if self.tables.iter().any(|seen| seen.name == *table) => {
+                format!("scan {table} ({})", columns.join(", "))
+            }
+            Operator::Scan { .. } => "scan".into(),
+            Operator::Read(fragment) => format!("read fragment {}", fragment.index()),
+            Operator::Other(words) => words.clone(),
         }
-        if let Some(source) =
-            query.fragments.iter().position(|it| after(&format!("read {}", it.name)).is_some())
-        {
-            return format!("read fragment {source}");
-        }
-        if let Some(operator) = OPERATORS.split(',').find(|operator| after(operator).is_some()) {
-            return operator.into();
-        }
-        let Some((kind, _)) = line.split_once(" join ") else { return "?".into() };
-        let words = kind.split(' ').filter_map(|word| JOIN_WORDS.split(',').find(|own| *own == word));
-        Vec::from_iter(words.chain(["join"])).join(" ")
     }
 }

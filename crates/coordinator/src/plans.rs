@@ -72,6 +72,8 @@ pub struct Planned {
     pub shape: u64,
     /// For EXPLAIN.
     pub notes: Vec<Note>,
+    /// See [`Plan::as_written`].
+    pub as_written: berth_types::Operators,
     /// It may run only where these have been [proved](crate::proving).
     pub assumed: Vec<Assumed>,
     /// See [`Plan::may_run_long`].
@@ -241,6 +243,7 @@ impl Plans {
             may_run_long: false,
             assumed: Vec::new(),
             notes,
+            as_written: Default::default(),
         };
         Planned::new(plan, text, snapshot, &self.shapes)
     }
@@ -260,6 +263,7 @@ impl Plans {
             named: query.named.clone(),
             reads: query.reads.clone(),
             rules: query.rules.clone(),
+            as_written: query.as_written.clone(),
             assumed: query.assumed.clone(),
             passed_over: query.passed_over.clone(),
             ..self.of_graph(graph, query.tables().cloned().collect(), text, snapshot)?
@@ -331,6 +335,7 @@ impl Planned {
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             awaited: Vec::new(),
             notes: plan.notes,
+            as_written: plan.as_written,
             assumed: plan.assumed,
             may_run_long: plan.may_run_long,
             named: plan.named,
@@ -476,8 +481,12 @@ impl Weighter<Key, Arc<Planned>> for ByBytes {
             fragments.flat_map(|it| it.variants.iter().map(|variant| &variant.fragment).chain([it]));
         let fields = fragments.map(|fragment| fragment.schema.fields().len()).sum::<usize>()
             + planned.schema.fields().len();
-        let outlines: usize =
-            planned.graph.fragments.iter().map(|fragment| encoded_bytes(&fragment.outline)).sum();
+        let outlines: usize = planned
+            .graph
+            .fragments
+            .iter()
+            .map(|fragment| encoded_bytes(&(&fragment.outline, &fragment.operators)))
+            .sum();
         (key.bytes() + fields * COLUMN_BYTES + outlines) as u64 + encoded as u64 * DECODED_OVER_ENCODED
     }
 }

@@ -432,7 +432,10 @@ fn bytes(record: &QueryRecord) -> usize {
     let outlines: usize = record
         .fragments
         .iter()
-        .map(|fragment| fragment.outline.len() + size_of_val(&fragment.operators[..]))
+        .map(|fragment| {
+            let bare: usize = fragment.bare_outline.iter().map(|(_, operator)| operator.bytes()).sum();
+            fragment.outline.len() + bare + size_of_val(&fragment.operators[..])
+        })
         .sum();
     let error = if let QueryState::Failed(error) = &record.state { error.message.len() } else { 0 };
     let texts = record.text.len() + record.user.len() + record.application.len() + error;

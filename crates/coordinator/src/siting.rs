@@ -25,17 +25,22 @@ const SPREADING_BUCKETS_MIN: u32 = 16;
 
 impl Coordinator {
     /// A query's columns and estimated rows, if workers should write its rows to the table that is to be made of those.
-    pub async fn columns_for_workers(&self, request: &Request) -> Option<(SchemaRef, u64)> {
+    ///
+    /// Estimates count hidden rows, and the table's layout shows both the estimate and who wrote the rows. So a query that
+    /// has such rows gets none, and always goes to the workers.
+    pub async fn columns_for_workers(&self, request: &Request) -> Option<(SchemaRef, Option<u64>)> {
         if matches!(request.site, Site::Coordinator) {
             return None;
         }
         // Running the query reports what is wrong with it.
         let snapshot = self.snapshot_for(request).await.ok()?;
         let planned = self.planned(request, snapshot.clone()).await.ok()?;
-        let is_for_workers = is_for_workers(&request.site, &planned, &snapshot)
+        let rows = (!planned.rules.hides_rows()).then(|| estimated_rows(&planned) as u64);
+        let site = if rows.is_some() { &request.site } else { &Site::Workers };
+        let is_for_workers = is_for_workers(site, &planned, &snapshot)
             && planned.change.is_none()
             && self.may_run(request, &planned, &snapshot).await == Ok(true);
-        is_for_workers.then(|| (planned.schema.clone(), estimated_rows(&planned) as u64))
+        is_for_workers.then(|| (planned.schema.clone(), rows))
     }
 
     /// The newest that the request may read, with its transaction's DDL.

@@ -1,6 +1,7 @@
 //! SQL and submitted plans to a fragment graph. `README.md` beside this crate has the goals and the rules.
 
 pub mod advice;
+mod as_written;
 mod claims;
 mod distribute;
 mod fragment;
@@ -30,7 +31,7 @@ use berth_binder::stencils::with_plan;
 use berth_binder::stored;
 pub use berth_binder::types::Type;
 use berth_sql::planning_error;
-use berth_types::{Assembly, Column, Graph, PlainView, PolicyCondition, Result, Table};
+use berth_types::{Assembly, Column, Graph, Operators, PlainView, PolicyCondition, Result, Table};
 use datafusion::common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +74,8 @@ pub struct Plan {
     pub may_run_long: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
     pub notes: Vec<Note>,
+    /// For EXPLAIN, if rows are hidden from its reader: operators that no statistics have had a say in.
+    pub as_written: Operators,
     /// It is right only at a version of which all these hold.
     pub assumed: Vec<Assumed>,
 }
@@ -100,6 +103,7 @@ pub fn plan_with_views(
             let graph = reruns
                 .noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
             let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
+            let as_written = options.rules.hides_rows().then(|| as_written::operators(&bound.plan));
             let Bound {
                 tables,
                 passed_over,
@@ -125,6 +129,7 @@ pub fn plan_with_views(
                 is_from_stencil,
                 may_run_long: may_run_long(&root.tree),
                 notes,
+                as_written: as_written.unwrap_or_default(),
                 assumed,
             })
         },

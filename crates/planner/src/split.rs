@@ -108,7 +108,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Candidate> {
             of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_FRACTION))
         }
         Op::Files(_) => vec![],
-        Op::Filter(_) | Op::Barrier => input(),
+        Op::Filter(_) | Op::Barrier | Op::Guard(_) => input(),
         Op::Compute(values) => {
             let mut candidates = input();
             for candidate in &mut candidates {

@@ -432,6 +432,9 @@ pub struct Totals {
 pub struct FragmentRecord {
     pub name: String,
     pub outline: String,
+    /// Its lines without their details. Only the query's own coordinator has them.
+    #[serde(skip)]
+    pub bare_outline: berth_types::Operators,
     pub reads: Vec<FragmentId>,
     /// How many instances it has, and why. Empty until it is placed.
     pub placement: String,

@@ -76,6 +76,8 @@ pub struct Fragment {
     pub is_on_demand: bool,
     /// The operators, one on each line, for EXPLAIN.
     pub outline: String,
+    /// The same lines without their details.
+    pub operators: crate::Operators,
     /// Likewise, why an aggregate of it can have no summary.
     pub unsummarised: Option<String>,
 }

@@ -19,6 +19,7 @@ mod manifest;
 
 mod named_partitions;
 mod operator_stats;
+mod outline;
 mod partials;
 mod partitioning;
 mod policy;
@@ -58,6 +59,7 @@ pub use link::{Depth, Link};
 pub use manifest::{Manifest, Measures, Sealed, SealedFile, Seals};
 pub use named_partitions::times_meet;
 pub use operator_stats::OperatorStats;
+pub use outline::{Operator, Operators};
 pub use partials::{Caching, PartialCounts, Purges, SummaryStatus, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use policy::{

@@ -14,8 +14,8 @@ use arrow::datatypes::SchemaRef;
 use berth_exec::Plan;
 use berth_sql::error;
 use berth_types::{
-    Assembly, BucketSet, Error, Fragment, FragmentId, Graph, Input, Layout, Output, Partitioning, Program,
-    Result, Scan, Split, SplitBy, Table, TableState,
+    Assembly, BucketSet, Error, Fragment, FragmentId, Graph, Input, Layout, Operator, Output, Partitioning,
+    Program, Result, Scan, Split, SplitBy, Table, TableState,
 };
 use berth_writer::Relayed;
 
@@ -112,7 +112,9 @@ pub fn of_stored_rows(state: &TableState) -> Result<Graph> {
         view: None,
     };
     let plan = Plan::input(0, &schema).map_err(error)?;
-    let mut scanning = fragment(0, Input::Scan(scan), &schema, plan, format!("scan {}", table.name));
+    let operator = Operator::Scan { table: table.name.clone(), columns: Vec::new() };
+    let mut scanning =
+        fragment(0, Input::Scan(scan), &schema, plan, (operator, format!("scan {}", table.name)));
     if !replicated {
         scanning.partitioning = Partitioning::Buckets { group: table.group, buckets: BucketSet::All };
     }
@@ -130,7 +132,7 @@ fn add_reader<'a>(
     output: Output,
     schema: &SchemaRef,
     plan: Plan,
-    work: &str,
+    work: &'static str,
 ) -> &'a mut Fragment {
     let (index, last) = (fragments.len(), fragments.last_mut().expect("a graph has a fragment"));
     each_variant(last, |last| {
@@ -142,13 +144,19 @@ fn add_reader<'a>(
     let reader = Fragment {
         estimated_rows: last.estimated_rows,
         estimated_row_bytes: last.estimated_row_bytes,
-        ..fragment(index, input, schema, plan, format!("{work}, from {}", last.name))
+        ..fragment(index, input, schema, plan, (Operator::other(work), format!("{work}, from {}", last.name)))
     };
     fragments.push_mut(reader)
 }
 
 /// One that runs once, and gives the result.
-fn fragment(index: usize, input: Input, schema: &SchemaRef, plan: Plan, outline: String) -> Fragment {
+fn fragment(
+    index: usize,
+    input: Input,
+    schema: &SchemaRef,
+    plan: Plan,
+    (operator, outline): (Operator, String),
+) -> Fragment {
     let (plan, inputs) = (plan.encode(), vec![input]);
     Fragment {
         name: format!("f{index}"),
@@ -171,6 +179,7 @@ fn fragment(index: usize, input: Input, schema: &SchemaRef, plan: Plan, outline:
         variants: Vec::new(),
         is_on_demand: false,
         outline,
+        operators: [(0, operator)].into(),
         unsummarised: None,
     }
 }

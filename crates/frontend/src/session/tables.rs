@@ -302,7 +302,7 @@ impl Session {
             let request = self.request(query, parameters, site, cancel).await?;
             match self.frontend.coordinator.columns_for_workers(&request).await {
                 Some((columns, rows)) => {
-                    estimated_rows = rows.max(1);
+                    estimated_rows = rows.map_or(estimated_rows, |rows| rows.max(1));
                     (columns, Filling::OnWorkers(Box::new(request)))
                 }
                 None => self

@@ -11,15 +11,15 @@
 //!
 //! Invariant: a borrowed join is still an ordinary one, and gives the same rows if no worker keeps anything.
 
-use std::collections::HashMap;
 use std::rc::Rc;
 
 use berth_types::{BucketSet, ColumnType, Layout};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
+use crate::tree::barrier::is_leakproof;
 use crate::tree::loans::{Lending, scan_below};
-use crate::tree::{Col, ColSet, Columns, Join, Node, Op, Scan, Side, Tree};
+use crate::tree::{Col, ColSet, Columns, Join, Memo, Node, Op, Scan, Side, Tree};
 use crate::{JoinStrategy, Options};
 
 /// Fewer are mostly those of the newest row group, whose columns a feed has made again after every commit.
@@ -41,7 +41,7 @@ pub fn borrowed(tree: &Tree, columns: &Columns, options: &Options) -> Tree {
     if options.borrowed_columns == Some(false) || options.for_export {
         return tree.clone();
     }
-    Rule { columns, is_forced: options.borrowed_columns == Some(true) }.everywhere(tree, &mut HashMap::new())
+    Rule { columns, is_forced: options.borrowed_columns == Some(true) }.everywhere(tree, &mut Memo::default())
 }
 
 struct Rule<'a> {
@@ -50,17 +50,15 @@ struct Rule<'a> {
 }
 
 impl Rule<'_> {
-    /// What is shared stays so.
-    fn everywhere(&self, tree: &Tree, done: &mut HashMap<*const Node, Tree>) -> Tree {
-        if let Some(known) = done.get(&Rc::as_ptr(tree)) {
-            return known.clone();
+    fn everywhere(&self, tree: &Tree, done: &mut Memo<Tree>) -> Tree {
+        if let Some(known) = done.get(tree) {
+            return known;
         }
         let inputs = Vec::from_iter(tree.inputs.iter().map(|input| self.everywhere(input, done)));
         let is_same = inputs.iter().zip(&tree.inputs).all(|(new, old)| Rc::ptr_eq(new, old));
         let node = if is_same { tree.clone() } else { Rc::new(Node { inputs, ..Node::clone(tree) }) };
         let node = (0..2).find_map(|side| self.lent_by(&node, side, 1.0)).unwrap_or(node);
-        done.insert(Rc::as_ptr(tree), node.clone());
-        node
+        done.keep(tree, node)
     }
 
     /// The same rows as `node`, if that is a join whose input with this number can lend to the other. Joins above it
@@ -132,7 +130,7 @@ impl Rule<'_> {
     fn sunk(&self, join: Join, [facts, lender]: [&Tree; 2], needed: &ColSet, rows: f64) -> Option<Tree> {
         let is_borrowed = matches!(&facts.op, Op::Join(own) if own.strategy == Some(JoinStrategy::Borrowed));
         let keys = ColSet::from_iter(join.key_columns().into_iter().map(|(key, _)| key));
-        if !facts.op.is_repeatable(self.columns) || !facts.has(&keys) {
+        if !facts.op.is_repeatable(self.columns) || !facts.has(&keys) || !facts.untested().is_empty() {
             return None;
         }
         if facts.is_scan() || is_borrowed {
@@ -149,6 +147,7 @@ impl Rule<'_> {
                 Lending::of(&joined, self.columns).filter(|_| joined.is_repeatable(self.columns))?;
             let is_smaller = lending.lender.state.rows <= lending.facts.state.rows;
             return (is_smaller
+                && self.may_test_guards_first(&joined)
                 && self.is_possible(&lending)
                 && (self.is_forced || pays(&lending, [rows, lender.rows()])))
             .then_some(joined);
@@ -156,6 +155,7 @@ impl Rule<'_> {
         let (used, sides) = match &facts.op {
             Op::Filter(conditions) => (Col::used_by(conditions), vec![(0, join)]),
             Op::Compute(values) => (Col::used_by(values.iter().map(|(_, value)| value)), vec![(0, join)]),
+            Op::Guard(_) if lender.is_leakproof(self.columns) => (ColSet::new(), vec![(0, join)]),
             Op::Join(own) => {
                 let is_linear =
                     |side: &usize| own.gives_side(*side) && !Side::of(own.kind)[*side].null_extended;
@@ -168,6 +168,12 @@ impl Rule<'_> {
             inputs[side] = self.sunk(join, [&inputs[side], lender], &(needed | &used), rows)?;
             Some(Node::new(facts.op.clone(), inputs).keep(needed))
         })
+    }
+
+    /// The sides' conditions are tested on pairs of rows, hidden ones too. So a guard that may fail must come after all others.
+    fn may_test_guards_first(&self, joined: &Node) -> bool {
+        let may_fail = |leaf: &&Node| matches!(&leaf.op, Op::Scan(scan) if !scan.guard.iter().all(|it| is_leakproof(it, self.columns)));
+        joined.leaves().into_iter().filter(may_fail).count() <= 1
     }
 
     /// A row's partners are all in its own bucket, and the columns are of types that can be kept.

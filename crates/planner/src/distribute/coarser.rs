@@ -73,6 +73,7 @@ pub(super) fn from_finer(tree: &Tree, columns: &mut Columns, options: &Options) 
         rows.add(&node.inputs[0], &mut names).map(|()| Grouping { node, aggregate, rows })
     }));
     all.sort_by_key(|grouping| std::cmp::Reverse(grouping.aggregate.groups.len()));
+    // `tree` outlives these addresses.
     let mut new = HashMap::<*const Node, Tree>::new();
     for finer in &all {
         let pays = finer.rows.read >= ROWS_MIN.max(ROWS_FOR_EACH_GROUP_MIN * finer.node.rows());
@@ -90,7 +91,7 @@ pub(super) fn from_finer(tree: &Tree, columns: &mut Columns, options: &Options) 
             }
         }
     }
-    if new.is_empty() { tree.clone() } else { replaced(tree, &new) }
+    if new.is_empty() { tree.clone() } else { replaced(tree, &new, columns) }
 }
 
 /// What is below it must stay the very same tree.
@@ -105,13 +106,18 @@ fn find_aggregates<'a>(node: &'a Node, found: &mut Vec<(&'a Node, &'a Aggregate)
     node.inputs.iter().filter(|_| !is_closed(node)).for_each(|input| find_aggregates(input, found));
 }
 
-fn replaced(tree: &Tree, new: &HashMap<*const Node, Tree>) -> Tree {
+fn replaced(tree: &Tree, new: &HashMap<*const Node, Tree>, columns: &Columns) -> Tree {
     match new.get(&Rc::as_ptr(tree)) {
         Some(other) => other.clone().keep(&tree.output.iter().copied().collect()),
         None if is_closed(tree) => tree.clone(),
         None => {
-            let inputs = tree.inputs.iter().map(|input| replaced(input, new)).collect();
-            Rc::new(Node { inputs, ..Node::clone(tree) })
+            let inputs = tree.inputs.iter().map(|input| replaced(input, new, columns)).collect();
+            let mut node = Node { inputs, ..Node::clone(tree) };
+            // A finer aggregate has the very rows that it had.
+            if let Op::Guard(_) = node.op {
+                node.op = Op::guard_of(&node.inputs[0], columns);
+            }
+            Rc::new(node)
         }
     }
 }

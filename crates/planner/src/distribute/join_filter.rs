@@ -1,7 +1,8 @@
 //! Drops the rows of a join's large side that the small side cannot match, before they are grouped or sent.
 //!
 //! The filter is a semi join with the small side's keys, broadcast. That moves no row of the large side, so
-//! it can go anywhere below where the keys have the same values.
+//! it can go anywhere below where the keys have the same values. Only one that cannot fail goes where rows are hidden, since
+//! the executor may choose the small side's rows by the keys of those.
 
 use std::rc::Rc;
 
@@ -11,7 +12,8 @@ use datafusion::logical_expr::Expr;
 use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Route, Side, Tree};
+use crate::tree::barrier::is_leakproof;
+use crate::tree::{Aggregate, Col, ColSet, Columns, Distribution, Join, Node, Op, Route, Side, Tree};
 
 /// A filter adds a stage that the large side must wait for, and its estimate may be wrong.
 const RETURN_MIN: f64 = 2.0;
@@ -26,6 +28,11 @@ struct Filter {
 }
 
 impl Filter {
+    fn is_leakproof(&self, columns: &Columns) -> bool {
+        self.allowed.is_leakproof(columns)
+            && self.computed.iter().all(|((_, value), _)| is_leakproof(value, columns))
+    }
+
     /// Of the large side.
     fn reads(&self) -> ColSet {
         match &self.computed {
@@ -98,6 +105,7 @@ impl Distributor<'_> {
     fn below(&self, tree: &Tree, filter: &Filter, fragment: Option<&Distribution>) -> Option<Filtered> {
         let here = fragment
             .filter(|_| !tree.has_states() && tree.has(&filter.reads()))
+            .filter(|_| tree.untested().is_empty() || filter.is_leakproof(self.columns))
             .map(|distribution| self.on_top(tree, filter, distribution));
         let deeper = self.in_inputs(tree, filter, fragment);
         here.into_iter().chain(deeper).max_by(|a, b| a.gain.total_cmp(&b.gain))
@@ -140,6 +148,7 @@ impl Distributor<'_> {
                 (0..1, fragment)
             }
             Op::Window(window) if are_among(&window.partition) => (0..1, fragment),
+            Op::Guard(_) if filter.is_leakproof(self.columns) => (0..1, fragment),
             Op::Union => (0..tree.inputs.len(), fragment),
             Op::Join(join) => {
                 let sides = Side::of(join.kind);
@@ -156,6 +165,9 @@ impl Distributor<'_> {
             kept += filtered.kept / inputs.len() as f64;
             gain += filtered.gain + (1.0 - filtered.kept) * self.costs.taking(&tree.op, input);
             *input = filtered.tree;
+        }
+        if let Op::Guard(_) = node.op {
+            node.op = Op::guard_of(&node.inputs[0], self.columns);
         }
         node.estimate = node.estimate.with_rows(tree.rows() * kept);
         Some(Filtered { tree: Rc::new(node), kept, gain })

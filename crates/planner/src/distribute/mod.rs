@@ -49,7 +49,6 @@ mod shifted_sums;
 mod star;
 mod window;
 
-use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
@@ -63,7 +62,10 @@ use positions::Page;
 pub use ranges::has_ranges;
 
 use crate::claims::{Assumed, KeyUse};
-use crate::tree::{Assumptions, Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree, is_exact};
+use crate::tree::barrier::without_guards;
+use crate::tree::{
+    Assumptions, Col, ColSet, Columns, Distribution, Memo, Node, Op, Route, Space, Stage, Tree, is_exact,
+};
 use crate::{Options, levels, rewrite};
 
 /// Larger literal tables are not sent to every instance inside the fragment plan.
@@ -89,20 +91,42 @@ pub fn distribute(
     let costs = Costs { workers: options.workers.max(1) as f64 };
     let result = result.iter().copied().collect();
     let mut assumptions = Assumptions::new(options);
+    let mut checks = Checks::default();
+    checks.after("the import", tree, Stage::Imported, columns);
     let tree = &rewrite::rewritten(tree, &result, columns, options, &mut assumptions);
+    checks.after("the rewrites", tree, Stage::Rewritten, columns);
     let tree = &coarser::from_finer(tree, columns, options);
+    checks.after("coarser aggregates", tree, Stage::Rewritten, columns);
     let mut distributor = Distributor {
         columns,
         options,
         costs,
         assumptions,
         in_place: false,
-        shared: HashMap::new(),
-        hidden: ColSet::new(),
+        shared: Memo::default(),
+        has_guards: false,
     };
     let (placed, assembly) = distributor.result(tree, &result);
-    let assumed = distributor.assumptions.made;
-    (Placed { tree: borrow::borrowed(&placed.tree, columns, options), ..placed }, assembly, assumed)
+    let Distributor { assumptions, has_guards, .. } = distributor;
+    checks.after("placement", &placed.tree, Stage::Placed, columns);
+    let tree = borrow::borrowed(&placed.tree, columns, options);
+    checks.after("borrowed joins", &tree, Stage::Placed, columns);
+    let tree = if has_guards { without_guards(&tree, &mut Memo::default()) } else { tree };
+    (Placed { tree, ..placed }, assembly, assumptions.made)
+}
+
+/// Has the tree that passed last, since many a pass leaves that as it is.
+#[derive(Default)]
+struct Checks(Option<Tree>);
+
+impl Checks {
+    fn after(&mut self, pass: &str, tree: &Tree, stage: Stage, columns: &Columns) {
+        if self.0.replace(tree.clone()).is_none_or(|last| !Rc::ptr_eq(&last, tree))
+            && let Err(rule) = tree.check(stage, columns)
+        {
+            panic!("after {pass}, {rule}");
+        }
+    }
 }
 
 /// The tree for one run that is given all its inputs, which needs no more exchanges than it has.
@@ -115,8 +139,8 @@ pub fn in_place(tree: &Tree, result: &[Col], columns: &mut Columns) -> Tree {
         costs,
         assumptions: Assumptions::new(options),
         in_place: true,
-        shared: HashMap::new(),
-        hidden: ColSet::new(),
+        shared: Memo::default(),
+        has_guards: false,
     };
     distributor.place(tree, &result.iter().copied().collect(), &[]).tree
 }
@@ -128,9 +152,8 @@ struct Distributor<'a> {
     assumptions: Assumptions,
     /// Tables are taken to be wholly in the one run, whatever their layout.
     in_place: bool,
-    shared: HashMap<*const Node, Placed>,
-    /// The columns of the scans below barriers, which a placed tree no longer shows.
-    hidden: ColSet,
+    shared: Memo<Placed>,
+    has_guards: bool,
 }
 
 impl Placed {
@@ -231,12 +254,15 @@ impl Distributor<'_> {
         let placed = match &tree.op {
             Op::Scan(scan) if scan.guard.is_empty() => self.scan(scan, needed),
             Op::Scan(scan) => self.filtered_scan(scan, &scan.guard, needed),
-            Op::Barrier => {
-                let placed = self.place_loosely(&tree.inputs[0], needed, wanted);
-                let scans = placed.tree.nodes().into_iter().filter(|node| matches!(node.op, Op::Scan(_)));
-                self.hidden.extend(scans.flat_map(|scan| &scan.output));
-                placed
+            Op::Guard(_) if !self.in_place => {
+                self.has_guards = true;
+                self.place_loosely(&tree.inputs[0], needed, wanted).each(|arm| {
+                    let guard = Op::guard_of(&arm.tree, self.columns);
+                    arm.then(guard)
+                })
             }
+            // No pass follows that of one run.
+            Op::Barrier | Op::Guard(_) => self.place_loosely(&tree.inputs[0], needed, wanted),
             Op::Files(files) => self.files(files, &[], needed),
             Op::Filter(all) if let Op::Files(files) = &tree.inputs[0].op => self.files(files, all, needed),
             _ if let Some(rewritten) = self.percentiles_first(tree) => {
@@ -347,13 +373,12 @@ impl Distributor<'_> {
 
     /// Every use reads the same exchange, and so sees the same rows.
     fn shared(&mut self, tree: &Tree, columns: ColSet) -> Placed {
-        if let Some(placed) = self.shared.get(&Rc::as_ptr(tree)) {
-            return placed.clone();
+        if let Some(placed) = self.shared.get(tree) {
+            return placed;
         }
         let placed = self.place(tree, &columns, &[]);
         let placed = self.in_own_fragment(placed, tree);
-        self.shared.insert(Rc::as_ptr(tree), placed.clone());
-        placed
+        self.shared.keep(tree, placed)
     }
 
     /// Ends its fragment, where no operator above says which way the rows should go. It was placed from `tree`.

@@ -1,27 +1,25 @@
 //! A recursive query has all its rounds in one run. The parts of it that read no round run wherever they like, once, and
 //! send it their rows.
 
-use std::collections::HashMap;
 use std::rc::Rc;
 
 use berth_sql::search::round_read_by;
 use datafusion::logical_expr::LogicalPlan;
 
 use super::{Distributor, Placed, in_place};
-use crate::tree::{ColSet, Distribution, Node, Op, Route, Tree};
+use crate::tree::{ColSet, Distribution, Memo, Node, Op, Route, Tree};
 
 impl Distributor<'_> {
     pub(super) fn recursive(&mut self, query: &Tree) -> Placed {
-        let mut done = HashMap::new();
+        let mut done = Memo::default();
         let term = |term: &Tree| in_place(&self.with_exchanges(term, &mut done), &term.output, self.columns);
         let tree = Node::new(query.op.clone(), query.inputs.iter().map(term).collect());
         Placed { tree, distribution: Distribution::Single(None) }
     }
 
-    /// `done` has what each tree has become, so that one which is shared stays so.
-    fn with_exchanges(&mut self, tree: &Tree, done: &mut HashMap<*const Node, Tree>) -> Tree {
-        if let Some(known) = done.get(&Rc::as_ptr(tree)) {
-            return known.clone();
+    fn with_exchanges(&mut self, tree: &Tree, done: &mut Memo<Tree>) -> Tree {
+        if let Some(known) = done.get(tree) {
+            return known;
         }
         let new = match &tree.op {
             Op::Exchange { .. } => tree.clone(),
@@ -47,7 +45,7 @@ impl Distributor<'_> {
                 self.send(placed, &Route::Gather).tree
             }
         };
-        done.entry(Rc::as_ptr(tree)).or_insert(new).clone()
+        done.keep(tree, new)
     }
 }
 

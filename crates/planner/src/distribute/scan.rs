@@ -19,7 +19,7 @@ impl Distributor<'_> {
     /// What the scan's ranges enforce needs no filter, and its columns need not be read.
     pub(super) fn filtered_scan(&mut self, scan: &Scan, conditions: &[Expr], needed: &ColSet) -> Placed {
         let (mut scan, mut rest) = prune::enforce(scan, conditions, self.columns);
-        let first = scan.take_guard(&mut rest, self.columns);
+        let first = scan.first_conditions(&mut rest, self.columns);
         let whole = Node::new(Op::Scan(scan.clone()), vec![]);
         let mut placed = self.scan(&scan, &(needed | &Col::used_by(first.iter().chain(&rest))));
         Rc::make_mut(&mut placed.tree).estimate = whole.estimate.clone().filtered(&scan.enforced);

@@ -28,7 +28,7 @@ const CUTS_TRIED_MAX: usize = 4;
 impl Distributor<'_> {
     pub(super) fn before_dimensions(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let (costs, asked) = (self.costs, input.estimate.groups(&aggregate.groups));
-        self.star(aggregate, input, |grouping, rows, region, dimensions| {
+        self.star(aggregate, (input, false), |grouping, rows, region, dimensions| {
             let grouped = Node::new(Op::Aggregate(grouping), vec![rows.clone()]);
             let runs = costs.runs_of_scan(&region.scan);
             let sent = costs.after_runs(runs, rows.rows(), grouped.rows());
@@ -50,7 +50,7 @@ impl Distributor<'_> {
             true => FINER_MAX * input.tree.estimate.groups(&aggregate.groups),
             false => f64::MAX,
         };
-        self.star(aggregate, &input.tree, |grouping, rows, region, dimensions| {
+        self.star(aggregate, (&input.tree, true), |grouping, rows, region, dimensions| {
             let is_apart = region.scan.is_bucketed_within(&grouping.groups);
             let grouped =
                 Node::new(Op::Aggregate(Aggregate { is_early: true, ..grouping }), vec![rows.clone()]);
@@ -72,17 +72,16 @@ impl Distributor<'_> {
     fn star(
         &mut self,
         aggregate: &Aggregate,
-        input: &Tree,
+        (input, is_placed): (&Tree, bool),
         accept: impl Fn(Aggregate, Tree, &Region, &[&Tree]) -> Option<Tree>,
     ) -> Option<Tree> {
         let is_forced = self.options.always_split;
         if self.in_place || self.options.for_export {
             return None;
         }
-        let (_, mut path) = way_to_facts(input)?;
+        let (_, mut path) = way_to_facts(input, is_placed)?;
         let facts = path.first().map(|(node, side)| &node.inputs[*side])?;
         let Op::Scan(scan) = &facts.op else { return None };
-        let has_hidden_rows = facts.output.iter().any(|column| self.hidden.contains(column));
         path.reverse();
         let is_join = |node: &Node| matches!(node.op, Op::Join(_));
         (0..path.len()).rev().filter(|at| is_join(path[*at].0)).take(CUTS_TRIED_MAX).find_map(|at| {
@@ -98,7 +97,7 @@ impl Distributor<'_> {
                 return None;
             }
             let region = Region::along(aggregate, above, scan, rows.output.iter().copied().collect())?;
-            grouped_first(&region, rows, has_hidden_rows, self.columns, |grouping, rows| {
+            grouped_first(&region, rows, self.columns, |grouping, rows| {
                 accept(grouping, rows, &region, &dimensions)
             })
         })
@@ -106,18 +105,19 @@ impl Distributor<'_> {
 }
 
 /// The rows of the largest scan that no join extends with NULLs, and the operators above it, the lowest first, each
-/// with the number of the input that leads there.
-fn way_to_facts(node: &Node) -> Option<(f64, Vec<(&Node, usize)>)> {
+/// with the number of the input that leads there. What is below a guard is never placed anew.
+fn way_to_facts(node: &Node, is_placed: bool) -> Option<(f64, Vec<(&Node, usize)>)> {
     let sides = match &node.op {
         Op::Scan(scan) => return Some((scan.rows(), Vec::new())),
         Op::Filter(_) | Op::Compute(_) => vec![0],
+        Op::Guard(_) if is_placed => vec![0],
         Op::Join(join) => (0..2)
             .filter(|side| join.gives_side(*side) && !Side::of(join.kind)[*side].null_extended)
             .collect(),
         _ => return None,
     };
     let ways = sides.into_iter().filter_map(|side| {
-        let (rows, mut way) = way_to_facts(&node.inputs[side])?;
+        let (rows, mut way) = way_to_facts(&node.inputs[side], is_placed)?;
         way.push((node, side));
         Some((rows, way))
     });

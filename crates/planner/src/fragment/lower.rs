@@ -144,7 +144,7 @@ impl<'a> Lowering<'a> {
             }
             Op::Opaque { plan, columns } => (self.opaque(plan)?, columns.clone()),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
-            Op::Barrier => unreachable!("a placed tree has none"),
+            Op::Barrier | Op::Guard(_) => unreachable!("a finished tree has none"),
         };
         Ok(Lowered { plan, columns })
     }

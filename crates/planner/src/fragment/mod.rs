@@ -102,11 +102,13 @@ impl Blueprint<'_> {
         let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
         let Lowering { decomposable, unsummarised, .. } = lowering;
         let program = Program { plan: plan.encode(), inputs, output, split, decomposable };
+        let (outline, bare) = outline::of(root, &program.inputs, earlier, columns);
         let fragment = Fragment {
             name,
             partitioning,
             schema: with_names(plan.schema(), named),
-            outline: outline::of(root, &program.inputs, earlier, columns),
+            outline,
+            operators: bare,
             unsummarised: unsummarised.map(str::to_owned),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             is_volatile,

@@ -4,8 +4,10 @@ use std::rc::Rc;
 
 use berth_exec::{Loan, Loans};
 use datafusion::common::JoinType;
+use datafusion::logical_expr::Expr;
 
 use crate::JoinStrategy;
+use crate::tree::barrier::is_leakproof;
 use crate::tree::loans::Lending;
 use crate::tree::{Col, Columns, Node, Op, Scan, Tree};
 
@@ -31,11 +33,11 @@ pub fn of(top: &Node, first: usize, columns: &Columns) -> (Tree, Loans) {
     let added = Vec::from_iter(added);
     let scale = (scan.state.rows / scan.state.buckets.len() as u64).next_power_of_two().min(FULL_BUCKET_ROWS);
     let scale = scale as f64 / FULL_BUCKET_ROWS as f64;
-    // A policy's filter is the lowest of its side, and stays below that side's others. The lowest of all sides become one,
-    // which the scan can then sign for.
+    // The lowest filters of all sides become one, which the scan can then sign for.
     let sides = std::iter::once(facts).chain(joins.iter().map(|node| &node.inputs[1]));
-    let (mut lowest, mut others) = (Vec::new(), Vec::new());
+    let (mut lowest, mut others, mut guards) = (Vec::new(), Vec::new(), Vec::new());
     for side in sides {
+        guards.extend(side.leaves()[0].untested());
         let mut operators = side.operators().into_iter().rev().skip(1).map(|node| node.op.clone()).peekable();
         if let Some(Op::Filter(conditions)) = operators.next_if(|op| matches!(op, Op::Filter(_))) {
             lowest.extend(conditions);
@@ -60,11 +62,8 @@ pub fn of(top: &Node, first: usize, columns: &Columns) -> (Tree, Loans) {
     let output = scan.columns.iter().map(|(column, _)| *column).chain(added).collect();
     let mut tree = Rc::new(Node { op: Op::Scan(scan), output, ..leaf.clone() });
 
-    let filter_and_copies = [
-        (!lowest.is_empty()).then_some(Op::Filter(lowest)),
-        (!copies.is_empty()).then_some(Op::Compute(copies)),
-    ];
-    for mut op in filter_and_copies.into_iter().flatten().chain(others) {
+    let copies = (!copies.is_empty()).then_some(Op::Compute(copies));
+    for mut op in guards_first(lowest, &guards, columns).chain(copies).chain(others) {
         if let Op::Compute(values) = &mut op {
             values.retain(|(_, value)| tree.has(&Col::used_by([value])));
         }
@@ -79,4 +78,12 @@ pub fn of(top: &Node, first: usize, columns: &Columns) -> (Tree, Loans) {
     }
     Rc::make_mut(&mut tree).output = top.output.clone();
     (tree, Loans { facts: first, each, group_rows_min: (scale * GROUP_ROWS_MIN) as usize })
+}
+
+/// One side's conditions see the other side's rows. So where those have `guards`, what may fail comes after them.
+fn guards_first(mut conditions: Vec<Expr>, guards: &[&Expr], columns: &Columns) -> impl Iterator<Item = Op> {
+    let first =
+        Vec::from_iter(conditions.extract_if(.., |it| guards.is_empty() || is_leakproof(it, columns)));
+    let second = Vec::from_iter(conditions.extract_if(.., |it| guards.contains(&&*it)));
+    [first, second, conditions].into_iter().filter(|filter| !filter.is_empty()).map(Op::Filter)
 }

@@ -242,7 +242,7 @@ impl DomainPushdown<'_> {
                 let filtered = Node::new(Op::Filter(conditions), tree.inputs[0].inputs.clone());
                 Node::compute(self.carry(&filtered)?, values.clone())
             }
-            Op::Filter(_) | Op::Compute(_) | Op::Barrier => {
+            Op::Filter(_) | Op::Compute(_) | Op::Barrier | Op::Guard(_) => {
                 Node::new(tree.op.clone(), vec![self.carry(&tree.inputs[0])?])
             }
             Op::Union => {

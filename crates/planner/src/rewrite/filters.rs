@@ -74,12 +74,13 @@ impl Rewriter<'_> {
                     .keep(&output);
             }
             Op::Compute(_) => self.through_values(input, &mut conditions),
-            Op::Barrier => {
+            Op::Barrier | Op::Guard(_) => {
                 if let [ranges] = &mut time::as_ranges(conditions.clone(), self.columns)[..] {
                     conditions = std::mem::take(ranges);
                 }
                 let early = conditions.extract_if(.., |it| is_leakproof(it, self.columns)).collect();
-                Node::new(Op::Barrier, vec![self.sunk(&input.inputs[0], early)])
+                let rows = self.sunk(&input.inputs[0], early);
+                self.over(input.op.clone(), vec![rows])
             }
             Op::Join(join) if input.op.is_repeatable(self.columns) => {
                 self.through_join(join, input, &mut conditions)

@@ -27,15 +27,12 @@ mod symmetric;
 mod time;
 mod totals;
 
-use std::collections::HashMap;
-use std::rc::Rc;
-
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
 pub use self::totals::plain_call;
 use crate::Options;
-use crate::tree::{Assumptions, Col, ColSet, Columns, Node, Op, Tree};
+use crate::tree::{Assumptions, Col, ColSet, Columns, Memo, Node, Op, Tree};
 
 /// For each row of either side.
 const JOINED_ROW_NS: f64 = 5.0;
@@ -48,7 +45,7 @@ pub fn rewritten(
     options: &Options,
     assumptions: &mut Assumptions,
 ) -> Tree {
-    Rewriter { columns, assumptions, is_forced: options.always_split, shared: HashMap::new() }
+    Rewriter { columns, assumptions, is_forced: options.always_split, shared: Memo::default() }
         .tree(tree, result)
 }
 
@@ -57,8 +54,7 @@ struct Rewriter<'a> {
     assumptions: &'a mut Assumptions,
     /// Whatever is right is done, however few the rows are.
     is_forced: bool,
-    /// A tree that is shared must stay so.
-    shared: HashMap<*const Node, Tree>,
+    shared: Memo<Tree>,
 }
 
 impl Rewriter<'_> {
@@ -76,10 +72,10 @@ impl Rewriter<'_> {
         let mut op = tree.op.clone();
         let used = &needed | &without_unread_values(&mut op, &needed);
         let input = |input: &Tree| match &op {
-            Op::Shared(_) if let Some(done) = self.shared.get(&Rc::as_ptr(input)) => done.clone(),
+            Op::Shared(_) if let Some(done) = self.shared.get(input) => done,
             Op::Shared(_) | Op::Unnest { .. } | Op::Opaque { .. } => {
                 let whole = self.tree(input, &input.output.iter().copied().collect());
-                self.shared.entry(Rc::as_ptr(input)).or_insert(whole).clone()
+                self.shared.keep(input, whole)
             }
             Op::Union => self.tree(input, &needed).keep(&needed),
             Op::Aggregate(aggregate)
@@ -92,7 +88,7 @@ impl Rewriter<'_> {
         let inputs = tree.inputs.iter().map(input).collect::<Vec<_>>();
         let new = match op {
             Op::Compute(values) => Node::compute(inputs[0].clone(), values),
-            op => Node::new(op, inputs),
+            op => self.over(op, inputs),
         };
         let better = match &new.op {
             Op::Filter(conditions) => self.filter(conditions, &new.inputs[0]),
@@ -102,6 +98,14 @@ impl Rewriter<'_> {
             _ => None,
         };
         better.map_or(new, |better| better.with_sides_apart(self.columns)).keep(&output)
+    }
+
+    /// `op` over inputs that have been rewritten by themselves, or with nothing from above that may fail.
+    fn over(&self, op: Op, inputs: Vec<Tree>) -> Tree {
+        match op {
+            Op::Guard(_) => Node::new(Op::guard_of(&inputs[0], self.columns), inputs),
+            op => Node::new(op, inputs),
+        }
     }
 
     /// The side of a join that gives each of its rows exactly once, if nothing is `needed` of the other.

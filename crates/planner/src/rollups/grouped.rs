@@ -22,7 +22,6 @@ use crate::tree::{Aggregate, Col, ColSet, Columns, Node, Op, Side, Tree};
 pub fn grouped_first(
     region: &Region,
     rows: &Tree,
-    has_hidden_rows: bool,
     columns: &mut Columns,
     accept: impl FnOnce(Aggregate, Tree) -> Option<Tree>,
 ) -> Option<Tree> {
@@ -60,7 +59,7 @@ pub fn grouped_first(
     casts.retain(|(column, _)| used.contains(column));
     used.extend(Col::used_by(casts.iter().map(|(_, value)| value)));
     calls.retain(|(column, _)| used.contains(column));
-    if !is_safe(region, &rollup, rows, has_hidden_rows, columns) {
+    if !is_safe(region, &rollup, rows, columns) {
         return None;
     }
     let groups = stored[..rollup.keys.len()].to_vec();
@@ -72,10 +71,12 @@ pub fn grouped_first(
 
 /// Whether the rollup raises no error that the query would have avoided, by a join or a CASE. If that join may be a
 /// policy's, it is not enough that an error is unlikely.
-fn is_safe(region: &Region, rollup: &Rollup, rows: &Node, has_hidden_rows: bool, columns: &Columns) -> bool {
+fn is_safe(region: &Region, rollup: &Rollup, rows: &Node, columns: &Columns) -> bool {
+    let has_hidden_rows = region.steps.iter().any(|step| matches!(step, Step::Guard));
     let keeps_all = region.steps.iter().all(|step| match step {
         Step::Join { join, side, .. } => Side::of(join.kind)[1 - side].null_extended,
         Step::Filter(_) => false,
+        Step::Guard => true,
     });
     let is_total = |value: &Expr| match has_hidden_rows {
         true => is_leakproof(value, columns),
@@ -95,8 +96,10 @@ fn is_safe(region: &Region, rollup: &Rollup, rows: &Node, has_hidden_rows: bool,
         let may_be_huge = has_hidden_rows
             && columns.kind_of(&measure.argument) == Some(NUMERIC)
             && columns.unchanged(&measure.argument).is_none();
+        // The statistics that say that floats are modest may be a moment old.
+        let is_float = columns.kind_of(&measure.argument).is_none_or(|kind| kind.is_floating());
         let total_fits = measure.function != Function::Sum
-            || !may_be_huge
+            || !(may_be_huge || has_hidden_rows && is_float)
                 && measure.call(columns).is_some_and(|sum| !may_overflow(&sum, &rows.estimate, columns));
         is_total(&measure.argument) && total_fits || keeps_all && region.aggregate.calls.iter().any(is_asked)
     };
@@ -111,6 +114,7 @@ fn with_steps(region: &Region, mut tree: Tree, columns: &mut Columns) -> Tree {
     for (at, step) in region.steps.iter().enumerate() {
         tree = match step.clone() {
             Step::Filter(conditions) => Node::new(Op::Filter(conditions), vec![tree]),
+            Step::Guard => Node::new(Op::guard_of(&tree, columns), vec![tree]),
             Step::Join { mut join, side, other } => {
                 let (mut inputs, mut keys) = ([tree, other], [Vec::new(), Vec::new()]);
                 inputs.swap(0, side);

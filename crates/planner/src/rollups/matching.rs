@@ -75,6 +75,7 @@ fn over_keys(step: &Step, matcher: &Matcher) -> Result<Step, Lack> {
         |exprs: &[Expr]| exprs.iter().map(|expr| matcher.over_keys(expr)).collect::<Result<Vec<_>, _>>();
     Ok(match step {
         Step::Filter(conditions) => Step::Filter(each(conditions)?),
+        Step::Guard => Step::Guard,
         Step::Join { join, side, other } => {
             let keys = join
                 .keys

@@ -43,6 +43,8 @@ pub struct Region {
 #[derive(Clone)]
 pub enum Step {
     Filter(Vec<Expr>),
+    /// The steps before it may hide rows.
+    Guard,
     /// The scan is under the input with number `side`.
     Join {
         join: Join,
@@ -103,6 +105,7 @@ impl Region {
                     let join = Join { keys, conditions, ..join.clone() };
                     steps.push(Step::Join { join, side, other: node.inputs[1 - side].clone() });
                 }
+                Op::Guard(_) => steps.push(Step::Guard),
                 _ => unreachable!("a path has only these"),
             }
         }
@@ -133,9 +136,8 @@ impl Step {
     pub fn looked_at(&self) -> Vec<&Expr> {
         match self {
             Step::Filter(conditions) => conditions.iter().collect(),
-            Step::Join { join, .. } => {
-                join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.conditions).collect()
-            }
+            Step::Guard => Vec::new(),
+            Step::Join { join, .. } => join.exprs().collect(),
         }
     }
 }

@@ -63,6 +63,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
         assumed: Vec::new(),
         may_run_long: built.iter().any(|built| built.may_run_long),
         notes: Vec::new(),
+        as_written: Default::default(),
     })
 }
 

@@ -151,7 +151,7 @@ fn linear_paths<'a>(node: &'a Node, columns: &Columns) -> Vec<Path<'a>> {
         Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
             return vec![Path { above: Vec::new(), leaf: node, scan, key: None }];
         }
-        Op::Filter(_) | Op::Compute(_) => vec![0],
+        Op::Filter(_) | Op::Compute(_) | Op::Guard(_) => vec![0],
         Op::Aggregate(Aggregate { phase: Phase::Whole, is_early: false, sets: None, .. }) => vec![0],
         // The facts are under the early aggregate, which has the summary. What is joined to it is a dimension.
         Op::Join(_) if node.inputs.iter().any(|input| is_grouped_early(input)) => Vec::new(),

@@ -113,7 +113,7 @@ impl Renaming {
             Op::Unnest { from, to, plan: _ } => self.columns(from.iter_mut().chain(to)),
             Op::Opaque { columns, plan: _ } => self.columns(columns),
             Op::Shared(pairs) => self.columns(pairs.iter_mut().map(|(here, _)| here)),
-            Op::Barrier | Op::Limit { .. } | Op::Union => {}
+            Op::Barrier | Op::Guard(_) | Op::Limit { .. } | Op::Union => {}
             Op::Exchange { .. } => unreachable!("the tree is not placed yet"),
         }
     }

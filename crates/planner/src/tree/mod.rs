@@ -7,6 +7,7 @@ mod apart;
 mod assumptions;
 pub mod barrier;
 mod bucket_sets;
+mod check;
 mod columns;
 pub mod conditions;
 pub mod distribution;
@@ -17,6 +18,7 @@ mod inexact;
 pub mod key_bitmaps;
 mod lineage;
 pub mod loans;
+mod memo;
 mod order;
 mod ties;
 mod unique;
@@ -38,10 +40,12 @@ use estimate::Estimate;
 pub use assumptions::Assumptions;
 pub use berth_exec::Phase;
 pub use bucket_sets::{intersect, unite};
+pub use check::Stage;
 pub use columns::{Col, ColSet, Columns, is_exact, substitute};
 pub use distribution::{Distribution, Route, Space};
 pub use files::Files;
 pub use ids::{MERGED_INTEGERS_MAX, Sets};
+pub use memo::Memo;
 
 pub type Tree = Rc<Node>;
 
@@ -61,8 +65,10 @@ pub enum Op {
     Files(Files),
     /// Keeps the rows for which all are true.
     Filter(Vec<Expr>),
-    /// Passes on all rows, and is gone once the tree is placed. See [`barrier`].
+    /// Passes on all rows, and keeps what may fail above it, and joins in their order. It is gone once the tree is placed.
     Barrier,
+    /// The same above rows that a policy or a view has chosen. It stays until the tree is lowered. See [`barrier`].
+    Guard(barrier::Seal),
     /// Adds columns.
     Compute(Vec<(Col, Expr)>),
     Join(Join),
@@ -320,6 +326,7 @@ impl Op {
             }
             Op::Filter(_)
             | Op::Barrier
+            | Op::Guard(_)
             | Op::Sort { .. }
             | Op::Limit { .. }
             | Op::Union
@@ -330,6 +337,18 @@ impl Op {
             Op::Aggregate(aggregate) => [aggregate.keys(), named(&aggregate.calls)].concat(),
             Op::Shared(pairs) => pairs.iter().map(|(here, _)| *here).collect(),
             Op::Unnest { to: columns, .. } | Op::Opaque { columns, .. } => columns.clone(),
+        }
+    }
+
+    /// Those that it computes for its input's rows.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            Op::Filter(conditions) => conditions.iter().collect(),
+            Op::Compute(calls)
+            | Op::Aggregate(Aggregate { calls, .. })
+            | Op::Window(Window { calls, .. }) => calls.iter().map(|(_, call)| call).collect(),
+            Op::Join(join) => join.exprs().collect(),
+            _ => Vec::new(),
         }
     }
 
@@ -413,8 +432,12 @@ impl Join {
         given.flat_map(|(_, columns)| columns).copied().chain(self.mark).collect()
     }
 
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.keys.iter().flat_map(|(left, right)| [left, right]).chain(&self.conditions)
+    }
+
     pub fn uses(&self) -> ColSet {
-        Col::used_by(self.keys.iter().flat_map(|(left, right)| [left, right]).chain(&self.conditions))
+        Col::used_by(self.exprs())
     }
 
     pub fn key_columns(&self) -> Vec<(Col, Col)> {

@@ -21,7 +21,9 @@ impl Node {
                 let mut seen = ColSet::new();
                 order.iter().copied().filter(|key| seen.insert(key.column)).collect()
             }
-            Op::Filter(_) | Op::Compute(_) | Op::Barrier | Op::Limit { .. } => self.inputs[0].order(),
+            Op::Filter(_) | Op::Compute(_) | Op::Barrier | Op::Guard(_) | Op::Limit { .. } => {
+                self.inputs[0].order()
+            }
             Op::Window(window) if window.partition.is_empty() => {
                 let below = self.inputs[0].order();
                 if window.order.is_empty() || window.order == below { below } else { vec![] }
@@ -47,7 +49,7 @@ impl Node {
             Op::Sort { fetch: None, .. } => {
                 self.inputs[0].clone().keep(&self.output.iter().copied().collect())
             }
-            Op::Filter(_) | Op::Compute(_) | Op::Barrier => {
+            Op::Filter(_) | Op::Compute(_) | Op::Barrier | Op::Guard(_) => {
                 Rc::new(Node { inputs: vec![self.inputs[0].unsorted()], ..Node::clone(self) })
             }
             _ => self.clone(),

@@ -18,7 +18,7 @@ impl Node {
         let order = loop {
             match &node.op {
                 Op::Sort { order, .. } => break order,
-                Op::Limit { .. } | Op::Filter(_) | Op::Barrier => {}
+                Op::Limit { .. } | Op::Filter(_) | Op::Barrier | Op::Guard(_) => {}
                 Op::Compute(values) => {
                     for column in &mut shown {
                         let value = values.iter().find(|(made, _)| made == column);

@@ -46,7 +46,9 @@ impl Node {
                     && aggregate.groups.iter().all(is_known))
                 .then(Vec::new)
             }
-            Op::Barrier | Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } => below(ColSet::new()),
+            Op::Barrier | Op::Guard(_) | Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } => {
+                below(ColSet::new())
+            }
             Op::Shared(pairs) => {
                 let there = pairs.iter().filter(|(here, _)| known.contains(here)).map(|(_, there)| *there);
                 self.inputs[0].unique_if(&there.collect(), columns, guesses)

@@ -31,7 +31,6 @@ mod encoding;
 mod rewrite;
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,7 +50,7 @@ pub use definition::{compile, define};
 use rewrite::Rewritten;
 pub(crate) use rewrite::rollup_size;
 
-use crate::tree::{Columns, Node, Scan, Tree};
+use crate::tree::{Columns, Memo, Node, Scan, Tree};
 
 /// Where ragged ends are more of what a query reads than this, a view only adds scans.
 const RAGGED_FRACTION_MAX: f64 = 0.8;
@@ -77,7 +76,7 @@ pub(crate) struct Rewriter<'a> {
     trials_left: Duration,
     columns: &'a mut Columns,
     /// A tree that is shared must stay so.
-    done: HashMap<*const Node, Tree>,
+    done: Memo<Tree>,
     /// Which views were used, and why others were not.
     pub notes: Vec<Note>,
     /// A guess at how many fewer rows are read.
@@ -128,7 +127,7 @@ impl<'a> Rewriter<'a> {
         let mut views =
             Vec::from_iter(views.map(|view| Offer { view, is_named: false, derived: OnceCell::new() }));
         views.sort_by_key(|offer| offer.trial_time().as_millis());
-        let (done, notes) = (HashMap::new(), Vec::new());
+        let (done, notes) = (Memo::default(), Vec::new());
         Rewriter { views, trials_left: TRIALS_MAX, columns, done, notes, spared_rows: 0.0 }
     }
 
@@ -148,8 +147,8 @@ impl<'a> Rewriter<'a> {
         if self.views.is_empty() {
             return tree.clone();
         }
-        if let Some(done) = self.done.get(&Rc::as_ptr(tree)) {
-            return done.clone();
+        if let Some(done) = self.done.get(tree) {
+            return done;
         }
         let inputs: Vec<Tree> = tree.inputs.iter().map(|input| self.rewritten(input)).collect();
         let is_same = inputs.iter().zip(&tree.inputs).all(|(new, old)| Rc::ptr_eq(new, old));
@@ -157,8 +156,7 @@ impl<'a> Rewriter<'a> {
         if let Some(answered) = self.answered(&new) {
             new = answered.keep(&tree.output.iter().copied().collect());
         }
-        self.done.insert(Rc::as_ptr(tree), new.clone());
-        new
+        self.done.keep(tree, new)
     }
 
     /// `node` from the view that spares it the most rows, if it is an aggregate that some view can answer.

@@ -101,6 +101,7 @@ pub fn rewrite(
     for step in above.steps {
         tree = match step {
             Step::Filter(conditions) => Node::new(Op::Filter(conditions), vec![tree]),
+            Step::Guard => unreachable!("no view is matched through one"),
             Step::Join { join, side: 0, other } => Node::new(Op::Join(join), vec![tree, other]),
             Step::Join { join, other, .. } => Node::new(Op::Join(join), vec![other, tree]),
         };

@@ -164,6 +164,7 @@ impl Builder<'_> {
             estimated_rows: 10.0,
             estimated_row_bytes: 10f64.powf(self.random.random_range(2.0..6.0)),
             outline: String::new(),
+            operators: Default::default(),
             unsummarised: None,
         };
         if fragment.partitioning == Partitioning::Hash && self.random.random_bool(0.3) {

@@ -22,6 +22,7 @@ pub fn fragment(inputs: Vec<Input>, output: Output) -> Fragment {
         variants: Vec::new(),
         is_on_demand: false,
         outline: String::new(),
+        operators: Default::default(),
         unsummarised: None,
     }
 }

@@ -80,7 +80,7 @@ impl Estimate {
             Op::Scan(scan) => Estimate::of_scan(scan),
             Op::Files(files) => Estimate { uneven: vec![], rows: files.table.rows as f64, columns: vec![] },
             Op::Filter(conditions) => input().filtered(conditions),
-            Op::Barrier => input(),
+            Op::Barrier | Op::Guard(_) => input(),
             Op::Compute(values) => {
                 let mut estimate = input();
                 let added = values.iter().map(|(column, value)| (*column, inputs[0].estimate.value(value)));

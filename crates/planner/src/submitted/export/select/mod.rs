@@ -121,7 +121,7 @@ impl<'a> Writer<'a> {
             Op::Files(_) => Err(unsupported("reading files")),
             Op::Unnest { .. } => Err(unsupported("unnest")),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
-            Op::Barrier => unreachable!("a placed tree has none"),
+            Op::Barrier | Op::Guard(_) => unreachable!("a finished tree has none"),
         }
     }
 
