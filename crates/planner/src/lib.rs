@@ -10,6 +10,7 @@ mod levels;
 pub mod local;
 mod long_runs;
 mod options;
+mod passes;
 mod prune;
 mod reruns;
 mod rewrite;
@@ -48,6 +49,7 @@ use views::{Candidate, Note};
 
 pub use claims::{Assumed, Claim, KeyUse, Scope};
 pub use options::{JoinStrategy, Options, ResultReader};
+pub use passes::Pass;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {

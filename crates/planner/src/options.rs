@@ -15,6 +15,7 @@ use berth_types::{Actor, Code, Error, RowRules, SearchPath};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::{Claim, KeyUse};
+use crate::passes::Pass;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Options {
@@ -45,6 +46,8 @@ pub struct Options {
     pub shares_plans: bool,
     /// Whether the optimiser runs the rules that a plan could do without.
     pub optional_rules: bool,
+    /// For tests, which compare the rows.
+    pub passes_off: Vec<Pass>,
     /// Whether it leaves out those that can find nothing to do.
     pub skips_idle_rules: bool,
     /// The text is from the catalog, and may be what only an earlier build would take from a client.
@@ -87,6 +90,7 @@ impl Default for Options {
             uses_shapes: true,
             shares_plans: true,
             optional_rules: true,
+            passes_off: Vec::new(),
             skips_idle_rules: true,
             stored_text: false,
             memory_bytes: None,

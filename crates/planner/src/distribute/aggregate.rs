@@ -10,6 +10,7 @@ use super::distinct::{distinct_values, is_distinct};
 use super::large_buckets::large_and_rest;
 use super::levels::Levels;
 use super::{Distributor, Placed, preferred};
+use crate::passes::Pass;
 use crate::split;
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op, Phase, Route, Space, Tree};
 
@@ -110,7 +111,11 @@ impl Distributor<'_> {
     fn finest_set_first(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let pays = input.estimate.groups(&aggregate.groups) * ROWS_PER_GROUP_MIN <= input.rows();
         let is_done = matches!(&input.op, Op::Aggregate(below) if below.groups == aggregate.groups);
-        if aggregate.sets.is_none() || is_done || !pays && !self.options.always_split {
+        if aggregate.sets.is_none()
+            || !self.options.runs(Pass::FinestSetFirst)
+            || is_done
+            || !pays && !self.options.always_split
+        {
             return None;
         }
         let mut levels = Levels::default();

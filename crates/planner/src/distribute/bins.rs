@@ -29,6 +29,7 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Unnest, cast, l
 use super::ranges::{Ranged, Totals, choose};
 use super::selection::{Selection, meets};
 use super::{Distributor, Placed};
+use crate::passes::Pass;
 use crate::tree::{Col, ColSet, Node, Op, Route};
 
 /// About the part of a group's rows that one bin has.
@@ -59,7 +60,7 @@ impl Distributor<'_> {
     /// What makes the bin of a value that is equal to `key`, which is computed from `rows`. `None` unless it is a number.
     pub(super) fn bins_for(&self, key: &Expr, rows: &Node) -> Option<impl Fn(Expr) -> Expr + use<>> {
         let kind = self.columns.kind_of(key).filter(DataType::is_numeric)?;
-        if !self.options.optional_rules {
+        if !self.options.runs(Pass::Bins) {
             return None;
         }
         // How even the bins are would tell of hidden rows.

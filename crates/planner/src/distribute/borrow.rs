@@ -17,6 +17,7 @@ use berth_types::{BucketSet, ColumnType, Layout};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
+use crate::passes::Pass;
 use crate::tree::barrier::is_leakproof;
 use crate::tree::loans::{Lending, scan_below};
 use crate::tree::{Col, ColSet, Columns, Join, Memo, Node, Op, Scan, Side, Tree};
@@ -38,7 +39,7 @@ const TEXT_BYTES_MAX: f64 = 64.0;
 const DISTINCT_MIN: f64 = 0.85;
 
 pub fn borrowed(tree: &Tree, columns: &Columns, options: &Options) -> Tree {
-    if options.borrowed_columns == Some(false) || options.for_export {
+    if !options.runs(Pass::Borrow) {
         return tree.clone();
     }
     Rule { columns, is_forced: options.borrowed_columns == Some(true) }.everywhere(tree, &mut Memo::default())

@@ -19,6 +19,7 @@ use datafusion::logical_expr::Expr;
 
 use super::levels::Levels;
 use crate::Options;
+use crate::passes::Pass;
 use crate::rewrite::plain_call;
 use crate::tree::{Aggregate, Col, Columns, Node, Op, Tree, substitute};
 
@@ -65,7 +66,7 @@ struct Grouping<'a> {
 pub(super) fn from_finer(tree: &Tree, columns: &mut Columns, options: &Options) -> Tree {
     let (mut found, mut names) = (Vec::new(), Names::new());
     find_aggregates(tree, &mut found);
-    if options.for_export || !(2..=AGGREGATES_MAX).contains(&found.len()) {
+    if !options.runs(Pass::Coarser) || !(2..=AGGREGATES_MAX).contains(&found.len()) {
         return tree.clone();
     }
     let mut all = Vec::from_iter(found.into_iter().filter_map(|(node, aggregate)| {

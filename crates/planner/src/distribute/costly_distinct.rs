@@ -10,6 +10,7 @@ use datafusion::logical_expr::Expr;
 use super::distinct::is_distinct;
 use super::levels::Levels;
 use super::{Distributor, Placed, is_exact};
+use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op};
 
 /// Each takes several times what it does to group a row.
@@ -27,6 +28,7 @@ impl Distributor<'_> {
         let (distinct, plain): (Vec<_>, Vec<_>) =
             aggregate.calls.iter().cloned().partition(|(_, call)| is_distinct(call) || is_of_distinct(call));
         if distinct.is_empty()
+            || !self.options.runs(Pass::ArgumentsOnce)
             || aggregate.sets.is_some()
             || matches!(input.distribution, Distribution::Arms(_))
         {

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Case, Expr, when};
 
 use super::levels::Levels;
 use super::{Distributor, Placed};
+use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, MERGED_INTEGERS_MAX, Node, Op, Sets, Tree};
 
 /// Fewer are merged sooner than the input is read again.
@@ -42,7 +43,11 @@ impl Distributor<'_> {
                 input.distribution.groups_by(&[&aggregate.groups[..], &[value]].concat())
             })
         };
-        if distinct.is_empty() || aggregate.sets.is_some() || !distinct.iter().all(is_apart) {
+        if distinct.is_empty()
+            || !self.options.runs(Pass::DistinctInPlace)
+            || aggregate.sets.is_some()
+            || !distinct.iter().all(is_apart)
+        {
             return None;
         }
         let mut levels = Levels::default();
@@ -83,7 +88,7 @@ impl Distributor<'_> {
             aggregate.calls.iter().filter(|(_, call)| is_distinct(call)).map(|(_, call)| counted(call));
         let value = arguments.next()??;
         if aggregate.sets.is_some()
-            || !self.assumptions.are_on()
+            || !self.options.runs(Pass::DistinctInSlices)
             || !arguments.all(|other| other == Some(value))
         {
             return None;
@@ -138,6 +143,7 @@ impl Distributor<'_> {
         let merged_max = if are_quick { MERGED_INTEGERS_MAX } else { MERGED_VALUES_MAX };
         if distinct_values(aggregate, input) <= merged_max.min(fitting)
             || !are_sets_slow
+            || !self.options.runs(Pass::DistinctByGroups)
             || aggregate.sets.is_some()
             || !input.is_repeatable(self.columns)
         {

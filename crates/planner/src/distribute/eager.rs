@@ -9,6 +9,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 
 use super::Distributor;
 use super::levels::Levels;
+use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// With more keys than this a shuffle is even, and grouping in each run first saves little.
@@ -36,6 +37,7 @@ impl Distributor<'_> {
         let keys: f64 = join.keys.iter().map(|(_, key)| inner.estimate.value(key).distinct).product();
         let pays = keys <= KEYS_MAX && keys * ROWS_PER_KEY_MIN <= inner.rows();
         if !is_apart
+            || !self.options.runs(Pass::Eager)
             || !pays && !self.options.always_split
             || others().any(Expr::is_volatile)
             || join.keys.is_empty()

@@ -29,6 +29,7 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use super::join::smaller_first;
 use super::large_buckets::only;
 use super::{Distributor, Placed};
+use crate::passes::Pass;
 use crate::tree::distribution::{NONE, Pairing, Partitions};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Scan, Side, Tree, intersect};
 use crate::{JoinStrategy, split};
@@ -62,7 +63,7 @@ impl Distributor<'_> {
         needed: &ColSet,
     ) -> Option<Placed> {
         let is_preserved = Side::of(join.kind).map(|side| side.preserved);
-        (0..2).filter(|preserved| is_preserved[*preserved] && !self.options.for_export).find_map(
+        (0..2).filter(|preserved| is_preserved[*preserved] && self.options.runs(Pass::HotSides)).find_map(
             |preserved| {
                 let hot = self
                     .hot_buckets(sides[preserved], sides[1 - preserved])

@@ -12,6 +12,7 @@ use datafusion::logical_expr::Expr;
 use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
+use crate::passes::Pass;
 use crate::tree::barrier::is_leakproof;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Distribution, Join, Node, Op, Route, Side, Tree};
 
@@ -54,7 +55,7 @@ impl Distributor<'_> {
     /// `large` is side number `side`. Both are as they arrive at the join, so a side that is sent is made once.
     pub(super) fn filtered(&mut self, join: &Join, side: usize, large: Placed, small: &Placed) -> Placed {
         let is_forced = self.options.join_filters == Some(true);
-        if self.options.join_filters == Some(false)
+        if !self.options.runs(Pass::JoinFilters)
             || Side::of(join.kind)[side].keeps_unmatched
             || join.nulls_match
             || join.keys.is_empty()

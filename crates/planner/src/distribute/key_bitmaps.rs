@@ -20,6 +20,7 @@ use super::cost::Volume;
 use super::join::JoinExchanges;
 use super::{Distributor, Placed, is_exact};
 use crate::JoinStrategy;
+use crate::passes::Pass;
 use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 
@@ -53,7 +54,7 @@ impl Distributor<'_> {
     ) -> Option<(Join, [Placed; 2])> {
         let options = self.options;
         let is_forced = options.always_split && options.join_filters == Some(true);
-        let is_barred = options.for_export || options.join.is_some() || options.join_filters == Some(false);
+        let is_barred = !options.runs(Pass::KeyBitmaps);
         let [(left, right)] = join.key_columns()[..] else { return None };
         let are_integers = [left, right].iter().all(|key| self.columns.kind(*key).is_signed_integer());
         if is_barred || usual.cost == 0.0 || !are_integers || join.nulls_match || !join.conditions.is_empty()

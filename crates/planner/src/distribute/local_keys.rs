@@ -12,6 +12,7 @@ use super::levels::Levels;
 use super::{Distributor, Placed};
 use crate::claims::Claim;
 use crate::options::Summaries;
+use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, Distribution, Node, Op, Scan, Tree};
 
 /// To send a group, and to find it again.
@@ -24,7 +25,7 @@ impl Distributor<'_> {
     pub(super) fn has_local_id(&mut self, groups: &[Col], input: &Placed) -> bool {
         let is_divided = matches!(input.distribution, Distribution::Partitions(_))
             && input.distribution.as_single().is_none();
-        let mut groups_here = groups.iter().filter(|_| is_divided);
+        let mut groups_here = groups.iter().filter(|_| is_divided && self.options.runs(Pass::LocalKeys));
         let claim = groups_here.find_map(|it| {
             self.of_local_id(&input.tree, *it)
                 .map(|(claim, _)| claim)
@@ -36,6 +37,9 @@ impl Distributor<'_> {
 
     /// An aggregate that counts distinct ids, as one of a group for each id.
     pub(super) fn distinct_ids_first(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        if !self.options.runs(Pass::LocalKeys) {
+            return None;
+        }
         let (distinct, plain): (Vec<_>, Vec<_>) =
             aggregate.calls.iter().partition(|(_, call)| is_distinct(call));
         let [(count, Expr::AggregateFunction(call))] = &distinct[..] else { return None };

@@ -9,6 +9,7 @@ use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::{Cast, Expr, cast, lit, when};
 
 use super::Distributor;
+use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// With fewer, the sum, the count and the two extremes are no less work.
@@ -26,7 +27,11 @@ impl Distributor<'_> {
     pub(super) fn shifted_sums_once(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let all: Vec<_> = aggregate.calls.iter().map(|(_, call)| Shifted::of(call)).collect();
         let count = |first: &Shifted| all.iter().flatten().filter(|other| other.is_like(first)).count();
-        let first = all.iter().flatten().next().filter(|first| count(first) >= SUMS_MIN)?;
+        let first = all
+            .iter()
+            .flatten()
+            .next()
+            .filter(|first| count(first) >= SUMS_MIN && self.options.runs(Pass::ShiftedSums))?;
         let (value, mut calls) = (first.value, Vec::new());
         let mut add = |name: &str, argument: Expr| {
             let call = SESSION.aggregate_functions().get(name)?.call(vec![argument]);

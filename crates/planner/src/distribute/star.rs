@@ -6,6 +6,7 @@
 //! sends less where the dimensions make few groups of many keys.
 
 use super::{Distributor, Placed};
+use crate::passes::Pass;
 use crate::rollups::grouped::grouped_first;
 use crate::rollups::region::Region;
 use crate::summaries::Path;
@@ -76,7 +77,7 @@ impl Distributor<'_> {
         accept: impl Fn(Aggregate, Tree, &Region, &[&Tree]) -> Option<Tree>,
     ) -> Option<Tree> {
         let is_forced = self.options.always_split;
-        if self.in_place || self.options.for_export {
+        if self.in_place || !self.options.runs(Pass::Star) {
             return None;
         }
         let (_, mut path) = way_to_facts(input, is_placed)?;

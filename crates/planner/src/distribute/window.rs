@@ -3,6 +3,7 @@
 use datafusion::logical_expr::{Expr, lit};
 
 use super::{Distributor, Placed, preferred};
+use crate::passes::Pass;
 use crate::tree::{Col, ColSet, Op, Tree, Window};
 
 /// Rows that are left are sorted twice, so most must go the first time.
@@ -68,7 +69,8 @@ impl Distributor<'_> {
         let rows = input.tree.rows();
         let partitions = input.tree.estimate.groups(&window.partition);
         let kept = self.costs.after_partial(&input.distribution, rows, partitions) * last as f64;
-        if kept > KEPT_EARLY_MAX * rows && !self.options.always_split {
+        if kept > KEPT_EARLY_MAX * rows && !self.options.always_split || !self.options.runs(Pass::EarlyRanks)
+        {
             return input;
         }
         let (rank, call) = (self.columns.add_copy(window.calls[0].0), window.calls[0].1.clone());

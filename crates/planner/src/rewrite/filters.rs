@@ -7,6 +7,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use super::conditions::{plain, without_implied};
 use super::evaluate::rejects_nulls;
 use super::{Rewriter, computed, time, written_out};
+use crate::passes::Pass;
 use crate::prune;
 use crate::rollups::hazards::{may_fail, may_overflow};
 use crate::tree::barrier::is_leakproof;
@@ -24,7 +25,9 @@ impl Rewriter<'_> {
         let is_done = |condition: &Expr| {
             plain(condition, self.columns) == [condition.clone()] && !time::has_clock(condition, self.columns)
         };
-        if matches!(input.op, Op::Scan(_)) && conditions.iter().all(is_done) {
+        if !self.options.runs(Pass::PlainConditions)
+            || matches!(input.op, Op::Scan(_)) && conditions.iter().all(is_done)
+        {
             return None;
         }
         Some(self.filtered(input, conditions.to_vec()))
@@ -48,7 +51,7 @@ impl Rewriter<'_> {
         let old = join.all_conditions();
         let new: Vec<Expr> = old.iter().flat_map(|condition| plain(condition, self.columns)).collect();
         let stricter: Vec<Expr> = new.iter().cloned().map(strict).collect();
-        if new == old && stricter == old {
+        if new == old && stricter == old || !self.options.runs(Pass::PlainConditions) {
             return None;
         }
         // A join has keys of one kind.

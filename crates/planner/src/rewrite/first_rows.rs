@@ -4,6 +4,7 @@ use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 
 use super::{Rewriter, computed};
+use crate::passes::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, Join, Node, Op, Side, SortKey, Tree, Window};
 
@@ -32,6 +33,7 @@ impl Rewriter<'_> {
         let (keys, others): (Vec<_>, Vec<_>) =
             values.iter().cloned().partition(|(column, _)| order.iter().any(|key| key.column == *column));
         let side = match &joined.op {
+            _ if !self.options.runs(Pass::TopBeforeJoin) => return None,
             Op::Compute(_) if keys.is_empty() && !others.is_empty() => {
                 return Some(Node::compute(self.joined_to_first(order, fetch, joined)?, others));
             }
@@ -69,6 +71,7 @@ impl Rewriter<'_> {
             matches!(&window.calls[0].1, Expr::WindowFunction(call) if call.fun.name() == "row_number"),
         );
         if window.order.is_empty()
+            || !self.options.runs(Pass::FirstRanks)
             || !self.pays(last as f64 * input.estimate.groups(&window.partition), input)
         {
             return None;

@@ -14,6 +14,7 @@ use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, lit};
 
 use super::Rewriter;
+use crate::passes::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, ColSet, Join, Node, Op, Side, SortKey, Tree};
 
@@ -43,7 +44,7 @@ impl Rewriter<'_> {
         let is_opaque = |node: &&Node| matches!(node.op, Op::Opaque { .. });
         if !pays
             || taken > TAKEN_MAX
-            || !self.assumptions.are_on()
+            || !self.options.runs(Pass::LikelyFirst)
             || !input.is_repeatable(self.columns)
             || input.nodes().iter().any(is_opaque)
         {

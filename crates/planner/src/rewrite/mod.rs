@@ -32,6 +32,7 @@ use datafusion::logical_expr::Expr;
 
 pub use self::totals::plain_call;
 use crate::Options;
+use crate::passes::Pass;
 use crate::tree::{Assumptions, Col, ColSet, Columns, Memo, Node, Op, Tree};
 
 /// For each row of either side.
@@ -45,12 +46,13 @@ pub fn rewritten(
     options: &Options,
     assumptions: &mut Assumptions,
 ) -> Tree {
-    Rewriter { columns, assumptions, is_forced: options.always_split, shared: Memo::default() }
+    Rewriter { columns, options, assumptions, is_forced: options.always_split, shared: Memo::default() }
         .tree(tree, result)
 }
 
 struct Rewriter<'a> {
     columns: &'a mut Columns,
+    options: &'a Options,
     assumptions: &'a mut Assumptions,
     /// Whatever is right is done, however few the rows are.
     is_forced: bool,
@@ -79,7 +81,7 @@ impl Rewriter<'_> {
             }
             Op::Union => self.tree(input, &needed).keep(&needed),
             Op::Aggregate(aggregate)
-                if self.assumptions.are_on() && single_rows::ignores_repeats(aggregate) =>
+                if self.options.runs(Pass::Repeats) && single_rows::ignores_repeats(aggregate) =>
             {
                 self.tree(&single_rows::without_repeats(input, &used, self.columns), &used)
             }
@@ -112,6 +114,7 @@ impl Rewriter<'_> {
     fn without_unread_side<'t>(&mut self, tree: &'t Node, needed: &ColSet) -> Option<&'t Tree> {
         let Op::Join(join) = &tree.op else { return None };
         let kept = match join.kind {
+            _ if !self.options.runs(Pass::UnreadSides) => return None,
             JoinType::Left | JoinType::LeftMark => 0,
             JoinType::Right | JoinType::RightMark => 1,
             _ => return None,

@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, lit, when};
 
 use super::digests::Id;
 use super::{Rewriter, computed, without_unread_values, written_out};
+use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Node, Op, Tree};
 
 /// To find a row's group or value among many.
@@ -15,7 +16,7 @@ pub const GROUPED_ROW_NS: f64 = 30.0;
 impl Rewriter<'_> {
     /// Groups of one row each are only computed.
     pub(super) fn without_grouping(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
-        if aggregate.groups.is_empty() || aggregate.sets.is_some() || !self.assumptions.are_on() {
+        if aggregate.groups.is_empty() || aggregate.sets.is_some() || !self.options.runs(Pass::SingleRows) {
             return None;
         }
         let value = |(column, call): &(Col, Expr)| {
@@ -67,7 +68,7 @@ impl Rewriter<'_> {
             if let Expr::AggregateFunction(AggregateFunction { func, params }) = call
                 && let ("count", [argument], true) = (func.name(), &params.args[..], params.distinct)
                 && let Some(id) = Id::of(&written_out(argument, values), self.columns)
-                && self.assumptions.are_on()
+                && self.options.runs(Pass::SingleRows)
             {
                 let known = aggregate.groups.iter().copied().chain([id.column]).collect();
                 params.distinct = !self.is_proved_unique(below, &known);

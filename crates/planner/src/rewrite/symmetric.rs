@@ -18,6 +18,7 @@ use super::digests::{Id, arguments, id_and_value};
 use super::single_rows::without_repeats;
 use super::{Rewriter, computed, without_unread_values, written_out};
 use crate::levels::Levels;
+use crate::passes::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, ColSet, Node, Op, Side, Tree};
 
@@ -75,7 +76,7 @@ impl Rewriter<'_> {
         let Op::Aggregate(aggregate @ Aggregate { sets: None, .. }) = &node.op else { return None };
         let is_summed = |(_, call): &(Col, Expr)| call_of(call, "sum_of_distinct").is_some();
         let is_volatile = |(_, call): &(Col, Expr)| call.is_volatile();
-        if !self.assumptions.are_on()
+        if !self.options.runs(Pass::SymmetricSums)
             || !aggregate.calls.iter().any(is_summed)
             || aggregate.calls.iter().any(is_volatile)
         {

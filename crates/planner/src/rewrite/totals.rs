@@ -6,6 +6,7 @@ use datafusion::logical_expr::{Case, Expr, ExprFunctionExt, lit, when};
 
 use super::conditions::plain;
 use super::{Rewriter, computed, written_out};
+use crate::passes::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, Node, Op, Side, Tree, is_exact};
 
@@ -31,7 +32,8 @@ impl Rewriter<'_> {
             let better = self.aggregate(&plain, input);
             return Some(better.unwrap_or_else(|| Node::new(Op::Aggregate(plain), vec![input.clone()])));
         }
-        let Some((aggregate, input, results)) = self.sums_of_decimals(aggregate, input) else {
+        let decimals = self.options.runs(Pass::DecimalSums).then(|| self.sums_of_decimals(aggregate, input));
+        let Some((aggregate, input, results)) = decimals.flatten() else {
             return self.with_less_work(aggregate, input);
         };
         let sums = self.with_less_work(&aggregate, &input);
@@ -47,7 +49,7 @@ impl Rewriter<'_> {
 
     /// A total, which has its one row anyway, needs only the rows that some call does not pass over.
     fn over_counted_rows(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
-        if !aggregate.groups.is_empty() {
+        if !aggregate.groups.is_empty() || !self.options.runs(Pass::CountedRows) {
             return None;
         }
         let (values, below) = computed(input);
@@ -74,7 +76,7 @@ impl Rewriter<'_> {
     /// For an aggregate whose input has not been rewritten, which would hide what its lower one adds up.
     pub(super) fn without_finer_groups(&mut self, tree: &Node) -> Option<Tree> {
         let Op::Aggregate(upper @ Aggregate { sets: None, .. }) = &tree.op else { return None };
-        if !self.assumptions.are_on() || !tree.op.is_repeatable(self.columns) {
+        if !self.options.runs(Pass::FinerGroups) || !tree.op.is_repeatable(self.columns) {
             return None;
         }
         self.as_sets(upper, &tree.inputs[0]).or_else(|| self.across_join(upper, &tree.inputs[0]))
@@ -154,6 +156,7 @@ impl Rewriter<'_> {
         let keys =
             Vec::from_iter(upper.groups.iter().map(|group| (*group, written_out(&group.expr(), values))));
         if lower.groups.is_empty()
+            || !self.options.runs(Pass::OneGrouping)
             || !keys.iter().all(|(_, key)| self.columns.unchanged(key).is_some_and(|it| is_key(&it)))
         {
             return None;

@@ -32,11 +32,6 @@ impl Assumptions {
         }
     }
 
-    /// Whether to make the rewrites that keys are needed for, even declared ones.
-    pub fn are_on(&self) -> bool {
-        self.keys != KeyUse::Never
-    }
-
     /// A claim by which no two of the scan's rows agree in the columns at these positions.
     ///
     /// Amounts and times are often nearly unique too. So it takes a part of the primary key, or a name beside that key.
@@ -82,7 +77,7 @@ impl Assumptions {
             let column = &table.columns[*at];
             column.kind.arrow().is_integer() || column.kind == ColumnType::Text && column.textual.is_none()
         };
-        (self.are_on()
+        (self.keys != KeyUse::Never
             && !self.hides_rows
             && !self.doubted.contains(&claim)
             && scan.view.is_none()

@@ -5,6 +5,7 @@
 //! query that it gets right follows a line `-- same as`, with `{}` for the first query's choices in turn
 //! or `{2}` for its second. `-- error: CODE` expects that error.
 
+mod passes;
 mod runtime;
 mod tables;
 
