@@ -419,14 +419,18 @@ impl Planned {
         self.rules == granting.row_rules(reader, self.tables())
     }
 
+    /// Whether the floats that it may add up before a join are still too small to overflow.
+    pub fn suits_floats(&self, snapshot: &Snapshot) -> bool {
+        self.tables().zip(&self.modest_floats).all(|(table, then)| modest_floats(table, snapshot) == *then)
+    }
+
     /// It must be valid in `snapshot`.
     fn is_still_good(&self, snapshot: &Snapshot) -> bool {
         let has_doubled =
             |(table, rows): &(Arc<Table>, u64)| snapshot.tables[&table.name].rows > 2 * rows + 1000;
         let mut views = self.tables.iter().zip(&self.views);
-        let mut floats = self.tables().zip(&self.modest_floats);
         !self.tables.iter().any(has_doubled)
-            && floats.all(|(table, then)| modest_floats(table, snapshot) == *then)
+            && self.suits_floats(snapshot)
             && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
             && self.awaited.iter().all(|compilation| compilation.outcome().is_none())
     }

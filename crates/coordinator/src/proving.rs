@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use berth_catalog::{Pinned, Snapshot};
+use berth_catalog::{Pinned, Privileges, Snapshot};
 use berth_planner::{Assumed, Claim, KeyUse};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::placement::Width;
-use berth_types::{DEFAULT_GROUP, Error, Result, Share, TableId, TableState};
+use berth_types::{DEFAULT_GROUP, Error, Result, Share, Table, TableId, TableState};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -59,7 +59,10 @@ impl Coordinator {
             let holds = async |assumed: &Assumed| {
                 let [committed, own] = [version.snapshot(), read].map(|it| it.table(assumed.claim.table));
                 match committed.zip(own).filter(|(committed, own)| Arc::ptr_eq(committed, own)) {
-                    Some((state, _)) if !written.contains(&state.table.id) => {
+                    Some((state, _))
+                        if !written.contains(&state.table.id)
+                            && may_know(request, &assumed.claim, &state.table, read) =>
+                    {
                         self.holds(request, assumed, version, state).await
                     }
                     _ => false,
@@ -124,6 +127,15 @@ impl Coordinator {
         let patience = if is_forced { QUERY_TIME_MAX } else { patience };
         matches!(timeout(patience, verdict.wait_for(Option::is_some)).await, Ok(Ok(holds)) if *holds == Some(true))
     }
+}
+
+/// The plan that runs shows whether a claim holds, which may depend on a bucket key that the role has no grant on.
+fn may_know(request: &Request, claim: &Claim, table: &Table, read: &Snapshot) -> bool {
+    request.caller.iter().all(|caller| {
+        let (rights, columns) =
+            (read.access.rights(&caller.principal), claim.read(table).into_iter().collect());
+        rights.is_ok_and(|it| it.check_columns(table, Privileges::SELECT, &columns).is_ok())
+    })
 }
 
 impl Proof {

@@ -412,7 +412,7 @@ impl Coordinator {
             };
             writes.iter().filter(|_| version.is_none()).try_for_each(|writes| writes.check_rights(&base))?;
             snapshot = base.snapshot().as_edited(edits)?;
-            if !planned.is_valid(&snapshot) {
+            if !planned.is_valid(&snapshot) || !planned.suits_floats(&snapshot) {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
             let written = Vec::from_iter(writes.iter().flat_map(|it| it.written()).map(|table| table.id));

@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
-use super::job::{Job, Reply, Request, message};
+use super::job::{Job, Reply, Request, message, modest_floats};
 use super::{Stop, too_complex};
 
 /// A table's statistics are hundreds of kilobytes, and change with every commit. They are sent again once
@@ -41,6 +41,8 @@ struct Sent {
     table: Arc<Table>,
     state: Weak<TableState>,
     rows: u64,
+    /// These make a plan right, and not only quick.
+    modest_floats: Vec<bool>,
     at: Instant,
 }
 
@@ -119,14 +121,15 @@ impl Process {
         let will_do = |sent: &Sent| {
             sent.state.as_ptr() == Arc::as_ptr(&state)
                 || sent.table == state.table
+                    && modest_floats(&state).eq(sent.modest_floats.iter().copied())
                     && sent.at.elapsed() < STATISTICS_AGE_MAX
                     && sent.rows.abs_diff(state.rows) < sent.rows / ROWS_OVER_CHANGE
         };
         if self.sent.get(&state.table.name).is_some_and(will_do) {
             return None;
         }
-        let (table, rows) = (state.table.clone(), state.rows);
-        let sent = Sent { table, state: Arc::downgrade(&state), rows, at: Instant::now() };
+        let (table, rows, modest_floats) = (state.table.clone(), state.rows, modest_floats(&state).collect());
+        let sent = Sent { table, state: Arc::downgrade(&state), rows, modest_floats, at: Instant::now() };
         self.sent.insert(state.table.name.clone(), sent);
         Some(state)
     }
