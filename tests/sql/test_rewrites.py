@@ -206,3 +206,25 @@ def test_a_correlated_join_of_many_groups_keeps_the_outer_rows_apart(db):
     assert sums == [(None,), (3750,), (11250,), (16875,)]
     exists = f"EXISTS (SELECT FROM {joined} WHERE s.g <> p.id GROUP BY s.g, r.k)"
     assert ask(db, f"SELECT id FROM p WHERE {exists} ORDER BY 1") == [(1,), (2,), (3,)]
+
+
+def test_floats_that_are_few_among_many_rows_overflow_nothing_at_once(db):
+    db.execute("CREATE TABLE meters AS SELECT 1 AS k, 'kept' AS name")
+    db.execute("SET berth.always_split = on")
+    for table in "first_loads", "second_loads", "third_loads":
+        db.execute(f"CREATE TABLE {table} AS SELECT n % 2 AS k, 1::float8 AS r FROM generate_series(1, 100000) g(n)")
+        sql = f"SELECT name, sum(r) FROM {table} l JOIN meters ON l.k IS NOT DISTINCT FROM meters.k GROUP BY 1"
+        assert ask(db, sql) == [("kept", 50000)]
+        db.execute(f"INSERT INTO {table} VALUES (0, 1e308), (0, 1e308)")
+        assert ask(db, sql) == [("kept", 50000)]
+
+
+@pytest.mark.parametrize(("key", "groups"), [("", ""), ("k, ", "GROUP BY k")])
+def test_no_subquery_gets_the_plan_of_an_earlier_one(db, key, groups):
+    db.execute(
+        """CREATE TEMPORARY TABLE tags AS SELECT n::bigint, n % 5 AS k, (n * 7 % 101)::numeric(8, 2) AS w, 't' || n AS tag
+           FROM generate_series(1, 100) g(n)"""
+    )
+    lists = "string_agg(tag, ',' ORDER BY n), string_agg(tag, ',' ORDER BY tag)"
+    arms = [f"SELECT {key}{lists} FROM (SELECT * FROM tags ORDER BY w LIMIT {n}) t {groups}" for n in range(3, 8)]
+    assert sorted(db.execute(" UNION ALL ".join(arms))) == sorted(row for arm in arms for row in db.execute(arm))

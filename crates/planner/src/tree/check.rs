@@ -144,3 +144,71 @@ fn has_all(given: &[Col], wanted: &[Col]) -> bool {
 fn require(holds: bool, rule: Broken) -> Result<(), Broken> {
     holds.then_some(()).ok_or(rule)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::datatypes::DataType;
+    use berth_types::{Column, ColumnType, Table, TableState};
+    use datafusion::common::JoinType;
+    use datafusion::logical_expr::lit;
+
+    use super::super::{Join, Scan};
+    use super::*;
+
+    /// Of a table with one integer.
+    fn scan(column: Col, guard: Vec<Expr>) -> Tree {
+        let table =
+            Arc::new(Table { columns: vec![Column::new("n", ColumnType::Integer)], ..Table::default() });
+        let state =
+            TableState { table, buckets: vec![Default::default()], rows: 1, bytes: 1, columns: vec![] };
+        Node::new(Op::Scan(Scan { guard, ..Scan::whole(Arc::new(state), vec![(column, 0)]) }), vec![])
+    }
+
+    fn filter(conditions: &[&Expr], rows: Tree) -> Tree {
+        Node::new(Op::Filter(conditions.iter().copied().cloned().collect()), vec![rows])
+    }
+
+    fn two_integers() -> (Columns, Col, Col) {
+        let mut columns = Columns::default();
+        let [a, b] = ["a", "b"].map(|name| columns.add(name, &DataType::Int32));
+        (columns, a, b)
+    }
+
+    #[test]
+    fn a_column_comes_from_one_input_with_its_type() {
+        let (mut columns, a, b) = two_integers();
+        let text = columns.add("text", &DataType::Utf8View);
+        let is_sound = |tree: Tree| tree.check(Stage::Rewritten, &columns).is_ok();
+        let copy = |to: Col| Node::compute(scan(a, vec![]), vec![(to, a.expr())]);
+        let joined = |left: Tree, right: Tree| {
+            Node::new(Op::Join(Join::new(JoinType::Inner, None, vec![], &left, &right)), vec![left, right])
+        };
+        assert!(is_sound(filter(&[&b.expr().is_null()], copy(b))));
+        assert!(is_sound(joined(scan(a, vec![]), scan(b, vec![]))));
+
+        assert!(!is_sound(filter(&[&b.expr().is_null()], scan(a, vec![]))));
+        assert!(!is_sound(copy(text)));
+        assert!(!is_sound(Node::new(Op::Union, vec![scan(a, vec![]), scan(b, vec![])])));
+        assert!(!is_sound(joined(scan(a, vec![]), copy(b).keep(&[b].into()))));
+    }
+
+    #[test]
+    fn nothing_that_may_fail_passes_a_guard() {
+        let (columns, a, _) = two_integers();
+        let check = |tree: Tree| tree.check(Stage::Placed, &columns);
+        let policy = &(a.expr() * lit(2)).gt(lit(0));
+        let (harmless, trap) = (&a.expr().gt(lit(0)), &(lit(1) / a.expr()).gt(lit(0)));
+        let guarded = || scan(a, vec![policy.clone()]);
+        assert_eq!(check(filter(&[trap], filter(&[policy, harmless], guarded()))), Ok(()));
+        assert_eq!(check(filter(&[policy, trap], guarded())), Err(PASSED));
+        assert_eq!(check(filter(&[policy], filter(&[trap], guarded()))), Err(PASSED));
+        assert_eq!(check(filter(&[harmless], guarded())), Err(UNTESTED));
+
+        let guard = Op::guard_of(&filter(&[policy], scan(a, vec![])), &columns);
+        let below = |own| Node::new(guard.clone(), vec![filter(&[policy], filter(&[own], scan(a, vec![])))]);
+        assert_eq!(check(filter(&[trap], below(harmless))), Ok(()));
+        assert_eq!(check(below(trap)), Err(PASSED));
+    }
+}

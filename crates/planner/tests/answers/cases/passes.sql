@@ -1,6 +1,7 @@
 SELECT o.k, o.v FROM orders o LEFT JOIN {people|(SELECT k, count(*) FROM lines GROUP BY k)} p ON p.k = o.k
 
-SELECT o.s, sum(DISTINCT p.v + ('x' || md5(p.k::varchar))::bit(64)::bigint::decimal(65,0) * 18446744073709551616
+SELECT o.s, sum(DISTINCT floor(coalesce(p.v, 0) * 1000000)::decimal(65,0)
+                         + ('x' || md5(p.k::varchar))::bit(64)::bigint::decimal(65,0) * 18446744073709551616
                          + ('x' || substr(md5(p.k::varchar), 17))::bit(64)::bigint::decimal(65,0))
           - sum(DISTINCT ('x' || md5(p.k::varchar))::bit(64)::bigint::decimal(65,0) * 18446744073709551616
                          + ('x' || substr(md5(p.k::varchar), 17))::bit(64)::bigint::decimal(65,0))
