@@ -31,6 +31,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Borrowed columns](borrowed-columns.md): joined labels beside the facts, exact by one digest.
 - [Key bitmaps](key-bitmaps.md): a large dimension as bitmaps of its keys, and why a word was too short for many workers.
 - [Proven keys](proven-keys.md): a verdict for each version that an id is unique or local, and the plans that it allows.
+- [Checked trees](checked-trees.md): the rules that a plan's tree is held to after every pass, how a guard stays marked, and the passes' switches.
 - [Local keys](local-keys.md): groups for each id, and what else kept summaries from paying.
 - [Paths and samples](paths-and-samples.md): JSON paths, `TABLESAMPLE` and `IGNORE NULLS`.
 - [The binder](binder.md): why Berth resolves names and types itself, and how the system's tables go through it.
