@@ -32,6 +32,6 @@ placement, join filters and early aggregates. A search for that name finds all t
 
 ## Switches
 
-`passes.rs` has the passes that only save time, and what turns each off. `tests/answers/passes.rs` plans its queries with all on and
+`options/passes.rs` has the passes that only save time, and what turns each off. `tests/answers/passes.rs` plans its queries with all on and
 with each off, under random statistics. A pass was taken where the two plans differ. The rows must then be the same, and every pass must
 have been taken somewhere.

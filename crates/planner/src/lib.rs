@@ -10,7 +10,6 @@ mod levels;
 pub mod local;
 mod long_runs;
 mod options;
-mod passes;
 mod prune;
 mod reruns;
 mod rewrite;
@@ -48,8 +47,7 @@ use tree::{Col, Columns};
 use views::{Candidate, Note};
 
 pub use claims::{Assumed, Claim, KeyUse, Scope};
-pub use options::{JoinStrategy, Options, ResultReader};
-pub use passes::Pass;
+pub use options::{JoinStrategy, Options, Pass, ResultReader};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {

@@ -10,7 +10,7 @@ use super::distinct::{distinct_values, is_distinct};
 use super::large_buckets::large_and_rest;
 use super::levels::Levels;
 use super::{Distributor, Placed, preferred};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::split;
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op, Phase, Route, Space, Tree};
 

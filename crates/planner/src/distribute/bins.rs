@@ -29,7 +29,7 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Unnest, cast, l
 use super::ranges::{Ranged, Totals, choose};
 use super::selection::{Selection, meets};
 use super::{Distributor, Placed};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Col, ColSet, Node, Op, Route};
 
 /// About the part of a group's rows that one bin has.

@@ -17,7 +17,7 @@ use berth_types::{BucketSet, ColumnType, Layout};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::barrier::is_leakproof;
 use crate::tree::loans::{Lending, scan_below};
 use crate::tree::{Col, ColSet, Columns, Join, Memo, Node, Op, Scan, Side, Tree};

@@ -19,7 +19,7 @@ use datafusion::logical_expr::Expr;
 
 use super::levels::Levels;
 use crate::Options;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::rewrite::plain_call;
 use crate::tree::{Aggregate, Col, Columns, Node, Op, Tree, substitute};
 

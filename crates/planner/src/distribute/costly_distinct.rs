@@ -10,7 +10,7 @@ use datafusion::logical_expr::Expr;
 use super::distinct::is_distinct;
 use super::levels::Levels;
 use super::{Distributor, Placed, is_exact};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op};
 
 /// Each takes several times what it does to group a row.

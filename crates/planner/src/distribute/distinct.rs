@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Case, Expr, when};
 
 use super::levels::Levels;
 use super::{Distributor, Placed};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Aggregate, Col, MERGED_INTEGERS_MAX, Node, Op, Sets, Tree};
 
 /// Fewer are merged sooner than the input is read again.

@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 
 use super::Distributor;
 use super::levels::Levels;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// With more keys than this a shuffle is even, and grouping in each run first saves little.

@@ -29,7 +29,7 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use super::join::smaller_first;
 use super::large_buckets::only;
 use super::{Distributor, Placed};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::distribution::{NONE, Pairing, Partitions};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Scan, Side, Tree, intersect};
 use crate::{JoinStrategy, split};

@@ -12,7 +12,7 @@ use datafusion::logical_expr::Expr;
 use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::barrier::is_leakproof;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Distribution, Join, Node, Op, Route, Side, Tree};
 

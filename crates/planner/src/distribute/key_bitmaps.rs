@@ -20,7 +20,7 @@ use super::cost::Volume;
 use super::join::JoinExchanges;
 use super::{Distributor, Placed, is_exact};
 use crate::JoinStrategy;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::key_bitmaps::{block, has_key};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Route, Side};
 

@@ -11,8 +11,8 @@ use super::distinct::is_distinct;
 use super::levels::Levels;
 use super::{Distributor, Placed};
 use crate::claims::Claim;
+use crate::options::Pass;
 use crate::options::Summaries;
-use crate::passes::Pass;
 use crate::tree::{Aggregate, Col, Distribution, Node, Op, Scan, Tree};
 
 /// To send a group, and to find it again.

@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::{Cast, Expr, cast, lit, when};
 
 use super::Distributor;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// With fewer, the sum, the count and the two extremes are no less work.

@@ -6,7 +6,7 @@
 //! sends less where the dimensions make few groups of many keys.
 
 use super::{Distributor, Placed};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::rollups::grouped::grouped_first;
 use crate::rollups::region::Region;
 use crate::summaries::Path;

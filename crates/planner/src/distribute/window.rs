@@ -3,7 +3,7 @@
 use datafusion::logical_expr::{Expr, lit};
 
 use super::{Distributor, Placed, preferred};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Col, ColSet, Op, Tree, Window};
 
 /// Rows that are left are sorted twice, so most must go the first time.

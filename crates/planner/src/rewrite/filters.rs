@@ -7,7 +7,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use super::conditions::{plain, without_implied};
 use super::evaluate::rejects_nulls;
 use super::{Rewriter, computed, time, written_out};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::prune;
 use crate::rollups::hazards::{may_fail, may_overflow};
 use crate::tree::barrier::is_leakproof;

@@ -4,7 +4,7 @@ use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit, when};
 
 use super::{Rewriter, computed};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, Join, Node, Op, Side, SortKey, Tree, Window};
 

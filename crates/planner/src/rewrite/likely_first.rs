@@ -14,7 +14,7 @@ use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, lit};
 
 use super::Rewriter;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, ColSet, Join, Node, Op, Side, SortKey, Tree};
 

@@ -32,7 +32,7 @@ use datafusion::logical_expr::Expr;
 
 pub use self::totals::plain_call;
 use crate::Options;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Assumptions, Col, ColSet, Columns, Memo, Node, Op, Tree};
 
 /// For each row of either side.

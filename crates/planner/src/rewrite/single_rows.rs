@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, lit, when};
 
 use super::digests::Id;
 use super::{Rewriter, computed, without_unread_values, written_out};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Node, Op, Tree};
 
 /// To find a row's group or value among many.

@@ -18,7 +18,7 @@ use super::digests::{Id, arguments, id_and_value};
 use super::single_rows::without_repeats;
 use super::{Rewriter, computed, without_unread_values, written_out};
 use crate::levels::Levels;
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, ColSet, Node, Op, Side, Tree};
 

@@ -6,7 +6,7 @@ use datafusion::logical_expr::{Case, Expr, ExprFunctionExt, lit, when};
 
 use super::conditions::plain;
 use super::{Rewriter, computed, written_out};
-use crate::passes::Pass;
+use crate::options::Pass;
 use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, Node, Op, Side, Tree, is_exact};
 

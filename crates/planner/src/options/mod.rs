@@ -1,5 +1,7 @@
 //! What a caller may tell the planner.
 
+mod passes;
+
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -14,8 +16,8 @@ use berth_sql::times::Times;
 use berth_types::{Actor, Code, Error, RowRules, SearchPath};
 use serde::{Deserialize, Serialize};
 
+pub use self::passes::Pass;
 use crate::claims::{Claim, KeyUse};
-use crate::passes::Pass;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Options {

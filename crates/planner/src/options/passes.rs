@@ -3,7 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyUse, Options};
+use super::Options;
+use crate::claims::KeyUse;
 
 macro_rules! passes {
     ($($(#[$doc:meta])* $name:ident if $($needs:ident)and+,)*) => {
