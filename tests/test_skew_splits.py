@@ -1,10 +1,11 @@
 """Skew splits of a sealed bucket read only their own rows, and add up while it is changed, sealed and failed over."""
 
+import itertools
 import threading
 
 import pytest
 
-from cluster import wait_until
+from cluster import settings, wait_until
 
 ROWS = 600_000
 TOTALS = "SELECT count(*), sum(id), sum(debit + credit) FROM t"
@@ -82,3 +83,29 @@ def test_splits_add_up_under_updates_seals_and_a_lost_worker(start_cluster, hedg
         stopping.set()
         updater.join()
     assert not failures
+
+
+def test_splits_add_up_though_only_one_replica_has_yet_to_read_a_small_file(start_cluster):
+    """Until a worker has read that file, it cannot tell that the window misses it."""
+    cluster = start_cluster(workers=3, flags=settings("threads=1 cache=1MiB", "seal-after=1s"))
+    cluster.sql("CREATE TABLE trips (id BIGINT, sold DATE, sailed DATE) WITH (buckets = 1, partition_by = 'sold')")
+    day = "make_date(2024, 1 + n / 100000, 1)"
+    for rows in f"{day}, {day} + 2 FROM generate_series(0, 699999)", "'2024-12-01', NULL FROM generate_series(1, 200)":
+        cluster.sql(f"INSERT INTO trips SELECT n, {rows} g(n)")
+        wait_until(lambda: cluster.sql("SELECT tail_bytes FROM system.storage") == [(0,)], "a seal")
+    salts = itertools.count()
+
+    def first_sight():
+        return f"SELECT count(*), min(md5((id + {next(salts)})::text)) FROM trips WHERE sailed < '2024-06-01'"
+
+    with cluster.connect() as db, cluster.connect() as anywhere:
+        anywhere.execute("SET berth.replica_choice = random")
+        is_split = lambda: str(db.execute(f"EXPLAIN ANALYZE {first_sight()}").fetchall()).count("1 skew splits") == 3
+        for worker in cluster.workers:
+            for _ in range(15):
+                anywhere.execute(f"SELECT * FROM trips WHERE sold = '2024-12-01' AND id = {next(salts)}")
+            wait_until(is_split, "a split on each replica")
+            worker.stop()
+            worker.start()
+            wait_until(lambda: cluster.sql("SELECT state FROM system.workers") == [("up",)] * 3, "its return")
+            assert [db.execute(first_sight()).fetchone()[0] for _ in range(3)] == [500_000] * 3

@@ -50,6 +50,8 @@ pub struct SplitSeal {
     pub input: usize,
     pub bucket: Bucket,
     pub seals: Seals,
+    /// The splits take whole files in turn, so that each can have a summary. Otherwise they divide the row groups.
+    pub by_files: bool,
 }
 
 /// What an attempt runs.
@@ -138,6 +140,16 @@ pub struct OutputStats {
     pub heavy: Vec<(Partition, u64)>,
     /// For each input that is an exchange, the rows received; zero for a scan.
     pub received: Vec<u64>,
+    /// For each scan that its skew splits have divided by rows.
+    pub divisions: Vec<Division>,
+}
+
+/// How an attempt has dealt a partition's rows to skew splits. They add up only if all have the same digest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Division {
+    pub partition: Partition,
+    pub input: usize,
+    pub digest: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]

@@ -271,6 +271,7 @@ impl Worker {
             is_materialized: rows > 0 && bytes >= u64::from(attempt.order.inline_bytes_max),
             heavy: by_partition.into_iter().filter(|(_, rows)| *rows > 1).collect(),
             received: task.input_sources.iter().zip(&inputs).map(received).collect(),
+            divisions: Vec::new(),
         };
         if output_stats.is_materialized {
             self.leases

@@ -94,8 +94,13 @@ fn readers(mut fleet: Fleet) -> Vec<Order> {
             }
             let rows_in = if order.task.assignment.whole.contains(&0) { 1000 } else { 0 };
             let received = vec![rows_in; order.task.input_sources.len()];
-            let stats =
-                OutputStats { rows: 1000, bytes: 60_000, is_materialized: true, heavy: Vec::new(), received };
+            let stats = OutputStats {
+                rows: 1000,
+                bytes: 60_000,
+                is_materialized: true,
+                received,
+                ..Default::default()
+            };
             events.push_back(Event::Done(order.attempt, stats));
         }
     }

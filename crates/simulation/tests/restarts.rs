@@ -98,8 +98,7 @@ fn goes_on(cause: Cause) -> bool {
                 Action::Fail(_) => return false,
                 _ => continue,
             };
-            let (heavy, received) = Default::default();
-            let made = OutputStats { rows: 1, bytes: 1, is_materialized: true, heavy, received };
+            let made = OutputStats { rows: 1, bytes: 1, is_materialized: true, ..Default::default() };
             events.push_back(match order.task.input_sources.first() {
                 Some(Some(input)) => Event::Failed(order.attempt, Failure::Source(input.materialized[0].1)),
                 _ => Event::Done(order.attempt, made),

@@ -278,7 +278,8 @@ impl Contents {
     pub(crate) fn with_positional_files(&self, files: &[SegmentId]) -> Contents {
         let places: FxHashMap<_, _> = files.iter().zip(0..).collect();
         let place = |part: &Part| places.get(&part.segment.label.id).copied().unwrap_or(usize::MAX);
-        let mut parts = Vec::from_iter(self.for_scans().parts().cloned());
+        // A replica may still list a file that has no row left, which would shift the turns of the others.
+        let mut parts = Vec::from_iter(self.for_scans().parts().filter(|it| it.live_rows() > 0).cloned());
         parts.sort_by_cached_key(place);
         let count = parts.partition_point(|part| place(part) < usize::MAX);
         let mut contents = Contents::of(parts);

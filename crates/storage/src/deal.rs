@@ -15,8 +15,10 @@
 //!
 //! A worker that has all the splits hashes nothing.
 //!
-//! Invariant: which split a row is in depends on the seal, the head and the scan, and on nothing else.
+//! Invariant: which split a row is in depends on the seal, the head and the scan, and on nothing else. Each split
+//! reports a digest of those, its *division*, so that a breach is an error and not a wrong answer.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::ops::Range;
 
 use arrow::util::bit_util::get_bit;
@@ -38,6 +40,7 @@ const GROUPS_FOR_EACH_READER_MIN: usize = 3;
 /// How one skew split finds its rows.
 pub(crate) struct Deal {
     own: SkewSplit,
+    pub division: u64,
     /// The serials of the files that are dealt by position, ascending.
     files: Vec<u64>,
     /// None if it takes a slice of each of their row groups.
@@ -81,6 +84,8 @@ impl Deal {
             (groups >= GROUPS_FOR_EACH_READER_MIN * step).then_some(Stride { first, step })
         };
         let in_files = turns(files.iter().map(&groups_searched).sum(), own.index.into(), own.of.into());
+        let columns = Vec::from_iter(by.iter().map(|(column, _)| *column));
+        let division = division(files, own.of, ("row groups", in_files.is_some(), columns));
         let first = siblings.iter().position(|it| *it == own).expect("a split is among its siblings");
         let others = bucket.parts().skip(files.len());
         let in_others = Stride { first, step: siblings.len() };
@@ -90,7 +95,7 @@ impl Deal {
         let dealer = dealer.then_some(Dealer { by, is_wanted, hashes: Vec::new(), words: Vec::new() });
         let mut files = Vec::from_iter(files.iter().map(|file| file.segment.serial));
         files.sort_unstable();
-        Deal { own, files, in_files, in_others, slices_others, dealer }
+        Deal { own, division, files, in_files, in_others, slices_others, dealer }
     }
 
     /// `ordinal` counts the bucket's row groups before this one of `part`.
@@ -143,7 +148,18 @@ impl Deal {
     }
 }
 
+/// Of `files` that are dealt by position to so many splits, in this `way`.
+fn division(files: &[Part], splits: u16, way: impl Hash) -> u64 {
+    let files = Vec::from_iter(files.iter().map(|file| (file.stored_name(), file.groups, file.live_rows())));
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((files, splits, way))
+}
+
 impl Contents {
+    /// A digest of all that decides which of so many splits [`Contents::files_of`] gives a row to.
+    pub fn division_by_files(&self, splits: u16) -> u64 {
+        division(self.positional_files(), splits, "files")
+    }
+
     /// For splits that take whole sealed files in turn, from the oldest. All other rows are the first split's.
     pub fn files_of(&self, siblings: &[SkewSplit]) -> impl Iterator<Item = Part> {
         let mut files = Vec::from_iter(self.positional_files());

@@ -297,6 +297,7 @@ impl Worker {
         };
         let attempt = Arc::new(Attempt {
             footers: Arc::default(),
+            divisions: Mutex::default(),
             worker: self.resources.clone(),
             memory: registration.shared.memory.clone(),
             memory_bytes_max,

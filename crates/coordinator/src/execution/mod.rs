@@ -6,6 +6,7 @@ mod forward;
 mod inquest;
 mod pages;
 mod row_queue;
+mod splits;
 mod withholding;
 
 pub use delivery::lost_the_rest;
@@ -18,7 +19,7 @@ use arrow::array::RecordBatch;
 use berth_exchange::Selection;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, ReplacementReason};
 use berth_protocol::query::{
-    Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, SplitSeal, Usage,
+    Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, Usage,
 };
 use berth_rpc::Unreachable;
 use berth_scheduler::load::SpeedSample;
@@ -241,6 +242,7 @@ impl QueryExecution {
             Some((plan, run)) => (plan.orders(run, self.supervisor.graph(), &task)?, plan.rows_max(&task)),
             None => (None, task.rows_max),
         };
+        let caching = self.caching[task.fragment.index()];
         let run = Run {
             write,
             export: self
@@ -255,9 +257,9 @@ impl QueryExecution {
             job,
             assignment: task.assignment.clone(),
             input_sources,
-            split_seals: self.split_seals(&task, &program),
+            split_seals: splits::seals(&task, &program, caching, &self.workers.snapshot, &self.sizes),
             cost_us: task.cost_us,
-            caching: self.caching[task.fragment.index()],
+            caching,
             purges: self.purges(),
             is_profiled: self.is_profiled,
             limits: AttemptLimits {
@@ -319,20 +321,6 @@ impl QueryExecution {
         };
         let input_sources = program.inputs.iter().enumerate().map(input_source).collect::<Result<_>>()?;
         Ok((Job::Fragment(self.planned.encoded(task.fragment, program)?), input_sources))
-    }
-
-    fn split_seals(&self, task: &Task, program: &Program) -> Vec<SplitSeal> {
-        let mut found = Vec::new();
-        for splits in task.assignment.skew_splits.chunk_by(|a, b| a.partition == b.partition) {
-            for (input, source) in program.inputs.iter().enumerate().filter(|_| task.splits_by_position) {
-                if let (Input::Scan(scan), SplitBy::Rows(_)) = (source, program.split_by(input)) {
-                    let bucket = splits[0].partition;
-                    let seals = self.workers.snapshot.seal_state(scan.table, bucket).seals();
-                    found.extend((seals.generation > 0).then_some(SplitSeal { input, bucket, seals }));
-                }
-            }
-        }
-        found
     }
 
     fn purges(&self) -> Vec<berth_types::Purges> {

@@ -181,6 +181,11 @@ impl Scanner {
         self
     }
 
+    /// Of a skew split: a digest of all that decides which split a row is in.
+    pub fn division(&self) -> Option<u64> {
+        Some(self.reading.as_ref()?.filter.deal.as_ref()?.division)
+    }
+
     /// Leaves out the rows that `runtime_filters` reject, as far as that pays. Call it last.
     pub fn through(mut self, runtime_filters: Vec<RuntimeFilter>) -> Scanner {
         if let Some(Reading { filter, batches, .. }) = self.reading.as_deref_mut() {

@@ -23,6 +23,7 @@ use berth_exchange::{Buffer, Builder, Router, Selection};
 use berth_exec::{
     Borrowing, Chunks, MEMORY_WAIT_MAX, Partitions, Pass, Request, RunContext, Transit, chunk_bytes,
 };
+use berth_protocol::query::Division;
 use berth_storage::{Contents, Scanner};
 use berth_types::{
     Assignment, Bucket, Code, ColumnRange, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy,
@@ -270,7 +271,10 @@ impl Drivers {
                     (&[own], SplitBy::Rows(by)) => {
                         let all = attempt.run.assignment.skew_splits.iter().copied();
                         let siblings: Vec<_> = all.filter(|other| other.partition == own.partition).collect();
-                        scanner.skew_split(own, &siblings, by)
+                        let scanner = scanner.skew_split(own, &siblings, by);
+                        let division = |digest| Division { partition: own.partition, input: index, digest };
+                        attempt.divisions.lock().extend(scanner.division().map(division));
+                        scanner
                     }
                     (&[own], SplitBy::By(by)) if program.is_split_in_scans() => {
                         scanner.skew_split(own, &[own], by)

@@ -8,6 +8,7 @@ mod partials;
 mod view;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -18,7 +19,7 @@ use berth_columns::Chunk;
 use berth_exchange::{Budget, Buffer, Builder, Selection, Storage};
 use berth_exec::{Profile, QueryMemory, Reservation, Transit, chunk_bytes};
 use berth_partials::Teams;
-use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
+use berth_protocol::query::{Division, Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
 use berth_types::{
@@ -67,6 +68,7 @@ pub struct Attempt {
     pub scanned_bytes: AtomicU64,
     pub streams_us: AtomicU64,
     pub partials: Mutex<PartialCounts>,
+    pub divisions: Mutex<BTreeSet<Division>>,
     pub written: write::Written,
     pub listed: Listed,
     pub footers: Arc<files::footers::Queue>,
@@ -139,6 +141,7 @@ impl Attempt {
             is_materialized,
             heavy: buffer.heavy().to_vec(),
             received,
+            divisions: self.divisions.lock().iter().copied().collect(),
         };
         let output = match is_materialized {
             true => AttemptOutput::Materialized(buffer),
@@ -183,7 +186,7 @@ impl Attempt {
             }
         };
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
-        let assignment = self.split_by_files(program, &mut inputs);
+        let assignment = self.split_by_files(&mut inputs);
         let assignments = self.divide(&assignment, &program.inputs, &inputs, self.teams(program).await?);
         let is_in_ranges = self.run.export.as_ref().is_some_and(|orders| orders.is_sorted);
         let assignments = if is_in_ranges { files::consecutive(&assignments) } else { assignments };

@@ -1,6 +1,9 @@
-//! Counts the rows that arrived against those that were sent. No fault should be able to make them differ; if a bug
-//! does, the client gets an error and not a wrong answer.
+//! Counts the rows that arrived against those that were sent, and compares how skew splits have divided their rows. No
+//! fault should be able to make them differ; if a bug does, the client gets an error and not a wrong answer.
 
+use std::collections::BTreeMap;
+
+use berth_protocol::query::Division;
 use berth_types::{BucketSet, Error, FragmentId, Partitioning, Result, SplitBy};
 
 use crate::supervisor::Supervisor;
@@ -8,6 +11,7 @@ use crate::supervisor::Supervisor;
 impl Supervisor {
     /// Each of a covered stage's attempts got all of a broadcast, and no row of a shuffle went to two of them.
     pub(super) fn audit(&self, stage: usize) -> Result<()> {
+        self.audit_divisions(stage)?;
         let id = self.fragment_of(stage);
         let program = &self.graph.fragment(id).program;
         let accepted = self.attempts.accepted(&self.stages[stage].roots);
@@ -22,6 +26,20 @@ impl Supervisor {
                 false => received.all(|rows| rows == sent),
             }
         })
+    }
+
+    fn audit_divisions(&self, stage: usize) -> Result<()> {
+        let (accepted, mut first) = (self.attempts.accepted(&self.stages[stage].roots), BTreeMap::new());
+        for &Division { partition, input, digest } in accepted.iter().flat_map(|(_, it)| &it.divisions) {
+            if *first.entry((partition, input)).or_insert(digest) != digest {
+                let name = &self.graph.fragment(self.fragment_of(stage)).name;
+                return Err(Error::internal(format!(
+                    "the skew splits of {name} did not divide bucket {partition} of input {input} alike; \
+                     SET berth.skew_splitting = off reads it whole"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// All of a fragment's attempts, which `received` so many rows of each input, got every row between them.
