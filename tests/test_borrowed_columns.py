@@ -88,6 +88,15 @@ def test_only_a_changed_value_has_columns_made_again_and_only_near_its_key(mart)
         assert 0 < check(mart, BY_CHANNEL)["made"] < LINES / 10
 
 
+def test_a_column_that_is_lent_shares_no_digest_with_the_same_one_as_a_key(mart):
+    """A row whose `rep` is NULL joins nothing in the first query, and counts in the second."""
+    by_rep = "SELECT rep, count(*) FROM lines JOIN orders USING (account, id) GROUP BY 1"
+    as_key = "SELECT sum(units) FROM lines l JOIN orders o ON (l.account, l.id, l.units) = (o.account, o.id, o.rep)"
+    for lot in range(3):
+        assert check(mart, as_key)["read"] and check(mart, by_rep)["read"]
+        assert mart.db.execute(f"DELETE FROM orders WHERE rep IS NULL AND id % 50 = {lot}").rowcount
+
+
 def test_rows_with_two_partners_are_left_to_the_join(mart):
     mart.db.execute("INSERT INTO orders SELECT account, id, day + 400, rep, 'twin' FROM orders WHERE id = 50001")
     assert 0 < check(mart, BY_CHANNEL)["joined"] < LINES / 10

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::lookup::Table;
-use super::tally::{Sums, Tally};
+use super::tally::{Sums, Tallied, Tally};
 use crate::driver::{Driver, Slice};
 use crate::key::Key;
 use crate::rows::Digest;
@@ -57,8 +57,7 @@ pub struct Lender {
 
 struct Lent {
     kind: Option<ColumnType>,
-    /// Of the keys and of this column.
-    scan: Scan,
+    tallied: Tallied,
     /// What the keys of its tallies, and of its records, have in common.
     of_tallies: Key,
     of_records: Key,
@@ -115,9 +114,10 @@ impl Lender {
         let fact_keys = plain(facts, fact_keys);
         let column = |column: Option<usize>| {
             let scan = plain(own, keys.iter().copied().chain(column).collect());
-            let of_tallies = Key::of(&("tally", &scan, loan.blocks, tables[1], store.seed()));
+            let tallied = Tallied { scan, keys: keys.len(), blocks: loan.blocks, seed: store.seed() };
+            let of_tallies = Key::of(&("tally", &tallied, tables[1]));
             let of_records = Key::of(&("borrowed", of_tallies, &fact_keys, &tables));
-            Lent { kind: column.map(|at| own.definitions[&at].kind), scan, of_tallies, of_records }
+            Lent { kind: column.map(|at| own.definitions[&at].kind), tallied, of_tallies, of_records }
         };
         Lender {
             store: store.clone(),
@@ -317,7 +317,7 @@ impl Lender {
 
     /// It reads only the rows that have been deleted since the kept one was made, or that are not deleted at this version.
     async fn tally(&self, bucket: Bucket, part: &Part, column: usize) -> Result<Tally> {
-        let (Lent { scan, of_tallies, .. }, name) = (&self.columns[column], part.name());
+        let (Lent { tallied, of_tallies, .. }, name) = (&self.columns[column], part.name());
         let (key, is_written) =
             (Key::of(&(of_tallies, bucket, name.stored)), part.stored_rows() >= WRITTEN_TALLY_ROWS_MIN);
         let old = match is_written {
@@ -344,8 +344,8 @@ impl Lender {
             None => (Sums::default(), vec![(vec![part.clone()], true)]),
         };
         for (parts, adds) in changes {
-            let rows = self.read(scan, bucket, parts, Vec::new());
-            sums.change(rows, (self.loan.keys.len(), self.loan.blocks), self.store.seed(), adds).await?;
+            let rows = self.read(&tallied.scan, bucket, parts, Vec::new());
+            sums.change(rows, tallied, adds).await?;
         }
         let new = Tally::new(sums, &deleted, name.deleted);
         self.store_record(key, new.0.clone(), part.stored_rows() as usize, is_written && old.is_none());

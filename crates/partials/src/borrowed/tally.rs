@@ -8,11 +8,12 @@ use std::ops::RangeInclusive;
 
 use berth_columns::simd;
 use berth_exec::{Blocks, Chunks};
-use berth_types::Result;
 use berth_types::hash::mix;
+use berth_types::{Result, Scan};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use roaring::RoaringBitmap;
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cells::{Cells, Dictionary};
@@ -25,6 +26,16 @@ const HEAD_BYTES: usize = 2 * size_of::<u64>();
 /// up to it. Then the deleted rows. It is searched as it is stored.
 #[derive(Clone)]
 pub struct Tally(pub Bytes);
+
+/// All that a tally follows from, besides its part's rows. Its key names this whole.
+#[derive(Serialize)]
+pub struct Tallied {
+    /// Its first columns are so many `keys`, and one more may follow.
+    pub scan: Scan,
+    pub keys: usize,
+    pub blocks: Option<Blocks>,
+    pub seed: u64,
+}
 
 /// The digests by block, while they change.
 #[derive(Default)]
@@ -82,14 +93,9 @@ impl Tally {
 }
 
 impl Sums {
-    /// Adds rows, or takes them out. Their first columns are so many `keys`, and one more may follow.
-    pub async fn change(
-        &mut self,
-        mut chunks: Chunks,
-        (keys, blocks): (usize, Option<Blocks>),
-        seed: u64,
-        adds: bool,
-    ) -> Result<()> {
+    /// Adds rows of the scan, or takes them out.
+    pub async fn change(&mut self, mut chunks: Chunks, tallied: &Tallied, adds: bool) -> Result<()> {
+        let &Tallied { scan: _, keys, blocks, seed } = tallied;
         while let Some(chunk) = chunks.try_next().await? {
             let mut dictionaries = Vec::from_iter(chunk.columns.iter().map(|_| Dictionary::default()));
             let all = Cells::all(&chunk, &mut dictionaries);
