@@ -83,14 +83,20 @@ impl Binder<'_> {
         Ok(if is_negated { any(tests) } else { all(tests) })
     }
 
-    /// As in PostgreSQL, the items that read no column are given one type with the value, if they have one in common.
-    /// Each of the others is compared by the operator that suits it.
+    /// As in PostgreSQL, the items that read no column of this query are given one type with the value, if they have one
+    /// in common. Each of the others is compared by the operator that suits it.
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
+        let own_columns = self.level.first_column..self.level.end_of_input.min(self.columns_made);
         let value = self.side(value)?;
         let mut items = list.iter().map(|item| self.side(item)).collect::<Result<Vec<_>>>()?;
-        let constant_type = |item: &Side| match item {
-            Side::One(Measured { value, has_columns: false, .. }) => Some(value.of()),
-            _ => None,
+        let constant_type = |item: &Side| {
+            let (Side::One(Measured { value, .. }), mut is_own) = (item, false) else { return None };
+            if let Bound::Typed(value) = value {
+                value.each_part(&mut |part| {
+                    is_own |= part.column().is_some_and(|id| own_columns.contains(&id.0))
+                });
+            }
+            (!is_own).then(|| value.of())
         };
         let mut tests = Vec::new();
         if let Side::One(one) = &value
@@ -101,15 +107,24 @@ impl Binder<'_> {
             && !common.is_array()
             && common != Type::RECORD
         {
-            let (tested, common) = (self.copy(one)?, common.unmodified());
+            let common = common.unmodified();
+            let (mut constants, mut computed) = (Vec::new(), Vec::new());
+            let tested = self.copy(one)?;
             let (equals, tested, wanted) = self.item_operator("=", tested, Some(common))?;
-            let mut constants = Vec::new();
             for item in items.extract_if(.., |item| constant_type(item).is_some()) {
-                let item = self.one(item)?.value;
+                let Measured { value: item, has_columns, .. } = self.one(item)?;
                 let item = self.coerce(item, common, Context::Implicit)?;
-                constants.push(self.coerce(item.into(), wanted, Context::Implicit)?);
+                let item = self.coerce(item.into(), wanted, Context::Implicit)?;
+                if has_columns { &mut computed } else { &mut constants }.push(item);
             }
-            tests.push(boolean(Kind::InList(equals, tested.into(), constants)));
+            // Apart from the list, subqueries and outer columns can become joins.
+            for item in computed {
+                self.count_copy(one.terms)?;
+                tests.push(boolean(Kind::Call(equals, vec![tested.clone(), item])));
+            }
+            if !constants.is_empty() {
+                tests.insert(0, boolean(Kind::InList(equals, tested.into(), constants)));
+            }
         }
         for item in items {
             let tested = self.copy_side(&value)?;
