@@ -132,6 +132,19 @@ def test_random_queries_give_what_they_give_when_told_of_every_table(catalog, se
     assert narrowed >= 10
 
 
+def test_a_cast_that_changes_a_name_bounds_nothing(catalog):
+    with catalog.connect() as db:
+        db.execute('BEGIN; CREATE TABLE "{ports}" (n INT)')
+        for test, expected in [
+            ("table_name = ANY ('{ports,hidden}'::text::text[])", ["hidden", "ports"]),
+            ("table_name = ANY ('{ports}'::varchar::name[])", ["ports"]),
+            ("table_name = ARRAY['ports']::text", ["{ports}"]),
+        ]:
+            found = ask(db, f"SELECT table_name FROM information_schema.tables WHERE {test} ORDER BY 1")
+            assert found == [(name,) for name in expected], test
+        db.execute("ROLLBACK")
+
+
 def test_a_function_that_is_true_of_null_bounds_nothing(catalog):
     assert catalog.sql("SELECT count(*) FROM pg_class WHERE pg_has_role(relname, NULL)") == catalog.sql(
         "SELECT count(*) FROM pg_class"

@@ -131,11 +131,12 @@ fn is_name(of: Type) -> bool {
     matches!(of.base, Base::Text | Base::Varchar | Base::Name) && of.modifier.is_none()
 }
 
-/// Without the casts that keep an id or a name as it is.
+/// Without the casts that keep an id or a name as it is. One to or from an array reads or prints it.
 fn bare(expr: &Expr) -> &Expr {
     match &expr.kind {
         Kind::Cast(inner, _)
-            if is_id(inner.of) && is_id(expr.of) || is_name(inner.of) && is_name(expr.of) =>
+            if inner.of.is_array() == expr.of.is_array()
+                && (is_id(inner.of) && is_id(expr.of) || is_name(inner.of) && is_name(expr.of)) =>
         {
             bare(inner)
         }
