@@ -55,6 +55,16 @@ def test_sizes_and_settings_see_the_last_commit_of_another_coordinator(start_clu
                 assert ask(reader, sql) == expected, sql
 
 
+def test_functions_of_the_catalog_see_the_last_commit_of_another_coordinator(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    calls = ["pg_get_indexdef({})", "pg_get_constraintdef({})", "pg_table_is_visible({})"]
+    with cluster.connect(0) as first, cluster.connect(1) as second:
+        for n, call in enumerate(calls * 3):
+            first.execute(f"CREATE TABLE t{n} (k INT PRIMARY KEY) WITH (buckets = 1)")
+            sql = "SELECT " + call.format(ask(first, f"SELECT 't{n}_pkey'::regclass::oid")[0][0])
+            assert ask(second, sql) == ask(first, sql) != [(None,)], sql
+
+
 def test_an_index_has_its_columns_in_pg_attribute(db):
     db.execute("CREATE TABLE o (v TEXT, k INT, n BIGINT, PRIMARY KEY (n, k)); CREATE INDEX by_v ON o (v)")
     columns = "SELECT attnum, attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = '{}'::regclass ORDER BY 1"

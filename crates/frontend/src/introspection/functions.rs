@@ -29,7 +29,7 @@ pub(super) const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_b
 const NOT_DUMPED: &str = "could not be dumped, and must be defined again";
 const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
-const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence pg_get_function_arguments \
+pub(super) const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence pg_get_function_arguments \
     pg_get_function_identity_arguments pg_get_function_result pg_get_function_sqlbody pg_get_functiondef \
     pg_get_partition_constraintdef pg_get_ruledef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns \
     pg_get_statisticsobjdef_expressions pg_get_triggerdef pg_tablespace_location pg_tablespace_size \
@@ -37,7 +37,7 @@ const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_seq
     aclexplode.privilege_type aclexplode.is_grantable pg_available_extensions.name \
     pg_available_extensions.default_version pg_available_extensions.comment";
 /// All that Berth has of these kinds is in `pg_catalog`.
-const ALWAYS_VISIBLE: &str = "pg_type_is_visible pg_function_is_visible pg_collation_is_visible \
+pub(super) const ALWAYS_VISIBLE: &str = "pg_type_is_visible pg_function_is_visible pg_collation_is_visible \
     pg_conversion_is_visible pg_opclass_is_visible pg_operator_is_visible pg_opfamily_is_visible \
     pg_statistics_obj_is_visible pg_ts_config_is_visible pg_ts_dict_is_visible pg_ts_parser_is_visible \
     pg_ts_template_is_visible";

@@ -6,6 +6,7 @@ mod access;
 mod arms;
 mod audience;
 mod facts;
+mod freshness;
 mod functions;
 mod indexes;
 mod listing;
@@ -20,6 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::freshness::lists_tables;
 use self::run::Input;
 use self::scope::{Key, Scope};
 use berth_binder::parse::skim::{self, Lexeme};
@@ -109,11 +111,6 @@ pub fn is_table_function(table: &TableReference) -> bool {
         "current_schemas",
     ]
     .contains(&table.table())
-}
-
-/// Whether its answer depends on which tables, schemas and roles there are.
-pub fn lists_tables(sql: &str) -> bool {
-    skim::lexemes(sql).filter_map(|(lexeme, _)| lexeme.name()).any(|name| tables::lists_tables(&name))
 }
 
 /// Whether an admin would see what others are doing, or could stop them.

@@ -50,18 +50,9 @@ static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
         .collect()
 });
 
-/// Whether a query with this name in it depends on which tables there are.
-pub fn lists_tables(name: &str) -> bool {
-    let reads_them = |query: &&str| {
-        ["relations", "attributes", "schemas", "dependencies", "users", "indexes"]
-            .iter()
-            .any(|facts| query.contains(&format!("facts.{facts}")))
-    };
-    ["regclass", "regnamespace", "regrole", "current_schema", "current_schemas", "pg_get_viewdef", "_description", "_privilege", "role_table_grants", "relation_size", "table_size", "database_size"]
-        .iter()
-        .any(|end| name.ends_with(end))
-        // It takes only the roles' numbers from the catalog, and is most needed when that is down.
-        || name != "pg_stat_activity" && VIEWS.iter().any(|((_, view), query)| *view == name && reads_them(query))
+/// In any schema.
+pub fn is_view(name: &str) -> bool {
+    VIEWS.keys().any(|(_, view)| *view == name)
 }
 
 /// `run` gives the rows of a view's query.
