@@ -35,6 +35,25 @@ def test_a_statement_is_recorded_with_its_costs_and_without_its_values(start_clu
     assert "secret" not in str(cluster.sql("SELECT * FROM system.query_history"))
 
 
+def test_a_snapshot_shows_the_present_history_after_it_has_been_replaced(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
+    applications = "SELECT DISTINCT application_name FROM system.query_history WHERE application_name LIKE 'app%'"
+
+    def run_as(application):
+        with cluster.connect(application_name=application) as db:
+            db.execute("TABLE t")
+        wait_until(lambda: (application,) in cluster.sql(applications), "its record")
+
+    run_as("app before")
+    cluster.sql("CREATE SNAPSHOT s")
+    cluster.sql("TRUNCATE system.query_history")
+    run_as("app after")
+    with cluster.connect() as db:
+        db.execute("SET berth.as_of = 's'")
+        assert ask(db, applications) == [("app after",)]
+
+
 def test_a_write_has_the_outcome_of_its_transaction(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY)")

@@ -41,7 +41,9 @@ impl Snapshot {
             view.tables.remove(&state.table.name);
             Arc::make_mut(&mut view.retained[&id]).dropped = Some((self.version, state.clone()));
         }
-        let images = || self.images().filter(|image| image.numbers.contains(&saved.number));
+        // A system table shows the present, also once another has replaced it.
+        let images =
+            || self.images().filter(|it| it.numbers.contains(&saved.number) && !it.state.table.is_system());
         images().for_each(|image| view.put_back(image));
         for image in images() {
             let table = &image.state.table;
