@@ -231,6 +231,26 @@ def test_an_id_that_takes_the_place_of_another_is_found(shop):
     assert UNIQUE not in check(db, DISTINCT)
 
 
+def test_rows_that_were_made_to_keep_a_fingerprint_are_found(shop):
+    """With these many more copies of each row, a range has the same sums of its values and of `xxh3` by seeds 1 and 2."""
+    _, db = shop
+    more = [6, -8, -5, 4, -12, -16, 3, 5, -3, 18, -8, 14, -5, -2, 0, -19]
+    more += [-10, 1, 21, -2, 0, -1, -3, 21, -6, 3, 0, -10, 14, -14, 14]
+    rows = [(id, id % 7) for id in range(1, 31)] + [(1, 3)]
+    copies = [20] * 30 + [0]
+    db.execute("""CREATE TABLE calls (id INT, account INT, leg INT, PRIMARY KEY (account, id, leg))
+        WITH (bucket_by = 'account', colocate_with = 'all')""")
+    db.execute("INSERT INTO calls SELECT n / 4, n / 4 % 100, n % 4 FROM generate_series(100000, 199999) g(n)")
+
+    def fill(counts):
+        values = [str((*row, leg)) for row, count in zip(rows, counts, strict=True) for leg in range(count)]
+        db.execute(f"DELETE FROM calls WHERE id < 99; INSERT INTO calls VALUES {', '.join(values)}")
+        return check(db, "SELECT count(DISTINCT id) FROM calls")
+
+    assert fill(copies) == {"calls has each id in one bucket"}
+    assert not fill(map(sum, zip(copies, more, strict=True)))
+
+
 def test_a_proof_is_of_the_version_that_is_read(shop):
     cluster, db = shop
     with cluster.connect() as old, cluster.connect() as writer:

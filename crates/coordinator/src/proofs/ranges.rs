@@ -14,6 +14,8 @@
 //! worker outdates it, and versions may be proved in any order.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
@@ -43,7 +45,9 @@ const LARGE_TEST_ROWS: i128 = 1 << 22;
 const GROUP_ROWS: f64 = (1 << 18) as f64;
 /// Each has a scan of its own.
 const SPANS_MAX: usize = 8;
-const SEEDS: [u32; 2] = [1, 2];
+/// Secret, since a sum of known hashes is linear, and a little algebra finds rows that leave it as it is.
+static SEEDS: LazyLock<[i64; 2]> =
+    LazyLock::new(|| [0, 1].map(|it| RandomState::new().hash_one(it).cast_signed()));
 
 /// The number of a range. NULL has one of its own.
 type Number = Option<i64>;
@@ -187,9 +191,9 @@ impl Ranges {
 fn has_lost_one_row(before: &Fingerprint, now: &Fingerprint) -> bool {
     let lost = Vec::from_iter(before.iter().zip(now).map(|(before, now)| before - now));
     let [1, one, other, values @ ..] = &lost[..] else { return false };
-    let hash = |seed: u32| {
+    let hash = |seed: i64| {
         let chained = |seed, value: &i128| xxh3_64_with_seed(&(*value as i64).to_le_bytes(), seed);
-        i128::from(values.iter().fold(seed.into(), chained).cast_signed())
+        i128::from(values.iter().fold(seed.cast_unsigned(), chained).cast_signed())
     };
     !values.is_empty() && SEEDS.map(hash) == [*one, *other]
 }
@@ -212,7 +216,7 @@ impl Sql {
         // An integer stands for itself, and a text is a digest of 128 bits.
         let integers = |at: usize| match table.columns[read[at]].kind.arrow().is_integer() {
             true => vec![format!("{}::bigint", columns[at])],
-            false => Vec::from([0, 1].map(|seed| hash_of(&columns[at..=at], seed))),
+            false => Vec::from(SEEDS.map(|seed| hash_of(&columns[at..=at], seed))),
         };
         let (ordinal, own) = (integers(0).remove(0), claim.columns.len());
         // If two keys share a hash, a true claim is doubted. No false one is believed.
@@ -222,7 +226,7 @@ impl Sql {
         let table = format!("{}.{}", identifier(table.schema_name()), identifier(table.local_name()));
         let are_integers = (0..read.len()).all(|at| integers(at).len() == 1);
         let values = (0..read.len()).flat_map(integers).filter(|_| are_integers);
-        let summed = SEEDS.into_iter().map(|seed| hash_of(&columns, seed)).chain(values);
+        let summed = SEEDS.iter().map(|seed| hash_of(&columns, *seed)).chain(values);
         let sums = Vec::from_iter(summed.map(|it| format!("sum({it})"))).join(", ");
         Sql { table, columns, ordinal, sums, test }
     }
@@ -257,7 +261,7 @@ impl Sql {
     }
 }
 
-fn hash_of(columns: &[String], seed: u32) -> String {
+fn hash_of(columns: &[String], seed: i64) -> String {
     columns.iter().fold(seed.to_string(), |seed, it| format!("xxh3({it}, {seed})"))
 }
 
