@@ -20,6 +20,7 @@ use crate::once::Draws;
 use crate::rewrite::names::Names;
 use crate::rewrite::subquery::Hider;
 use crate::rewrite::{has_call, prepare, set_operations, shared, shared_views};
+use crate::rules::instants::marked_plan;
 use crate::rules::optimiser::{self, RuleSet};
 use crate::search::any_operator;
 use crate::session::{SESSION, analyse};
@@ -77,7 +78,7 @@ impl Optimiser {
         let (hider, draws, names) =
             (Hider::new(&finish_hidden, self.rules), Draws::default(), Names::default());
         let optimise = |plan| finish(hider.hide(prepare(names.make_unique(plan)?, &draws)?)?.data);
-        let (plan, mut shared, views) = shared::extract(plan, is_one_run, &optimise)?;
+        let (plan, mut shared, views) = shared::extract(marked_plan(plan)?, is_one_run, &optimise)?;
         let plan = optimise(plan)?;
         shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;
         let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;

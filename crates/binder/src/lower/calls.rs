@@ -179,11 +179,9 @@ impl<'a> Lowerer<'a> {
     ///
     /// Without a `name` it has the one that DataFusion gives it, if that is free: the optimiser knows no call under an alias.
     pub(super) fn made(&mut self, stage: Stage, expr: logical::Expr, name: Option<&str>) -> logical::Expr {
-        let open = self.innermost();
+        let (open, expr) = (self.innermost(), berth_sql::rules::instants::marked(expr));
         if let Some(known) = open.known.get(&(stage, expr.clone())).map(|at| &open.made[*at])
-            // DataFusion holds two constant timestamps equal even if only one has a zone, but prints them apart.
             && known.stage == stage
-            && known.expr.clone().unalias().to_string() == expr.to_string()
         {
             return known.column.clone().into();
         }

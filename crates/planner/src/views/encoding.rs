@@ -93,6 +93,6 @@ impl EncodedExpr {
             let filled = node.map_children(|_| Ok(Transformed::yes(own.next().expect("they were counted"))));
             done.push(filled.map_err(Error::internal)?.data);
         }
-        Ok(done.pop().expect("an expression has a node"))
+        Ok(berth_sql::rules::instants::marked(done.pop().expect("an expression has a node")))
     }
 }

@@ -43,7 +43,7 @@ pub fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> 
         return Ok(TO_DECIMAL.call(vec![value, lit(ScalarValue::try_from(to)?)]));
     }
     match prepared(value, to, None, schema)? {
-        Expr::Literal(read, None) if read.data_type() == *to && field.metadata().is_empty() => Ok(lit(read)),
+        Expr::Literal(read, _) if read.data_type() == *to && field.metadata().is_empty() => Ok(lit(read)),
         // No cast is left round a call that the planner looks for.
         value if *to == NUMERIC && value.get_type(schema)? == NUMERIC => Ok(value),
         value => Ok(Expr::Cast(Cast { expr: Box::new(value), field })),

@@ -14,6 +14,7 @@ pub(crate) mod constant_rows;
 pub mod dependencies;
 mod filters;
 pub(crate) mod foreign;
+pub mod instants;
 mod keys;
 mod large_constants;
 mod numerics;

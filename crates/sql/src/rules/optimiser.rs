@@ -5,15 +5,14 @@
 //!
 //! Upstream bug: each guard below says what its rule gets wrong.
 
-use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use datafusion::common::cse::NormalizeEq;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, ScalarValue};
+use datafusion::common::{Column, ExprSchema, JoinType, NullEquality};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{can_hash, split_conjunction};
 use datafusion::logical_expr::{
@@ -29,7 +28,7 @@ use super::subjects::{Subject, Subjects};
 use super::{filters, volatile};
 use crate::functions::datetime::time::CompareAsDates;
 use crate::once::{has_call, is_volatile};
-use crate::search::{any_expression, any_operator};
+use crate::search::any_operator;
 
 type Shared = Arc<dyn OptimizerRule + Send + Sync>;
 type Rewrite<'a> = &'a dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>;
@@ -92,7 +91,7 @@ static RULES: LazyLock<Vec<Arc<Rule>>> = LazyLock::new(|| {
         rule(upstream::common_subexpr_eliminate::CommonSubexprEliminate::new()).guarded(|plan, rewrite| {
             match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {
                 true => Ok(Transformed::no(plan)),
-                false => keep_zones_apart(plan, rewrite),
+                false => rewrite(plan),
             }
         }),
         rule(DropDependencies).of(Dependency),
@@ -329,21 +328,6 @@ fn has_equal_windows(mut node: &LogicalPlan) -> bool {
         node = &window.input;
     }
     calls.iter().enumerate().any(|(at, call)| calls[..at].iter().any(|other| call.normalize_eq(other)))
-}
-
-/// DataFusion finds a `timestamp` constant `a` equal to a `timestamptz` constant `b` with the same number, so the rule
-/// would compute `f(a)` and use it for `f(b)` too. The rule is given the whole plan.
-fn keep_zones_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
-    let has_twins = |node: &LogicalPlan| {
-        let has_zone = RefCell::new(HashMap::new());
-        any_expression(node, |part| match part {
-            Expr::Literal(ScalarValue::TimestampMicrosecond(instant, zone), _) => {
-                *has_zone.borrow_mut().entry(*instant).or_insert(zone.is_some()) != zone.is_some()
-            }
-            _ => false,
-        })
-    };
-    if any_operator(&plan, has_twins)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
 /// The rule drops a key that is computed from the others, but `f::text` tells apart the zeros that `f` does not.

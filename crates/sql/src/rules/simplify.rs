@@ -9,6 +9,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::InList;
@@ -19,6 +20,7 @@ use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPla
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use super::instants::{mark, marked};
 use super::{comparisons, numerics, short_circuit};
 use crate::functions::datetime::intervals::INTERVAL;
 use crate::functions::datetime::long_times::{BLOCKS_AS_DAYS, is_long};
@@ -73,8 +75,8 @@ impl OptimizerRule for Simplify {
     }
 }
 
-fn simplified(mut expr: Expr, simplifier: &ExprSimplifier) -> Result<Transformed<Expr>> {
-    let mut is_changed = false;
+fn simplified(expr: Expr, simplifier: &ExprSimplifier) -> Result<Transformed<Expr>> {
+    let Transformed { data: mut expr, transformed: mut is_changed, .. } = folded(expr, simplifier)?;
     for _ in 0..ROUNDS_MAX {
         let (simple, _) = simplifier.simplify_with_cycle_count_transformed(with_screens(expr)?)?;
         is_changed |= simple.transformed;
@@ -84,7 +86,28 @@ fn simplified(mut expr: Expr, simplifier: &ExprSimplifier) -> Result<Transformed
             break;
         }
     }
-    Transformed::new_transformed(expr, is_changed).transform_data(|expr| expr.transform_up(as_one_list))
+    Transformed::new_transformed(marked(expr), is_changed)
+        .transform_data(|expr| expr.transform_up(as_one_list))
+}
+
+/// The simplifier compares what it has just folded, so each instant is folded and [marked](super::instants) before that.
+fn folded(expr: Expr, simplifier: &ExprSimplifier) -> Result<Transformed<Expr>> {
+    expr.transform_up(|part| {
+        let computes = matches!(
+            part,
+            Expr::Cast(_)
+                | Expr::TryCast(_)
+                | Expr::ScalarFunction(_)
+                | Expr::BinaryExpr(_)
+                | Expr::Negative(_)
+        );
+        let go_on = |operand: &Expr| Ok(if operand.as_literal().is_some() { Continue } else { Stop });
+        let part = match computes && part.apply_children(go_on)? == Continue {
+            true => simplifier.simplify_with_cycle_count_transformed(part)?.0,
+            false => Transformed::no(part),
+        };
+        Ok(part.update_data(mark))
+    })
 }
 
 fn with_screens(expr: Expr) -> Result<Expr> {

@@ -10,10 +10,11 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Volatility};
 
 use super::fill::Filler;
 use super::folds::Folds;
-use super::slot::{Test, each_part, has_zone, own_bytes};
+use super::slot::{Test, each_part, own_bytes};
 use crate::literals::Zone;
 use crate::once::SubqueryCall;
 use crate::optimise::Optimiser;
+use crate::rules::instants::{marked, marked_plan};
 use crate::search::any_operator;
 use crate::source::Source;
 
@@ -28,8 +29,6 @@ pub struct Shape {
     pub plan: LogicalPlan,
     /// Scans are equal whatever they read.
     tables: Vec<(Arc<Table>, Vec<usize>)>,
-    /// For each constant instant, since those are equal whatever their zones.
-    zones: Vec<bool>,
     session_zone: Zone,
 }
 
@@ -54,20 +53,19 @@ impl Shape {
             return Ok(None);
         }
         let mut lifter = Lifter { optimiser, folds, tests: Vec::new(), reads_clock: false };
-        let plan = plan.clone().transform_up_with_subqueries(|operator| match operator {
+        let plan = marked_plan(plan.clone())?.transform_up_with_subqueries(|operator| match operator {
             LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
                 let inputs = Vec::from_iter(operator.inputs().iter().map(|input| input.schema().clone()));
                 operator.map_expressions(|expr| expr.transform_down(|part| lifter.lifted(part, &inputs)))
             }
             other => Ok(Transformed::no(other)),
         });
-        let (plan, mut zones, mut varies) = (plan.data()?, Vec::new(), false);
+        let (plan, mut varies) = (plan.data()?, false);
         let bytes = survey(&plan, &mut |part| {
-            zones.extend(has_zone(part));
             varies |= matches!(part, Expr::Placeholder(_));
             varies |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
         })?;
-        let shape = Shape { plan, tables, zones, session_zone: optimiser.zone().clone() };
+        let shape = Shape { plan, tables, session_zone: optimiser.zone().clone() };
         let tests = lifter.tests.into_iter().map(|(_, test)| test).collect();
         Ok((!varies && bytes <= bytes_max)
             .then_some((shape, Filler { tests, reads_clock: lifter.reads_clock })))
@@ -97,7 +95,7 @@ impl Shape {
 
 impl Hash for Shape {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.plan, &self.zones, &self.session_zone).hash(state);
+        (&self.plan, &self.session_zone).hash(state);
         self.tables.iter().for_each(|(table, positions)| (table.id, positions).hash(state));
     }
 }
@@ -105,7 +103,7 @@ impl Hash for Shape {
 /// The test of a filter that has only one, and that on a bare column. Also says whether it has read the clock.
 pub fn only_test(filter: &Filter, optimiser: &Optimiser, folds: &Folds) -> Option<(Test, bool)> {
     let mut lifter = Lifter { optimiser, folds, tests: Vec::new(), reads_clock: false };
-    lifter.lifted(filter.predicate.clone(), &[filter.input.schema().clone()]).ok()?;
+    lifter.lifted(marked(filter.predicate.clone()), &[filter.input.schema().clone()]).ok()?;
     let (subject, test) = lifter.tests.pop()?;
     (matches!(subject, Expr::Column(_)) && test.is_like_its_slot()).then_some((test, lifter.reads_clock))
 }

@@ -27,8 +27,6 @@ pub struct Test {
     expr: Expr,
     /// That of the subject, and of each constant.
     form: DataType,
-    /// Until it is folded, those of the literals that a comparison's constant is computed from. Instants are equal whatever their zones.
-    zones: Vec<bool>,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -66,11 +64,7 @@ impl Test {
             return None;
         }
         let (subject, expr) = (std::mem::take(subject), std::mem::take(expr));
-        let mut zones = Vec::new();
-        if matches!(expr, Expr::BinaryExpr(_)) {
-            each_part(&expr, |part| zones.extend(has_zone(part)));
-        }
-        Some((subject, Test { expr, form, zones }))
+        Some((subject, Test { expr, form }))
     }
 
     /// With a literal for each constant, which `fold` gives where it is none yet.
@@ -83,7 +77,7 @@ impl Test {
                 return not_impl_err!("this constant in a slot");
             }
         }
-        Ok(Test { zones: Vec::new(), ..self })
+        Ok(self)
     }
 
     /// If its subject is a cast from `form` to `cast`, the same test of the time that is cast. It must be folded.
@@ -103,7 +97,7 @@ impl Test {
             ),
             _ => return None,
         };
-        Some(Test { expr, form: form.clone(), zones: Vec::new() })
+        Some(Test { expr, form: form.clone() })
     }
 
     /// Whether the optimiser treats it as it does its slot, as a term of a condition on a column.
@@ -194,13 +188,6 @@ fn is_plain(value: &Expr, has_columns: bool) -> bool {
         _ => true,
     };
     value.as_literal().is_some() || !value.exists(|part| Ok(is_other(part))).unwrap_or(true)
-}
-
-pub fn has_zone(part: &Expr) -> Option<bool> {
-    match part.as_literal()?.data_type() {
-        DataType::Timestamp(_, zone) => Some(zone.is_some()),
-        _ => None,
-    }
 }
 
 pub fn each_part<'a>(expr: &'a Expr, mut each: impl FnMut(&'a Expr)) {
