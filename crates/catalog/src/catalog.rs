@@ -286,6 +286,11 @@ impl Catalog {
         self.shared.publisher.check()
     }
 
+    /// An error if the log in the store has been unreadable for some seconds, and no repair is copying it.
+    pub fn check_readable(&self) -> Result<()> {
+        self.shared.publisher.site.check_readable()
+    }
+
     /// Whether a member of etcd that has a leader has been heard in the last two seconds.
     pub fn contact(&self) -> Contact {
         *self.shared.log.store.contact().borrow()
@@ -461,8 +466,8 @@ impl Shared {
         for ObservedSession { session, record, .. } in sessions {
             let key = session.id.key();
             let writes = vec![Write::Delete(store::only(&key))];
-            let guard = Some((key, Some(record.clone())));
-            self.log.store.transact(Transaction { requires: None, guard, writes, reads: Vec::new() }).await?;
+            let guards = vec![(key, Some(record.clone()))];
+            self.log.store.transact(Transaction { guards, ..Transaction::writing(writes) }).await?;
         }
         Ok(())
     }

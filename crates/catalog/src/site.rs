@@ -18,7 +18,7 @@ use futures::future::Either;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::MemberState;
 use crate::cipher::{Key, OuterKey, Place};
@@ -32,6 +32,8 @@ pub(crate) const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 /// A copy fills its link, where TCP can take seconds to send a lost packet again.
 const COPY_SILENCE_MAX: Duration = Duration::from_secs(10);
 const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(300);
+/// Long enough for a repair, or for a read that has met a trim to be made again.
+const UNREADABLE_MAX: Duration = Duration::from_secs(3);
 const CONTROL_BYTES_MAX: usize = 256 << 10;
 pub(crate) const EMPTY: &str = "the catalog is empty. If this cluster has had workers, start those that have their disks, which \
                      bring it back. To start a new cluster, empty every node's data directory, and run `berth coordinator \
@@ -68,6 +70,8 @@ pub(crate) struct Site {
     pub progress: Progress,
     /// The store's continuity before the last read that the keepers bore out.
     pub borne_out: Mutex<Option<u64>>,
+    /// When the reads of the store began to fail, when the last did, and why.
+    unreadable: Mutex<Option<(Instant, Instant, Error)>>,
     /// Other coordinators' repairs have had their time.
     pub may_outbid: AtomicBool,
     /// That of the term that was published here when the last repair began.
@@ -93,6 +97,7 @@ impl Site {
             awaits_all_workers: false.into(),
             progress: Progress::default(),
             borne_out: Mutex::default(),
+            unreadable: Mutex::default(),
             may_outbid: false.into(),
             published_ballot: Mutex::default(),
             last_claim: Mutex::default(),
@@ -127,6 +132,25 @@ impl Site {
         // Another coordinator has brought it back, and its keepers answer only to its own id.
         *self.sought.lock() = Some(stored.cluster).filter(|cluster| *cluster != cached.cluster);
         Ok(Some(found))
+    }
+
+    pub fn check_readable(&self) -> Result<()> {
+        let lasting =
+            self.unreadable.lock().clone().filter(|(first, last, _)| *last - *first > UNREADABLE_MAX);
+        lasting.filter(|_| !self.progress.is_being_made()).map_or(Ok(()), |(.., why)| Err(why))
+    }
+
+    fn note_read(&self, read: Result<Option<Found>>) -> Result<Option<Found>> {
+        let read = read.and_then(|found| self.own(found));
+        let why = match &read {
+            Ok(Some(_)) => None,
+            Ok(None) => Some(Code::Unavailable.error("the catalog is yet to be repaired from its keepers")),
+            Err(error) => Some(error.clone()),
+        };
+        let (mut unreadable, now) = (self.unreadable.lock(), Instant::now());
+        let first = unreadable.as_ref().map_or(now, |(first, ..)| *first);
+        *unreadable = why.map(|why| (first, now, why));
+        read
     }
 
     /// Says what would end it.
@@ -285,14 +309,14 @@ impl berth_keepers::Site for Site {
     }
 
     async fn read(&self) -> Result<Option<Found>> {
-        let found = self.own(self.log.read().await?)?;
+        let found = self.note_read(self.log.read().await)?;
         let is_old = found.as_ref().is_some_and(|it| it.tip.snapshot.is_of_release_without_keepers());
         self.awaits_all_workers.store(is_old, Relaxed);
         Ok(found)
     }
 
     async fn glance(&self) -> Result<Option<Found>> {
-        self.own(self.log.glance().await?)
+        self.note_read(self.log.glance().await)
     }
 
     fn is_store_unbroken(&self) -> bool {
@@ -355,12 +379,10 @@ impl berth_keepers::Site for Site {
     ) -> Result<bool> {
         let tip = match tip {
             Some(tip) => Some(tip.position),
-            None => self
-                .log
-                .read()
-                .await?
-                .filter(|it| it.tip.snapshot.workers.is_empty())
-                .map(|it| it.tip.position),
+            None => match self.log.read().await? {
+                Some(found) => found.tip.snapshot.workers.is_empty().then_some(found.tip.position),
+                None => self.log.tip_past_gap().await?,
+            },
         };
         let _copying = catalog.map(|_| self.progress.copies.begin(None));
         let term = term.map(|term| (term, self.outer_key_for(term)));

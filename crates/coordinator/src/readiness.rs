@@ -23,6 +23,7 @@ impl Coordinator {
                 .controller
                 .check()
                 .and(self.catalog.contact().check())
+                .and(self.catalog.check_readable())
                 .and(self.check_reach())
                 .and(self.check_build())
                 .and_then(|()| self.health_check.check()),

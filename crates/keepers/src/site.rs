@@ -96,7 +96,7 @@ pub trait Site {
 
     async fn sleep(&self, time: Duration);
 
-    /// None if the store has nothing of this cluster.
+    /// None if the store has nothing of this cluster that can be read.
     async fn read(&self) -> Result<Option<Stored<Self::Catalog>>>;
 
     /// A cheaper read, which may give what the store held earlier.
@@ -137,7 +137,8 @@ pub trait Site {
     /// Gives the store its first term, unless it has one.
     async fn found(&self, term: &Term) -> Result<()>;
 
-    /// Sets the store's term, and replaces its log if there is a `catalog`. False if its tip is no longer `tip`.
+    /// Sets the store's term, and replaces its log if there is a `catalog`. False if its tip is no longer `tip`, or it
+    /// has a later term.
     async fn write(
         &self,
         tip: Option<&Self::Catalog>,

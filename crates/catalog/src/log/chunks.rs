@@ -3,6 +3,8 @@
 //! The store may go back between any two requests. So each chunk is written only if the one before it is there, and the
 //! record only if the last is.
 
+use std::ops::Range;
+
 use berth_keepers::Position;
 use berth_types::{Result, Version};
 
@@ -59,6 +61,10 @@ impl Log {
 
 pub(super) fn chunks_key(version: Version) -> String {
     format!("chunk/{:020}", version.0)
+}
+
+pub(super) fn chunk_keys(position: Position) -> Range<String> {
+    chunk_key(position, 0)..chunk_key(position, 9) + "~"
 }
 
 pub(crate) fn chunk_key(position: Position, index: usize) -> String {

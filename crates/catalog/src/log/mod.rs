@@ -28,9 +28,12 @@
 //! Every read and every CAS includes the tip, so its format is that of the catalog as a whole. A build that opens an
 //! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
+mod checkpoints;
 mod chunks;
 mod erasure;
 mod progress;
+#[cfg(test)]
+mod simulation;
 mod terms;
 mod trimming;
 
@@ -42,7 +45,6 @@ use berth_keepers::{Ballot, Position, Term};
 use berth_types::{ClusterId, Code, Error, Result, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 pub(crate) use self::chunks::chunk_key;
@@ -203,7 +205,14 @@ impl Log {
             (None, Some(_)) => return Err(format::unknown("a format that has no tip")),
             (None, None) => log.start_cluster().await?,
         }
-        log.newest.store(log.load_checkpoint().await?);
+        let Some(checkpoint) = log.load_checkpoint().await? else {
+            tracing::warn!("the catalog's log has a gap, and is to be repaired from its keepers");
+            let position = Position { version: Version(0), nonce: rand::random() };
+            let empty = Snapshot::empty(ClusterId(rand::random()));
+            log.newest.store(Arc::new(Applied::new(position, Arc::new(empty))));
+            return Ok(log);
+        };
+        log.newest.store(checkpoint);
         let found = log.read().await?.ok_or_else(rewritten)?;
         log.newest.store(if found.term.is_some() { found.chosen } else { found.tip });
         log.upgrade_tip().await?;
@@ -220,8 +229,8 @@ impl Log {
                 encode(&Record { position, previous_nonce: position.nonce, payload }),
             ),
         ];
-        let guard = Some((TIP.into(), None));
-        self.store.transact(Transaction { requires: None, guard, writes, reads: Vec::new() }).await.map(drop)
+        let guards = vec![(TIP.into(), None)];
+        self.store.transact(Transaction { guards, ..Transaction::writing(writes) }).await.map(drop)
     }
 
     async fn upgrade_tip(&self) -> Result<()> {
@@ -231,8 +240,8 @@ impl Log {
             if stored == upgraded {
                 return Ok(());
             }
-            let (guard, writes) = (Some((TIP.into(), Some(stored))), vec![Write::Put(TIP.into(), upgraded)]);
-            self.store.transact(Transaction { requires: None, guard, writes, reads: Vec::new() }).await?;
+            let (guards, writes) = (vec![(TIP.into(), Some(stored))], vec![Write::Put(TIP.into(), upgraded)]);
+            self.store.transact(Transaction { guards, ..Transaction::writing(writes) }).await?;
         }
         Err(Code::Unavailable.error("coordinators of an earlier build keep changing the catalog; stop them"))
     }
@@ -259,7 +268,8 @@ impl Log {
         self.newest.rcu(|newest| if is_newer(newest) { applied.clone() } else { newest.clone() });
     }
 
-    /// What the store holds, whether or not that has what is published here. None if it is empty.
+    /// What the store holds, whether or not that has what is published here. None if it is empty, or has a gap
+    /// that this coordinator would have to cross.
     pub async fn read(&self) -> Result<Option<Found>> {
         let base = self.published();
         let tail = self.read_tail(base.position.version).await?;
@@ -276,7 +286,7 @@ impl Log {
         let record = Record { position, previous_nonce: base.position.nonce, payload: Payload::of(&bytes) };
         let mut cas = Transaction {
             requires: record.last_chunk(),
-            guard: Some((TIP.into(), Some(encode(&base.position)))),
+            guards: vec![(TIP.into(), Some(encode(&base.position)))],
             writes: vec![
                 Write::Put(TIP.into(), encode(&position)),
                 Write::Put(entry_key(position.version), encode(&record)),
@@ -312,45 +322,43 @@ impl Log {
         self.follow(base.clone(), next.clone(), tail).await
     }
 
-    /// Sets the term, and puts a checkpoint of `catalog` in the place of the whole log. False if the tip was not `tip`.
+    /// Sets the term, and puts a checkpoint of `catalog` in the place of the whole log. False if the tip was not `tip`, or
+    /// the store has a later term.
     pub async fn replace(
         &self,
         tip: Option<Position>,
         term: Option<(&Term, OuterKey)>,
         catalog: Option<&Applied>,
     ) -> Result<bool> {
-        let record = term.map(|(term, outer)| self.term_record(term, outer)).transpose()?;
-        let mut requires = None;
-        let mut writes = Vec::from_iter(record.clone().map(|record| Write::Put(TERM.into(), record)));
-        if let Some(catalog) = catalog {
-            let checkpoint = self.store_checkpoint(catalog).await?;
-            requires = checkpoint.last_chunk();
-            writes.extend([
-                Write::Put(TIP.into(), encode(&catalog.position)),
-                Write::Put(CHECKPOINT.into(), encode(&checkpoint)),
-                Write::Delete(entry_key(Version(0))..entry_key(Version(u64::MAX))),
-                Write::Delete(chunks_key(Version(0))..chunks_key(catalog.position.version)),
-            ]);
+        let stored = self.read_value(TERM).await?;
+        let ballot = stored.as_deref().map(decode::<TermRecord>).transpose()?.map(|it| it.term.ballot);
+        if ballot.unwrap_or_default() > term.map(|(term, _)| term.ballot).unwrap_or_default() {
+            return Ok(false);
         }
-        let guard = Some((TIP.into(), tip.map(|tip| encode(&tip))));
-        let reads = vec![Read::one(TIP), Read::one(TERM)];
-        let reply = self.store.transact(Transaction { requires, guard, writes, reads }).await?;
+        let record = term.map(|(term, outer)| self.term_record(term, outer)).transpose()?;
+        let mut transaction = Transaction {
+            requires: None,
+            guards: vec![(TIP.into(), tip.map(|tip| encode(&tip))), (TERM.into(), stored)],
+            writes: Vec::from_iter(record.clone().map(|record| Write::Put(TERM.into(), record))),
+            reads: vec![Read::one(TIP), Read::one(TERM)],
+        };
+        let reply = match catalog {
+            None => self.store.transact(transaction).await?,
+            Some(catalog) => {
+                transaction.writes.extend([
+                    Write::Put(TIP.into(), encode(&catalog.position)),
+                    Write::Delete(entry_key(Version(0))..entry_key(Version(u64::MAX))),
+                    Write::Delete(chunks_key(Version(0))..chunks_key(catalog.position.version)),
+                ]);
+                self.put_checkpoint(catalog.position, catalog.encode().await?, transaction).await?
+            }
+        };
         let wanted = catalog.map(|catalog| catalog.position).or(tip).map(|tip| encode(&tip));
         Ok(reply[0].first() == wanted.as_ref() && reply[1].first() == record.as_ref())
     }
 
     pub fn key(&self) -> Result<Key> {
         self.key.load().as_deref().copied().ok_or_else(rewritten)
-    }
-
-    /// Writes its chunks, if it has any.
-    async fn store_checkpoint(&self, catalog: &Applied) -> Result<Record> {
-        // Under a nonce of its own, since the change that made this version may have chunks too.
-        let position = Position { nonce: rand::random(), ..catalog.position };
-        let snapshot = catalog.snapshot.clone();
-        let bytes = spawn_blocking(move || encode(&*snapshot)).await.map_err(Error::internal)?;
-        self.store_chunks(position, &bytes).await?;
-        Ok(Record { position, previous_nonce: catalog.position.nonce, payload: Payload::of(&bytes) })
     }
 
     /// Replays the store's log from `tip`, or else from its checkpoint. `tail` begins after `tip`.
@@ -380,8 +388,8 @@ impl Log {
                 if loads > CHECKPOINT_LOADS_MAX {
                     return Err(rewritten());
                 }
-                tip = self.load_checkpoint().await?;
-                chosen = tip.clone();
+                let Some(checkpoint) = self.load_checkpoint().await? else { return Ok(None) };
+                (chosen, tip) = (checkpoint.clone(), checkpoint);
             }
             if tip.position == end {
                 self.highest_stored.fetch_max(end.version.0, Relaxed);
@@ -406,18 +414,14 @@ impl Log {
         Tail::of(self.store.transact(Transaction::reading(tail_after(after).into())).await?)
     }
 
-    async fn load_checkpoint(&self) -> Result<Arc<Applied>> {
-        let record: Record = decode(&self.read_one(CHECKPOINT).await?)?;
-        let position = Position { nonce: record.previous_nonce, ..record.position };
-        let bytes = self.load_payload(&record).await?;
-        let snapshot = spawn_blocking(move || decode(&bytes)).await.map_err(Error::internal)??;
-        Ok(Arc::new(Applied::new(position, Arc::new(snapshot))))
+    async fn read_one(&self, key: &str) -> Result<Vec<u8>> {
+        let missing = || Code::Unavailable.error(format!("the catalog no longer has {key}; try again"));
+        self.read_value(key).await?.ok_or_else(missing)
     }
 
-    async fn read_one(&self, key: &str) -> Result<Vec<u8>> {
+    async fn read_value(&self, key: &str) -> Result<Option<Vec<u8>>> {
         let reply = self.store.transact(Transaction::reading(vec![Read::one(key)])).await?;
-        let missing = || Code::Unavailable.error(format!("the catalog no longer has {key}; try again"));
-        reply.into_iter().flatten().next().ok_or_else(missing)
+        Ok(reply.into_iter().flatten().next())
     }
 }
 

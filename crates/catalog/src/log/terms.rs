@@ -44,9 +44,9 @@ impl Log {
             return Err(under_repair());
         }
         ballot.round = ballot.round.max(last.unwrap_or_default().round.saturating_add(1));
-        let guard = Some((BALLOT.into(), last.map(|last| encode(&last))));
+        let guards = vec![(BALLOT.into(), last.map(|last| encode(&last)))];
         let (writes, reads) = (vec![Write::Put(BALLOT.into(), encode(&ballot))], vec![Read::one(BALLOT)]);
-        match self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0]
+        match self.store.transact(Transaction { requires: None, guards, writes, reads }).await?[0]
             == [encode(&ballot)]
         {
             true => Ok(ballot),
@@ -56,9 +56,10 @@ impl Log {
 
     /// False if a later ballot has been claimed.
     pub async fn record_change(&self, step: Step) -> Result<bool> {
-        let guard = Some((BALLOT.into(), Some(encode(&step.0))));
+        let last = self.read_value(CHANGE).await?;
+        let guards = vec![(BALLOT.into(), Some(encode(&step.0))), (CHANGE.into(), last)];
         let (writes, reads) = (vec![Write::Put(CHANGE.into(), encode(&step))], vec![Read::one(CHANGE)]);
-        Ok(self.store.transact(Transaction { requires: None, guard, writes, reads }).await?[0]
+        Ok(self.store.transact(Transaction { requires: None, guards, writes, reads }).await?[0]
             == [encode(&step)])
     }
 
@@ -67,8 +68,7 @@ impl Log {
     }
 
     pub async fn read_if_any<T: Stored>(&self, key: &str) -> Result<Option<T>> {
-        let reply = self.store.transact(Transaction::reading(vec![Read::one(key)])).await?;
-        reply[0].first().map(|value| decode(value)).transpose()
+        self.read_value(key).await?.map(|value| decode(&value)).transpose()
     }
 
     /// Sets the term, unless there is one.
@@ -80,7 +80,7 @@ impl Log {
         self.store
             .transact(Transaction {
                 requires: None,
-                guard: Some((TERM.into(), None)),
+                guards: vec![(TERM.into(), None)],
                 writes,
                 reads: Vec::new(),
             })

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use berth_types::{Error, Result, Version};
-use tokio::task::spawn_blocking;
+use berth_types::{Result, Version};
 use tokio::time::Instant;
 
 use super::chunks::chunks_key;
-use super::{Applied, CHECKPOINT, Log, Record, entry_key, rewritten};
-use crate::format::{decode, encode};
+use super::{CHECKPOINT, Log, Record, entry_key, rewritten};
+use crate::format::decode;
 use crate::store::{Transaction, Write};
 
 /// Longer than etcd keeps a replaced checkpoint in its history, so that these never fill it themselves.
@@ -20,9 +19,12 @@ impl Log {
     ///
     /// It also waits for a few changes for each table, so that a change's part of the cost does not grow with the catalog.
     pub async fn checkpoint(&self, entries: u64) -> Result<()> {
-        let newest = self.newest.load_full();
         let record = self.read_one(CHECKPOINT).await?;
-        let last = decode::<Record>(&record)?.position.version;
+        let (last, newest) = (decode::<Record>(&record)?.position.version, self.newest.load_full());
+        // Another coordinator has led meanwhile.
+        if newest.position.version < last {
+            return Ok(());
+        }
         let weight = {
             let mut checkpointed = self.checkpointed.lock();
             if checkpointed.0 != last || checkpointed.1 > newest.weight {
@@ -30,43 +32,44 @@ impl Log {
             }
             newest.weight - checkpointed.1
         };
-        let versions = newest.position.version.0.saturating_sub(last.0);
+        let versions = newest.position.version.0 - last.0;
         let is_short = versions < entries || weight.max(versions) < newest.changes_per_checkpoint();
-        if !self.pursue_erasure(newest.snapshot.erased_at, last).await?
-            && is_short
-            && !self.squeeze(record, last, &newest).await?
-        {
+        let mut is_due = self.pursue_erasure(newest.snapshot.erased_at, last).await? || !is_short;
+        let mut trim = Transaction::writing(trim_before(last).into());
+        trim.guards.push((CHECKPOINT.into(), Some(record)));
+        // A store that is short of room is trimmed at once, and gets a checkpoint whenever one would let more go.
+        if self.store.room().is_some_and(|room| room.is_short()) {
+            self.store.transact(trim.clone()).await?;
+            is_due = versions > 0 && self.may_squeeze();
+        }
+        if !is_due {
             return Ok(());
         }
-        // The guard: while a version's entry is in the log, so are all that follow it.
+        // While a version's entry is in the log, so are all that follow it.
         let key = entry_key(newest.position.version);
         let entry = self.read_one(&key).await?;
         if decode::<Record>(&entry)?.position != newest.position {
             return Err(rewritten());
         }
-        let checkpoint = self.store_checkpoint(&newest).await?;
-        let mut writes = vec![Write::Put(CHECKPOINT.into(), encode(&checkpoint))];
-        writes.extend(trim_before(last));
-        let (guard, requires) = (Some((key, Some(entry))), checkpoint.last_chunk());
-        self.store.transact(Transaction { requires, guard, writes, reads: Vec::new() }).await.map(drop)
+        trim.guards.push((key, Some(entry)));
+        let bytes = newest.encode().await?;
+        if self.store.room().is_some_and(|room| !room.fits_checkpoint(bytes.len() as u64)) {
+            tracing::warn!(
+                bytes = bytes.len(),
+                "etcd has no room for a checkpoint, so its log is not trimmed or purged: drop tables, or raise `quota`"
+            );
+            return Ok(());
+        }
+        self.put_checkpoint(newest.position, bytes, trim).await.map(drop)
     }
 
-    /// A store that is short of room has the log trimmed up to the `last` checkpoint, which has stood since the call before.
-    /// Says whether another checkpoint would let more go.
-    async fn squeeze(&self, record: Vec<u8>, last: Version, newest: &Applied) -> Result<bool> {
-        let Some(room) = self.store.room().filter(|room| room.is_short()) else { return Ok(false) };
-        let guard = Some((CHECKPOINT.into(), Some(record)));
-        self.store.transact(Transaction { guard, ..Transaction::writing(trim_before(last).into()) }).await?;
-        let is_due = newest.position.version > last
-            && self.squeezed_at.lock().is_none_or(|at| at.elapsed() >= SQUEEZE_EVERY);
-        if !is_due {
-            return Ok(false);
+    fn may_squeeze(&self) -> bool {
+        let mut squeezed_at = self.squeezed_at.lock();
+        let is_time = squeezed_at.is_none_or(|at| at.elapsed() >= SQUEEZE_EVERY);
+        if is_time {
+            *squeezed_at = Some(Instant::now());
         }
-        *self.squeezed_at.lock() = Some(Instant::now());
-        // The chunks of one that does not fit would stay.
-        let snapshot = newest.snapshot.clone();
-        let bytes = spawn_blocking(move || encode(&*snapshot).len()).await.map_err(Error::internal)?;
-        Ok(room.fits_with_reserve(bytes as u64))
+        is_time
     }
 }
 

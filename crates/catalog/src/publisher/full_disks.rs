@@ -21,8 +21,12 @@ impl Publisher {
     /// Goes by what they have last said. It adds to `batch_bytes`.
     pub fn check_room(&self, change: &Change, batch_bytes: &mut u64) -> Result<()> {
         let bytes = *batch_bytes + encoded_bytes(change) as u64;
-        if let Some(room) = self.site.log.store.room().filter(|_| !may_take_reserve(change)) {
-            room.check_growth(bytes)?;
+        match self.site.log.store.room() {
+            Some(room) if !may_take_reserve(change) => room.check_growth(bytes)?,
+            Some(room) if matches!(change, Change::Commit(commit) if !commit.edits.iter().any(frees)) => {
+                room.check_deletion(bytes)?
+            }
+            _ => {}
         }
         if self.site.rooms.lock().values().any(Option::is_some) {
             self.check_keepers_room(bytes + bytes_to_leave(change))?;
@@ -82,8 +86,11 @@ fn bytes_to_leave(change: &Change) -> u64 {
     if may_take_reserve(change) { FRAME_BYTES } else { RESERVE_BYTES }
 }
 
+fn frees(edit: &Edit) -> bool {
+    matches!(edit, Edit::Drop(_) | Edit::Purge(_) | Edit::Expire { .. })
+}
+
 fn may_take_reserve(change: &Change) -> bool {
-    let frees = |edit: &Edit| matches!(edit, Edit::Drop(_) | Edit::Purge(_) | Edit::Expire { .. });
     match change {
         Change::Commit(commit) => {
             commit.edits.iter().any(frees) || commit.tables.iter().any(|it| it.deletes_at_s.is_some())

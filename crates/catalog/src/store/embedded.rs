@@ -119,17 +119,14 @@ fn rewrite(database: &mut Database, path: &Path, copy_path: &Path) -> Result<(),
 fn run(database: &Database, transaction: &Transaction) -> Result<Reply, redb::Error> {
     let writing = database.begin_write()?;
     let mut table = writing.open_table(TABLE)?;
-    let has_required = match &transaction.requires {
+    let mut may_write = match &transaction.requires {
         Some(key) => table.get(key.as_str())?.is_some(),
         None => true,
     };
-    let has_expected = match &transaction.guard {
-        Some((key, expected)) => {
-            table.get(key.as_str())?.map(|found| found.value().to_vec()) == expected.as_deref().map(seal)
-        }
-        None => true,
-    };
-    let may_write = has_required && has_expected;
+    for (key, expected) in &transaction.guards {
+        may_write &=
+            table.get(key.as_str())?.map(|found| found.value().to_vec()) == expected.as_deref().map(seal);
+    }
     let is_made = |write: &&Write| matches!(write, Write::PutOtherwise(..)) != may_write;
     let writes = Vec::from_iter(transaction.writes.iter().filter(is_made));
     for write in &writes {

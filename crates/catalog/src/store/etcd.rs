@@ -412,9 +412,9 @@ fn get(Read { keys, limit }: Read) -> TxnOp {
     TxnOp::get(key(keys.start), Some(GetOptions::new().with_range(key(keys.end)).with_limit(limit as i64)))
 }
 
-fn request(Transaction { requires, guard, writes, reads }: Transaction) -> Txn {
+fn request(Transaction { requires, guards, writes, reads }: Transaction) -> Txn {
     let requires = requires.map(|required| Compare::version(key(required), CompareOp::Greater, 0));
-    let guard = guard.map(|(guarded, expected)| match expected {
+    let guards = guards.into_iter().map(|(guarded, expected)| match expected {
         Some(value) => Compare::value(key(guarded), CompareOp::Equal, seal(&value)),
         None => Compare::version(key(guarded), CompareOp::Equal, 0),
     });
@@ -435,7 +435,7 @@ fn request(Transaction { requires, guard, writes, reads }: Transaction) -> Txn {
     let branch =
         |writes: Vec<Write>| Vec::from_iter(writes.into_iter().map(operation).chain(always.iter().cloned()));
     Txn::new()
-        .when(Vec::from_iter(guard.into_iter().chain(requires)))
+        .when(Vec::from_iter(guards.chain(requires)))
         .and_then(branch(writes))
         .or_else(branch(otherwise))
 }

@@ -60,10 +60,11 @@ pub(crate) trait Store: Send + Sync {
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Transaction {
-    /// The guard also fails unless this key exists.
+    /// The guards also fail unless this key exists.
     pub requires: Option<String>,
-    /// The writes happen only if this key has this value, or is absent.
-    pub guard: Option<(String, Option<Vec<u8>>)>,
+    /// The writes happen only if each of these keys has that value, or is absent. A request may arrive late, or twice, so
+    /// these name all that the writes were decided on. Only a key that is advisory or has one writer may do without.
+    pub guards: Vec<(String, Option<Vec<u8>>)>,
     pub writes: Vec<Write>,
     /// Made either way, after the writes.
     pub reads: Vec<Read>,
@@ -73,7 +74,7 @@ pub(crate) struct Transaction {
 pub(crate) enum Write {
     Put(String, Vec<u8>),
     Delete(Range<String>),
-    /// Unlike the others, it happens only if the guard fails.
+    /// Unlike the others, it happens only if a guard fails.
     PutOtherwise(String, Vec<u8>),
 }
 

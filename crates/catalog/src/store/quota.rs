@@ -63,8 +63,18 @@ impl Room {
         Room { put_bytes: 4 * self.put_bytes, ..self }.is_short()
     }
 
-    pub fn fits_with_reserve(self, bytes: u64) -> bool {
-        self.used_bytes + self.put_bytes + bytes <= self.quota.limit / 10 * 9
+    /// Deletes make the log longer too. They leave room for the drops and the checkpoint that would shorten it.
+    pub fn check_deletion(self, bytes: u64) -> Result<()> {
+        if self.leaves_fifths_of_reserve(bytes, 2) { Ok(()) } else { Err(full()) }
+    }
+
+    pub fn fits_checkpoint(self, bytes: u64) -> bool {
+        self.leaves_fifths_of_reserve(bytes, 1)
+    }
+
+    fn leaves_fifths_of_reserve(self, bytes: u64, fifths: u64) -> bool {
+        let reserve = self.quota.limit.saturating_sub(self.quota.growth_max);
+        self.used_bytes + self.put_bytes + bytes + reserve / 5 * fifths <= self.quota.limit
     }
 }
 

@@ -136,7 +136,7 @@ impl<S: Site> Repair<'_, S> {
         self.last_change = self.site.last_change().await?;
         self.stored = self.site.read().await?;
         let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
-        self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
+        self.is_own_whole = is_unbroken && self.stored.is_some() || self.plan.is_sole_writer;
         Ok(())
     }
 

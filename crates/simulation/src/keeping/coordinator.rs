@@ -427,7 +427,9 @@ impl Site for Coordinator {
     ) -> Result<bool> {
         let (tip, term, catalog) = (tip.cloned(), term.cloned(), catalog.or(tip).cloned());
         self.at_store(move |world| {
-            let wins = world.store.as_ref().map(|(_, own)| own) == tip.as_ref();
+            let ballot = |term: &Option<Term>| term.as_ref().map(|it| it.ballot).unwrap_or_default();
+            let wins = world.store.as_ref().map(|(_, own)| own) == tip.as_ref()
+                && world.store.as_ref().is_none_or(|(own, _)| ballot(own) <= ballot(&term));
             if wins {
                 world.set_store(term, catalog.expect("an empty store is given a log"));
             }
