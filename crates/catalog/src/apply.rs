@@ -15,7 +15,7 @@ use crate::{
     TableDelta, WaiterId,
 };
 
-/// A waiter that gives up leaves its request behind. The lock is advisory, so the oldest requests may be dropped.
+/// The lock is advisory, so the oldest requests may be dropped.
 const LOCK_QUEUE_MAX: usize = 4096;
 
 impl Snapshot {
@@ -242,6 +242,11 @@ impl Snapshot {
     }
 
     fn finish_moves(&mut self, id: GroupId, buckets: &[Bucket], waiter_id: WaiterId) -> Result<()> {
+        self.release_lock(waiter_id, &[]);
+        // Whoever finds a group changed does work for each of its buckets.
+        if buckets.is_empty() {
+            return self.group(id).map(drop);
+        }
         let version = self.version;
         let group = self.group_mut(id)?;
         require(buckets.is_sorted(), "moves are out of order")?;
@@ -258,7 +263,6 @@ impl Snapshot {
                 group.former.push((version, bucket, std::mem::replace(voter, to)));
             }
         }
-        self.release_lock(waiter_id, &[]);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::appender::{Appender, Condition, Dater};
 use crate::format::{self, decode, encode};
+use crate::lock_line::{Lines, LockPlace};
 use crate::log::{Log, Progress};
 use crate::pins::Pins;
 use crate::publisher::Publisher;
@@ -22,7 +23,7 @@ use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::store::{self, Contact, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{
     CasOutcome, Change, EtcdConfig, KeepersConfig, Presence, Reach, SessionId, SessionList, Snapshot,
-    VersionGuard,
+    VersionGuard, WaiterId,
 };
 
 const READERS_MAX: usize = 4096;
@@ -42,6 +43,7 @@ pub struct Catalog {
     shared: Arc<Shared>,
     readers: mpsc::Sender<oneshot::Sender<Result<()>>>,
     appender: Appender,
+    lines: Arc<Lines>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -122,7 +124,9 @@ impl Catalog {
         tasks.spawn(shared.clone().keep_measuring());
         let (appender, appending) = Appender::new(shared.log.clone(), shared.publisher.clone());
         tasks.spawn(appending);
-        Ok(Catalog { shared, readers, appender, _tasks: Arc::new(tasks) })
+        let lines = Lines::new(shared.log.clone(), appender.clone());
+        tasks.spawn(lines.clone().keep_sweeping());
+        Ok(Catalog { shared, readers, appender, lines, _tasks: Arc::new(tasks) })
     }
 
     /// An embedded catalog then serves nothing more, and its file says so: a coordinator elsewhere need not ask.
@@ -235,6 +239,10 @@ impl Catalog {
     ) -> Result<Option<Version>> {
         self.sync().await?;
         self.appender.change(decide).await
+    }
+
+    pub fn lock_place(&self, waiter_id: WaiterId) -> LockPlace {
+        self.lines.place(waiter_id)
     }
 
     /// Lists this coordinator, in place of any earlier run of it. A failure is made good by a later lease renewal.

@@ -23,7 +23,7 @@
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
-//! | `lock_queue` | fairness among those who keep losing the CAS |
+//! | `lock_queue`, `lock_line` | fairness among those who keep losing the CAS |
 
 mod access;
 mod appender;
@@ -45,6 +45,7 @@ mod history;
 mod images;
 mod labelled;
 mod labels;
+mod lock_line;
 mod lock_queue;
 mod log;
 mod lost_and_found;
@@ -95,6 +96,7 @@ pub use labels::holdings::Holdings;
 pub use labels::lineage::{Cut, Gap, Origin};
 pub use labels::loads::Loads;
 pub use labels::{Label, Load, Writes};
+pub use lock_line::LockPlace;
 pub use lock_queue::LockWaiter;
 pub use lost_and_found::widen_kinds;
 pub use names::free_name;

@@ -8,8 +8,10 @@
 //! ```
 //!
 //! The queue is part of the catalog, so all coordinators see the same one. It gives only fairness: the CAS alone
-//! decides what commits, and a waiter that does not use the lock within its timeout is passed over.
+//! decides what commits, and a waiter that does not use the lock within its timeout is passed over. Waiters join and leave by a
+//! [`LockPlace`](crate::LockPlace).
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use berth_types::TableId;
@@ -34,7 +36,7 @@ impl LockWaiter {
     }
 
     pub fn is_queued(&self, snapshot: &Snapshot) -> bool {
-        snapshot.lock_queue().any(|request| request.waiter_id == self.waiter_id)
+        snapshot.is_queued(self.waiter_id)
     }
 
     /// The change that joins the queue. `round` is how long the caller's last try took, which sets the timeout.
@@ -48,8 +50,7 @@ impl LockWaiter {
 
     /// Whether someone ahead wants one of the same tables, and still has time.
     pub fn must_wait(&mut self, snapshot: &Snapshot, now: Duration) -> bool {
-        self.watched
-            .retain(|(waiter_id, _)| snapshot.lock_queue().any(|request| request.waiter_id == *waiter_id));
+        self.watched.retain(|(waiter_id, _)| snapshot.is_queued(*waiter_id));
         let ahead = snapshot.lock_queue().take_while(|request| request.waiter_id != self.waiter_id);
         for request in ahead.filter(|request| request.touches(&self.tables)) {
             match self.watched.iter().find(|(waiter_id, _)| *waiter_id == request.waiter_id) {
@@ -60,5 +61,38 @@ impl LockWaiter {
             return true;
         }
         false
+    }
+}
+
+/// The waiters that have nobody ahead of them, and since when.
+#[derive(Default)]
+pub(crate) struct Overdue(Vec<(WaiterId, Duration)>);
+
+impl Overdue {
+    /// Those whose time is up. Each commit counts that time anew, so those that give up sooner would never pass one over.
+    pub fn find(&mut self, snapshot: &Snapshot, now: Duration) -> Vec<WaiterId> {
+        let (known, mut wanted) = (std::mem::take(&mut self.0), HashSet::new());
+        let mut overdue = Vec::new();
+        for LockRequest { waiter_id, tables, timeout } in snapshot.lock_queue() {
+            if !tables.iter().any(|table| wanted.contains(table)) {
+                let since = known.iter().find(|(id, _)| id == waiter_id).map_or(now, |(_, since)| *since);
+                self.0.push((*waiter_id, since));
+                overdue.extend((now >= since + *timeout).then_some(*waiter_id));
+            }
+            wanted.extend(tables.iter().copied());
+        }
+        overdue
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn is_queued(&self, waiter_id: WaiterId) -> bool {
+        self.lock_queue().any(|request| request.waiter_id == waiter_id)
+    }
+
+    /// The change that takes a waiter out, if it is there. To finish no moves does only that, in every release.
+    pub(crate) fn leaving_lock_queue(&self, waiter_id: WaiterId) -> Option<Change> {
+        let group = *self.groups.keys().next().filter(|_| self.is_queued(waiter_id))?;
+        Some(Change::FinishMoves { group, buckets: Vec::new(), waiter_id })
     }
 }

@@ -139,7 +139,8 @@ impl Promotion<'_> {
     async fn run_with_lock(&mut self, round: Duration) -> Result<()> {
         let tables = self.snapshot.kept_in(self.group).map(|state| state.table.id).collect();
         let (mut waiter, began) = (LockWaiter::new(self.waiter_id, tables), Instant::now());
-        self.controller.catalog.change(|_| Ok(Some(waiter.request(round)))).await?;
+        let place = self.controller.catalog.lock_place(self.waiter_id);
+        place.join(waiter.request(round)).await?;
         self.refresh().await?;
         while waiter.is_queued(&self.snapshot) && waiter.must_wait(&self.snapshot, began.elapsed()) {
             sleep(LOCK_POLL_INTERVAL).await;

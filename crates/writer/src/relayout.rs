@@ -13,7 +13,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Edit, LockWaiter, Pinned, Snapshot, WaiterId};
+use berth_catalog::{Edit, LockPlace, LockWaiter, Pinned, Snapshot, WaiterId};
 use berth_types::{Code, Result, Table, TableId, TableState};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -44,6 +44,8 @@ pub struct Relayout {
     successors: Vec<(Successor<Pinned>, Transaction)>,
     suspects: Suspects,
     rounds: Rounds,
+    /// That of the last pause.
+    place: Option<LockPlace>,
     switches_in_a_row: u32,
     notices: Vec<String>,
 }
@@ -91,6 +93,7 @@ impl Relayout {
             takes_group: change.takes_group,
             suspects: Suspects::default(),
             rounds: Rounds::new(),
+            place: None,
             switches_in_a_row: 0,
             notices,
         }))
@@ -193,11 +196,13 @@ impl Relayout {
     }
 
     /// Returns once the commits that were ahead in the queue have had their turns.
-    async fn pause_writers(&self) -> Result<()> {
+    async fn pause_writers(&mut self) -> Result<()> {
         let (catalog, began) = (&self.writer.context.catalog, Instant::now());
         let tables = self.successors.iter().map(|(successor, _)| successor.old.id).collect();
-        let mut waiter = LockWaiter::new(WaiterId(rand::random()), tables);
-        catalog.change(|_| Ok(Some(waiter.request_for(PAUSE_MAX)))).await.map_err(nothing_committed)?;
+        let waiter_id = WaiterId(rand::random());
+        let (mut waiter, place) =
+            (LockWaiter::new(waiter_id, tables), self.place.insert(catalog.lock_place(waiter_id)));
+        place.join(waiter.request_for(PAUSE_MAX)).await.map_err(nothing_committed)?;
         loop {
             let now = catalog.latest().await?;
             if !waiter.is_queued(&now) || !waiter.must_wait(&now, began.elapsed()) {

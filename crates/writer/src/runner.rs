@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
 
-use berth_catalog::{Change, Commit, Condition, Edit, Label, Snapshot};
+use berth_catalog::{CasOutcome, Change, Commit, Condition, Edit, Label, Snapshot};
 use berth_protocol::data::{LinkedSegments, StopChecks};
 use berth_types::{CommitId, Error, Result, Version};
 use futures::future::BoxFuture;
@@ -144,6 +144,7 @@ async fn drive(
     mut interrupt: Pin<&mut impl Future<Output = Error>>,
 ) -> Result<Version> {
     let (catalog, began) = (&context.catalog, Instant::now());
+    let place = catalog.lock_place(machine.id().into());
     let mut pending: FuturesUnordered<BoxFuture<Event>> = FuturesUnordered::new();
     let mut checkers = Checkers { context, asked: FxHashSet::default() };
     let mut event = Event::Tick;
@@ -176,6 +177,13 @@ async fn drive(
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()
                 }
                 Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
+                Action::Append(Change::RequestLock(request), _) => {
+                    let joined = |it: Result<()>| {
+                        let cached = catalog.cached();
+                        Event::Appended(it.map(|()| CasOutcome::Won(cached.version)), cached)
+                    };
+                    place.join_in_turn(request).map(joined).boxed()
+                }
                 Action::Append(change, holds) => {
                     is_taken = Arc::default();
                     let (is_taken, clock) = (is_taken.clone(), context.clock.clone());

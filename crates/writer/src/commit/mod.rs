@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use berth_catalog::{CasOutcome, Change, Commit, Condition, LockWaiter, Premise, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
-use berth_types::{Code, Error, Head, ReplicaKey, Result, TableId, Version, Violation, WorkerId};
+use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, TableId, Version, Violation, WorkerId};
 
 use crate::destinations::dropped;
 use crate::ids::nothing_committed;
@@ -174,6 +174,10 @@ impl CommitMachine {
 
     pub fn on(self, conditions: Conditions) -> CommitMachine {
         CommitMachine { conditions: Arc::new(conditions), ..self }
+    }
+
+    pub fn id(&self) -> CommitId {
+        self.commit.id
     }
 
     /// None while the catalog's answer, which comes in bounded time, is all that matters.
