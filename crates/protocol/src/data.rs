@@ -54,6 +54,14 @@ pub struct StopChecks {
 }
 call!(25, Bulk, StopChecks => ());
 
+/// Whether the checks of this commit's [`Link`]s have got further since they were last asked. A build that lacks this call
+/// declines it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AskChecks {
+    pub commit: CommitId,
+}
+call!(28, Bulk, AskChecks => bool);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BucketLink {
     pub key: ReplicaKey,

@@ -33,6 +33,8 @@ pub(crate) struct Checks {
 pub(crate) struct Check {
     pub commit: CommitId,
     is_stopped: AtomicBool,
+    /// It has begun another segment since its coordinator last asked.
+    has_progressed: AtomicBool,
     /// Shared by a commit's calls, so that those which come while one reads the segments wait without a turn.
     verifying: Arc<tokio::sync::Mutex<()>>,
 }
@@ -54,16 +56,18 @@ impl Checks {
         begun.retain(|check| check.strong_count() > 0);
         let earlier = begun.iter().filter_map(Weak::upgrade).find(|check| check.commit == commit);
         let verifying = earlier.map(|check| check.verifying.clone()).unwrap_or_default();
-        let check = Arc::new(Check { commit, is_stopped: false.into(), verifying });
+        let check =
+            Arc::new(Check { commit, is_stopped: false.into(), has_progressed: false.into(), verifying });
         begun.push(Arc::downgrade(&check));
         check
     }
 
     pub fn stop(&self, commit: CommitId) {
-        for check in self.begun.lock().iter().filter_map(Weak::upgrade).filter(|check| check.commit == commit)
-        {
-            check.is_stopped.store(true, Relaxed);
-        }
+        self.of(commit).iter().for_each(|check| check.is_stopped.store(true, Relaxed));
+    }
+
+    fn of(&self, commit: CommitId) -> Vec<Arc<Check>> {
+        self.begun.lock().iter().filter_map(Weak::upgrade).filter(|check| check.commit == commit).collect()
     }
 
     async fn turn(&self) -> Turn {
@@ -75,6 +79,12 @@ impl Checks {
 impl Check {
     pub fn is_stopped(&self) -> bool {
         self.is_stopped.load(Relaxed)
+    }
+
+    /// False if it is to stop instead.
+    fn begin_segment(&self) -> bool {
+        self.has_progressed.store(true, Relaxed);
+        !self.is_stopped()
     }
 }
 
@@ -92,6 +102,13 @@ impl Turn {
 }
 
 impl Replicas {
+    /// Whether this commit's checks have got further since the last call.
+    pub(crate) fn take_check_progress(&self, commit: CommitId) -> bool {
+        let checks = self.checks.of(commit);
+        let progressed = checks.iter().filter(|check| check.has_progressed.swap(false, Relaxed)).count();
+        progressed > 0 || !checks.is_empty() && self.store.take_check_progress(commit)
+    }
+
     /// Returns the keys of those links whose segments are not all here and sound. Private ones confirm nothing, and pass.
     pub(crate) async fn verify_staged(
         &self,
@@ -104,7 +121,7 @@ impl Replicas {
         let listed = links.flat_map(|link| link.segments.ordinals().map(|ordinal| (link.key, ordinal)));
         let failed = self.look_up(listed.collect(), move |store, turn, (key, ordinal)| {
             turn.give_way_if_over();
-            let goes_on = check.upgrade().is_some_and(|check| !check.is_stopped());
+            let goes_on = check.upgrade().is_some_and(|check| check.begin_segment());
             let is_sound = goes_on && store.verify_staged(key, SegmentId::staged(commit, ordinal));
             (!is_sound).then_some(key)
         });
@@ -128,7 +145,7 @@ impl Replicas {
         let verdicts = self.look_up(checked.collect(), move |store, turn, (key, parent, head, steps)| {
             let goes_on = || {
                 turn.give_way_if_over();
-                check.upgrade().is_some_and(|check| !check.is_stopped())
+                check.upgrade().is_some_and(|check| check.begin_segment())
             };
             (key, store.check_link(commit, key, parent, head, &steps, goes_on))
         });

@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use berth_protocol::data::{BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage, StopChecks};
+use berth_protocol::data::{AskChecks, BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage, StopChecks};
 use berth_protocol::writes::PeerStage;
 use berth_rpc::Router;
 use berth_storage::{Arrival, Intent, Store};
@@ -90,6 +90,8 @@ impl Replicas {
             this.checks.stop(commit);
             std::future::ready(())
         });
+        let this = self.clone();
+        router.on(move |AskChecks { commit }| std::future::ready(this.take_check_progress(commit)));
         let this = self.clone();
         router.on(move |catch_up: CatchUp| this.clone().catch_up(catch_up));
     }

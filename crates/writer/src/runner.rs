@@ -4,24 +4,28 @@ use std::future::pending;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use berth_catalog::{CasOutcome, Change, Commit, Condition, Edit, Label, Snapshot};
-use berth_protocol::data::{LinkedSegments, StopChecks};
-use berth_types::{CommitId, Error, Result, Version};
+use berth_protocol::data::{AskChecks, LinkedSegments, StopChecks};
+use berth_types::{CommitId, Error, Result, Version, WorkerId};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::Context;
 use crate::additions::Additions;
 use crate::clock::Clock;
-use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, Event, Proposal, TIMEOUT};
+use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, Event, Proposal, TIMEOUT, too_slow};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::segments::Encoded;
 use crate::sizing::notice_of_load;
+
+const ASK_CHECKS_EVERY: Duration = Duration::from_secs(15);
 
 /// What a commit is to add.
 #[derive(Default)]
@@ -127,13 +131,26 @@ pub(crate) async fn link_privately(
 /// The workers that were asked to check a commit's keys or verify its segments, which for a large load takes long. Dropping this stops them.
 struct Checkers<'a> {
     context: &'a Context,
-    asked: FxHashSet<(SocketAddr, CommitId)>,
+    commit: CommitId,
+    asked: FxHashSet<(WorkerId, SocketAddr)>,
+}
+
+impl Checkers<'_> {
+    fn ask_for_progress<'b>(&self) -> impl Iterator<Item = BoxFuture<'b, Event>> {
+        self.asked.iter().map(|&(worker, address)| {
+            let reply = self.context.network.peer(address).call(&AskChecks { commit: self.commit }, TIMEOUT);
+            let event = move |reply| {
+                if matches!(reply, Ok(Ok(true))) { Event::Progressed(worker) } else { Event::Tick }
+            };
+            timeout(ASK_CHECKS_EVERY, reply).map(event).boxed()
+        })
+    }
 }
 
 impl Drop for Checkers<'_> {
     fn drop(&mut self) {
-        for (address, commit) in self.asked.drain() {
-            self.context.network.peer(address).notify(&StopChecks { commit });
+        for (_, address) in self.asked.drain() {
+            self.context.network.peer(address).notify(&StopChecks { commit: self.commit });
         }
     }
 }
@@ -146,7 +163,9 @@ async fn drive(
     let (catalog, began) = (&context.catalog, Instant::now());
     let place = catalog.lock_place(machine.id().into());
     let mut pending: FuturesUnordered<BoxFuture<Event>> = FuturesUnordered::new();
-    let mut checkers = Checkers { context, asked: FxHashSet::default() };
+    let mut checkers = Checkers { context, commit: machine.id(), asked: FxHashSet::default() };
+    let (ended, mut ask_at) = (CancellationToken::new(), began + ASK_CHECKS_EVERY);
+    let _ending = ended.drop_guard_ref();
     let mut event = Event::Tick;
     // Whether the last append goes ahead: the appender takes it, or else an interrupt withdraws it.
     let (mut is_taken, mut put_off) = (Arc::new(OnceLock::new()), None);
@@ -168,12 +187,18 @@ async fn drive(
                             .iter()
                             .any(|link| matches!(link.segments, LinkedSegments::Checked { .. }))
                     {
-                        checkers.asked.insert((address, message.stage.commit));
+                        checkers.asked.insert((worker, address));
                     }
                     // A task, so that the slowest replica's call outlives the commit and is seen to its end.
                     let reply = context.network.peer(address).call(&message, TIMEOUT);
-                    let reply = tokio::spawn(tokio::time::timeout(machine.duration_max, reply));
-                    let reply = async { reply.await.map_err(Error::internal)?.map_err(Error::internal)?? };
+                    let (ended, time_left) = (ended.clone(), machine.duration_max);
+                    let reply = tokio::spawn(async move {
+                        tokio::select! {
+                            reply = reply => reply?,
+                            () = ended.cancelled().then(|()| sleep(time_left)) => Err(too_slow(time_left)),
+                        }
+                    });
+                    let reply = async { reply.await.map_err(Error::internal)? };
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()
                 }
                 Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
@@ -214,6 +239,10 @@ async fn drive(
                     put_off = Some(error);
                 }
                 Some(event) = pending.next() => break event,
+                () = sleep_until(ask_at), if !checkers.asked.is_empty() => {
+                    ask_at = Instant::now() + ASK_CHECKS_EVERY;
+                    pending.extend(checkers.ask_for_progress());
+                }
                 () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => break Event::Tick,
             }
         };

@@ -11,6 +11,7 @@
 //! replicas decide.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use berth_types::{
     CommitId, Effect, Head, Link, Operation, ReplicaKey, Result, SegmentId, Step, Unseen, Violation,
@@ -136,6 +137,13 @@ impl Store {
                 Verdict::Incomplete
             }
         }
+    }
+
+    /// Whether a row group has been searched for this commit's keys since the last call. One segment's may take minutes to find.
+    pub fn take_check_progress(&self, commit: CommitId) -> bool {
+        let replicas = self.replicas.read();
+        let segments = replicas.values().flat_map(|replica| replica.segments.values());
+        segments.filter(|it| it.label.commit == commit && it.was_sought.swap(false, Relaxed)).count() > 0
     }
 
     /// Makes their heads readable. Returns the keys of those that have lost their parent or a segment since the check.

@@ -305,6 +305,7 @@ impl<'a> Lookup<'a> {
             {
                 continue;
             }
+            self.change.was_sought.store(true, Relaxed);
             let mut picking = Picking::new(target, index)?;
             let sought = if may_seek { self.seek(target, group, &mut picking)? } else { None };
             if sought.is_none() && !self.may_be_in(target, |column| picking.directory.chunks[column].zone) {

@@ -63,6 +63,8 @@ pub(crate) struct Segment {
     pub warmed: AtomicBool,
     /// Some of its tombstones have found no row, and that has been reported.
     pub has_strays: AtomicBool,
+    /// See [`Store::take_check_progress`](crate::Store::take_check_progress).
+    pub was_sought: AtomicBool,
     /// Of an insert that was found to have no key twice: the zones of its key's columns, each with its column.
     pub key_zones: OnceLock<Box<[(usize, Zone)]>>,
     /// As Arrow, once a seal has written or measured it.
@@ -146,6 +148,7 @@ impl Segment {
             verified: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
             has_strays: AtomicBool::new(false),
+            was_sought: AtomicBool::new(false),
             key_zones: OnceLock::new(),
             longest_row_bytes: OnceLock::new(),
             sort_zone: outline.sort_zone,

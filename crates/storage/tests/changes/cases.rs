@@ -63,8 +63,13 @@ fn an_insert_that_links_again_is_read_only_if_its_keys_may_meet_others() {
     let others = [high, overlapping, repeating];
     assert_eq!(link(low, Head::EMPTY), (true, true));
     assert_eq!(others.map(|it| link(it, Head::EMPTY)), [(true, true), (true, true), (false, true)]);
+    assert!(!store.take_check_progress(overlapping));
     assert_eq!(
         others.map(|it| link(it, Head::EMPTY.then(low))),
         [(true, false), (false, true), (false, true)]
+    );
+    assert_eq!(
+        [high, overlapping, overlapping].map(|it| store.take_check_progress(it)),
+        [false, true, false]
     );
 }

@@ -48,11 +48,12 @@ pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// How long a bucket may be without a possible quorum: time for a worker to restart or catch up.
 pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
-/// For workers that are alive but never answer.
+/// For workers that are alive but never answer. It begins anew whenever one has got further with its checks.
 pub(crate) const DURATION_MAX: Duration = Duration::from_secs(120);
 /// A commit gets a second more for each so many bytes of its rows, which the replicas read again before they vote.
 const VERIFIED_BYTES_PER_S: u64 = 20 << 20;
 const RELINKS_BEFORE_QUEUEING: u32 = 2;
+const LONG_RELINKS_MAX: u32 = 8;
 
 /// The entry for the catalog's log, and what the workers must hold before it is appended.
 pub(crate) struct Proposal {
@@ -100,6 +101,8 @@ pub(crate) enum Event {
     /// At the start, and at [`CommitMachine::wake_at`].
     Tick,
     Linked(CallId, Result<Linked>),
+    /// This worker has got further with its checks.
+    Progressed(WorkerId),
     Refreshed(Result<Arc<Snapshot>>),
     /// With the newest snapshot known afterwards.
     Appended(Result<CasOutcome>, Arc<Snapshot>),
@@ -129,6 +132,7 @@ pub(crate) struct CommitMachine {
     /// It has ended with the version of an earlier commit that had its label.
     pub is_repeat: bool,
     pub duration_max: Duration,
+    progressed_at: Duration,
     snapshot: Arc<Snapshot>,
     /// Whether the quorums are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
@@ -152,6 +156,7 @@ impl CommitMachine {
         CommitMachine {
             is_repeat: false,
             duration_max: DURATION_MAX + Duration::from_secs(bytes / VERIFIED_BYTES_PER_S),
+            progressed_at: Duration::ZERO,
             is_private: writes.iter().any(|write| write.private.is_some()),
             quorums: Quorums::new(commit.id, writes),
             waiter: LockWaiter::new(
@@ -182,7 +187,11 @@ impl CommitMachine {
 
     /// None while the catalog's answer, which comes in bounded time, is all that matters.
     pub fn wake_at(&self) -> Option<Duration> {
-        self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(self.duration_max))
+        self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(self.deadline()))
+    }
+
+    fn deadline(&self) -> Duration {
+        self.duration_max.max(self.progressed_at + DURATION_MAX)
     }
 
     /// While the CAS is in flight, the commit may have happened. At any other time, abandoning the machine aborts it.
@@ -198,6 +207,10 @@ impl CommitMachine {
                 self.violation.get_or_insert(violation);
             }
             Event::Linked(call, reply) => self.count(now, call, reply),
+            // Checks that are made again and again get no further.
+            Event::Progressed(worker)
+                if self.quorums.has_refused(worker) || self.relinks > LONG_RELINKS_MAX => {}
+            Event::Progressed(_) => self.progressed_at = now,
             Event::Refreshed(Ok(snapshot)) => self.adopt(snapshot),
             Event::Refreshed(Err(error)) => return vec![Action::Finish(Err(error))],
             Event::Appended(outcome, snapshot) => match (self.is_cas_in_flight(), outcome) {
@@ -233,7 +246,7 @@ impl CommitMachine {
     }
 
     fn advance(&mut self, now: Duration) -> Result<Vec<Action>> {
-        if now >= self.duration_max {
+        if now >= self.deadline() {
             return Err(too_slow(self.duration_max));
         }
         if let Some(version) = self.commit.label.and_then(|label| self.snapshot.committed_as(label)) {

@@ -261,6 +261,10 @@ impl Quorums {
         is_refused
     }
 
+    pub fn has_refused(&self, worker: WorkerId) -> bool {
+        self.failures.contains_key(&worker)
+    }
+
     /// A bucket that no voter can check.
     pub fn uncheckable(&self) -> Option<ReplicaKey> {
         self.quorums.iter().find(|quorum| quorum.is_uncheckable()).map(|quorum| quorum.write.key)

@@ -15,6 +15,7 @@ use self::appends::Appends;
 use self::bank::Bank;
 use self::relayouts::{Relayouts, Tally};
 use self::world::{Scenario, Workload, World};
+use super::{Action, DURATION_MAX, Event};
 
 /// `BERTH_SEEDS=10000` runs more.
 fn worlds<W: Workload>(scenario: Scenario) -> impl Iterator<Item = World<W>> {
@@ -85,6 +86,18 @@ fn nothing_waits_for_a_dead_replica() {
             world.slowest()
         );
     }
+}
+
+#[test]
+fn a_commit_waits_for_as_long_as_its_checks_get_further() {
+    let (mut machine, calls) = World::<Appends>::new(0, CALM).begin_apart();
+    let Some(&Action::Link { worker, .. }) = calls.first() else { panic!() };
+    let hour = Duration::from_secs(3600);
+    for minute in 1..=60 {
+        assert!(machine.handle(hour * minute / 60, Event::Progressed(worker)).is_empty());
+    }
+    assert_eq!(machine.wake_at(), Some(hour + DURATION_MAX));
+    assert!(matches!(machine.handle(hour + DURATION_MAX, Event::Tick)[..], [Action::Finish(Err(_))]));
 }
 
 #[test]

@@ -202,6 +202,15 @@ impl<W: Workload> World<W> {
         self.deliver(id, Event::Tick);
     }
 
+    /// A commit that no worker answers. With the calls that it has made.
+    pub fn begin_apart(&mut self) -> (CommitMachine, Vec<Action>) {
+        let id = CommitId { writer: WriterId(0), sequence: 0 };
+        let proposal = self.workload.propose(id, &self.catalog, &mut self.random);
+        let mut machine = CommitMachine::new(proposal, self.catalog.clone());
+        let calls = machine.handle(Duration::ZERO, Event::Tick);
+        (machine, calls)
+    }
+
     fn deliver(&mut self, commit: CommitId, event: Event) {
         let Some((began, machine)) = self.running.get_mut(&commit) else { return };
         let (elapsed, was_to_wake) = (self.now - *began, machine.wake_at());
