@@ -1,7 +1,7 @@
 //! A worker's side of backups and restores. All of it runs on threads of its own, which yield the cores to queries.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_protocol::backups::{BackUp, BackedUp, Job, Location, Progress, Restore, Restored};
@@ -10,7 +10,7 @@ use berth_rpc::Router;
 use berth_types::{Code, Error, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::allowance::Allowance;
@@ -35,7 +35,7 @@ pub struct Agent {
     scratch: PathBuf,
     threads: usize,
     /// Started by the first call, and kept.
-    runtime: OnceLock<Result<Handle>>,
+    runtime: OnceCell<Handle>,
     /// The last location and backup, with the connections. A call holds the lock, so the worker answers one at a time.
     opened: Mutex<Option<(Location, String, Repository)>>,
     findings: Arc<Findings>,
@@ -47,7 +47,7 @@ impl Agent {
             replicas,
             scratch,
             threads,
-            runtime: OnceLock::new(),
+            runtime: OnceCell::new(),
             opened: Mutex::default(),
             findings: Arc::default(),
         });
@@ -108,7 +108,7 @@ impl Agent {
         work: impl FnOnce(Arc<Agent>, Job, Repository, Instant) -> F + Send + 'static,
     ) -> Result<T> {
         self.replicas.check_addressee(job.to)?;
-        let runtime = self.runtime.get_or_init(start_runtime).clone()?;
+        let runtime = self.runtime.get_or_try_init(async || start_runtime()).await?.clone();
         let task = runtime.spawn(async move {
             let mut opened = self.opened.lock().await;
             let repository = match &*opened {
@@ -142,5 +142,8 @@ fn start_runtime() -> Result<Handle> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime =
         builder.worker_threads(1).thread_name("backup").on_thread_start(yield_cores).enable_all().build();
-    Ok(Box::leak(Box::new(runtime.map_err(Error::internal)?)).handle().clone())
+    // The worker is short of files or threads, so another replica is to be asked.
+    let runtime =
+        runtime.map_err(|error| Code::Unavailable.error(format!("it cannot begin to copy: {error}")))?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }

@@ -114,8 +114,9 @@ impl Replicas {
         {
             return Err(Code::Unavailable.error(format!("{} has its address now", self.config.name)));
         }
-        let note = async || _ = self.clone().with_kept_log(Keeping::note_start).await;
-        self.keeping.start_noted.get_or_init(note).await;
+        let note = || self.clone().with_kept_log(Keeping::note_start);
+        // It answers all the same, and the next call tries again.
+        _ = self.keeping.start_noted.get_or_try_init(note).await;
         let mut reply = match self.keeping.answer_at_once(cluster, &request) {
             Some(reply) => reply,
             None => {

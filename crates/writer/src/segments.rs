@@ -6,17 +6,20 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, concat_batches, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
 use berth_storage::{encode_tombstones, segment};
-use berth_types::{Bucket, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash, range_of};
+use berth_types::{
+    Bucket, Code, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash, range_of,
+};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
+use tokio::sync::OnceCell;
 use tokio::task::yield_now;
 
 use crate::feed;
@@ -57,7 +60,7 @@ pub(crate) struct Segment {
 pub(crate) struct Encoder {
     threads: usize,
     /// Started on first use: most coordinators never load.
-    pool: OnceLock<Result<Arc<ThreadPool>>>,
+    pool: OnceCell<Arc<ThreadPool>>,
 }
 
 /// A batch in bucket order.
@@ -76,16 +79,19 @@ struct Stripe<'a> {
 
 impl Encoder {
     pub fn new(threads: usize) -> Encoder {
-        Encoder { threads, pool: OnceLock::new() }
+        Encoder { threads, pool: OnceCell::new() }
     }
 
     pub async fn encode(&self, rows: Rows) -> Result<Vec<Encoded>> {
-        let pool = self.pool.get_or_init(|| {
+        let pool = self.pool.get_or_try_init(async || {
             let pool =
                 rayon::ThreadPoolBuilder::new().num_threads(self.threads).thread_name(|_| "encode".into());
-            pool.build().map(Arc::new).map_err(Error::internal)
+            let lacking = |error| {
+                Code::Busy.error(format!("this coordinator cannot start a thread: {error}; try again"))
+            };
+            pool.build().map(Arc::new).map_err(lacking)
         });
-        let pool = pool.clone()?;
+        let pool = pool.await?.clone();
         let all = move || {
             let runs = rows.into_runs().into_par_iter().map(encode_run);
             Ok(runs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
