@@ -4,11 +4,12 @@ import datetime
 import itertools
 import json
 import shutil
+from decimal import Decimal
 
 import pyarrow as pa
 import pytest
 from pyiceberg.schema import Schema
-from pyiceberg.transforms import DayTransform
+from pyiceberg.transforms import DayTransform, IdentityTransform
 from pyiceberg.types import LongType, NestedField, StringType
 
 import test_iceberg
@@ -188,3 +189,22 @@ def test_a_dropped_table_is_not_read_for_its_successor(db, tmp_path):
         assert read(db, table) == "58030"
         [table.append(new) for _ in range(3)]
         assert read(db, table) == [("new",)] * 4
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["no", 7, True, Decimal("1.50"), datetime.date(2026, 1, 2), datetime.datetime(2026, 1, 2, 3), b"\1"],
+    ids=repr,
+)
+def test_a_structs_field_that_a_file_lacks_has_its_partitions_value(db, create, value):
+    table = create(pa.table({"n": [1], "to": [{"port": "Bergen", "zone": {"code": value}}]}).slice(0, 0))
+    table.update_spec().add_field("to.zone.code", IdentityTransform(), "code").commit()
+    table.append(pa.table({"n": [1], "to": [{"port": "Bergen", "zone": {"code": value}}]}))
+    mapping = {"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()}
+    table.transaction().set_properties(mapping).commit_transaction()
+    add_file(table, "code=", 1, lambda _: {"n": [2], "to": [{"port": "Oslo"}]}, kind=0)
+    add_file(table, "code=", 1, lambda _: {"n": [3]}, kind=0)
+    rows = read(db, table, 'n, "to"')
+    zone = rows[0][1]["zone"]
+    assert zone["code"] is not None
+    assert rows == [(n, {"port": port, "zone": zone}) for n, port in enumerate(["Bergen", "Oslo", None], 1)]

@@ -1,11 +1,16 @@
 //! The *fields* of an Iceberg table. Files know each by its id, whatever it has been named since.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use arrow::array::{Array, ArrayRef, AsArray, NullArray, StructArray, make_array};
-use arrow::compute::cast;
+use arrow::array::{
+    Array, ArrayRef, AsArray, NullArray, StringViewArray, StructArray, UInt8Array, make_array,
+};
+use arrow::compute::{cast, take};
 use arrow::datatypes::{self, DataType, TimeUnit};
+use berth_sql::literals::Zone;
+use berth_sql::storing::convert;
 use berth_sql::values::{column_for, pg_type};
 use berth_types::{Code, Column, ColumnType, JSONB, Result, Textual, UTC};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -13,10 +18,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::formats::json_lines;
-use crate::formats::parquet::bytes_as_text;
+use crate::formats::parquet::{as_json, bytes_as_text};
 
 /// No type of Iceberg: a time as a count.
 const NANOSECONDS: &str = "nanoseconds";
+
+/// By their ids, the fields whose values a file's partition has, as JSON writes those. The file may lack such a field.
+pub type Constants = BTreeMap<i32, Option<String>>;
 
 /// As the table's metadata has it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -86,12 +94,51 @@ impl Field {
     }
 
     /// One of its values, from how JSON has it to how SQL does.
-    pub fn literal(&self, text: &str) -> String {
+    fn literal(&self, text: &str) -> String {
         let is_bytes = self.kind.data_type() == Ok(DataType::Binary);
         format!("{}{text}", if is_bytes { "\\x" } else { "" })
     }
 
-    pub fn initial_default(&self) -> Option<String> {
+    /// What the rows of a file that lacks this column have in it, as SQL reads that.
+    pub fn if_absent(&self, constants: &Constants) -> anyhow::Result<Option<String>> {
+        Ok(match constants.get(&self.id) {
+            Some(value) => value.as_ref().map(|text| self.literal(text)),
+            None if self.holds_any(constants) => {
+                Some(as_json(&self.filled(constants, 1)?)?.as_string::<i64>().value(0).to_owned())
+            }
+            None => self.initial_default(),
+        })
+    }
+
+    /// Whether it is a struct, with a field at any depth that has a value among the `constants`.
+    fn holds_any(&self, constants: &Constants) -> bool {
+        let is_given = |it: &Field| matches!(constants.get(&it.id), Some(Some(_))) || it.holds_any(constants);
+        matches!(&self.kind, Kind::Struct { fields } if fields.iter().any(is_given))
+    }
+
+    /// For so many `rows` of a file that lacks it, as a part of a struct.
+    fn filled(&self, constants: &Constants, rows: usize) -> anyhow::Result<ArrayRef> {
+        match constants.get(&self.id) {
+            Some(text) => {
+                let (mut value, column) =
+                    (Arc::new(StringViewArray::from(vec![text.as_deref()])) as _, self.column()?);
+                // Bytes are in hexadecimal already.
+                if self.kind.data_type() != Ok(DataType::Binary) {
+                    value = convert(&value, &column, &Zone::default()).map_err(|misfit| misfit.error)?;
+                }
+                Ok(take(&value, &UInt8Array::from_value(0, rows), None)?)
+            }
+            None if self.holds_any(constants) => {
+                self.kind.as_today(&(Arc::new(StructArray::new_empty_fields(rows, None)) as _), constants)
+            }
+            None if self.initial_default.is_some() => {
+                bail!("the default of a struct's field {} is not supported", self.name)
+            }
+            None => Ok(Arc::new(NullArray::new(rows))),
+        }
+    }
+
+    fn initial_default(&self) -> Option<String> {
         let json = self.kind.plain(self.initial_default.as_ref()?);
         match json.as_str() {
             Some(text) => Some(self.literal(text)),
@@ -126,8 +173,12 @@ impl Field {
     }
 
     /// Its values, with the fields that its structs have today, under today's names.
-    pub fn as_today(&self, values: &ArrayRef) -> anyhow::Result<ArrayRef> {
-        if self.primitive() == Some("uuid") { Ok(values.clone()) } else { self.kind.as_today(values) }
+    pub fn as_today(&self, values: &ArrayRef, constants: &Constants) -> anyhow::Result<ArrayRef> {
+        if self.primitive() == Some("uuid") {
+            Ok(values.clone())
+        } else {
+            self.kind.as_today(values, constants)
+        }
     }
 }
 
@@ -137,7 +188,9 @@ pub fn positions(fields: &[Field], own: &datatypes::Fields) -> anyhow::Result<Ve
         own.iter().map(|it| it.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse::<i32>().ok()),
     );
     ensure!(
-        ids.iter().any(Option::is_some) || fields.iter().any(|field| !field.mapped_names.is_empty()),
+        ids.is_empty()
+            || ids.iter().any(Option::is_some)
+            || fields.iter().any(|field| !field.mapped_names.is_empty()),
         "its columns have no field ids, and the table has no name mapping"
     );
     let position = |field: &Field| {
@@ -203,7 +256,7 @@ impl Kind {
         })
     }
 
-    fn as_today(&self, values: &ArrayRef) -> anyhow::Result<ArrayRef> {
+    fn as_today(&self, values: &ArrayRef, constants: &Constants) -> anyhow::Result<ArrayRef> {
         let field = |name: &str, values: &ArrayRef, nullable| {
             Arc::new(datatypes::Field::new(name, values.data_type().clone(), nullable))
         };
@@ -232,11 +285,8 @@ impl Kind {
             (Kind::Struct { fields }, DataType::Struct(own)) => {
                 let part = |(today, position): (&Field, Option<usize>)| {
                     let part = match position {
-                        Some(at) => today.kind.as_today(values.as_struct().column(at))?,
-                        None if today.initial_default.is_some() => {
-                            bail!("the default of a struct's field {} is not supported", today.name)
-                        }
-                        None => Arc::new(NullArray::new(values.len())),
+                        Some(at) => today.kind.as_today(values.as_struct().column(at), constants)?,
+                        None => today.filled(constants, values.len())?,
                     };
                     Ok((field(&today.name, &part, true), part))
                 };
@@ -250,12 +300,12 @@ impl Kind {
                 )?))
             }
             (Kind::List { element }, DataType::List(_)) => {
-                let items = element.as_today(values.as_list::<i32>().values())?;
+                let items = element.as_today(values.as_list::<i32>().values(), constants)?;
                 around(DataType::List(field("item", &items, true)), items)
             }
             (Kind::Map { value }, DataType::Map(..)) => {
                 let (keys, items) =
-                    (values.as_map().keys().clone(), value.as_today(values.as_map().values())?);
+                    (values.as_map().keys().clone(), value.as_today(values.as_map().values(), constants)?);
                 let entries: ArrayRef = Arc::new(StructArray::from(vec![
                     (field("key", &keys, false), keys),
                     (field("value", &items, true), items),

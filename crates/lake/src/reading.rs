@@ -13,7 +13,7 @@ use berth_types::{Column, ColumnRange, ColumnType, Constant, FileFormat, Result,
 use postgres_types::Type;
 use serde::{Deserialize, Serialize};
 
-use crate::fields::{Field, in_json};
+use crate::fields::{Constants, Field, in_json};
 use crate::file::File;
 use crate::formats::doubt::Doubt;
 use crate::formats::folders;
@@ -78,8 +78,8 @@ pub enum BadRows {
 pub struct Piece {
     pub file: File,
     pub bytes: Range<u64>,
-    /// The rest is of Iceberg. These are its partition's values, by their columns' names.
-    pub constants: BTreeMap<String, Option<String>>,
+    /// The rest is of Iceberg.
+    pub constants: Constants,
     #[serde(skip)]
     pub bounds: Vec<Bounded>,
     pub deletes: Vec<Arc<Delete>>,
@@ -164,13 +164,17 @@ impl Reading {
         names: &Names,
         options: &Options,
     ) -> BTreeMap<usize, FolderValue> {
+        let mut doubts = Vec::new();
         let value = |it: &Field| {
-            (it.name.clone(), piece.constants.get(&it.name).cloned().unwrap_or_else(|| it.initial_default()))
+            let doubt = |error: anyhow::Error| doubts.push((it.name.clone(), Some(error.to_string())));
+            (it.name.clone(), it.if_absent(&piece.constants).map_err(doubt).unwrap_or_default())
         };
         let values = match self.format {
             FileFormat::Iceberg => self.fields.iter().map(value).collect(),
             _ => folders::values(&piece.file.address),
         };
+        let doubts = folders::by_column(doubts, names, options).into_iter();
+        let doubts = doubts.map(|(at, why)| (at, Err(Doubt::open(why.unwrap_or_default()))));
         let respelt = |at: usize, text: String| {
             let class = Class::of(&pg_type(&self.columns[at].data_type()));
             let mut speller = Speller { unit: options.duration_unit, ..Speller::new(class) };
@@ -193,7 +197,7 @@ impl Reading {
         let values = folders::by_column(values, names, options).into_iter().map(|(at, text)| {
             (at, text.filter(|text| !text.is_empty() || self.columns[at].kind == ColumnType::Text))
         });
-        values.map(|(at, text)| (at, text.map(|text| respelt(at, text)).transpose())).collect()
+        values.map(|(at, text)| (at, text.map(|text| respelt(at, text)).transpose())).chain(doubts).collect()
     }
 
     /// One of those, as a row of its column.
@@ -215,8 +219,11 @@ pub fn value_of(row: &ArrayRef) -> Option<Value> {
     }
 }
 
-/// Whether `range` may have a value between these two, as far as they are known.
+/// Whether `range` may have a value between these two, as far as they are known. Two in the wrong order tell nothing.
 pub fn may_meet(range: &ColumnRange, least: Option<Value>, greatest: Option<Value>) -> bool {
+    if greatest.is_some() && least > greatest {
+        return true;
+    }
     let is_below = greatest.is_some_and(|greatest| match &range.low {
         Bound::Included(low) => greatest < *low,
         Bound::Excluded(low) => greatest <= *low,

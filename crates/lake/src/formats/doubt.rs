@@ -16,7 +16,7 @@ impl std::fmt::Display for Doubt {
 impl std::error::Error for Doubt {}
 
 impl Doubt {
-    pub(super) fn open(message: String) -> Doubt {
+    pub(crate) fn open(message: String) -> Doubt {
         Doubt { message, is_open: true }
     }
 

@@ -68,8 +68,6 @@ pub fn snapshot(reach: &Reach, may_guess: bool) -> Result<Snapshot> {
             .or_default()
             .push((entry.sequence.saturating_add(i64::from(!by_values)), delete.into()));
     }
-    // Rows may be deleted by one that has been dropped since.
-    let partitioned_by = Vec::from_iter(sources.iter().filter_map(|id| table.field(*id).ok()));
     let mut pairs = 0;
     let piece = |entry: Entry| {
         let (file, path) = (file_of(reach, &table, &entry)?, entry.file.file_path.clone());
@@ -87,10 +85,7 @@ pub fn snapshot(reach: &Reach, may_guess: bool) -> Result<Snapshot> {
                 "its data files have over {PAIRS_MAX} files of deletes in all: compact the table"
             )));
         }
-        let constant = |(id, value): (Option<i32>, &Option<String>)| {
-            let field = partitioned_by.iter().find(|field| Some(field.id) == id)?;
-            Some((field.name.clone(), value.as_ref().map(|text| field.literal(text))))
-        };
+        let constant = |(id, value): (Option<i32>, &Option<String>)| Some((id?, value.clone()));
         let constants = table.identities(entry.spec).zip(&entry.partition).filter_map(constant).collect();
         let bounds =
             fields.iter().filter(|it| sources.contains(&it.id)).filter_map(|it| bounds(it, &entry)).collect();

@@ -1,5 +1,6 @@
 //! A worker's reading of its pieces of files.
 
+mod bounds;
 mod chunks;
 mod deletes;
 mod output;

@@ -14,16 +14,16 @@ use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::basic::Type as Physical;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use postgres_types::Type;
 use roaring::RoaringTreemap;
 
+use super::bounds::are_believed;
 use super::chunks::{Chunks, WINDOWS_BYTES};
 use super::output::{Output, Raw};
 use super::prefixes::Prefixes;
 use super::{BATCH_BYTES, BATCH_ROWS_MAX};
-use crate::fields::{Field, positions};
+use crate::fields::{Constants, Field, positions};
 use crate::file::Opened;
 use crate::formats::BadRow;
 use crate::formats::options::Options;
@@ -43,6 +43,7 @@ struct Source<'a> {
     column: usize,
     conversion: Conversion,
     field: Option<&'a Field>,
+    constants: &'a Constants,
 }
 
 /// A column of a file, or of its table of Iceberg.
@@ -69,7 +70,7 @@ impl Source<'_> {
     }
 
     fn as_today(&self, values: &ArrayRef) -> Result<ArrayRef> {
-        self.field.map_or(Ok(values.clone()), |field| field.as_today(values))
+        self.field.map_or(Ok(values.clone()), |field| field.as_today(values, self.constants))
     }
 }
 
@@ -96,7 +97,7 @@ pub fn read(
     let footer_bytes = footer_bytes(file)?;
     output.consumer.hold_footer(footer_bytes)?;
     let footer = footer_of(file)?;
-    let (sources, reader) = (sources(&footer, options, output)?, footer.reader_of_views()?);
+    let (sources, reader) = (sources(&footer, piece, options, output)?, footer.reader_of_views()?);
     let wanted =
         ProjectionMask::roots(reader.parquet_schema(), sources.iter().map(|it| it.conversion.position));
     let chunks_of = |group: usize| {
@@ -300,7 +301,12 @@ fn named_columns<'a>(
 }
 
 /// In the file's order.
-fn sources<'a>(footer: &Footer, options: &Options, output: &Output<'a>) -> Result<Vec<Source<'a>>> {
+fn sources<'a, 'o: 'a>(
+    footer: &Footer,
+    piece: &'a Piece,
+    options: &Options,
+    output: &Output<'o>,
+) -> Result<Vec<Source<'a>>> {
     let (reading, mut sources) = (output.reading, Vec::new());
     let (table, is_load) = (reading.names_and_types(), matches!(reading.purpose, Purpose::Load { .. }));
     let all = named_columns(footer, &reading.fields, is_load.then_some(&table), options)?;
@@ -309,7 +315,7 @@ fn sources<'a>(footer: &Footer, options: &Options, output: &Output<'a>) -> Resul
             let conversion = Conversion::of(footer, position, Some(&table[column]), options)
                 .with_context(|| format!("column {}", table[column].0))?;
             let conversion = if field.is_some() { conversion.reshaped() } else { conversion };
-            sources.push(Source { column, conversion, field });
+            sources.push(Source { column, conversion, field, constants: &piece.constants });
         }
     }
     sources.sort_by_key(|source| source.conversion.position);
@@ -366,15 +372,9 @@ fn may_match(
         .filter(|own| own.textual.is_none() && own.kind.widens_to(column.kind))?;
     let leaf =
         (0..leaves.num_columns()).find(|leaf| leaves.get_column_root_idx(*leaf) == conversion.position)?;
+    are_believed(footer.reader.metadata(), group, leaf, field.data_type()).then_some(())?;
     let group = footer.reader.metadata().row_group(group);
-    // Early writers compared all as signed.
-    let is_ordered = match group.column(leaf).column_type() {
-        Physical::INT96 => false,
-        Physical::INT32 | Physical::INT64 if !field.data_type().is_unsigned_integer() => true,
-        _ => !group.column(leaf).statistics()?.is_min_max_deprecated(),
-    };
-    let statistics =
-        StatisticsConverter::from_column_index(leaf, field, leaves).ok().filter(|_| is_ordered)?;
+    let statistics = StatisticsConverter::from_column_index(leaf, field, leaves).ok()?;
     let [least, greatest] =
         [statistics.row_group_mins([group]), statistics.row_group_maxes([group])].map(|bound| {
             convert_foreign(&source.as_today(&bound.ok()?).ok()?, column, &output.reading.zone).ok()
