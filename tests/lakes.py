@@ -18,6 +18,7 @@ from s3 import S3
 
 REFUSALS = {
     "throttle": (503, "SlowDown"),
+    "denied": (403, "AccessDenied"),
     "no bucket": (404, "NoSuchBucket"),
     "late": (504, "GatewayTimeout"),
     "moved": (301, "PermanentRedirect"),

@@ -124,3 +124,24 @@ def test_an_export_that_wakes_at_its_end_does_not_finish_a_later_one(cluster, st
 def test_a_folder_may_be_named_as_a_file_is_while_it_is_written(cluster, tmp_path):
     cluster.sql(f"COPY (SELECT 1 AS n) TO '{tmp_path}/run#1' (FORMAT parquet)")
     assert sorted(it.name for it in (tmp_path / "run#1").iterdir()) == ["_SUCCESS", "part-00000.parquet"]
+
+
+def test_a_marker_that_is_written_late_spoils_no_export(cluster, db):
+    """The export that sent it has succeeded, or has failed and been followed by another."""
+    queries = {"succeeded": "SELECT 'first' AS who", "failed": "SELECT 1 / (n - 2) FROM generate_series(1, 2) n"}
+    cluster.proxy.reset()
+    for name, query in queries.items():
+        left = ["late"]
+        cluster.proxy.fault = lambda method, path, left=left: (
+            "UNFINISHED" in path and method == "PUT" and left and left.pop() or None
+        )
+        if ask(db, f"COPY ({query}) TO '{cluster.store.url(name)}' (FORMAT parquet)") == "22012":
+            assert export(cluster, "second", name) is None
+    # Until then, an export clears its place anyway.
+    time.sleep(11)
+    assert [write()[0] for write in cluster.proxy.refused] == [200, 200]
+    for name, who in ("succeeded", "first"), ("failed", "second"):
+        wait_until(
+            lambda name=name: not cluster.store.path(f"{name}/UNFINISHED.parquet").exists(), "the marker to go", 30
+        )
+        assert ask(db, f"SELECT who FROM read_parquet('{cluster.store.url(name)}')") == [(who,)]

@@ -3,6 +3,7 @@
 import html
 import threading
 from datetime import UTC, datetime
+from urllib.parse import unquote
 
 import pytest
 
@@ -11,6 +12,7 @@ from lakes import cluster_with_s3, failure, parquet, text
 
 ERROR = b"<Error><Code>InternalError</Code><Message>Try again</Message></Error>"
 PROLOGUE = b'<?xml version="1.0" encoding="UTF-8"?>\n  '
+UUID = "0b9d6c1e-52f4-4a7b-8e03-c4a1f7d2b658"
 TRUNCATED = b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
 
 
@@ -66,6 +68,24 @@ def test_an_export_is_whole_though_one_reply_is_not(cluster, db, place, name, me
     left = spoil_once(cluster, method, part_of_path, fault)
     assert (ask(db, f"COPY (SELECT 7 AS n) TO '{address}' (FORMAT parquet)"), left) == (None, [])
     assert ask(db, f"SELECT n FROM read_parquet('{address}')") == [(7,)]
+
+
+@pytest.mark.parametrize(
+    ("name", "is_read"),
+    [
+        (f"day=1/part-00000-{UUID}.c000.parquet", False),
+        (f"data/day=1/00000-0-{UUID}.parquet", False),
+        (f"data/part-00000-{UUID}.c000.parquet", True),
+        ("day=1/calls.parquet", True),
+    ],
+)
+def test_a_log_that_s3_does_not_show_matters_if_the_files_point_to_it(cluster, db, place, name, is_read):
+    folder, address = place
+    parquet(folder / name, {"n": [1]})
+    allowed = name.split("/")[0]
+    is_outside = lambda path: "list-type" in path and f"{folder.name}/{allowed}" not in unquote(path)
+    cluster.proxy.fault = lambda _, path: is_outside(path) and "denied"
+    assert ask(db, f"SELECT n FROM read_parquet('{address}/{allowed}')") == ([(1,)] if is_read else "42501")
 
 
 @pytest.mark.parametrize("name", ["out", "one.parquet"])

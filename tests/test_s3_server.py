@@ -69,3 +69,12 @@ def test_one_of_the_exports_that_race_for_a_place_wins(cluster, db, ending):
             outcomes = list(pool.map(export, [address] * 3, range(3)))
             [(winner,)] = ask(db, f"SELECT n FROM read_parquet('{address}')")
             assert outcomes == [None if number == winner else "58P02" for number in range(3)]
+
+
+def test_an_export_does_not_hide_below_an_object(cluster, db):
+    db.execute(f"COPY (SELECT 1 AS n) TO '{cluster.store.url('taken')}' (FORMAT parquet)")
+    for name in "taken/part-00000.parquet/", "taken/part-00000.parquet/below":
+        address = cluster.store.url(name)
+        outcome = ask(db, f"COPY calls TO '{address}' (FORMAT parquet)")
+        assert outcome == "58P02" or ask(db, f"{ROWS} read_parquet('{address}')") == [(1000, 500500)]
+    assert ask(db, f"COPY calls TO '{cluster.store.url('taken/part-00000.parquet/')}' (FORMAT parquet)") == "58P02"

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::{BufRead, BufReader};
-use std::sync::Arc;
 
 use anyhow::Context;
 use berth_types::{Code, Result};
@@ -12,7 +11,7 @@ use serde::Deserialize;
 use crate::file::{File, Reach};
 use crate::formats::Readable;
 use crate::listing::{list, list_all};
-use crate::logged::if_permitted;
+use crate::logged::if_present;
 use crate::threads::side_by_side;
 
 /// Where a stream of Spark lists the files of each batch that it has committed.
@@ -139,20 +138,21 @@ fn drop_uncommitted(files: &mut Vec<File>, reach: &Reach) -> Result<Vec<String>>
 
 /// Their names, each of which has a UUID. None if no stream writes there.
 fn committed(reach: &Reach, table: &str) -> Result<Option<HashSet<String>>> {
-    let mut within = reach.clone();
-    Arc::make_mut(&mut within.place).address = format!("{table}{STREAM_LOG}/");
+    let log = reach.io.reach(&reach.place.for_own_check(format!("{table}{STREAM_LOG}/")));
     let numbered =
         |file: File| Some((name_of(&file.address).trim_end_matches(".compact").parse::<u64>().ok()?, file));
-    let batches = Vec::from_iter(if_permitted(list_all(&within))?.into_iter().filter_map(numbered));
+    let batches = Vec::from_iter(if_present(list_all(&log))?.into_iter().filter_map(numbered));
     // A compacted one has all those before it.
     let first = batches.iter().filter(|(_, file)| file.address.ends_with(".compact")).map(|it| it.0).max();
     let mut names = HashSet::new();
     for (_, file) in batches.iter().filter(|(number, _)| Some(*number) >= first) {
-        let file = reach.open(file.clone())?;
+        let file = log.open(file.clone())?;
         let mut read = || {
             // The first line is the version.
             for line in BufReader::new(file.stream()?).lines().skip(1) {
-                names.insert(name_of(&serde_json::from_str::<Logged>(&line?)?.path).to_owned());
+                // The parser's error would quote the line.
+                let logged = serde_json::from_str::<Logged>(&line?).ok().context("a line names no file")?;
+                names.insert(name_of(&logged.path).to_owned());
             }
             anyhow::Ok(())
         };

@@ -184,7 +184,7 @@ fn in_s3(reach: &Reach, root: &str, glob: &Glob, refuses_tables: bool) -> Result
         files.push(reach.file(root)?);
     }
     if refuses_tables {
-        reach.io.wait(logged::check_above(place, &store, bucket, &prefix))??;
+        reach.io.wait(logged::check_above(place, &store, (bucket, &prefix), &files))??;
     }
     match files.is_empty() {
         true => Err(Code::UndefinedFile.error(format!("there are no files in {}", place.address))),

@@ -2,11 +2,16 @@
 //! those from the rest. So no file below such a table is read as a plain one.
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 use berth_objects::place::{Place, unreadable};
 use berth_types::{Code, Result};
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::ObjectStore;
+use object_store::path::Path as Key;
+use regex::Regex;
+
+use crate::file::File;
 
 /// Each with the folder that has its log, and how the names of some files in there end.
 /// Iceberg's manifests count too, since any number of them may be listed before its metadata.
@@ -17,6 +22,10 @@ const FORMATS: [(&str, &str, &[&str]); 3] = [
 ];
 /// A `metadata` folder with none of Iceberg's files among so many is somebody else's.
 const NAMES_LOOKED_AT_MAX: usize = 10_000;
+
+/// The writers of such tables give each file a UUID.
+static UUID: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new("[0-9a-f]{8}(-[0-9a-f]{4}){3}-").expect("a valid pattern"));
 
 fn refuse(format: &str, folder: impl std::fmt::Display) -> Result<()> {
     let advice = match format {
@@ -33,7 +42,7 @@ pub fn check_folder(folder: &Path) -> Result<()> {
     for (format, log, endings) in FORMATS {
         let log = folder.join(log);
         let listed = log.read_dir().and_then(|entries| entries.take(NAMES_LOOKED_AT_MAX).collect());
-        let entries = if_permitted(listed.map_err(|cause| unreadable(&log.to_string_lossy(), cause)))?;
+        let entries = if_present(listed.map_err(|cause| unreadable(&log.to_string_lossy(), cause)))?;
         if entries.iter().any(|entry| ends_in_any(&entry.file_name().to_string_lossy(), endings)) {
             return refuse(format, folder.display());
         }
@@ -55,32 +64,49 @@ pub fn check_keys<'a>(bucket: &str, keys: impl Iterator<Item = &'a str>) -> Resu
     Ok(())
 }
 
-/// Fails if `key` lies in such a table. What may not be listed cannot be told, and S3's users often may list only their prefix.
+/// Fails if `key`, where the `files` are, lies in such a table.
+///
+/// S3's users often may list only their prefix. That is enough, unless the files' names point to a table above it.
 pub async fn check_above(
     place: &Place,
     store: &dyn ObjectStore,
-    bucket: &str,
-    key: &object_store::path::Path,
+    (bucket, key): (&str, &Key),
+    files: &[File],
 ) -> Result<()> {
     let mut listings = Vec::new();
     for depth in 0..key.parts().count() {
         for (_, log, _) in FORMATS {
-            let folder = object_store::path::Path::from_iter(key.parts().take(depth).chain([log.into()]));
-            listings.push(store.list(Some(&folder)).take(NAMES_LOOKED_AT_MAX).try_collect::<Vec<_>>());
+            let folder = Key::from_iter(key.parts().take(depth).chain([log.into()]));
+            let listing = store.list(Some(&folder)).take(NAMES_LOOKED_AT_MAX).try_collect::<Vec<_>>();
+            listings.push(async move { (depth, folder, listing.await) });
         }
     }
-    for listed in future::join_all(listings).await {
-        let objects = if_permitted(listed.map_err(|error| place.failure(&place.address, error)))?;
-        check_keys(bucket, objects.iter().map(|object| object.location.as_ref()))?;
+    for (depth, folder, listed) in future::join_all(listings).await {
+        let is_suspect =
+            || files.iter().any(|file| depth_of_table(&file.address).is_some_and(|it| it <= depth));
+        match listed.map_err(|error| place.failure(&format!("s3://{bucket}/{folder}"), error)) {
+            Err(error) if error.code == Code::Forbidden && !is_suspect() => {}
+            listed => check_keys(bucket, if_present(listed)?.iter().map(|object| object.location.as_ref()))?,
+        }
     }
     Ok(())
 }
 
-/// Empty if the folder is not there, or may not be listed. After any other failure, nobody knows what it has.
-pub fn if_permitted<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
+/// How many folders below its bucket the log of a file's table would be. None if no table's writer has named it.
+fn depth_of_table(address: &str) -> Option<usize> {
+    let mut names = address.strip_prefix("s3://")?.rsplit('/');
+    let name = names.next().filter(|name| UUID.is_match(name))?;
+    let mut folders = names.skip_while(|folder| folder.contains('=')).peekable();
+    // Iceberg's, which names no file as Spark and Delta Lake do.
+    folders.next_if(|folder| *folder == "data" && !name.starts_with("part-"));
+    folders.count().checked_sub(1)
+}
+
+/// Of a log. Empty if it is not there. After any other failure, nobody knows what it has.
+pub fn if_present<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
     match listed {
-        Err(error) if matches!(error.code, Code::UndefinedFile | Code::Forbidden) => Ok(Vec::new()),
-        listed => listed,
+        Err(error) if error.code == Code::UndefinedFile => Ok(Vec::new()),
+        listed => listed.map_err(|error| error.at("a log may say that some of the files do not count")),
     }
 }
 

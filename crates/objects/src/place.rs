@@ -116,6 +116,12 @@ impl Place {
         Ok(Place { address: address.to_owned(), options: options.unwrap_or_default(), bounds: Bounds::None })
     }
 
+    /// Another address, for a check of the cluster's own. No role's grants bound it, so none must see what it has.
+    pub fn for_own_check(&self, address: String) -> Place {
+        let bounds = if self.is_bounded() { Bounds::AnyPlace } else { Bounds::None };
+        Place { address, options: self.options.clone(), bounds }
+    }
+
     pub fn is_remote(&self) -> bool {
         split(&self.address).is_some()
     }
@@ -171,17 +177,20 @@ impl Place {
         })
     }
 
+    /// Its bucket, by a client that tries each request once, and sends these `headers` with each.
+    pub fn without_retries(&self, headers: HeaderMap) -> Result<AmazonS3, AnyError> {
+        let (bucket, _) = split(&self.address).ok_or("it is not in S3")?;
+        let builder = s3::without_retries(bucket, &self.options, headers)?;
+        let builder = builder.with_credentials(self.bucket(bucket)?.credentials().clone());
+        Ok(builder.with_disable_bulk_delete(true).build()?)
+    }
+
     /// One try to delete an object of its bucket, if that still has the `tag`. The library sets no condition on a
     /// delete, so this takes a client that sets it on every request.
     pub async fn delete_if_unchanged(&self, key: &Key, tag: &str) -> Result<(), AnyError> {
-        let (bucket, _) = split(&self.address).ok_or("it is not in S3")?;
         let mut headers = HeaderMap::new();
         headers.insert("if-match", tag.parse()?);
-        let store = s3::without_retries(bucket, &self.options, headers)?
-            .with_credentials(self.bucket(bucket)?.credentials().clone())
-            .with_disable_bulk_delete(true)
-            .build()?;
-        Ok(store.delete(key).await?)
+        Ok(self.without_retries(headers)?.delete(key).await?)
     }
 
     fn unusable(&self, address: &str, cause: &dyn std::fmt::Display) -> Error {

@@ -73,6 +73,8 @@ pub struct Export {
     has_made_folder: bool,
     /// Whether some parts may have got their names.
     is_naming: bool,
+    /// Whether a write of the marker may still be on its way.
+    is_marker_in_doubt: bool,
 }
 
 /// Of what a [`Writer`] gives.
@@ -106,7 +108,8 @@ impl Export {
         let Place { address, .. } = &site.destination.place;
         let has_made_folder = !site.destination.place.is_remote()
             && !mounts::apart(tokio::fs::try_exists(address)).await.map_err(|it| unreadable(address, it))?;
-        let mut export = Export { site: Some(site), has_made_folder, is_naming: false };
+        let mut export =
+            Export { site: Some(site), has_made_folder, is_naming: false, is_marker_in_doubt: false };
         if let Err(error) = export.claim().await {
             export.clear_away().await;
             return Err(error);
@@ -114,17 +117,18 @@ impl Export {
         Ok(export)
     }
 
-    async fn claim(&self) -> Result<()> {
-        let site = self.site();
+    async fn claim(&mut self) -> Result<()> {
+        let site = self.site().clone();
         // Before the claim, so that it goes with the claim if the folder is removed.
         site.store
             .put(&site.staging.clone().join(BEGUN), "".into())
             .await
             .map_err(|error| site.failure(error))?;
         if !site.is_one_file() {
-            site.put_marker().await?;
+            site.put_marker(&mut self.is_marker_in_doubt).await?;
             // Another may have come and finished since the first look.
             site.check_empty(true).await?;
+            site.check_is_listed().await?;
         }
         Ok(())
     }
@@ -182,13 +186,16 @@ impl Export {
         }
         site.sweep(false).await;
         self.site = None;
+        if self.is_marker_in_doubt {
+            tokio::spawn(site.clone().remove_late_markers());
+        }
         tokio::spawn(site.sweep_later(false));
         Ok(receipts.iter().map(|receipt| receipt.rows).sum())
     }
 
     fn remove(&mut self) -> Option<tokio::task::JoinHandle<()>> {
         let site = self.site.take()?;
-        let Export { is_naming, has_made_folder, .. } = *self;
+        let Export { is_naming, has_made_folder, is_marker_in_doubt, .. } = *self;
         Some(tokio::spawn(async move {
             // A rename that was given up may yet happen, so then the marker stays.
             let removes_marker = !is_naming && !site.is_one_file();
@@ -196,9 +203,12 @@ impl Export {
                 _ = site.remove_own_marker().await;
             }
             site.sweep(has_made_folder).await;
+            if removes_marker && is_marker_in_doubt {
+                tokio::spawn(site.clone().remove_late_markers());
+            }
             tokio::spawn(async move {
                 site.clone().sweep_later(has_made_folder).await;
-                // A cancel does not stop a write of the marker that has begun.
+                // In case the first try has failed.
                 if removes_marker {
                     _ = site.remove_own_marker().await;
                 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::{HeaderMap, ObjectStore, ObjectStoreExt, PutMode};
 
 use super::{BEGUN, Destination, STAGED, SWEPT_AGAIN_AFTER};
 use crate::UNFINISHED;
@@ -20,6 +20,9 @@ use crate::UNFINISHED;
 /// After the id, a footer has only a few bytes for each column.
 const ID_WITHIN_LAST_BYTES: u64 = 64 << 10;
 const RENAMED_AT_ONCE: usize = 32;
+/// S3 refuses a request whose signature is older.
+const REQUEST_AGE_MAX: Duration = Duration::from_secs(15 * 60);
+const LATE_MARKER_SOUGHT_EVERY: Duration = Duration::from_secs(5);
 
 /// A destination, as one node reaches it.
 #[derive(Clone)]
@@ -74,11 +77,37 @@ impl Site {
         self.target.clone().join(UNFINISHED)
     }
 
-    pub async fn put_marker(&self) -> Result<()> {
+    /// It sets `may_come_late` unless its only try is known to have ended.
+    pub async fn put_marker(&self, may_come_late: &mut bool) -> Result<()> {
         let id = &self.destination.staging;
         let text = format!("This export is running, or has failed. Its files are not all here.\n{id}\n");
-        let put = self.store.put_opts(&self.marker(), text.into(), PutMode::Create.into()).await;
-        self.check_created(&self.marker(), put.map(drop)).await
+        let (marker, place) = (self.marker(), &self.destination.place);
+        let put = async |store: &dyn ObjectStore| {
+            store.put_opts(&marker, text.clone().into(), PutMode::Create.into()).await.map(drop)
+        };
+        *may_come_late = true;
+        let mut outcome = match place.is_remote() {
+            true => put(&place.without_retries(HeaderMap::new()).map_err(Error::internal)?).await,
+            false => put(&*self.store).await,
+        };
+        *may_come_late =
+            place.is_remote() && outcome.as_ref().is_err_and(|it| Failure::of(it) == Failure::Unreachable);
+        if *may_come_late && self.is_own(&marker).await.unwrap_or(false) {
+            // Only its reply was lost.
+            (outcome, *may_come_late) = (Ok(()), false);
+        } else if *may_come_late {
+            outcome = whole_reply(|| put(&*self.store)).await;
+        }
+        self.check_created(&marker, outcome).await
+    }
+
+    /// No condition stops a late write once the marker has gone, and it would spoil this export or the next.
+    pub async fn remove_late_markers(self) {
+        let end = tokio::time::Instant::now() + REQUEST_AGE_MAX;
+        while tokio::time::Instant::now() < end {
+            tokio::time::sleep(LATE_MARKER_SOUGHT_EVERY).await;
+            _ = self.remove_own_marker().await;
+        }
     }
 
     /// Fails if the folder was removed since the export began.
@@ -219,6 +248,19 @@ impl Site {
             false => self.has_file(counts).await?,
         };
         if has_other { Err(self.taken()) } else { Ok(()) }
+    }
+
+    /// Of a folder in S3 that has its marker. Some stores list nothing below an object's name, and readers take that object.
+    pub async fn check_is_listed(&self) -> Result<()> {
+        if !self.destination.place.is_remote() || self.has_object(|name| name == UNFINISHED).await? {
+            return Ok(());
+        }
+        // No sweep would find it.
+        _ = self.store.delete(&self.staging.clone().join(BEGUN)).await;
+        Err(Code::DuplicateFile.error(format!(
+            "{} or a folder above it is a file, which would hide the export: remove it, or choose another place",
+            self.destination.place.address
+        )))
     }
 
     async fn has_object(&self, counts: impl Fn(&str) -> bool) -> Result<bool> {
