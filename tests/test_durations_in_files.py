@@ -7,10 +7,13 @@ from urllib.parse import quote
 
 import pandas as pd
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from cluster import ask, berth
 from lakes import failure, parquet, text
+from test_parquet_bounds import edit_footer
 
 WAYS = [(way, format) for way in ("berth load", "COPY", "query") for format in ("csv", "json", "parquet")]
 SPANS = [timedelta(hours=hours, microseconds=us) for hours in (-50, -2, 0, 36) for us in (0, 1500)]
@@ -76,6 +79,8 @@ def test_one_with_two_readings_is_refused_until_an_option_settles_it(load):
     assert "-1 22:00:00 may be negative as a whole" in load(["-1 22:00:00"])
     assert "(1:30:00) is no duration" in load(["(1:30:00)"])
     assert "3:45 may begin with hours or with minutes" in load(["3:45"])
+    assert "1-02 may be days and hours, or years and months" in load(["1-02"])
+    assert load(["1-02"], "days") == [timedelta(hours=26)]
     assert load(["3:45", "1.5"], "minutes") == [timedelta(seconds=225), timedelta(seconds=90)]
 
 
@@ -84,6 +89,44 @@ def test_a_number_of_json_has_no_unit_of_its_own(db, tmp_path):
     query = f"SELECT * FROM read_json('{tmp_path}', types => 'took interval'"
     assert "90000 has no unit: give DURATION_UNIT" in failure(db, query + ")")
     assert ask(db, query + ", duration_unit => 'milliseconds')") == [(timedelta(seconds=90),)]
+
+
+@pytest.mark.parametrize("kind", ["BIGINT", "NUMERIC", "BIGINT[]"])
+def test_parquets_durations_become_numbers_only_of_a_named_unit(cluster, db, tmp_path, kind):
+    for unit, count in ("s", 90), ("ms", 90_000):
+        took = pa.array([count], pa.duration(unit))
+        parquet(tmp_path / f"{unit}.parquet", {"took": pa.ListArray.from_arrays([0, 1], took) if "[" in kind else took})
+    db.execute(f"DROP TABLE IF EXISTS t; CREATE TABLE t (took {kind}) WITH (buckets = 1)")
+    load = lambda *flags: berth("load", "--url", cluster.url, "--table", "t", *flags, tmp_path, check=False).stderr
+    assert "a number has no unit: give --duration-unit" in load()
+    assert "a number has no unit: give DURATION_UNIT" in failure(db, f"COPY t FROM '{tmp_path}' (FORMAT parquet)")
+    assert "in Minutes" in load("--duration-unit", "minutes")
+    assert load("--duration-unit", "seconds") == ""
+    db.execute(f"COPY t FROM '{tmp_path}' (FORMAT parquet, DURATION_UNIT seconds)")
+    assert ask(db, "TABLE t") == [([90] if "[" in kind else 90,)] * 4
+
+
+def test_a_stream_of_arrow_makes_no_number_of_a_duration(db):
+    rows, stream = pa.table({"took": pa.array([90], pa.duration("ms"))}), pa.BufferOutputStream()
+    with pa.ipc.new_stream(stream, rows.schema) as writer:
+        writer.write(rows)
+    db.execute("CREATE TEMP TABLE own (took BIGINT)")
+    with pytest.raises(psycopg.DataError), db.cursor().copy("COPY own FROM STDIN (FORMAT arrow)") as copy:
+        copy.write(stream.getvalue().to_pybytes())
+
+
+@pytest.mark.parametrize("unit", ["ns", "us", "s"])
+def test_fastparquets_times_of_day_are_durations(db, tmp_path, unit):
+    times = pa.array([span // timedelta(microseconds=1) for span in SPANS]).cast(pa.time64("us"))
+    pandas = {"columns": [{"name": "took", "numpy_type": f"timedelta64[{unit}]"}], "index_columns": []}
+    with pq.ParquetWriter(path := tmp_path / "a.parquet", pa.schema({"took": times.type}), store_schema=False) as file:
+        file.write(pa.table({"took": times}))
+        file.add_key_value_metadata({"pandas": json.dumps(pandas)})
+    query = f"SELECT took FROM read_parquet('{edit_footer(path, 'fastparquet-python')}') ORDER BY 1"
+    if unit == "s":
+        assert "has lost the unit" in failure(db, query)
+    else:
+        assert ask(db, query) == [(span,) for span in SPANS]
 
 
 @pytest.mark.parametrize("values", [[90], [1.5], [b"1.12:00:00"]], ids=str)

@@ -60,8 +60,12 @@ STORED = {
         ["0.00", "0.03", "1.25", "2.50"],
     ),
     "a span of hours": (None, {"1.csv": b"a\n2024-01-01 10:00-11:00\n"}, ["2024-01-01 10:00-11:00"]),
-    "a duration as its count": ("a BIGINT", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
-    "a duration as a numeric": ("a NUMERIC", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
+    "money": (None, {"1.csv": b"a\n0.10\n19.90\n", "2.jsonl": b'{"a": 1e-3}\n'}, ["0.001", "0.10", "19.90"]),
+    "later doubles": (
+        None,
+        {"1.csv": b"a\n0.5\n", "2.parquet": parquet(a=[0.1 + 0.2])},
+        ["0.30000000000000004", "0.5"],
+    ),
     "floats as decimals": (
         "a DECIMAL(30, 10)",
         {"1.parquet": parquet(a=[98765432101.0]), "2.parquet": parquet(a=pa.array([0.1], pa.float32()))},
@@ -134,6 +138,9 @@ REFUSED = {
         "2.jsonl: line 1, column a",
     ),
     "a later postal code": (None, {"1.csv": b"a\r\n45\r\n", "2.csv": b"a\r\n1\r\n0123\r\n"}, "2.csv: line 3, column a"),
+    "a later code among fractions": (None, {"1.csv": b"a\n4.5\n", "2.csv": b"a\n0123\n"}, "2.csv: line 2, column a"),
+    "a duration as its count": ("a BIGINT", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, "column a"),
+    "a duration as a numeric": ("a NUMERIC", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, "column a"),
     "a later, wider float": (
         None,
         {"1.parquet": parquet(a=pa.array([1], pa.float32())), "2.parquet": parquet(a=[0.1234567890123])},

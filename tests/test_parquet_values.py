@@ -110,13 +110,6 @@ def test_the_last_nanosecond_of_a_day_before_1970_stays_in_that_day(cluster, db,
         assert ask(db, f"SELECT * FROM {source} WHERE at < '1970-01-01'") == [(end, [end])]
 
 
-def test_lists_of_durations_in_two_units_are_not_one_column(db, tmp_path):
-    for name, unit in ("a1", "ms"), ("a2", "ms"), ("b", "s"):
-        parquet(tmp_path / f"{name}.parquet", {"laps": pa.array([[5]], pa.list_(pa.duration(unit)))})
-    assert ask(db, f"SELECT * FROM read_parquet('{tmp_path}/a*')") == [([5],)] * 2
-    assert "in another unit" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")
-
-
 def test_a_duration_keeps_its_unit_in_a_dictionary_and_inside_json(db, tmp_path):
     for unit, count in ("s", 90), ("ms", 90_000), ("ns", 90 * 10**9):
         took = pa.array([count], pa.duration(unit))
@@ -124,15 +117,17 @@ def test_a_duration_keeps_its_unit_in_a_dictionary_and_inside_json(db, tmp_path)
             "coded": took.dictionary_encode(),
             "fields": pa.StructArray.from_arrays([pa.array([1]), took], ["n", "d"]),
             "keyed": pa.MapArray.from_arrays([0, 1], ["k"], took),
+            "list": pa.ListArray.from_arrays([0, 1], took),
+            "coded_list": pa.ListArray.from_arrays([0, 1], took.dictionary_encode()),
             "lists": pa.LargeListArray.from_arrays([0, 1], pa.ListArray.from_arrays([0, 1], took)),
         }
         parquet(tmp_path / f"{unit}.parquet", columns)
-    meant = (datetime.timedelta(seconds=90), {"n": 1, "d": "00:01:30"}, {"k": "00:01:30"}, [["00:01:30"]])
+    meant = (datetime.timedelta(seconds=90), {"n": 1, "d": "00:01:30"}, {"k": "00:01:30"})
+    meant += (["00:01:30"], ["00:01:30"], [["00:01:30"]])
     assert ask(db, f"SELECT * FROM read_parquet('{tmp_path}')") == [meant] * 3
 
 
-def test_lists_in_two_units_are_refused_however_they_are_laid_out(db, tmp_path):
-    coded = pa.ListArray.from_arrays([0, 1], pa.array([5], pa.duration("s")).dictionary_encode())
-    for name, laps in enumerate([coded, pa.array([[5]]), pa.array([[5]], pa.list_(pa.duration("ms")))]):
+def test_a_list_of_durations_and_one_of_numbers_are_not_one_column(db, tmp_path):
+    for name, laps in enumerate([pa.array([[5]]), pa.array([[5]], pa.list_(pa.duration("ms")))]):
         parquet(tmp_path / f"{name}.parquet", {"laps": laps})
-    assert "in another unit" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")
+    assert "choose one with TYPES" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, anyhow};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_sql::values::column_for;
 use berth_types::{Code, Column, Error, FileFormat, NUMERIC, Result, Textual};
 
@@ -47,8 +47,6 @@ enum Seen {
     Nulls,
     Text(Kind),
     Typed(DataType),
-    /// A list of durations, whose items are read as counts of this unit.
-    Counts(TimeUnit, DataType),
 }
 
 /// `declared` are the columns whose types the statement gives.
@@ -139,11 +137,7 @@ fn look_at(
                 it.column_type()
                     .or_else(|error| declared.closest(it.field.name()).map(|_| DataType::Null).ok_or(error))?
             };
-            let seen = match footer.unit_of_counts(it.position) {
-                Some(unit) => Seen::Counts(unit, kind),
-                None if kind.is_null() => Seen::Nulls,
-                None => Seen::Typed(kind),
-            };
+            let seen = if kind.is_null() { Seen::Nulls } else { Seen::Typed(kind) };
             Ok((it.field.name().clone(), seen))
         };
         let columns =
@@ -210,17 +204,10 @@ impl<'a> Types<'a> {
 }
 
 fn widest(name: &str, types: &[Types]) -> Result<Seen> {
-    let mut first_unit = None;
     types.iter().flat_map(|it| &it.0).try_fold(Seen::Nulls, |known, (seen, file)| {
-        if let Seen::Counts(unit, _) = seen
-            && *first_unit.get_or_insert(unit) != unit
-        {
-            let why = anyhow!("column {name} counts durations in another unit than in earlier files: read them apart");
-            return Err(mismatch(file, why));
-        }
         Ok(match (&known, seen) {
             (Seen::Text(one), Seen::Text(other)) => Seen::Text(one.with(*other)),
-            (Seen::Typed(one) | Seen::Counts(_, one), Seen::Typed(other) | Seen::Counts(_, other)) => Seen::Typed(wider(one, other).ok_or_else(|| {
+            (Seen::Typed(one), Seen::Typed(other)) => Seen::Typed(wider(one, other).ok_or_else(|| {
                 let (one, other) = (sql_name(one), sql_name(other));
                 let why = anyhow!(
                     "column {name} is of type {other}, and of type {one} in earlier files: choose one with TYPES"
@@ -256,7 +243,7 @@ fn columns_of(
         let kind = match widest(name, types)? {
             Seen::Nulls => DataType::Null,
             Seen::Text(kind) => kind.data_type(),
-            Seen::Typed(kind) | Seen::Counts(_, kind) => kind,
+            Seen::Typed(kind) => kind,
         };
         let column = column_for(name, &kind).with_context(|| format!("no column can hold {name}"));
         let column = column.map_err(undefined)?;

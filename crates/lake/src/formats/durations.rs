@@ -5,6 +5,7 @@
 
 use std::sync::LazyLock;
 
+use arrow::datatypes::TimeUnit;
 use berth_sql::literals::{Interval, Qualifier, Unit, excerpt, interval};
 use regex::{Match, Regex};
 
@@ -20,6 +21,31 @@ pub enum DurationUnit {
     Milliseconds,
     Microseconds,
     Nanoseconds,
+}
+
+impl DurationUnit {
+    pub fn nanoseconds(self) -> i64 {
+        match self {
+            DurationUnit::Days => 24 * DurationUnit::Hours.nanoseconds(),
+            DurationUnit::Hours => 60 * DurationUnit::Minutes.nanoseconds(),
+            DurationUnit::Minutes => 60 * DurationUnit::Seconds.nanoseconds(),
+            DurationUnit::Seconds => 1_000_000_000,
+            DurationUnit::Milliseconds => 1_000_000,
+            DurationUnit::Microseconds => 1_000,
+            DurationUnit::Nanoseconds => 1,
+        }
+    }
+}
+
+impl From<TimeUnit> for DurationUnit {
+    fn from(unit: TimeUnit) -> DurationUnit {
+        match unit {
+            TimeUnit::Second => DurationUnit::Seconds,
+            TimeUnit::Millisecond => DurationUnit::Milliseconds,
+            TimeUnit::Microsecond => DurationUnit::Microseconds,
+            TimeUnit::Nanosecond => DurationUnit::Nanoseconds,
+        }
+    }
 }
 
 /// An amount with its unit, a clock, or SQL's years and months.
@@ -145,6 +171,15 @@ fn in_words(parts: &[Part], at: usize, bare: Option<DurationUnit>, text: &str) -
             _ => return doubt("may begin with hours or with minutes: give --duration-unit hours or minutes"),
         },
         Form::Clock if after.is_none() => digits.replace(',', "."),
+        // SQL's, or Slurm's days and hours, which have no sign.
+        Form::YearsAndMonths if is_alone && parts[at].sign.is_empty() && !is_zero(digits) => match bare {
+            Some(DurationUnit::Days) => digits.replace('-', " days ") + " hours",
+            _ => {
+                return doubt(
+                    "may be days and hours, or years and months: give --duration-unit days, or write it with a sign",
+                );
+            }
+        },
         Form::YearsAndMonths if at == 0 => (*digits).into(),
         Form::WithUnit("ns" | "nanosecond" | "nanoseconds") => in_microseconds(digits),
         Form::WithUnit("µs" | "μs") => format!("{digits} us"),
@@ -270,6 +305,7 @@ mod tests {
             ("negative as a whole", "-1 22:00:00|-1 22:00:00.000001|-1 day 2 hours|-1h 30m|-1 year 3 days"),
             ("minutes or months", "1M|1y 2m|1y2m3d|2m 3d"),
             ("timecode", "10:02:03:04"),
+            ("days and hours, or years and months", "1-02|1-2|0-11"),
             (
                 "no duration in a form",
                 "(1:30:00)|1,5 hours|1,000 days|1 h 30|1'30\"|1-2 days|10:00-11:00|1h-2h|<1 day",
@@ -298,6 +334,8 @@ mod tests {
         use DurationUnit::*;
         for (text, unit, meant) in [
             ("1.5", Days, "P1DT12H"),
+            ("1-02", Days, "P1DT2H"),
+            ("+1-02", Days, "P1Y2M"),
             ("-12:30", Hours, "PT-12H-30M"),
             ("-90:30", Minutes, "PT-90M-30S"),
             ("-1500", Milliseconds, "PT-1.5S"),

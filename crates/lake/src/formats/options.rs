@@ -25,7 +25,7 @@ pub struct Options {
     /// The order in dates such as 03/04/2024 [default: the one that the column's other dates show]
     #[arg(long, value_name = "ORDER")]
     pub dates: Option<DateOrder>,
-    /// Of the first number in durations such as 90 or 12:30 [default: fail]
+    /// Of the first number in durations such as 90 or 12:30, and of those that go into a column of numbers [default: fail]
     #[arg(long, value_name = "UNIT")]
     pub duration_unit: Option<DurationUnit>,
     /// Whether the first line names the columns [default: if most of its fields are columns of the table]

@@ -193,8 +193,6 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
             shift(in_microseconds(values, to)?, zone, Zone::instant)
         }
         (Timestamp(..) | Date32 | Date64, Timestamp(..)) => in_microseconds(values, to),
-        // In its own unit, as Parquet has it.
-        (Duration(_), _) if to.is_numeric() => to_type(&strictly(&Int64)?, kind, zone),
         (Timestamp(..) | Date64, Date32) => cast_exactly(values, &to),
         // Through its digits, none of which may be dropped.
         (Decimal128(_, places), Decimal128(_, fewer)) if kind == PLAIN_NUMERIC && fewer < places => {

@@ -13,7 +13,7 @@ use berth_sql::values::{column_for, foreign, items_of};
 use berth_types::{Textual, UTC};
 use chrono::NaiveDate;
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
-use postgres_types::Type;
+use postgres_types::{Kind, Type};
 
 use super::annotations::unread_type;
 use super::calendar::LegacyCalendar;
@@ -21,6 +21,7 @@ use super::footer::{self, Footer};
 use super::nested::{self, map_leaves};
 use crate::formats::BadRow;
 use crate::formats::doubt::Doubt;
+use crate::formats::durations::DurationUnit;
 use crate::formats::names::Names;
 use crate::formats::options::Options;
 use crate::formats::spelling::{Class, Speller};
@@ -48,6 +49,10 @@ enum Step {
     Instants,
     Interval,
     SoManyMonths,
+    /// Microseconds that the file calls something else.
+    Durations,
+    /// From durations in the first unit to numbers of the second.
+    Counts(DurationUnit, DurationUnit),
     /// From pandas' periods of so many months, counted from 1970, to their first days.
     Months(i64),
     /// Text for a column of dates or durations. The second has been shown the file's values.
@@ -121,22 +126,35 @@ impl Conversion {
         };
         let is_for_instants =
             target.is_some_and(|it| [Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY].contains(it));
+        let is_for_numbers = target.is_some_and(|it| match it.kind() {
+            Kind::Array(item) => Class::of(item).is_number(),
+            _ => Class::of(it).is_number(),
+        });
+        let is_duration = is_unmarked_duration(footer, position)?;
+        let unit = match item {
+            DataType::Duration(unit) => Some(DurationUnit::from(*unit)),
+            _ => is_duration.then_some(DurationUnit::Microseconds),
+        };
         let (step, sent) = match kind {
+            _ if let Some(own) = unit.filter(|_| is_for_numbers) => {
+                let wanted = options.duration_unit.context(
+                    "it has durations, and a number has no unit: give --duration-unit, or load it as an INTERVAL",
+                )?;
+                (Step::Counts(own, wanted), with_item(DataType::Int64))
+            }
+            _ if is_duration => (Step::Durations, DataType::Duration(TimeUnit::Microsecond)),
             _ if footer::is_interval(declared) => {
                 (Step::Interval, DataType::Interval(IntervalUnit::MonthDayNano))
             }
-            // A column of numbers takes their counts.
-            _ if let Some(frequency) = period(footer, position).filter(|_| class != Some(Class::Whole)) => {
-                match frequency.as_str() {
-                    "D" => (Step::Cast, DataType::Date32),
-                    "M" => (Step::Months(1), DataType::Date32),
-                    "Q-DEC" => (Step::Months(3), DataType::Date32),
-                    "Y-DEC" | "A-DEC" => (Step::Months(12), DataType::Date32),
-                    _ => bail!(
-                        "pandas' periods of {frequency} are not read: write it after .dt.to_timestamp(), or give --ignore"
-                    ),
-                }
-            }
+            _ if let Some(frequency) = period(footer, position) => match frequency.as_str() {
+                "D" => (Step::Cast, DataType::Date32),
+                "M" => (Step::Months(1), DataType::Date32),
+                "Q-DEC" => (Step::Months(3), DataType::Date32),
+                "Y-DEC" | "A-DEC" => (Step::Months(12), DataType::Date32),
+                _ => bail!(
+                    "pandas' periods of {frequency} are not read: write it after .dt.to_timestamp(), or give --ignore"
+                ),
+            },
             DataType::List(item) if item.data_type().is_null() && !is_for_json => {
                 (Step::Untyped, DataType::new_list(DataType::Utf8, true))
             }
@@ -165,13 +183,8 @@ impl Conversion {
             {
                 (Step::Cast, with_item(DataType::Utf8))
             }
-            DataType::Int32 | DataType::Int64
-                if !class.is_some_and(Class::is_number) && is_sparks_interval(footer, position) =>
-            {
-                match kind {
-                    DataType::Int32 => (Step::SoManyMonths, DataType::Interval(IntervalUnit::MonthDayNano)),
-                    _ => (Step::Cast, DataType::Duration(TimeUnit::Microsecond)),
-                }
+            DataType::Int32 if !is_for_numbers && is_sparks_interval(footer, position) => {
+                (Step::SoManyMonths, DataType::Interval(IntervalUnit::MonthDayNano))
             }
             DataType::FixedSizeBinary(_) if !is_held || target == Some(&Type::BYTEA) => {
                 (Step::Cast, DataType::Binary)
@@ -277,6 +290,12 @@ impl Conversion {
                 let intervals = values.as_fixed_size_binary().iter().map(|bytes| bytes.map(interval));
                 Arc::new(IntervalMonthDayNanoArray::from_iter(intervals))
             }
+            Step::Durations => cast(&cast(values, &DataType::Int64)?, self.field.data_type())?,
+            Step::Counts(own, wanted) => map_leaves(values, &mut |durations| {
+                let counts = cast(durations, &DataType::Int64)?;
+                let counts = counts.as_primitive::<Int64Type>();
+                Ok(Arc::new(counts.try_unary::<_, Int64Type, _>(|count| recounted(count, *own, *wanted))?))
+            })?,
             Step::SoManyMonths => {
                 let months = values.as_primitive::<Int32Type>();
                 Arc::new(
@@ -330,6 +349,37 @@ fn period(footer: &Footer, position: usize) -> Option<String> {
 /// Spark writes one as a count of months or of microseconds, and says so only in its own schema.
 fn is_sparks_interval(footer: &Footer, position: usize) -> bool {
     footer.sparks_type(position, "\"interval ").as_str().is_some_and(|kind| kind.starts_with("interval "))
+}
+
+/// Whether the column has microseconds under another type. fastparquet calls them times of day, and writes no others.
+fn is_unmarked_duration(footer: &Footer, position: usize) -> Result<bool> {
+    let field = footer.reader.schema().field(position);
+    let writer = footer.reader.metadata().file_metadata().created_by().unwrap_or_default();
+    match field.data_type() {
+        DataType::Int64 => Ok(is_sparks_interval(footer, position)),
+        DataType::Time64(_) if writer.starts_with("fastparquet") => {
+            let pandas: serde_json::Value =
+                footer.value("pandas").and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
+            let mut columns = pandas["columns"].as_array().into_iter().flatten();
+            let column = columns.find(|it| it["name"] == **field.name());
+            // Depending on its release, it leaves the other units as they are.
+            match column.and_then(|it| it["numpy_type"].as_str()) {
+                Some("timedelta64[ns]" | "timedelta64[us]") => Ok(true),
+                _ => bail!(
+                    "fastparquet has lost the unit of its durations: write them as timedelta64[us], or give --ignore"
+                ),
+            }
+        }
+        _ => Ok(false),
+    }
+}
+
+fn recounted(count: i64, own: DurationUnit, wanted: DurationUnit) -> Result<i64> {
+    let (length, unit) =
+        (i128::from(count) * i128::from(own.nanoseconds()), i128::from(wanted.nanoseconds()));
+    let whole = i64::try_from(length / unit).ok().filter(|_| length % unit == 0);
+    let misfit = || format!("no BIGINT holds {count} {own:?} in {wanted:?}: give another --duration-unit");
+    whole.with_context(misfit).map_err(BadRow::of)
 }
 
 /// Of the month that is so many after January 1970.

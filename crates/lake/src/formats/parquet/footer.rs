@@ -49,13 +49,10 @@ impl Footer {
                     .then(|| DataType::Timestamp(TimeUnit::Microsecond, is_instant.then(|| UTC.into())))
             });
         }
-        // Only the writer's schema has the unit of a duration. No column holds a list of them, so that has their counts.
+        // Only the writer's schema has the unit of a duration.
         for (field, written) in fields.iter_mut().zip(written.iter().flat_map(|schema| schema.fields())) {
             let mut written = plain_parts(written.data_type()).into_iter();
-            if !is_plain_list(field.data_type()) {
-                *field =
-                    retyped(field, &mut |_| written.next().filter(|it| matches!(it, DataType::Duration(_))));
-            }
+            *field = retyped(field, &mut |_| written.next().filter(|it| matches!(it, DataType::Duration(_))));
         }
         if fields[..] != reader.schema().fields()[..] {
             let options = options.with_schema(Arc::new(Schema::new(fields)));
@@ -76,15 +73,6 @@ impl Footer {
         let schema = Schema::new(Vec::from_iter(self.reader.schema().fields().iter().map(field)));
         let options = ArrowReaderOptions::new().with_schema(schema.into());
         Ok(ArrowReaderMetadata::try_new(self.reader.metadata().clone(), options)?)
-    }
-
-    /// If the column is a list of durations, which is read as one of counts.
-    pub fn unit_of_counts(&self, position: usize) -> Option<TimeUnit> {
-        let is_list = is_plain_list(self.reader.schema().field(position).data_type());
-        match plain_parts(self.written.as_ref()?.fields().get(position)?.data_type())[..] {
-            [DataType::Duration(unit)] if is_list => Some(unit),
-            _ => None,
-        }
     }
 
     /// That of a column in Spark's own schema, which is parsed only if it has the `word`.
@@ -142,10 +130,6 @@ fn with_bare_types(metadata: ParquetMetaData) -> ParquetMetaData {
         file.column_orders().cloned(),
     );
     ParquetMetaData::new(file, metadata.row_groups().to_vec())
-}
-
-fn is_plain_list(kind: &DataType) -> bool {
-    matches!(kind, DataType::List(item) if !item.data_type().is_nested())
 }
 
 /// One for each of Parquet's leaves, however Arrow lays them out.

@@ -1,0 +1,17 @@
+# Durations lost their units, and money its cents
+
+**Found by** reproductions from outside, two of them of limits that the manual stated.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 90 seconds were 90 from one file and 90,000 from another, in one `BIGINT` column or array | A duration was stored as its count, in the file's unit | `--duration-unit` names the unit, or the load is refused. So is a stream of Arrow, and pandas' periods are no numbers either |
+| A list of durations was a list of such counts | No array holds intervals | It is `JSONB`, as other nested durations are. The comparison of files' units is gone |
+| fastparquet's 90 minutes were the time 01:30 | It marks durations as times of day | Its times are durations. Only pandas' `ns` and `us` are read: it writes seconds unconverted, which it misreads itself |
+| `1-02` was 14 months | SQL reads it so, and Slurm as 26 hours | It needs `--duration-unit days`, or a sign |
+| After `--create`, 0.10 and 0.20 did not add up to 0.3 | A fraction became a double | It becomes a `NUMERIC`. A `DECIMAL(p,s)` is quicker, but would round tomorrow's file |
+
+Nanoseconds are still cut, as in PostgreSQL and DuckDB. A query of text still guesses a double, as DuckDB does.
+
+**Test.** `tests/test_durations_in_files.py`, and the case `money` in `tests/test_load_fidelity.py`.
+
+**Cost.** The refusals above. A sum over a `NUMERIC` that `--create` has made takes about three times as long.
