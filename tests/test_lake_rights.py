@@ -1,6 +1,7 @@
 """Who may reach a place, what nobody may reach, and where keys must not show."""
 
 import json
+import shutil
 
 import psycopg
 import pytest
@@ -98,6 +99,33 @@ def test_nobody_reaches_the_files_of_a_node(cluster, db, tmp_path):
     assert refusals(db, *reads("/proc/self/comm")) == {True}
     assert not list(cluster.dir.rglob("new*"))
     db.execute(export(cluster.dir / "lake"))
+
+
+def test_no_backup_goes_among_the_files_of_a_node(cluster, db, tmp_path):
+    spill = cluster.workers[0].data_dir / "spill"
+    (tmp_path / "link").symlink_to(spill.parent)
+    places = spill, cluster.coordinators[0].data_dir, tmp_path / "link", f"{tmp_path}/absent/../link/spill"
+    db.execute("INSERT INTO lines VALUES ('saved')")
+    assert refusals(db, *(f"BACKUP TO '{place}/backups'" for place in places)) == {True}
+    db.execute(f"BACKUP TO '{tmp_path}/backups'")
+    # An earlier release may have put one there.
+    shutil.move(tmp_path / "backups", spill.parent / "earlier")
+    db.execute(f"RESTORE TABLE lines AS restored FROM '{spill.parent}/earlier'")
+    assert ("saved",) in ask(db, "TABLE restored")
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_a_streams_log_counts_for_a_role_that_has_only_one_partition(cluster, db, ann, tmp_path, is_remote):
+    folder, root = (cluster.store.path("stream"), cluster.store.url("stream")) if is_remote else (tmp_path, tmp_path)
+    name = "day=1/part-00000-0b9d6c1e-52f4-4a7b-8e03-c4a1f7d2b65{}.c000.parquet".format
+    parquet(folder / name(1), {"n": [1]}), parquet(folder / name(2), {"n": [2]})
+    text(folder / "_spark_metadata/0", "v1\n" + json.dumps({"path": f"{root}/{name(2)}"}))
+    db.execute(f"GRANT SELECT ON PLACE '{root}/day=1' TO ann")
+    query = f"SELECT n FROM read_parquet('{root}/day=1')"
+    assert ask(ann, query) == [(2,)]
+    assert refusals(ann, *reads(f"{root}/_spark_metadata/0")) == {True}
+    text(folder / "_spark_metadata/1", 'v1\n"classified"')
+    assert "classified" not in failure(ann, query)
 
 
 def test_keys_of_a_statement_reach_its_store_and_show_nowhere(cluster, db, tmp_path):

@@ -60,7 +60,9 @@ impl Agent {
         self: Arc<Self>,
         BackUp { job, heads, verifies, purges, generations }: BackUp,
     ) -> Result<Vec<Progress<BackedUp>>> {
-        let work = move |agent: Arc<Agent>, job, repository, until| async move {
+        let work = move |agent: Arc<Agent>, job: Job, repository, until| async move {
+            // Only this machine may know that the folder is its own, and `..` leads somewhere only once that is made.
+            Repository::check_may_write(&job.location).await?;
             let (store, findings) = (agent.replicas.store().clone(), agent.findings.clone());
             let pace = Pace::new(UPLOAD_BYTES_PER_SECOND * agent.threads);
             let upload = Upload {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use berth_objects::failure::without_keys;
 use berth_objects::folder::Folder;
-use berth_objects::{Failure, SILENCE_MAX, Store, keys, local, mounts, s3, whole_reply};
+use berth_objects::{Failure, SILENCE_MAX, Store, keys, local, mounts, own_files, s3, whole_reply};
 use berth_protocol::backups::Location;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
@@ -49,11 +49,25 @@ impl Repository {
     /// Makes a folder that is not there, for its owner alone.
     pub async fn create(location: &Location) -> Result<Repository> {
         if location.address.starts_with('/') {
+            Repository::check_may_write(location).await?;
             let folder = location.address.clone();
             let make = || DirBuilder::new().recursive(true).mode(0o700).create(folder);
             unless_hung(&location.address, make).await?.map_err(|error| unusable(location, error))?;
         }
         Repository::open(location).await
+    }
+
+    /// A node clears its own folders, and they are lost with it. A backup that lies there already can still be read.
+    pub async fn check_may_write(location: &Location) -> Result<()> {
+        let folder = std::path::PathBuf::from(&location.address);
+        let is_own = move || folder.is_absolute() && own_files::is_own(&own_files::real(&folder));
+        match unless_hung(&location.address, is_own).await? {
+            true => Err(Code::Forbidden.error(format!(
+                "permission denied for {}: it is among a node's own files, so choose another folder for backups",
+                location.address
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// Exactly there. To find all of a location's backups, [open](Repository::open) it.
