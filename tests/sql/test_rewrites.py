@@ -228,3 +228,13 @@ def test_no_subquery_gets_the_plan_of_an_earlier_one(db, key, groups):
     lists = "string_agg(tag, ',' ORDER BY n), string_agg(tag, ',' ORDER BY tag)"
     arms = [f"SELECT {key}{lists} FROM (SELECT * FROM tags ORDER BY w LIMIT {n}) t {groups}" for n in range(3, 8)]
     assert sorted(db.execute(" UNION ALL ".join(arms))) == sorted(row for arm in arms for row in db.execute(arm))
+
+
+def test_a_view_that_is_read_twice_is_narrowed_by_every_test_of_a_shape(db):
+    db.execute(
+        """CREATE TABLE samples AS SELECT * FROM (VALUES (1, 'mass', '3'), (2, 'mass', '5'), (2, 'remark', 'wet')) v(day, what, x);
+           CREATE VIEW daily AS SELECT day, what, sum(x::float8) AS x FROM samples GROUP BY 1, 2"""
+    )
+    for test in ["LIKE 'm%s'", "= 'mass'", "LIKE 'ma%'", "IN ('mass', 'size')", "<> 'remark'", "NOT LIKE '%k'"] * 2:
+        sql = f"SELECT b.x - a.x FROM daily a JOIN daily b ON b.day = a.day + 1 WHERE a.what {test} AND b.what {test}"
+        assert ask(db, sql) == [(2,)], test

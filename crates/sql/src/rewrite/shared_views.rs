@@ -11,11 +11,13 @@ use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunctio
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, lit};
 
 use super::{SharedRef, SubqueryCall};
+use crate::bounds::needs_bound;
+use crate::failure::SLOT;
 
 /// What one reader wants of a plan. Columns go by their positions.
 struct Wanted {
     columns: HashSet<usize>,
-    /// Each names its column alone, and cannot fail.
+    /// Each names its column alone, and fails for no row that its reader would not have tested.
     conditions: BTreeMap<usize, Vec<Expr>>,
 }
 
@@ -164,6 +166,9 @@ fn compared_column(condition: &Expr, schema: &DFSchema) -> Option<usize> {
             Expr::BinaryExpr(pair) => !matches!(pair.op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq),
             Expr::Column(_) | Expr::Literal(..) | Expr::InList(_) | Expr::Not(_) => false,
             Expr::IsNull(_) | Expr::IsNotNull(_) => false,
+            // A shape's slot stands for a comparison or for a LIKE, so its template must narrow as either would.
+            Expr::Like(like) => like.pattern.as_literal().is_none() || needs_bound(part),
+            Expr::ScalarFunction(call) => !call.name().starts_with(SLOT),
             _ => true,
         })
     };
