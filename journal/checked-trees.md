@@ -35,3 +35,8 @@ placement, join filters and early aggregates. A search for that name finds all t
 `options/passes.rs` has the passes that only save time, and what turns each off. `tests/answers/passes.rs` plans its queries with all on and
 with each off, under random statistics. A pass was taken where the two plans differ. The rows must then be the same, and every pass must
 have been taken somewhere.
+
+## Cost
+
+All the checks together take 0.9% of planning's CPU time, by `perf` over the freight queries of `tests/plans/reuse.rs`. That is a twentieth of
+the passes that they follow. A query with guards also has its seals made, and a last walk to take the guards out. Those were not timed.
