@@ -1,4 +1,4 @@
-"""`berth upgrade`, followed as an operator would, from the last release and back."""
+"""`berth upgrade`, followed as an operator would, from an earlier release and back."""
 
 from unittest import mock
 
@@ -15,8 +15,9 @@ def url_of_all(cluster):
     return cluster.url.replace(hosts[0], ",".join(hosts)), dict(zip(hosts, cluster.coordinators))
 
 
-def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_cluster, uncached):
-    with mock.patch.object(clusters, "BERTH", releases.V0_2_1):
+@releases.each_release
+def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_cluster, uncached, release):
+    with mock.patch.object(clusters, "BERTH", release):
         cluster = start_cluster(workers=6, coordinators=2)
     expected, (url, coordinators) = fill(cluster), url_of_all(cluster)
 
@@ -42,7 +43,7 @@ def test_the_guide_leads_up_and_back_and_names_no_node_while_one_is_away(start_c
         cluster.workers[4].start()
 
         assert follow(BERTH, most=4) == ["w0", "w3", "c0", "w1"]
-        assert follow(releases.V0_2_1, most=9) == ["w1", "c0", "w0", "w3"]
+        assert follow(release, most=9) == ["w1", "c0", "w0", "w3"]
 
         # As an evicted pod would, it comes out of turn.
         early = cluster.coordinators[0]

@@ -1,4 +1,4 @@
-"""Rolling upgrades to this build: from a copy of it under another name, and from the last release."""
+"""Rolling upgrades to this build: from a copy of it under another name, and from the last two releases."""
 
 import contextlib
 import time
@@ -27,16 +27,12 @@ def renamed(tmp_path_factory):
     path.unlink()
 
 
-@pytest.fixture
-def released():
-    return releases.V0_2_1
-
-
 @pytest.mark.root
-@pytest.mark.parametrize("old", ["renamed", "released"])
+@pytest.mark.parametrize("old", ["renamed", "V0_2_1", "V0_3_0"])
 def test_an_upgrade_and_its_rollback_fail_no_statement(tmp_path, old, request):
     options = run.Options(workers=6, coordinators=2, buckets=48, clients=8, writers=3, abandon="")
-    upgrade.record(tmp_path / "run", options, request.getfixturevalue(old), pause_s=1)
+    binary = request.getfixturevalue(old) if old == "renamed" else getattr(releases, old)
+    upgrade.record(tmp_path / "run", options, binary, pause_s=1)
     record = check.Record.read(tmp_path / "run")
     print(*check.summary(record), sep="\n")
     assert not {promise: lines[:3] for promise, lines in upgrade.breaches(record).items()}
@@ -141,6 +137,23 @@ def half_upgraded(earlier):
     upgrade_half()
     with cluster.connect(0) as old, cluster.connect(1) as new:
         yield cluster, old, new
+
+
+def test_an_upgrade_that_was_never_finished_is_no_obstacle_to_the_next(earlier):
+    cluster, _ = earlier
+    nodes = [node for step in upgrade.steps(cluster) for node in step]
+    try:
+        for k, (binary, order) in enumerate([(releases.V0_3_0, 1), (BERTH, 1), (releases.V0_3_0, -1), (BERTH, 1)], 2):
+            for node in nodes[::order]:
+                upgrade.replace(cluster, node, binary)
+            cluster.sql(f"INSERT INTO t VALUES ({k}, 1)")
+            assert cluster.coordinators[0].metric("berth_feature_version") == 7
+        cluster.sql("FINISH UPGRADE")
+        assert cluster.coordinators[0].metric("berth_feature_version") == 9
+        assert [cluster.sql("SELECT sum(k) FROM t", coordinator=at) for at in (0, 1)] == [[(15,)]] * 2
+    finally:
+        for node in nodes:
+            node.kill()
 
 
 def test_keepers_bring_back_the_catalog_though_etcd_has_lost_the_end_of_the_upgrade(earlier):
