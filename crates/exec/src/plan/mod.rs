@@ -198,7 +198,12 @@ impl Plan {
         let (steps, operators): (Vec<_>, _) =
             inputs.into_iter().map(|input| (input.steps, input.operator)).unzip();
         let operator = operators::compile(&step, operators, &functions)?;
-        Ok(Plan { steps: steps.into_iter().flatten().chain([step]).collect(), operator, height, functions })
+        // The first input's steps stay where they are, or a tall plan would be copied for each of them.
+        let mut later = steps.into_iter();
+        let mut steps: Vec<Step> = later.next().unwrap_or_default();
+        later.for_each(|more| steps.extend(more));
+        steps.push(step);
+        Ok(Plan { steps, operator, height, functions })
     }
 
     /// Adds a column for each of `values` that is none yet, and says where they all are.

@@ -5,7 +5,9 @@
 //! they reach every instance like any broadcast, and what is left is a plain semi or anti join.
 //!
 //! That reads the subquery three times, and one inside it nine times. So a subquery with much inside it is read
-//! once, by an aggregate that compares `x` with each of its rows. So is one that may differ, and is not shared.
+//! once, by an aggregate that compares `x` with each of its rows. So is one that may differ, and is not shared. So is
+//! a correlated one that reads no table, whose copies could use no join by key, or that has another inside it in a
+//! recursive query, where each copy brings its own copy of the outer rows.
 //!
 //! Upstream bug: NOT IN under an OR ignores the subquery's NULLs, and a scalar subquery of a NOT NULL column is taken
 //! never to be NULL, though it may have no row.
@@ -27,7 +29,7 @@ use datafusion::optimizer::{OptimizerContext, OptimizerRule};
 
 use super::subquery::nesting;
 use crate::once::{Draw, has_call, may_differ};
-use crate::search::{any_expression, any_operator};
+use crate::search::{any_expression, any_operator, outer_columns, recurses};
 use crate::session::SESSION;
 
 /// A subquery with more than this inside it is not copied.
@@ -37,16 +39,18 @@ struct Input {
     schema: DFSchema,
     /// No value is believed to be NOT NULL.
     all_nullable: bool,
+    recurses: bool,
 }
 
 pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let all_nullable = any_operator(&plan, |operator| any_expression(operator, hides_null))?;
+    let recurses = recurses(&plan)?;
     let rewritten = plan.transform_up_with_subqueries(|plan| {
         if !any_expression(&plan, |part| as_comparison(part).is_some())? {
             return Ok(Transformed::no(plan));
         }
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-        let input = Input { schema, all_nullable };
+        let input = Input { schema, all_nullable, recurses };
         let is_condition = matches!(plan, LogicalPlan::Filter(_));
         plan.map_expressions(|expr| {
             let name = names.save(&expr);
@@ -162,7 +166,7 @@ fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
     let is_drawn = Draw::of(&tested).is_some();
     let must = may_differ(&members)? || is_drawn && as_membership(expr).is_none();
     let is_plain = !has_call(&tested) && !tested.is_volatile();
-    let should = is_plain && nesting(&members)? > COPIED_NESTING_MAX;
+    let should = is_plain && is_dear_to_copy(&members, input)?;
     if !must && !should || members.schema().fields().len() != 1 {
         return Ok(None);
     }
@@ -176,6 +180,13 @@ fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
     let from_inside = if is_plain { from_inside.data()? } else { Draw::outer(from_inside.data()?) };
     let compared = binary_expr(from_inside, op, Expr::from(members.schema().qualified_field(0)));
     by_one_aggregate(Arc::unwrap_or_clone(members), compared, quantifier == SetQuantifier::Any).map(Some)
+}
+
+fn is_dear_to_copy(members: &LogicalPlan, input: &Input) -> Result<bool> {
+    let nesting = nesting(members)?;
+    let reads_table = || any_operator(members, |operator| Ok(matches!(operator, LogicalPlan::TableScan(_))));
+    Ok(nesting > COPIED_NESTING_MAX
+        || (input.recurses && nesting > 0 || !reads_table()?) && !outer_columns(members)?.is_empty())
 }
 
 /// Whether the test `compared` holds for any of the `members`, or for all of them.
