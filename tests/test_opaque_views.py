@@ -92,10 +92,10 @@ def test_a_view_keeps_its_order_and_skips_buckets(db, viewer):
     assert "1 of 8 buckets" in str(ask(db, "EXPLAIN SELECT * FROM shops WHERE shop = 7"))
 
 
-def plan_of(view):
+def plan_of(view, shown="*"):
     fragments = [
         {"id": "parts", "sql": f"SELECT * FROM {view}", "output": "gather"},
-        {"id": "answer", "sql": "SELECT * FROM fragment.parts", "output": "result"},
+        {"id": "answer", "sql": f"SELECT {shown} FROM fragment.parts", "output": "result"},
     ]
     return json.dumps({"fragments": fragments})
 
@@ -115,11 +115,11 @@ def pay(db):
 def test_a_plan_computes_no_view_of_rows_that_a_policy_hides(db, viewer, pay):
     db.execute("CREATE VIEW best AS SELECT max(amount) FROM pay; GRANT SELECT ON best TO viewer")
     assert ask(viewer, "TABLE best") == [(30,)]
-    assert ask(viewer, f"SUBMIT '{plan_of('best')}'") == "42501"
+    assert ask(viewer, f"SUBMIT '{plan_of('best', 'max(max)')}'") == "42501"
     db.execute("ALTER TABLE pay DISABLE ROW LEVEL SECURITY")
-    assert (30,) in ask(viewer, f"SUBMIT '{plan_of('best')}'")
+    assert ask(viewer, f"SUBMIT '{plan_of('best', 'max(max)')}'") == [(30,)]
     db.execute("ALTER TABLE pay ENABLE ROW LEVEL SECURITY")
-    assert ask(viewer, f"SUBMIT '{plan_of('best')}'") == "42501"
+    assert ask(viewer, f"SUBMIT '{plan_of('best', 'max(max)')}'") == "42501"
 
 
 def test_a_member_of_an_admin_cannot_replace_its_view(db, viewer, pay):

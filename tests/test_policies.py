@@ -196,7 +196,7 @@ def test_what_cannot_follow_policies_is_refused(cluster, db, etl, ann):
 def test_a_body_reads_no_table_whose_policy_has_a_subquery(etl, ann, tail):
     fragments = [
         {"id": "ids", "sql": f"SELECT * FROM notes {tail}", "output": "gather"},
-        {"id": "answer", "sql": "SELECT id FROM fragment.ids ORDER BY 1", "output": "result"},
+        {"id": "answer", "sql": f"SELECT id FROM (TABLE fragment.ids {tail}) n ORDER BY 1", "output": "result"},
     ]
     plan = f"SUBMIT '{json.dumps({'fragments': fragments})}'"
     etl.execute(

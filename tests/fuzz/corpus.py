@@ -144,5 +144,12 @@ PLANS = [
             "output": "gather",
         },
     ),
-    plan({"id": "foreign", "substrait": substrait_body(), "output": "gather"}),
+    plan(
+        {"id": "foreign", "substrait": substrait_body(), "output": "gather"},
+        {
+            "id": "least",
+            "sql": "SELECT sum(l) AS l FROM fragment.foreign GROUP BY t ORDER BY t LIMIT 3",
+            "output": "gather",
+        },
+    ),
 ]

@@ -1,6 +1,7 @@
 """Each plan is compared with DuckDB's answer to the query that it stands for."""
 
 import json
+import re
 
 import jsonschema
 import pytest
@@ -118,11 +119,11 @@ def test_plan(cluster, reference, name):
 
 def test_a_split_is_used(db, reference):
     body = "SELECT count(*) AS n FROM shipments WHERE customer_id = 1"
-    plan = [fragment("part", body, "gather", split={"by": ["shipment_id"]}), result("SELECT n FROM fragment.part")]
+    plan = part(body, split={"by": ["shipment_id"]})
     db.execute("SET berth.skew_splitting = always")
-    pieces = [n for (n,) in submit(db, plan)]
-    assert len(pieces) > 1
-    assert [(sum(pieces),)] == reference.execute(body).fetchall()
+    splits = re.findall(r"(\d+) skew splits", str(submit(db, plan, "EXPLAIN ANALYZE ")))
+    assert sum(map(int, splits)) > 1
+    assert submit(db, plan) == reference.execute(body).fetchall()
 
 
 def test_filters_prune_buckets(db, reference):

@@ -167,6 +167,10 @@ impl Distributor<'_> {
     /// The state of a list, and so of a percentile, is all its values. Long lists of numbers still travel
     /// better than their rows, each of which would carry its keys.
     fn gains_by_phases(&self, call: &Expr, aggregate: &Aggregate, input: &Placed) -> bool {
+        // SQL has no way to say a set's state.
+        if self.options.for_export && is_distinct(call) {
+            return false;
+        }
         let Some(arguments) = listed(call) else { return !needs_sorted_rows(call) };
         let (rows, groups) = (input.tree.rows(), input.tree.estimate.groups(&aggregate.groups));
         let lists = self.costs.after_partial(&input.distribution, rows, groups);

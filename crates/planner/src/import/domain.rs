@@ -78,7 +78,8 @@ impl Outer {
                 source = carry(&source, its_domain, columns)?;
             }
         }
-        let distinct = Aggregate::new(arguments.into_iter().collect(), vec![]);
+        let distinct =
+            Aggregate { is_domain: true, ..Aggregate::new(arguments.into_iter().collect(), vec![]) };
         let mut domain = Node::new(Op::Aggregate(distinct), vec![source]);
         if is_large(&domain) {
             domain = domain.shared();

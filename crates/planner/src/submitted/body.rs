@@ -12,9 +12,10 @@ use berth_sql::error;
 use berth_sql::source::Received;
 use berth_sql::suffix::NAME_SUFFIX;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Fragment, FragmentId, Input, Layout, Name, Result, Table};
+use berth_types::{Code, Error, Fragment, FragmentId, Input, Layout, Name, Output, Result, Table};
 use datafusion::logical_expr::TableScan;
 
+use super::check::{Body, Sent};
 use super::document::{Spec, find, refusal};
 use super::layout::{self, Leaf};
 use super::received::{exchange, with_stand_ins};
@@ -44,8 +45,7 @@ pub struct Built {
     pub tables: Vec<Arc<Table>>,
     pub reusable: bool,
     pub reads_actor: bool,
-    /// Those of its columns.
-    pub types: Vec<Type>,
+    pub sent: Sent,
     /// How many of them a reader sees. The rest are [keys](keys::send_by_keys).
     pub shown: usize,
     /// Whether it gives the same rows each time, and so does all that it reads.
@@ -72,7 +72,7 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         let shown = &context.fragments[from.index()].schema.fields()[..context.built[from.index()].shown];
         let schema = Arc::new(Schema::new(shown));
         let names = schema.fields().iter().map(|field| field.name().clone());
-        let columns = names.zip(context.built[from.index()].types.iter().copied()).collect();
+        let columns = names.zip(context.built[from.index()].sent.types.iter().copied()).collect();
         Ok(Some(Given { source: Arc::new(Received { from, schema }), columns }))
     };
     let environment = Environment {
@@ -184,7 +184,7 @@ fn assemble(
     };
     let mut root = distribute::in_place(&tree, &result, &mut columns);
     let zone = &context.options.time_zone;
-    let sent = |from: FragmentId, column: usize| context.built[from.index()].types[column];
+    let sent = |from: FragmentId, column: usize| context.built[from.index()].sent.types[column];
     let by_input = match &spec.split {
         Some(split) => {
             let partitioned = context.partitioned(&bound.tables, &names);
@@ -197,7 +197,14 @@ fn assemble(
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves, zone)?;
     layout::check_padding(&root, &leaves, &sent)?;
-    layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
+    let body = Body {
+        spec,
+        partitioning: &partitioning,
+        split: by_input.as_ref().and(spec.split.as_ref()),
+        fragments: &context.fragments,
+        sent: context.built.iter().map(|built| &built.sent).collect(),
+    };
+    let partial = body.check(&tree, &result, &types, &columns)?;
     let fields = bound.plan.schema().fields().iter();
     let fields =
         fields.map(|field| field.as_ref().clone().with_name(berth_sql::suffix::column_name(field.name())));
@@ -210,6 +217,10 @@ fn assemble(
         }
     });
     let shown = result.len();
+    let key = match &output {
+        Output::Hash { by } | Output::BucketsOf { by, buckets: 2.., .. } => by.clone(),
+        _ => Vec::new(),
+    };
     let root = keys::send_by_keys(root.clone(), &mut result, &mut types, &mut output, &mut columns)?;
     let given = schema.fields().iter().map(|field| field.name().clone());
     let named =
@@ -234,7 +245,7 @@ fn assemble(
         tables: bound.tables.into_iter().chain(target).collect(),
         reusable: bound.reusable,
         reads_actor: bound.reads.has_actor,
-        types,
+        sent: Sent { types, key, partial },
         shown,
         may_run_long: may_run_long(&root),
         reruns,

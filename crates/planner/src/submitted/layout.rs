@@ -5,19 +5,18 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema};
 use berth_binder::types::Type;
 use berth_sql::literals::Zone;
-use berth_types::{
-    BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, SplitBy, Table,
-};
+use berth_types::{BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Table};
 
-use super::document::{OutputSpec, Spec, Whole, find, refusal};
+use super::document::{OutputSpec, Whole, find, refusal};
 use super::keys::{differ_in_padding, is_joined_trimmed};
 use super::received::sender;
 use crate::Tables;
-use crate::tree::{Node, Op, Route, Scan, Side, unite};
+use crate::tree::{Node, Op, Route, Scan, unite};
 
 /// The type of a column of a fragment's output.
 pub type SentTypes<'a> = &'a dyn Fn(FragmentId, usize) -> Type;
 
+#[derive(Clone, Copy)]
 pub enum Leaf<'a> {
     Scan(&'a Scan),
     Received(FragmentId, &'a Fragment),
@@ -79,7 +78,7 @@ impl<'a> Leaf<'a> {
     }
 
     /// The positions of the key by which it is partitioned.
-    fn key(&self) -> &[usize] {
+    pub fn key(&self) -> &[usize] {
         match self {
             Leaf::Scan(scan) if let Layout::Bucketed { key, buckets: 2.. } = &scan.state.table.layout => key,
             Leaf::Received(_, sender)
@@ -99,7 +98,7 @@ impl<'a> Leaf<'a> {
         }
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let how = match (self, self.demand()) {
             (Leaf::Scan(scan), _) => {
                 format!("in {} buckets of {}", scan.state.table.buckets(), scan.state.table.group)
@@ -167,72 +166,6 @@ pub fn check_padding(root: &Node, leaves: &[Leaf], sent: SentTypes) -> Result<()
         }
     }
     Ok(())
-}
-
-/// Refuses a fragment whose output would depend on how many instances it gets.
-pub fn check_instances(
-    spec: &Spec,
-    root: &Node,
-    leaves: &[Leaf],
-    partitioning: &Partitioning,
-    split: Option<&Split>,
-) -> Result<()> {
-    let one_partition = match partitioning {
-        Partitioning::Single => true,
-        Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => buckets.len() <= 1,
-        _ => false,
-    };
-    if one_partition && split.is_none() {
-        return Ok(());
-    }
-    if spec.is_result() {
-        let input = leaves.iter().find(|leaf| leaf.is_partitioned()).map(Leaf::describe).unwrap_or_default();
-        return Err(refusal(format!(
-            "the result must come from one instance, and this would need several: {input}. \
-             Give it the output \"gather\", and add a fragment that reads it"
-        )));
-    }
-    let mut by_partition = leaves.iter().map(|leaf| (leaf, leaf.is_partitioned()));
-    repeated(root, &mut by_partition, "instance")?;
-    if let Some(split) = split {
-        repeated(
-            root,
-            &mut leaves.iter().zip(split.by_input.iter().map(|split_by| *split_by != SplitBy::Repeat)),
-            "skew split",
-        )?;
-    }
-    Ok(())
-}
-
-/// What to call the rows of `node` if each `reader` has them all, and `None` if they are divided among readers.
-/// `leaves` says of each leaf in turn whether it is divided.
-fn repeated<'a>(
-    node: &Node,
-    leaves: &mut dyn Iterator<Item = (&'a Leaf<'a>, bool)>,
-    reader: &str,
-) -> Result<Option<String>> {
-    if matches!(node.op, Op::Scan(_) | Op::Exchange { .. }) {
-        let (leaf, is_divided) = leaves.next().expect("there is one for each leaf");
-        return Ok((!is_divided).then(|| leaf.name()));
-    }
-    let inputs =
-        node.inputs.iter().map(|input| repeated(input, leaves, reader)).collect::<Result<Vec<_>>>()?;
-    if inputs.iter().all(Option::is_some) {
-        return Ok(inputs.into_iter().next().unwrap_or(Some("a constant".into())));
-    }
-    for (position, name) in inputs.iter().enumerate() {
-        let role = match &node.op {
-            Op::Union => "an arm of a union",
-            Op::Join(join) if Side::of(join.kind)[position].preserved => "the preserved side of a join",
-            _ => continue,
-        };
-        if let Some(name) = name {
-            return Err(refusal(format!(
-                "every {reader} would repeat the rows of {name}, which it reads whole and which is {role}"
-            )));
-        }
-    }
-    Ok(None)
 }
 
 /// The output, and the table that it names.

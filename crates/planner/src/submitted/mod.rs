@@ -4,6 +4,7 @@
 //! exchange is added: where rows go is the client's decision, and is only checked.
 
 mod body;
+mod check;
 mod document;
 mod export;
 mod keys;

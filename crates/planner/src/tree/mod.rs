@@ -174,6 +174,8 @@ pub struct Aggregate {
     pub phase: Phase,
     /// A later aggregate of its fragment adds its groups up, so it may see any part of a group.
     pub is_early: bool,
+    /// It finds the values of a correlated subquery's arguments.
+    pub is_domain: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -509,7 +511,7 @@ impl Window {
 
 impl Aggregate {
     pub fn new(groups: Vec<Col>, calls: Vec<(Col, Expr)>) -> Aggregate {
-        Aggregate { groups, sets: None, calls, phase: Phase::Whole, is_early: false }
+        Aggregate { groups, sets: None, calls, phase: Phase::Whole, is_early: false, is_domain: false }
     }
 
     /// The columns that tell its output rows apart.

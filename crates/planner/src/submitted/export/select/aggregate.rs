@@ -81,24 +81,6 @@ fn in_phase(
     let states = state_names(name.clone(), call);
     let state = |at: usize| input.value(&states[at]);
     let value = match (phase, function.func.name()) {
-        (Phase::Partial, "count")
-            if let ([counted], true) = (&function.params.args[..], function.params.distinct) =>
-        {
-            let present = function
-                .params
-                .filter
-                .iter()
-                .fold(counted.clone().is_not_null(), |all, more| all.and(*more.clone()));
-            format!(
-                "array_agg(DISTINCT {}) FILTER (WHERE {})",
-                writer.sql(counted, input)?,
-                writer.sql(&present, input)?
-            )
-        }
-        (Phase::Final, "count") if function.params.distinct => {
-            let lists = format!("array_agg({0}) FILTER (WHERE {0} IS NOT NULL)", state(0));
-            cast_sql(&format!("coalesce(cardinality(array_distinct(flatten({lists}))), 0)"), kind)?
-        }
         (Phase::Partial | Phase::Final, other) if function.params.distinct => {
             return Err(unsupported(&format!("{other}(DISTINCT ...) in two phases")));
         }
