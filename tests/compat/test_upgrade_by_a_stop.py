@@ -69,9 +69,9 @@ def test_a_rolling_upgrade_is_refused_until_the_one_before_is_finished(archive, 
 
 
 @each_archive("folders/c10d57bf-kinds-etcd")
-@pytest.mark.parametrize(("version", "refusal"), [(7, "40001"), (8, "58000")])
+@pytest.mark.parametrize(("version", "refusal"), [(7, "40001"), (9, "58000")])
 def test_a_coordinator_that_was_only_paused_commits_nothing(archive, on_the_last_release, version, refusal):
-    """0.2.1 knows version 7, so there it finds its table replaced. Version 8 shuts it out, as 7 does older releases."""
+    """0.2.1 knows version 7, so there it finds its table replaced. Version 9 shuts it out, as 7 does older releases."""
     cluster, _ = on_the_last_release(archive, coordinators=2)
     paused, other = cluster.coordinators
     cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
@@ -84,7 +84,7 @@ def test_a_coordinator_that_was_only_paused_commits_nothing(archive, on_the_last
                 node.kill()
             switch([other, *cluster.workers], BERTH)
             assert first_rows(cluster, "TABLE t", coordinator=1) == [(1,)]
-            if version == 8:
+            if version == 9:
                 finish_upgrade(cluster, coordinator=1)
             assert other.metric("berth_feature_version") == version
             swap = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
