@@ -24,8 +24,8 @@ frontend's for `COPY` and parameters. They took different spellings.
 `tests/sql/spellings.py` makes up spellings, damages one in ten, and records what PostgreSQL makes of them. Of the first 60,000,
 31,270 values agreed and 590 lines differed. Nearly all of those had two causes. We wanted a date beside an abbreviation such
 as `MSK` in a `time`, which PostgreSQL does not. And we had guessed that a zone's history is the same everywhere: IANA's
-main data gives Oslo the history of Berlin before 1970, while Debian's PostgreSQL has Oslo's own. That difference stays, and
-is documented. With the rest mended, 128,143 fresh spellings gave 77,442 values that agreed, 362 that we refuse with `0A000`, and
+main data gives Oslo the history of Berlin before 1970, while Debian's PostgreSQL has Oslo's own. That difference was
+[mended later](bugs/zones_share_a_history_before_1970.md). With the rest mended, 128,143 fresh spellings gave 77,442 values that agreed, 362 that we refuse with `0A000`, and
 one that we wrongly called invalid, which is now `0A000` too. All the others are errors on both sides. A smaller file is kept as a test.
 
 The ISO forms have a path of their own that allocates nothing. Nanoseconds for one value, the best of 15 runs over 100,000
@@ -58,7 +58,7 @@ DataFusion's own coercion decides where it is allowed.
 `at::date = '2026-03-29'` thus becomes `timezone(zone, at)::date = ...`, by which no scan can skip. The optimiser moves the
 constant into UTC, unless the clocks change so near to it that the order of local times is not that of instants.
 
-Rules come from `jiff`, built into the binary. `chrono-tz` was already there, but has no zones in POSIX's form.
+Rules are read by `jiff`, and [built into the binary](bugs/zones_share_a_history_before_1970.md). `chrono-tz` was already there, but has no zones in POSIX's form.
 
 ## What failed on the way
 

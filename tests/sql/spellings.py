@@ -11,7 +11,6 @@ import sys
 
 import psycopg
 
-# No zone here is a link to another, since builds of the zones' rules differ on those before 1970.
 SESSIONS = ["UTC", "Europe/Berlin", "america/new_york", "Australia/Lord_Howe", "Asia/Tokyo", "GMT+02:00", "5.5", "-8"]
 ZONES = """Z z UTC GMT CET cest EST PDT MSK IST SGT Europe/Berlin america/new_york Asia/Kolkata Japan UTC+3 GMT-02:30
 Etc/GMT+5 Mars/Base XYZ +1 -8 +01 +0530 -530 +05:30 -03:30:15 +16 +15:59 +01:60 -00""".split()

@@ -10,11 +10,11 @@
 
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use berth_types::{Code, Error, Result};
 use jiff::Timestamp;
-use jiff::tz::{self, TimeZone};
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::calendar::{CYCLE_DAYS, DAY_US, Date, SECOND_US};
@@ -47,7 +47,7 @@ static ABBREVIATIONS: LazyLock<HashMap<&str, Zone>> = LazyLock::new(|| {
     for line in include_str!("abbreviations.txt").lines().filter(|line| !line.starts_with('#')) {
         let (meaning, names) = line.split_once(' ').expect("a line has a meaning and its names");
         for name in names.split(' ') {
-            let region = || tz::db().get(meaning).expect("the region is built in");
+            let region = || iana_region(meaning).expect("the region is built in");
             let rules = match seconds_of(meaning) {
                 Some((east_s, _)) => Rules::Fixed { east_s, abbreviation: name.into() },
                 None if name == "MSK" => Rules::Moscow(region()),
@@ -58,6 +58,14 @@ static ABBREVIATIONS: LazyLock<HashMap<&str, Zone>> = LazyLock::new(|| {
     }
     zones
 });
+
+/// By its name in any case. Each is parsed once.
+fn iana_region(name: &str) -> Option<TimeZone> {
+    static PARSED: LazyLock<HashMap<&str, OnceLock<Option<TimeZone>>>> =
+        LazyLock::new(|| tzdb_data::TZ_NAMES.iter().map(|name| (*name, OnceLock::new())).collect());
+    let name = tzdb_data::normalize_name(name.as_bytes())?;
+    PARSED.get(name)?.get_or_init(|| TimeZone::tzif(name, tzdb_data::find_raw(name.as_bytes())?).ok()).clone()
+}
 
 impl Default for Zone {
     fn default() -> Zone {
@@ -140,7 +148,7 @@ impl Zone {
         if name.len() > NAME_BYTES_MAX {
             return None;
         }
-        let Some(region) = tz::db().get(name).ok().filter(|region| !region.is_unknown()) else {
+        let Some(region) = iana_region(name) else {
             return Zone::of_posix(&name.to_ascii_uppercase());
         };
         let (name, start) = (region.iana_name()?, region.to_offset_info(Timestamp::UNIX_EPOCH));
