@@ -12,4 +12,5 @@
 
 **Cost.** Outside UTC, two conversions for each date.
 
-**What is left.** Of two instants in the repeated hour whose local times are in the other order, PostgreSQL gives `-1 mons +30 days 23:45:00`, and Berth the equal `-00:15:00`.
+**Later.** Of two instants in the repeated hour whose local times are in the other order, PostgreSQL gives `-1 mons +30 days 23:45:00`, and Berth gave `-00:15:00`. The function now
+gets the instants and the zone, and takes its sign from the instants. `tests/slt/old_and_repeated_times.slt` has the case.

@@ -86,7 +86,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     distributions::WIDTH_BUCKET,
     globe::DISTANCE,
     intervals::ADD_DAYS,
-    intervals::AGE,
+    datetime::age::AGE,
     intervals::AS_DIFFERENCE,
     intervals::DIVIDE,
     intervals::IN_DAYS,

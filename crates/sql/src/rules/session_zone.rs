@@ -210,7 +210,9 @@ impl Rewriter<'_> {
             ("date_trunc", 2) | ("generate_series", 3) if is_instant_at(1) => {
                 call.args.push(zone::argument(self.zone))
             }
-            ("to_char", 2) | ("as_json", 1) if is_instant_at(0) => call.args.push(zone::argument(self.zone)),
+            ("to_char" | "age", 2) | ("as_json", 1) if is_instant_at(0) => {
+                call.args.push(zone::argument(self.zone))
+            }
             ("array_to_string", 2..) if is_instant_at(0) => {
                 call.args[0] = self.zoned(ITEMS_AS_TEXT, vec![std::mem::take(&mut call.args[0])])?;
             }

@@ -13,12 +13,10 @@ use arrow::compute::try_binary;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float64Type, Int64Type,
     IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit,
-    TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
-use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, timestamp_us_to_datetime};
-use berth_types::{Code, ColumnType, Textual};
-use chrono::{Datelike, NaiveDateTime};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+use berth_types::{Code, Textual};
 use datafusion::error::Result;
 use datafusion::logical_expr::Expr;
 
@@ -151,26 +149,7 @@ pub const ADD_DAYS: Scalar = Scalar {
     },
 };
 
-pub const AGE: Scalar = Scalar {
-    name: "age",
-    takes: |kinds| {
-        let is_instant =
-            |kind| matches!(kind, &DataType::Date32 | &DataType::Timestamp(..)) || is_untyped(kind);
-        (kinds.len() == 2 && kinds.iter().all(is_instant)).then(|| vec![ColumnType::Timestamp.arrow(); 2])
-    },
-    gives: |_| INTERVAL,
-    compute: |arguments| {
-        type Instant = TimestampMicrosecondType;
-        let ages: IntervalMonthDayNanoArray = pairwise::<Instant, Instant, _>(arguments, |to, from| {
-            let ends = timestamp_us_to_datetime(to).zip(timestamp_us_to_datetime(from));
-            let (to, from) = ends.ok_or_else(out_of_range)?;
-            Ok(if to < from { age(from, to).wrapping_neg() } else { age(to, from) })
-        })?;
-        Ok(Arc::new(ages))
-    },
-};
-
-fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
+pub(super) fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
     arguments: &[ArrayRef],
     each: impl Fn(A::Native, B::Native) -> Result<Out::Native, ArrowError>,
 ) -> Result<PrimitiveArray<Out>> {
@@ -223,18 +202,4 @@ fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) ->
     let scaled: IntervalMonthDayNanoArray =
         pairwise::<IntervalMonthDayNanoType, Float64Type, _>(arguments, each)?;
     Ok(Arc::new(scaled))
-}
-
-/// Field by field, borrowing the days of the earlier one's month.
-fn age(later: NaiveDateTime, earlier: NaiveDateTime) -> IntervalMonthDayNano {
-    let mut months = (later.year() - earlier.year()) * 12 + later.month() as i32 - earlier.month() as i32;
-    let mut days = later.day() as i32 - earlier.day() as i32;
-    let mut us = (later.time() - earlier.time()).num_microseconds().unwrap_or(0);
-    if us < 0 {
-        (days, us) = (days - 1, us + MICROSECONDS_IN_DAY);
-    }
-    if days < 0 {
-        (months, days) = (months - 1, days + i32::from(earlier.num_days_in_month()));
-    }
-    IntervalMonthDayNano::new(months, days, us * 1000)
 }

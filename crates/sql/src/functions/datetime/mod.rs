@@ -1,5 +1,6 @@
 //! Dates, times, intervals and time zones.
 
+pub mod age;
 pub mod between;
 pub mod bins;
 pub mod extract;
