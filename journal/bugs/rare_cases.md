@@ -15,6 +15,7 @@ Outside comparisons with PostgreSQL found these. `tests/slt/rare_cases.slt` has 
 | `nullif(NULL::timestamp, now())` got `0A000` | DataFusion holds constants equal whatever their zones | Their forms are compared too |
 | A sum of over 240,000 years of hours had days, and a product of over 292 was refused | A fallback, and a limit for workers that can no longer join | The sum gets `22003`, and the product is computed |
 | `EXECUTE` refused a parameter after `FETCH FIRST` or `ESCAPE` (`tests/test_prepared_types.py`) | The parser takes only constants there | It takes a bracket or a `CAST` |
+| `LIKE p ESCAPE '#'::text` gave the text `true` | The parser took the cast for that of the whole test | A cast or a `\|\|` belongs to the escape |
 | Substrait's `rank` by an interval gave `XX000` (`tests/plans/test_substrait_values.py`) | DataFusion has no `RANGE` of intervals | It becomes `GROUPS`, as in SQL |
 
 **Left as they are.**
@@ -28,3 +29,4 @@ Outside comparisons with PostgreSQL found these. `tests/slt/rare_cases.slt` has 
 from infinity, and three forms that the parser refuses.
 
 **Undone.** `N'ab ' = 'ab'` is false. Reading it as `bpchar 'ab '` mended that, but made defaults and `ESCAPE` refuse it, as an outside test of the fix found.
+The later binder has it as PostgreSQL does.

@@ -12,7 +12,7 @@
 
 **Cost.** Two more passes over a plan that has both `CHAR`s and parameters. Those of HTTP and Flight SQL count as having no type.
 
-**What is left.** Directly beside a `CHAR`, a `text` parameter still loses its spaces, as `docs/sql.md` says.
+**What was left.** Directly beside a `CHAR`, a `text` parameter lost its spaces, until the binder typed parameters as PostgreSQL does.
 
 **A later miss.** A tester of this fix declared a parameter as `bpchar`. It was taken for a `varchar`, so `$1 INTERSECT` a `CHAR` lost its row.
 Trimming it as it is bound was undone: another tester found that it then missed a `VARCHAR` with the same spaces, and a `DELETE` took the wrong rows. It now has [a mark of its own](char_parameter_is_a_varchar.md).

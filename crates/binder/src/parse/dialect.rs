@@ -289,10 +289,11 @@ fn prefixed(parser: &mut Parser, op: UnaryOperator) -> Parsed {
     operand(parser, Precedence::PgOther).map(|expr| Expr::UnaryOp { op, expr })
 }
 
-/// sqlparser takes only a constant after ESCAPE. Before a bracket or a CAST, the word is read as an operator.
+/// sqlparser takes only a constant after ESCAPE. Before a bracket, a cast or a concatenation, the word is read as an operator.
 fn starts_computed_escape(parser: &Parser) -> bool {
     let next = &parser.peek_nth_token_ref(1).token;
-    parser.peek_keyword(Keyword::ESCAPE) && (*next == Token::LParen || is_word(next, "cast"))
+    let goes_on = || matches!(parser.peek_nth_token_ref(2).token, Token::DoubleColon | Token::StringConcat);
+    parser.peek_keyword(Keyword::ESCAPE) && (*next == Token::LParen || is_word(next, "cast") || goes_on())
 }
 
 /// At `interval`. PostgreSQL has no plural units, but whoever writes one after a bare number means it as one.
