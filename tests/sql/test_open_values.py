@@ -54,6 +54,13 @@ def test_a_plain_numeric_key_is_the_same_number_without_its_zeros(db):
     assert ask(db, "SELECT fee::text, fee = 7.10 FROM fees") == [("7.1", True)]
 
 
+@known_bug("a plain NUMERIC key drops the zeros at its end")
+def test_a_plain_numeric_key_keeps_its_zeros(db):
+    db.execute("CREATE TEMP TABLE tolls (toll NUMERIC PRIMARY KEY); INSERT INTO tolls VALUES (7.10)")
+    shown = db.execute("SELECT toll::text FROM tolls").fetchall()
+    expect(shown == [("7.10",)], shown)
+
+
 def test_items_that_are_gathered_again_keep_their_order(db):
     db.execute("CREATE TEMP TABLE trips AS SELECT n, ARRAY[n % 7, 8, n % 4] AS calls FROM generate_series(1, 100000) n")
     gathered = "SELECT calls, array_agg(c) AS again FROM trips, unnest(calls) c GROUP BY n, calls"
