@@ -22,4 +22,4 @@ The planner keeps two guards, for the typed NULLs that it makes itself.
 
 **Test.** `tests/slt/twin_constants.slt`.
 
-**Cost.** Two more walks of each expression as it is simplified.
+**Cost.** Two more walks of each expression as it is simplified, which were not timed.

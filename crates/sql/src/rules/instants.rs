@@ -16,6 +16,9 @@ use super::comparisons::compares;
 use crate::search::{any_expression, any_operator};
 
 pub fn marked(expr: Expr) -> Expr {
+    if !expr.exists(|part| Ok(is_instant(part))).expect("no step fails") {
+        return expr;
+    }
     expr.transform_up(|part| Ok(Transformed::yes(mark(part)))).data().expect("no step fails")
 }
 
