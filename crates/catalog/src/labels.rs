@@ -110,6 +110,8 @@ pub(crate) struct Labels {
 }
 
 impl Label {
+    /// Ends the notice by which a client tells a repeat from a load of no rows.
+    pub const REPEATED: &str = "has been committed: this one changes nothing";
     pub(crate) const REWINDS_SINCE_FEATURE_VERSION: u32 = 7;
     pub(crate) const LOADS_SINCE_FEATURE_VERSION: u32 = 8;
 

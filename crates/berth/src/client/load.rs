@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> Result<()> {
         ),
     })?;
     progress.finish_and_clear();
-    if let Some(label) = args.label.filter(|_| rows == 0) {
+    if let Some(label) = args.label.filter(|_| rows == 0 && session.is_repeat()) {
         println!("Nothing new was loaded: a load with the label {label} has been committed.");
         return Ok(());
     }

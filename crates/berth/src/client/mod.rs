@@ -13,9 +13,12 @@ pub mod submit;
 mod text;
 
 use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use berth_catalog::Label;
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt};
 use tokio_postgres::error::SqlState;
@@ -63,6 +66,8 @@ impl Destination<'_> {
 
 pub struct Session {
     client: Client,
+    /// The server has said that a load's label was committed before.
+    is_repeat: Arc<AtomicBool>,
 }
 
 impl Session {
@@ -78,15 +83,22 @@ impl Session {
             .context("the coordinator did not answer")?
             .map_err(readable)
             .context("cannot connect: check the URL, and that the cluster is up")?;
+        let is_repeat = Arc::new(AtomicBool::new(false));
+        let heard = is_repeat.clone();
         tokio::spawn(async move {
             // If the connection fails, so does the client's next call.
             while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
                 if let AsyncMessage::Notice(notice) = message {
+                    heard.fetch_or(notice.message().ends_with(Label::REPEATED), Ordering::Relaxed);
                     eprintln!("notice: {}", notice.message());
                 }
             }
         });
-        Ok(Session { client })
+        Ok(Session { client, is_repeat })
+    }
+
+    fn is_repeat(&self) -> bool {
+        self.is_repeat.load(Ordering::Relaxed)
     }
 
     pub async fn execute(&self, statement: &str) -> Result<()> {

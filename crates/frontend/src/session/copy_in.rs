@@ -76,8 +76,7 @@ impl Session {
             let role = self.login.principal.as_ref().map(|principal| &*principal.name);
             let own = Label::new(role, label);
             is_repeat = self.writes().set_label(own, &table)?;
-            let notice =
-                || format!("a load with the label \"{label}\" has been committed: this one changes nothing");
+            let notice = || format!("a load with the label \"{label}\" {}", Label::REPEATED);
             self.notices.extend(is_repeat.then(notice));
         } else {
             is_repeat = self.writes().skips_change_of(table.id);

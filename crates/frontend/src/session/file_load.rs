@@ -47,9 +47,7 @@ impl Session {
         if let Some(label) = &load.label {
             let own = Label::new(self.login.principal.as_ref().map(|principal| &*principal.name), label);
             if self.writes().set_label(own, &table)? {
-                self.notices.push(format!(
-                    "a load with the label \"{label}\" has been committed: this one changes nothing"
-                ));
+                self.notices.push(format!("a load with the label \"{label}\" {}", Label::REPEATED));
                 return Ok(Outcome::Done { tag: "COPY", rows: Some(0) });
             }
         }

@@ -61,7 +61,7 @@ fn load(options: &mut Options) -> Result<Load> {
             );
         }
     };
-    Ok(Load { mode, label: options.remove("label") })
+    Ok(Load { mode, label: files::checked_label(options.remove("label"))? })
 }
 
 fn format(mut options: Options) -> Result<Format> {

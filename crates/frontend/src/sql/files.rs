@@ -47,7 +47,7 @@ pub fn load(
                 .error("give both REJECT_LIMIT, and REJECTS with a table for the bad rows"));
         }
     };
-    let (label, ledger) = (take("label"), take("resume").map(name).transpose()?);
+    let (label, ledger) = (checked_label(take("label"))?, take("resume").map(name).transpose()?);
     if label.is_some() && ledger.is_some() {
         return Err(
             Code::InvalidSetting.error("give either LABEL, for one commit, or RESUME, for one of each part")
@@ -86,4 +86,12 @@ fn whole<'a, T>(text: &'a str, read: impl FnOnce(&mut Reader<'a>) -> Result<T>) 
     let value = read(&mut reader)?;
     reader.check_length()?;
     if reader.at_end() { Ok(value) } else { Err(reader.expected("the end of the option")) }
+}
+
+/// An empty one is most likely an unset variable, which would make a repeat of every later load.
+pub(super) fn checked_label(label: Option<String>) -> Result<Option<String>> {
+    match label {
+        Some(name) if name.trim().is_empty() => Err(Code::InvalidSetting.error("a LABEL cannot be empty")),
+        label => Ok(label),
+    }
 }
