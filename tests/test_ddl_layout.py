@@ -103,7 +103,8 @@ def test_the_rows_move_to_the_buckets_and_replicas_that_were_asked_for(db):
 def test_a_feeds_deletes_and_labels_are_remembered(db, is_sealed):
     db.execute("CREATE TABLE t (note TEXT NOT NULL, v BIGINT, id INT PRIMARY KEY) WITH (version_by = 'v', buckets = 3)")
     label = f"t FROM STDIN (FORMAT csv, MODE upsert, LABEL 'monday {is_sealed}')"
-    assert copy(db, label, "".join(f"first,1,{id}\n" for id in range(200))) == 200
+    first = "".join(f"first,1,{id}\n" for id in range(200))
+    assert copy(db, label, first) == 200
     copy(db, "t FROM STDIN (FORMAT csv, MODE delete)", "".join(f"{id},5\n" for id in range(100)))
     # Its version is lower than that of its key's delete.
     db.execute("INSERT INTO t VALUES ('by hand', 0, 7)")
@@ -112,7 +113,7 @@ def test_a_feeds_deletes_and_labels_are_remembered(db, is_sealed):
     expected = rows(db)
     for buckets in 8, 2:
         db.execute(f"ALTER TABLE t SET (buckets = {buckets})")
-        assert copy(db, label, "again,9,0\n") == 0
+        assert copy(db, label, first) == 0
         copy(db, "t FROM STDIN (FORMAT csv, MODE upsert)", "".join(f"late,4,{id}\n" for id in range(100)))
         assert rows(db) == expected and len(expected) == 101
     copy(db, "t FROM STDIN (FORMAT csv, MODE upsert)", "back,6,1\n")
@@ -277,11 +278,13 @@ def test_a_transaction_that_repeats_a_label_reads_a_table_that_it_has_filled(db)
 
 @pytest.fixture
 def repeat(db, tmp_path):
-    """Repeats a load of one row into `t`, which has a table `u` beside it."""
+    """Repeats a load of one row into `t`, whose transaction has also rewritten a table `u`."""
     numbers(db)
     numbers(db, "u")
     load = f"t FROM STDIN (FORMAT csv, LABEL '{tmp_path}')"
-    assert copy(db, load, "101,1\n") == 1
+    with db.transaction():
+        assert copy(db, load, "101,1\n") == 1
+        db.execute("UPDATE u SET n = n")
     return lambda: copy(db, load, "101,1\n")
 
 
@@ -318,7 +321,9 @@ def test_a_repeat_returns_no_rows_from_a_table_that_it_has_written(db, repeat, w
 def test_the_changes_of_a_repeat_succeed_and_report_no_rows(db, repeat):
     db.execute("BEGIN")
     assert repeat() == 0
+    db.execute("SAVEPOINT same")
     assert copy(db, "u FROM STDIN (FORMAT csv)", "0,0\n") == 0
+    db.execute("ROLLBACK TO same")
     for *before, write in (write.split(";") for write in WRITES):
         for statement in before:
             db.execute(statement)

@@ -245,12 +245,11 @@ def test_no_change_of_its_columns_hides_another_roles_repeat(db, sends, routes, 
     assert (sends(routes[1], "k,x", "1,1.1"), ask(db, "SELECT k FROM t")) == ("42710", [(1,)])
 
 
-@known_bug("the digest is of values as their column has rounded them")
 def test_a_widened_timestamp_hides_no_other_roles_repeat(db, sends):
     db.execute("CREATE TABLE t (k INT, x TIMESTAMP(0))")
     assert sends("workers", "k,x", "1,2020-01-01 01:00:00.6") is None
     db.execute("ALTER TABLE t ALTER x TYPE TIMESTAMP")
-    expect(sends("workers", "k,x", "1,2020-01-01 01:00:00.6") == "42710")
+    assert sends("workers", "k,x", "1,2020-01-01 01:00:00.6") == "42710"
 
 
 @known_bug("the digest does not say which column has which value")

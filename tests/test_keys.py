@@ -191,7 +191,7 @@ def test_a_label_commits_once_even_in_a_race(cluster, db):
         other.commit()
         copy(one, "labelled", "LABEL 'tuesday'", [(0,)])
         one.rollback()
-    assert [copy(db, "labelled", f"LABEL '{day}'", [(2,)]) for day in ("monday", "tuesday")] == [0, 1]
+    assert [copy(db, "labelled", f"LABEL '{day}'", [(id,)]) for id, day in [(1, "monday"), (2, "tuesday")]] == [0, 1]
     assert contents(db, "labelled") == [(1,), (2,)]
 
 
@@ -199,7 +199,7 @@ def test_a_repeat_that_overlaps_its_first_try_succeeds(cluster, db, t, tmp_path)
     label = f"LABEL '{tmp_path}'"
     with cluster.connect(autocommit=False) as repeat:
         with repeat.cursor().copy(f"COPY t FROM STDIN (FORMAT csv, {label})") as stream:
-            stream.write("1,repeat\n")
+            stream.write("1,first\n")
             copy(db, "t", label, [(1, "first")])
         repeat.execute("UPDATE t SET body = 'repeat'")
     assert contents(db) == [(1, "first")]
@@ -213,8 +213,10 @@ def test_berth_load_takes_its_files_in_order_and_once(cluster, db, t, tmp_path):
     label = str(tmp_path)
     load = ["load", "--url", cluster.url, "--table", "t", "--operation", "op", "--label", label]
     assert "1,004 rows" in berth(*load, *sorted(tmp_path.iterdir())).stdout
-    assert "Nothing new" in berth(*load, tmp_path / "1.csv").stdout
     assert contents(db) == [(1, "998"), (3, "last")]
+    db.execute("UPDATE t SET body = 'by hand' WHERE id = 3")
+    assert "Nothing new" in berth(*load, *sorted(tmp_path.iterdir())).stdout
+    assert contents(db) == [(1, "998"), (3, "by hand")]
 
 
 def files_with(cluster, secret):

@@ -195,10 +195,10 @@ def test_a_feed_that_the_switch_overtakes_goes_to_the_new_layout(db, connect, co
     with contextlib.ExitStack() as feeding:
         with held_up(connect, "ALTER TABLE t SET (buckets = 5)"):
             stream = feeding.enter_context(connect().cursor().copy(f"COPY {target}"))
-            stream.write("".join(f"{id},{'first' * 20},U\n" for id in range(count)))
-        stream.write("".join(f"{id},{'last' * 20},{'UD'[id % 2]}\n" for id in range(2, count)))
+            stream.write(first := "".join(f"{id},{'first' * 20},U\n" for id in range(count)))
+        stream.write(last := "".join(f"{id},{'last' * 20},{'UD'[id % 2]}\n" for id in range(2, count)))
     assert rows(db, "SELECT left(note, 4), count(*) FROM t GROUP BY 1") == [("firs", 2), ("last", count // 2 - 1)]
-    assert ask(db, "SELECT count(*) FROM t WHERE id = 4") == [(1,)] and copy(db, target, "3,again,U\n") == 0
+    assert ask(db, "SELECT count(*) FROM t WHERE id = 4") == [(1,)] and copy(db, target, first + last) == 0
 
 
 def test_inserts_that_are_carried_over_are_still_checked(db, connect):

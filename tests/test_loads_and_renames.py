@@ -3,7 +3,6 @@
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
@@ -56,14 +55,16 @@ def test_a_renamed_table_brings_its_labels_to_another_cluster(start_cluster, tmp
         check_repeats(t, 3)
 
 
-@known_bug("the rows that a transaction copies to another layout pass for added by SQL")
 def test_a_replay_after_a_change_of_layout_inside_a_transaction(db, tmp_path):
     t = Loads(db, tmp_path, "label")
     t.load(1), t.save("snapshot", "a"), t.load(2), t.restore("snapshot", "a")
     db.execute("BEGIN; ALTER TABLE t SET (buckets = 3); COMMIT")
-    outcome = t.load(2), t.rows()
-    assert outcome in [(None, [1, 2]), ("42710", [1])]
-    expect(outcome[0] is None)
+    assert (t.load(2), t.rows()) == (None, [1, 2])
+    for order in 1, -1:
+        steps = ["ALTER TABLE t SET (buckets = 4)", "INSERT INTO t VALUES (2)"][::order]
+        db.execute("ALTER TABLE t SET (buckets = 2)"), t.restore("snapshot", "a")
+        db.execute(f"BEGIN; {'; '.join(steps)}; COMMIT")
+        assert (t.load(2), t.rows()) == ("42710", [1, 2])
 
 
 @pytest.mark.parametrize("renames", [[RENAME], ["DROP TABLE t", "UNDROP TABLE t AS v", "ALTER TABLE v RENAME TO u"]])

@@ -131,10 +131,10 @@ def test_a_job_that_makes_a_restored_table_anew_is_skipped_on_its_retry(db, tmp_
 def test_every_job_that_emptied_its_table_is_repeated(db, tmp_path, first):
     t = Loads(db, tmp_path, "label")
     t.save("backup", "a")
-    for late_retry in None, "42710":
+    for _ in range(2):
         for day in 1, 2:
             assert (t.job(first, day), t.job(first, day), t.rows()) == (None, None, [day])
-        assert (t.job(first, 1), t.rows()) == (late_retry, [2])
+        assert (t.job(first, 1), t.rows()) == (None, [2])
         t.restore("backup", "a")
 
 

@@ -4,6 +4,7 @@ Each load is one number. No repeat may double it, or succeed without it unless n
 """
 
 import copy
+import math
 import random
 from dataclasses import dataclass, field
 
@@ -41,6 +42,8 @@ class Model:
         db.execute(f"DROP TABLE t; CREATE TABLE t {DEFINITION}")
         self.tables, self.saved, self.now = {"t": Known()}, [], 0
         self.loaded_at, self.oldest_source = {}, None
+        # When each was last stored, and for each restore its source and the last time that it concerns.
+        self.stored_at, self.restores = {}, []
         # RESUME does not make up for a DELETE of what was loaded with no restored table in sight.
         self.in_peace, self.outcomes = set(), set()
 
@@ -48,12 +51,15 @@ class Model:
         return self.rng.choice(sorted(self.tables))
 
     def is_concerned(self, number):
+        return any(source < self.stored_at[number] < until for source, until in self.restores)
+
+    def follows_a_source(self, number):
         return self.oldest_source is not None and self.loaded_at[number] > self.oldest_source
 
     def is_promised(self, number):
         known = self.tables["t"]
         is_lacked = known.source is not None and self.loaded_at[number] > known.source and number not in known.took
-        return not self.is_concerned(number) or number in known.holds or is_lacked
+        return not self.follows_a_source(number) or number in known.holds or is_lacked
 
     def load(self):
         number = len(self.loaded_at) + 1
@@ -78,6 +84,7 @@ class Model:
         assert (repeated | {number}) - excused <= set(rows)
         self.loaded_at.setdefault(number, self.now)
         stored = set(rows) - set(before)
+        self.stored_at |= dict.fromkeys(stored, self.now)
         self.tables["t"].holds |= stored
         self.tables["t"].took |= stored
         self.in_peace |= set() if any(it.is_restored for name, it in self.tables.items() if name != "t") else stored
@@ -95,6 +102,7 @@ class Model:
         source, name, at, then = self.rng.choice(self.saved)
         restore(source, name)
         self.tables[table] = Known(set(then.holds), at if then.source is None else then.source, set(then.took), True)
+        self.restores.append((at, self.now if table == "t" else math.inf))
         self.oldest_source, self.in_peace = min(at, self.oldest_source or at), set()
 
     def restore(self):
@@ -124,14 +132,13 @@ class Model:
         return f"SELECT n FROM {self.other()} EXCEPT SELECT n FROM t"
 
     def put_back(self):
-        self.db.execute(f"INSERT INTO t (n) {self.missing_rows()}")
-        self.tables["t"].source = None
+        self.write(f"INSERT INTO t (n) {self.missing_rows()}")
 
     def undump(self):
         rows = ask(self.db, self.missing_rows())
         with self.db.cursor().copy("COPY t (n) FROM STDIN") as stream:
             [stream.write_row(row) for row in rows]
-        self.tables["t"].source = None
+        self.write("")
 
     def put_back_and_repeat(self):
         rows = ask(self.db, self.missing_rows())
@@ -140,19 +147,18 @@ class Model:
             self.t.load(rows[0][0], "t (n)"), ask(self.db, "COMMIT")
             assert self.t.rows().count(rows[0][0]) == 0
 
-    def remove(self, statement):
+    def write(self, statement):
         self.db.execute(statement)
-        self.tables["t"].holds = set()
+        self.tables["t"].holds, self.tables["t"].source = set(), None
 
     def delete(self):
-        self.remove(f"DELETE FROM t WHERE n % 3 = {self.rng.randrange(3)}")
+        self.write(f"DELETE FROM t WHERE n % 3 = {self.rng.randrange(3)}")
 
     def truncate(self):
-        self.remove("TRUNCATE t")
+        self.write("TRUNCATE t")
 
     def overwrite(self):
-        self.remove(f"INSERT OVERWRITE t PARTITION ('2027-01-01') SELECT * FROM {self.other()}")
-        self.tables["t"].source = None
+        self.write(f"INSERT OVERWRITE t PARTITION ('2027-01-01') SELECT * FROM {self.other()}")
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])

@@ -6,6 +6,7 @@ import pytest
 
 from cluster import BERTH, ask
 from test_ddl_layout import connect, db  # noqa: F401
+from test_feed_limits import load
 
 # ruff: noqa: F811
 
@@ -29,3 +30,47 @@ def test_an_empty_label_is_refused(cluster, db, tmp_path, label):
     assert "cannot be empty" in load_file(cluster, db, tmp_path / "day.csv", label, "n\n1\n").stderr
     assert ask(db, f"COPY t FROM '{tmp_path}/day.csv' (FORMAT csv, HEADER, LABEL '{label}')") == "22023"
     assert ask(db, "TABLE t") == []
+
+
+@pytest.mark.parametrize("site", ["coordinator", "workers"])
+def test_a_label_is_not_used_again_for_other_rows(cluster, db, tmp_path, site):
+    db.execute(f"CREATE TABLE t (n INT); SET berth.writes = {site}")
+    file, rows = tmp_path / "day.csv", "".join(f"{n}\n" for n in range(50_000))
+    from_file = f"COPY t FROM '{file}' (FORMAT csv, HEADER, LABEL '{tmp_path.name}', REJECTS bad, REJECT_LIMIT 1)"
+    file.write_text(f"n\n{rows}x\n")
+    assert [db.execute(from_file).rowcount for _ in range(2)] == [50_000, 0]
+    assert "Nothing new" in load_file(cluster, db, file, tmp_path.name, f"n\n{rows}").stdout
+    assert "other rows has been committed" in load_file(cluster, db, file, tmp_path.name, f"n\n{rows}7\n").stderr
+    assert ask(db, from_file) == "42710"
+    assert ask(db, "SELECT count(*), (SELECT count(*) FROM bad) FROM t") == [(50_000, 1)]
+
+
+def test_nor_by_the_loser_of_a_race(db, connect, tmp_path):
+    db.execute("CREATE TABLE t (k INT)"), db.execute("BEGIN")
+    assert [load(db, tmp_path.name, [1]), load(connect(), tmp_path.name, [2])] == [None, None]
+    assert (ask(db, "COMMIT"), ask(db, "TABLE t")) == ("42710", [(2,)])
+
+
+def test_a_staged_load_is_a_repeat_only_for_the_tables_of_its_statements(db, tmp_path):
+    def job(table):
+        db.execute("BEGIN; TRUNCATE stage"), load(db, tmp_path.name, [1], "stage")
+        return ask(db, f"INSERT INTO {table} SELECT k FROM stage WHERE k > 1; COMMIT")
+
+    db.execute("CREATE TABLE stage (k INT); CREATE TABLE orders (k INT); CREATE TABLE items (k INT)")
+    assert [job("orders"), job("orders"), job("items")] == [None, None, "42710"]
+
+
+@pytest.mark.parametrize("labelled", [0, 1])
+def test_every_copy_of_a_transaction_counts(db, connect, tmp_path, labelled):
+    def job(session, rows):
+        session.execute("BEGIN")
+        for at in 0, 1:
+            with session.cursor().copy("COPY t FROM STDIN" + f" (LABEL '{role}')" * (at == labelled)) as stream:
+                [stream.write_row([row]) for row in rows if at != labelled]
+        return ask(session, "COMMIT")
+
+    [(role,)] = ask(db, "SELECT current_schema")
+    db.execute(f"CREATE TABLE t (k INT); CREATE USER {role} SUPERUSER PASSWORD 'p'")
+    other = connect(user=role, password="p")
+    assert [job(db, [1]), job(db, [1]), job(db, [2]), job(other, [1])] == [None, None, "42710", "42710"]
+    assert (job(other, [2]), ask(db, "SELECT k FROM t ORDER BY k")) == (None, [(1,), (2,)])

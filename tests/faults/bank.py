@@ -81,6 +81,8 @@ class Apart:
 class Teller(Session):
     def __init__(self, recorder, *arguments):
         super().__init__(Apart(recorder), *arguments)
+        # By the batch that each follows. A repeat must send the same rows.
+        self.late_batches = {}
 
     def read(self, name, **request):
         self.query(READS[name], kind="bank", name=name, **request)
@@ -119,7 +121,7 @@ class Teller(Session):
 
     def feed(self, stream, seq, rng):
         """An earlier batch comes again after it, late, and must change nothing."""
-        batches = [seq, rng.randint(max(1, seq - rng.choice([3, 100])), seq)]
+        batches = [seq, self.late_batches.setdefault(seq, rng.randint(max(1, seq - rng.choice([3, 100])), seq))]
 
         def work(connection):
             connection.execute("BEGIN")

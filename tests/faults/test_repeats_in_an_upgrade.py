@@ -1,4 +1,4 @@
-"""Beside the last release, nothing records what was written after a restore. A repeat that it concerns is refused."""
+"""Beside 0.2.1, little records what was written after a restore. A repeat that it leaves in doubt is refused."""
 
 import pytest
 
@@ -24,7 +24,9 @@ def test_a_restore_during_an_upgrade_and_one_after_it(half_upgraded, tmp_path_fa
     new.execute("DELETE FROM t WHERE n = 2")
     assert (t.load(2), t.rows()) == ("42710", [1])
     t.restore("snapshot", "a")
-    assert on_both(2) == [("42710", [1])] * 2
+    assert on_both(2) == [("42710", [1]), (None, [1, 2])]
+    assert on_both(2) in [[(outcome, [1, 2]), (None, [1, 2])] for outcome in (None, "42710")]
+    t.restore("snapshot", "a")
 
     old.close()
     for node in cluster.workers[1], cluster.coordinators[0], cluster.workers[2]:

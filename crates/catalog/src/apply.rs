@@ -109,9 +109,6 @@ impl Snapshot {
 
     fn commit(&mut self, commit: &Commit) -> Result<()> {
         require(self.may_still_win(commit.id), "the commit was aborted")?;
-        if let Some(label) = commit.label {
-            require(self.committed_as(label).is_none(), "a commit with this label was made before")?;
-        }
         // It must follow the commit's own restores and renames. Earlier builds put it before the labels that it restores.
         let is_label_last = self.count_of_labels().is_some();
         commit.label.filter(|_| !is_label_last).into_iter().for_each(|label| self.add_label(label));

@@ -204,7 +204,7 @@ pub struct Commit {
     pub tables: Vec<TableDelta>,
     /// Made in order, after the rows are added. If one is refused, so is the commit.
     pub edits: Vec<Edit>,
-    /// It is refused if a recent commit had the same.
+    /// Its [verdict](crate::Premise::Verdict) is no matter of the log, since builds differ in which labels they remember.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub label: Option<Label>,
 }

@@ -155,7 +155,7 @@ impl Snapshot {
                     if self.tables.contains_key(&after.name) {
                         return Err(name_is_taken(&after.name));
                     }
-                    self.note_former_name(before.id);
+                    self.note_new_name(before.id, &after.name);
                 }
                 self.alter(before, after)
             }
@@ -179,7 +179,7 @@ impl Snapshot {
             }
             Edit::Access(ref edit) => self.edit_access(edit),
             Edit::Undrop(ref table) => {
-                self.note_former_name(table.id);
+                self.note_new_name(table.id, &table.name);
                 self.undrop(table)
             }
             Edit::Labels(ref labels) => {

@@ -56,6 +56,12 @@ impl Snapshot {
     }
 
     pub fn check_features_of(&self, edits: &[Edit]) -> Result<()> {
+        // Its lineage would not count the loads that have come since.
+        if self.records_loads()
+            && edits.iter().any(|it| matches!(it, Edit::Rewind { origin, .. } if origin.restored.is_none()))
+        {
+            return Err(crate::premises::overtaken(format_args!("finished the cluster's upgrade")));
+        }
         edits.iter().try_for_each(|edit| self.check_feature_version(needed_by_edit(edit)))
     }
 

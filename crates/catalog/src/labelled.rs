@@ -1,17 +1,18 @@
 //! How commits get their [labels](crate::labels), and which labels keep a commit from being made.
 
 mod allowed;
+pub(crate) mod attempt;
 pub(crate) mod verdict;
 mod writes;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use berth_types::{Code, Result, TableId, Version};
+use berth_types::{TableId, Version};
 
+use crate::labels::digest_of;
 use crate::labels::earlier::OF_ONE_ROLE_MAX;
-use crate::labels::loads::{Kind, name_of};
-use crate::labels::{digest_of, digest_of_tables};
+use crate::labels::loads::{self, Kind};
 use crate::{Commit, Edit, Label, Load, Snapshot};
 
 impl Snapshot {
@@ -24,57 +25,6 @@ impl Snapshot {
         last.filter(|_| !label.is_reload() || last > label.4)
     }
 
-    /// The label of a commit that loads the tables of these names, as far as every coordinator can read it.
-    pub fn label_for(&self, label: Label, tables: &[String], load: Option<Load>) -> Label {
-        let Label(high, low, strong, _, undone, _) = label;
-        let load = load.filter(|_| self.records_loads());
-        // No place before the last may be empty.
-        let undone = undone.or(load.map(|_| Version(0)));
-        Label(high, low, strong, Some(digest_of_tables(tables)), undone, load)
-    }
-
-    /// Fails if the commit that had this label is known to have loaded other tables, so that this is no repeat of it.
-    pub fn check_repeat(&self, label: Label) -> Result<()> {
-        match self.tries(label).last().and_then(|commit| commit.loaded()).zip(label.3) {
-            Some((first, own)) if first != own => Err(Code::DuplicateObject
-                .error("a load of other tables has been committed with this label, so this one is not: give it a label of its own")),
-            _ => Ok(()),
-        }
-    }
-
-    /// Fails if a commit whose label is new to its role may be a repeat all the same.
-    pub fn check_new_label(&self, commit: &Commit) -> Result<()> {
-        let Some(label) = commit.label else { return Ok(()) };
-        let mut written = commit.tables.iter().filter_map(|delta| self.table(delta.table));
-        written.try_for_each(|state| self.check_takes_label(&state.table, label))?;
-        self.check_other_roles(commit)
-    }
-
-    /// Fails if another role has committed the same label, tables and rows. It takes the rows to block a load, and not just its label.
-    fn check_other_roles(&self, commit: &Commit) -> Result<()> {
-        let Some(Label(_, _, Some((role, digest)), loaded, _, Some(load))) = commit.label else {
-            return Ok(());
-        };
-        let written = commit.tables.iter().filter_map(|delta| Some(&self.table(delta.table)?.table.name));
-        let renamed = commit.edits.iter().filter_map(|edit| match edit {
-            Edit::Alter { after, .. } => Some(&after.name),
-            _ => None,
-        });
-        let names = written.chain(renamed).map(digest_of);
-        let mut others = self.labels.loads.named(name_of(digest)).filter(|it| it.role() != role);
-        match others.any(|it| {
-            it.has_rows(load.digest_of_rows)
-                && it.kind().loaded == loaded
-                && names.clone().any(|name| it.kind().written.iter().any(|it| it.0 == name))
-        }) {
-            true => Err(Code::DuplicateObject.error(
-                "another role has committed these rows with this label: repeat the load as that role, or use a new \
-                 label to store them again",
-            )),
-            false => Ok(()),
-        }
-    }
-
     /// Those from before feature version 8, oldest first.
     pub fn labels(&self) -> Vec<Label> {
         self.weak_labels.all().chain(self.labels.all_earlier()).collect()
@@ -82,10 +32,10 @@ impl Snapshot {
 
     /// How much of a checkpoint the later ones are.
     pub(crate) fn bytes_of_labels(&self) -> usize {
-        self.labels.loads.bytes()
+        self.labels.loads.bytes() + self.labels.overflow.bytes()
     }
 
-    pub(crate) fn records_loads(&self) -> bool {
+    pub fn records_loads(&self) -> bool {
         self.feature_version >= Label::LOADS_SINCE_FEATURE_VERSION
     }
 
@@ -106,36 +56,42 @@ impl Snapshot {
         if self.records_loads() {
             self.update_holdings(commit);
         }
-        match commit.label {
-            Some(Label(_, _, Some(name), loaded, _, Some(load))) => {
-                let (kind, at) = (self.kind_of(commit, loaded, load.table), self.moment());
-                Arc::make_mut(&mut self.labels).loads.push(name, at, kind, load);
-            }
-            label => label.into_iter().for_each(|label| self.add_label(label)),
-        }
+        self.extend_lineages(commit);
+        let Some(Label(_, _, Some(name), loaded, _, Some(load))) = commit.label else {
+            return commit.label.into_iter().for_each(|label| self.add_label(label));
+        };
+        let (kind, at) = (self.kind_of(commit, loaded, load), self.moment());
+        // 0.3.0 cannot replay a log that has a label again while it remembers that one.
+        let plenty = if load.outline.is_some() { loads::PLENTY } else { loads::OF_ALL_ROLES_MAX };
+        let labels = Arc::make_mut(&mut self.labels);
+        labels.loads.push(name, at, kind, (load.digest_of_rows, load.latest_s));
+        labels.loads.trim(at.cluster, load.earliest_s, plenty);
+        labels.overflow.date(load.latest_s);
+        labels.overflow.trim(at.cluster, load.earliest_s, plenty);
     }
 
-    fn kind_of(&self, commit: &Commit, loaded: Option<u64>, target: TableId) -> Kind {
+    fn kind_of(&self, commit: &Commit, loaded: Option<u64>, load: Load) -> Kind {
         let replaced = commit.edits.iter().filter_map(|edit| match edit {
             Edit::Replace { new, .. } => Some(*new),
             _ => None,
         });
-        let ids = commit.tables.iter().map(|delta| delta.table).chain(replaced).chain([target]);
+        let ids = commit.tables.iter().map(|delta| delta.table).chain(replaced).chain([load.table]);
         let lasting = ids.filter_map(|id| self.living(id)).filter(|table| !table.is_temporary());
         let mut written = Vec::from_iter(lasting.map(|table| (digest_of(&table.name), table.id)));
         written.sort_unstable();
         written.dedup();
-        Kind { loaded, written }
+        Kind { loaded, written, later_names: BTreeSet::new(), outline: load.outline }
     }
 
     /// Before the table is renamed or brought back. Its labels have only the name that it had then.
-    pub(crate) fn note_former_name(&mut self, table: TableId) {
+    pub(crate) fn note_new_name(&mut self, table: TableId, name: &String) {
         let Some(own) = self.retained.get(&table).filter(|_| self.count_of_labels().is_some()) else {
             return;
         };
-        let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
-        lineages.note_renamed(table, &own.name);
-        lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
+        let labels = Arc::make_mut(&mut self.labels);
+        labels.loads.note_name(&own.replaces.iter().copied().chain([table]).collect(), digest_of(name));
+        labels.lineages.note_renamed(table, &own.name);
+        labels.lineages.trim(self.retained.len(), |table| self.retained.contains_key(table));
     }
 
     /// Whether the release before may yet judge a repeat after a restore. It does so by [`Edit::Fill`].
@@ -151,6 +107,9 @@ impl Snapshot {
     /// There is room for them beside the cluster's own.
     pub(crate) fn restore_labels(&mut self, labels: &[Label]) {
         let (known, first) = (HashSet::<Label>::from_iter(self.labels()), self.count_of_labels());
+        if let Some(first) = first {
+            Arc::make_mut(&mut self.labels).lineages.note_brought(first..first + labels.len());
+        }
         for (place, label) in labels.iter().enumerate() {
             if !known.contains(label) {
                 self.push_label(*label, 2 * OF_ONE_ROLE_MAX);
@@ -160,14 +119,12 @@ impl Snapshot {
                 Arc::make_mut(&mut self.labels).ever = first + place + 1;
             }
         }
-        if let Some(first) = first {
-            Arc::make_mut(&mut self.labels).lineages.note_brought(first..first + labels.len());
-        }
     }
 
     fn push_label(&mut self, label: Label, most: usize) {
+        let at = self.moment();
         match label.2 {
-            Some(strong) => Arc::make_mut(&mut self.labels).push_earlier(strong, label.3, self.version, most),
+            Some(strong) => Arc::make_mut(&mut self.labels).push_earlier(strong, label.3, at, most),
             None => self.weak_labels.push(label, self.version, most),
         }
     }
@@ -201,14 +158,15 @@ mod tests {
 
     #[test]
     fn the_newest_labels_are_remembered() {
-        for kept in [weak, std::convert::identity] {
+        for (kept, oldest) in [(weak as fn(Label) -> Label, None), (std::convert::identity, Some(Version(1)))]
+        {
             let mut snapshot = Snapshot::default();
             for number in 0..=OF_ONE_ROLE_MAX {
                 snapshot.version.0 += 1;
                 snapshot.add_label(kept(label("etl", number)));
             }
             let found = [0, 1].map(|number| snapshot.committed_as(label("etl", number)));
-            assert_eq!(found, [None, Some(Version(2))]);
+            assert_eq!(found, [oldest, Some(Version(2))]);
         }
     }
 
@@ -217,7 +175,8 @@ mod tests {
         let mut snapshot = Snapshot::default();
         add(&mut snapshot, "etl", OF_ONE_ROLE_MAX);
         add(&mut snapshot, "ann", OF_ALL_ROLES_MAX);
-        assert!(has(&snapshot, "etl", 0) && !has(&snapshot, "ann", 0));
+        assert!(has(&snapshot, "etl", 0) && has(&snapshot, "ann", 0));
+        assert_eq!(snapshot.labels().len(), 2 * OF_ONE_ROLE_MAX);
     }
 
     #[test]
@@ -227,7 +186,20 @@ mod tests {
         (0..30).for_each(|role| add(&mut snapshot, &role.to_string(), OF_ONE_ROLE_MAX / 2));
         add(&mut snapshot, "newest", OF_ONE_ROLE_MAX);
         assert_eq!(snapshot.labels().len(), OF_ALL_ROLES_MAX);
-        assert!(has(&snapshot, "etl", 0) && has(&snapshot, "newest", 0) && !has(&snapshot, "0", 0));
+        assert!(has(&snapshot, "etl", 0) && has(&snapshot, "newest", 0));
+        let is_queued = |it: &Label| it.matches(label("0", 0));
+        assert!(has(&snapshot, "0", 0) && !snapshot.labels().iter().any(is_queued));
+    }
+
+    #[test]
+    fn labels_from_backups_push_out_none_of_the_clusters_own() {
+        let mut snapshot = Snapshot { feature_version: 8, ..Snapshot::default() };
+        add(&mut snapshot, "etl", OF_ONE_ROLE_MAX);
+        for backup in 1..=3 {
+            let numbers = backup * OF_ONE_ROLE_MAX..(backup + 1) * OF_ONE_ROLE_MAX;
+            snapshot.restore_labels(&Vec::from_iter(numbers.map(|number| label("etl", number))));
+        }
+        assert_eq!(snapshot.judge(label("etl", 0), &[&Default::default()]).ok(), Some(crate::Verdict::Done));
     }
 
     #[test]
@@ -257,15 +229,15 @@ mod tests {
 
     #[test]
     fn a_label_is_repeated_only_for_its_own_tables() {
-        let (mut snapshot, tables) =
-            (Snapshot::default(), |names: &str| Vec::from_iter(names.split(' ').map(str::to_owned)));
-        snapshot.add_label(label("etl", 0));
-        snapshot.add_label(snapshot.label_for(label("etl", 1), &tables("a b"), None));
-        let mut restored = Snapshot::default();
-        restored.restore_labels(&snapshot.labels());
-        let is_repeat = |(number, names)| {
-            restored.check_repeat(snapshot.label_for(label("etl", number), &tables(names), None)).is_ok()
+        let attempt = |number, names: &str| {
+            let table = |name: &str| Arc::new(berth_types::Table { name: name.into(), ..Default::default() });
+            crate::Attempt::of(label("etl", number), &Vec::from_iter(names.split(' ').map(table)))
         };
+        let (mut snapshot, mut restored) = (Snapshot::default(), Snapshot::default());
+        snapshot.add_label(label("etl", 0));
+        snapshot.add_label(attempt(1, "a b").label);
+        restored.restore_labels(&snapshot.labels());
+        let is_repeat = |(number, names)| attempt(number, names).verdict(&restored).is_ok();
         let tries = [(0, "c"), (1, "b a b"), (1, "a"), (1, "a b c")];
         assert_eq!(tries.map(is_repeat), [true, true, false, false]);
     }

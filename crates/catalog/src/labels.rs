@@ -3,13 +3,13 @@
 //! Each role has labels of its own, so that none can make another's load change nothing, or happen twice. The users of
 //! the coordinators' files count as one role.
 //!
-//! A restore takes rows and leaves their labels. So a repeat that a restore may concern is judged by what has been written
-//! to its tables since, and never by where their rows came from:
+//! A restore takes rows and leaves their labels. So a repeat that a restore concerns needs proof, and never by where rows
+//! came from. Labelled loads, expiry, changes of layout and renames are *harmless*. Any other write ends a proof:
 //!
 //! ```text
 //!  snapshot     load       restore       repeat
-//! ────┼──────────┼────────────┼────────────┼────   stored    if the restored table has got rows only from labelled loads
-//!                                                  skipped   if the table took the load, and SQL has removed no row since
+//! ────┼──────────┼────────────┼────────────┼────   stored    if all has been harmless since the restore
+//!                                                  skipped   if the table took the load, and all has been harmless since
 //!                                                  refused   otherwise
 //! ```
 //!
@@ -64,13 +64,24 @@ pub struct Label(
 pub struct Load {
     /// The first that was loaded, even with no rows.
     pub table: TableId,
-    /// Whatever their order. Zero if there were none.
+    /// Whatever their order. Zero if there were none. Without an outline, only of the COPYs that named the label.
     pub digest_of_rows: u64,
     /// What its statements do besides those that load.
     pub by_sql: Writes,
     /// Times that have surely come, and surely not passed, in seconds since 1970.
     pub earliest_s: u64,
     pub latest_s: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outline: Option<Outline>,
+}
+
+/// Digests that tell loads apart, besides that of their rows. Since feature version 9.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outline {
+    /// Of the names of all tables that its statements were to change, even if they found no rows.
+    pub(crate) targets: u64,
+    /// Of how the loaded tables round values, which the digest of rows depends on.
+    pub(crate) rounding: u64,
 }
 
 /// What some writes may have done to a table's rows.
@@ -101,6 +112,12 @@ pub(crate) struct Labels {
     pub last_forgotten_part: Option<usize>,
     #[serde(default, skip_serializing_if = "Loads::is_empty")]
     pub loads: Loads,
+    /// The earlier ones that their queues have no room for. The releases that have only the queues ignore this.
+    #[serde(default, skip_serializing_if = "Loads::is_empty")]
+    pub overflow: Loads,
+    /// Before this version, `holdings` tell only of writes that remove rows. 0.3.0 leaves it out of its checkpoints.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub all_writes_noted_since: Option<Version>,
     #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
     pub holdings: OrdMap<TableId, Arc<Holdings>>,
     /// By the digest of a name that a restored table or its source has had. Rows can travel outside the cluster, so
@@ -114,6 +131,7 @@ impl Label {
     pub const REPEATED: &str = "has been committed: this one changes nothing";
     pub(crate) const REWINDS_SINCE_FEATURE_VERSION: u32 = 7;
     pub(crate) const LOADS_SINCE_FEATURE_VERSION: u32 = 8;
+    pub(crate) const OUTLINES_SINCE_FEATURE_VERSION: u32 = 9;
 
     /// Without a role, it is that of a user of the file.
     pub fn new(role: Option<&str>, name: &str) -> Label {

@@ -91,11 +91,12 @@ pub use change::{
 };
 pub use cipher::{Envelopes, OuterKey};
 pub use features::FEATURE_VERSION_MIN;
+pub use labelled::attempt::Attempt;
 pub use labelled::verdict::Verdict;
 pub use labels::holdings::Holdings;
 pub use labels::lineage::{Cut, Gap, Origin};
 pub use labels::loads::Loads;
-pub use labels::{Label, Load, Writes};
+pub use labels::{Label, Load, Outline, Writes};
 pub use lock_line::LockPlace;
 pub use lock_queue::LockWaiter;
 pub use lost_and_found::widen_kinds;

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use berth_types::{Code, Column, Error, Modifier, Result, Table, TableId, Version};
 
-use crate::{AccessEdit, Acl, Edit, Object, Principal, Privileges, SchemaEdit, Snapshot};
+use crate::{
+    AccessEdit, Acl, Attempt, Edit, Label, Object, Principal, Privileges, SchemaEdit, Snapshot, Verdict,
+};
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Premise {
@@ -61,6 +63,10 @@ pub enum Premise {
         table: String,
         most: usize,
     },
+    /// A labelled load is new, or undone, as it was found to be.
+    Verdict(Arc<Attempt>, Verdict),
+    /// It loads files of this part of a RESUME again, which the table is still known to lack.
+    Lacks(Arc<Table>, Label),
     Role {
         name: String,
         id: u32,
@@ -197,6 +203,14 @@ impl Premise {
             Premise::Views { table, most } => require(
                 now.views_of(table).len() <= *most,
                 format_args!("made materialized views of table \"{table}\""),
+            ),
+            Premise::Verdict(attempt, verdict) => require(
+                attempt.verdict(now)? == *verdict,
+                format_args!("restored or committed a load with this label"),
+            ),
+            Premise::Lacks(table, part) => require(
+                now.lacks_part(now.namesake_of(table), *part),
+                format_args!("changed rows of table \"{}\", which has been restored", table.name),
             ),
             Premise::Role { name, id } => require(
                 now.access.roles.get(name).is_some_and(|role| role.id == *id),

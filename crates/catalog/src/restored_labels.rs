@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::labels::digest_of;
 use crate::labels::earlier::Entry;
-use crate::labels::holdings::{Restored, Restores};
-use crate::labels::lineage::Past;
+use crate::labels::holdings::{Holding, Restored, Restores};
+use crate::labels::lineage::{Lineage, Past};
 use crate::labels::loads::{Moment, Name};
-use crate::{Cut, Gap, Holdings, Label, Loads, Origin, Snapshot};
+use crate::{Commit, Cut, Edit, Gap, Holdings, Label, Loads, Origin, Snapshot};
 
 /// How far a cluster's labels had come. It shows whether a backup is of the history that the cluster has now.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ impl Snapshot {
         let may_lack = |it: &&Entry| match restores {
             Some(restores) if restores.concern(Moment { cluster: self.cluster, version: it.1 }) => true,
             // One that came with another table's restore may be of a load into a table of this name.
-            _ => lineages.is_brought(it.2) && !self.surely_holds(table.id, it),
+            _ => lineages.is_brought(it.2) && self.earlier_holding(table.id, it) != Holding::Whole,
         };
         let gap = (restores.is_some() || lineages.has_brought()).then(|| {
             let doubted = HashSet::<_>::from_iter(self.labels.earlier().filter(may_lack).map(|it| it.0));
@@ -139,6 +139,8 @@ impl Snapshot {
     ) -> Result<(Vec<Label>, Vec<Origin>)> {
         let known = HashSet::<Label>::from_iter(self.labels());
         let own = self.own_version_of(&backup);
+        // Those that this cluster has forgotten are of no use to one table.
+        backup.earlier.retain(|_| own.is_none() || !are_chosen);
         let selected =
             are_chosen.then(|| backup.keep_those_of(tables.iter().map(|it| (it.table, it.holdings))));
         let places = backup.keep_earlier(|label| !known.contains(label)).into_iter();
@@ -223,7 +225,7 @@ impl Snapshot {
         let aside_at = earlier.as_ref().and_then(|it| it.aside_at).filter(|_| is_own);
         let taken = saved.cuts.iter().map(|cut| cut.taken_us).chain(earlier.map(|it| it.oldest_taken_us));
         let oldest_taken_us = taken.fold(taken_us, i64::min);
-        let (at, tables) = Default::default();
+        let (at, tables, between) = Default::default();
         holdings.restores = Some(Restores {
             oldest_source,
             oldest_taken_us,
@@ -233,6 +235,7 @@ impl Snapshot {
             restored_us,
             aside_at,
             tables,
+            between,
         });
 
         let known = self.labels.ever;
@@ -240,6 +243,7 @@ impl Snapshot {
             Some(source) => self.labels.count_at(source.version),
             None => 0,
         };
+        let position = (is_own && places.is_empty()).then(|| self.labels.count_at(source.version));
         let restored =
             Restored { holdings, source: is_own.then_some(saved.table.id), brought: Loads::default() };
         Origin {
@@ -247,7 +251,7 @@ impl Snapshot {
             past: Past::Foreign { gaps: Vec::from_iter(Gap::over(held..known)), known },
             brought_gaps: saved.gaps.iter().filter_map(|gap| gap.among(places)).collect(),
             brought: places.len(),
-            cuts: vec![cut(oldest_taken_us, restored_us), cut(taken_us, restored_us)],
+            cuts: vec![cut(oldest_taken_us, restored_us), Cut { position, ..cut(taken_us, restored_us) }],
             restored: self.records_loads().then(|| Box::new(restored)),
         }
     }
@@ -262,6 +266,39 @@ impl Snapshot {
         }
         let labels = Arc::make_mut(&mut self.labels);
         labels.lineages.add((table, name), (origin, names), labels.ever, self.version);
+    }
+
+    /// 0.2.1 judges a repeat by its table's own gaps. So a table gets the doubts of its name when it takes that, or others' rows.
+    pub(crate) fn extend_lineages(&mut self, commit: &Commit) {
+        for edit in &commit.edits {
+            if self.records_loads() || !self.labels.lineages.has_any() {
+                return;
+            }
+            let table = match edit {
+                Edit::Publish(table) | Edit::Fill { table, .. } => *table,
+                Edit::Alter { before, after } if before.name != after.name => after.id,
+                Edit::Undrop(table) => table.id,
+                _ => continue,
+            };
+            let Some(name) = self.visible_table(table).map(|it| it.table.name.clone()) else { continue };
+            let about = self.labels.lineages.about(|it| *it == name, Some(table));
+            let start =
+                |it: &Lineage| it.first_gap().unwrap_or(usize::MAX).min(self.labels.count_at(it.restored_at));
+            let oldest = about.into_iter().map(|(_, it)| it).min_by_key(|it| start(it));
+            let doubt = oldest.and_then(|it| {
+                let cuts = it.cuts.iter().map(|it| Cut { position: None, ..*it }).collect();
+                Some((Gap::over(start(it)..self.labels.ever)?, (it.restored_at, cuts)))
+            });
+            let lineages = &mut Arc::make_mut(&mut self.labels).lineages;
+            if lineages.of(table).is_some_and(|it| it.restored_at == self.version) {
+                lineages.note_in_place(table, &name);
+            } else if let Some((gap, restore)) = doubt {
+                lineages.doubt((table, &name), gap, restore);
+            }
+            if matches!(edit, Edit::Fill { .. }) {
+                lineages.note_filled(table);
+            }
+        }
     }
 
     pub(crate) fn pass_rewinds_on(&mut self, old: TableId, new: TableId) {

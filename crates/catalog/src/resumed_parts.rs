@@ -50,6 +50,11 @@ impl Snapshot {
         self.restores_of(table).is_some()
     }
 
+    pub fn lacks_part(&self, table: &Table, part: Label) -> bool {
+        let restores = self.restores_of(table);
+        self.tries(part).all(|it| self.holding(restores.as_ref(), Some(table), it) == Holding::Lacked)
+    }
+
     /// The remembered parts that are `listed` for the table, or were loaded under any name that it has had, each with whether
     /// the table holds it.
     fn parts_of(&self, table: &Table, listed: &BTreeSet<ListedPart>) -> Parts<'_> {
@@ -58,18 +63,14 @@ impl Snapshot {
         let is_own = |(name, commit): &(Name, Try)| {
             listed.contains(name) || commit.loaded().is_some_and(|it| names.contains(&it))
         };
-        let may_be_refilled = self.label_of_rows_aside(table).is_some();
+        let is_accepted = restores.as_ref().is_some_and(|it| self.allowed_at(table, it.at).is_some());
         let earlier = self.labels.earlier_of(*PARTS).map(|it| (name_of(it.0), Try::Earlier(it)));
         let recorded = self.labels.loads.entries().filter(|it| it.role() == *PARTS);
         let all = earlier.chain(recorded.map(|it| (it.name(), Try::Recorded(it))));
         let mut parts = HashMap::new();
         for (name, commit) in all.filter(is_own) {
             let holding = match self.holding(restores.as_ref(), Some(table), commit) {
-                // Every run repeats all of its list, so each later DELETE would stop it. Unless restored rows may take the
-                // place of its own, that DELETE is as any other, which RESUME does not make up for.
-                Holding::Thinned if !may_be_refilled && self.follows(commit, restores.as_ref()) => {
-                    Holding::Whole
-                }
+                Holding::Changed if is_accepted => Holding::Whole,
                 holding => holding,
             };
             // A backup may have brought a part a second time.
@@ -93,7 +94,7 @@ impl Snapshot {
 
     /// Whether SQL, and not just a load, has written to the list after that version.
     fn is_edited_after(&self, list: TableId, version: Version) -> bool {
-        self.retained.get(&list).is_some_and(|it| it.written_before_loads.unwrap_or(it.written_at) > version)
+        self.last_sql_write(list) > version
     }
 
     /// Whether the part wrote a table of none of these names, such as that of its rejects, which may have its rows still.
@@ -106,13 +107,23 @@ impl Snapshot {
         })
     }
 
-    fn follows(&self, commit: Try, restores: Option<&Restores>) -> bool {
+    fn follows(&self, commit: Try, version: Version) -> bool {
         let at = self.moment_of(commit);
-        restores.is_none_or(|restores| at.cluster == self.cluster && at.version > restores.at)
+        at.cluster == self.cluster && at.version > version
     }
 
-    /// Whether a restore may have taken parts from the `list` that `table` has, and neither a run nor the user has seen to that
-    /// since. The user leaves a row without a time.
+    /// The last restore of a list that went back to the same moment as its table. It was right about all that it had then.
+    fn joint_restore(&self, table: &Table, list: &Table) -> Option<Restores> {
+        let own = |table: &Table| {
+            self.labels.holdings_of(table.id).restores.clone().or_else(|| self.restores_of(table))
+        };
+        let (moments, last) =
+            (|it: &Restores| (it.oldest_taken_us, it.taken_us), self.restores_of(table)?.at);
+        own(list).filter(|it| own(table).is_some_and(|own| own.at == last && moments(&own) == moments(it)))
+    }
+
+    /// Whether, by a restore of either, `table` may have a part that its `list` lacks, and neither a run nor the user has seen
+    /// to that since.
     pub fn is_list_behind(
         &self,
         table: &Table,
@@ -120,21 +131,38 @@ impl Snapshot {
         parts: &BTreeSet<ListedPart>,
         has_timeless_row: bool,
     ) -> bool {
-        let Some(restores) = self.restores_of(list) else { return false };
-        if has_timeless_row && self.is_edited_after(list.id, restores.at)
-            || parts.last().is_some_and(|part| part.loaded_at_us > restores.restored_us)
+        let (of_table, of_list) = (self.restores_of(table), self.restores_of(list));
+        let Some(last) = of_table.iter().chain(&of_list).map(|it| it.at).max() else { return false };
+        let mut unlisted = self.parts_of(table, parts);
+        let parts = with_words(parts, &unlisted);
+        let listed =
+            Vec::from_iter(parts.iter().filter_map(|part| Some((part, unlisted.remove(&part.name())?))));
+        if has_timeless_row && self.is_edited_after(list.id, last)
+            || listed.iter().any(|(_, (commit, _))| self.follows(*commit, last))
+            || of_table.as_ref().and_then(|it| self.allowed_at(table, it.at)).is_some_and(|at| at > last)
+            || self
+                .joint_restore(table, list)
+                .is_some_and(|it| it.at == last || !self.is_edited_after(list.id, it.at))
         {
             return false;
         }
-        let mut unlisted = self.parts_of(table, parts);
-        with_words(parts, &unlisted).iter().for_each(|part| _ = unlisted.remove(&part.name()));
-        let names = self.holdings_at(list, self.version).names;
-        let is_its_own = |part| match part {
-            Try::Recorded(entry) => entry.kind().written.iter().any(|(name, _)| names.contains(name)),
-            Try::Earlier(_) => true,
-        };
-        unlisted.into_values().any(|(it, holding)| {
-            holding != Holding::Lacked && restores.concern(self.moment_of(it)) && is_its_own(it)
+        let words = listed
+            .iter()
+            .filter(|(part, (_, holding))| part.place == PLACE_OF_WORDS && *holding == Holding::Whole);
+        let words = Vec::from_iter(words.map(|(_, (commit, _))| self.moment_of(*commit)));
+        let (names, holdings) =
+            (self.holdings_at(list, self.version).names, self.labels.holdings_of(table.id));
+        unlisted.into_values().any(|(part, holding)| {
+            let at = self.moment_of(part);
+            // A table may have several lists. But one that is new to it may stand for any.
+            let is_of_another_list = matches!(part, Try::Recorded(entry)
+                if !parts.is_empty() && !entry.kind().written.iter().any(|(name, _)| names.contains(name)));
+            holding != Holding::Lacked
+                && !is_of_another_list
+                && !self.follows(part, last)
+                && (of_table.is_some() || of_list.as_ref().is_some_and(|it| it.concern(at)))
+                && !holdings.has_only_parts_after(at)
+                && !words.iter().any(|word| word.cluster == at.cluster && word.version > at.version)
         })
     }
 
@@ -190,7 +218,7 @@ impl Snapshot {
             match unlisted.remove(&part.name()) {
                 Some((commit, Holding::Whole)) => {
                     last_held = Some(time);
-                    is_run_since |= self.follows(commit, Some(&restores));
+                    is_run_since |= self.follows(commit, restores.at);
                     if !restores.concern(self.moment_of(commit)) {
                         settled_us = settled_us.max(time);
                     }
@@ -216,25 +244,20 @@ impl Snapshot {
         if last_unsure.is_some() && (is_newly_undone || last_held < last_unsure) {
             return None;
         }
-        // The table may have the same files by parts that have left the list.
-        let holdings = self.labels.holdings_of(table.id);
-        let may_have = |&(part, holding): &(Try, Holding)| {
-            holding != Holding::Lacked && !holdings.has_only_parts_after(self.moment_of(part))
-        };
-        if is_newly_undone && unlisted.values().any(may_have) {
-            return None;
-        }
-        // A list that went back to the same moment was right about all that it had then.
-        let own = |table: &Table| {
-            self.labels.holdings_of(table.id).restores.clone().or_else(|| self.restores_of(table))
-        };
-        let moments = |it: &Restores| (it.oldest_taken_us, it.taken_us);
-        let same = own(list)
-            .filter(|it| own(table).is_some_and(|own| own.at == restores.at && moments(&own) == moments(it)));
+        let same = self.joint_restore(table, list);
         // A word is on the table and the list as they were then.
         let last_restore = self.restores_of(list).map_or(restores.at, |it| it.at.max(restores.at));
         let went_back_with_it = same.as_ref().is_some_and(|it| !self.is_edited_after(list.id, it.at));
         if has_timeless_row && !went_back_with_it && !self.is_edited_after(list.id, last_restore) {
+            return None;
+        }
+        // A part without a label may be one that the user has rewritten, as when its folder was moved.
+        let may_be_rewritten = |&(part, holding): &(Try, Holding)| {
+            holding != Holding::Whole
+                && !went_back_with_it
+                && self.is_edited_after(list.id, self.moment_of(part).version)
+        };
+        if !forgotten.is_empty() && !is_run_since && unlisted.values().any(may_be_rewritten) {
             return None;
         }
         let is_in_doubt = |part: &&ListedPart| {
@@ -264,7 +287,8 @@ mod tests {
         cluster.begin_labelling_parts();
         for time in 1..=parts {
             cluster.version.0 += 1;
-            cluster.add_label(cluster.label_for(Label::of_part(time, "in"), &["t".into()], None));
+            cluster
+                .add_label(crate::Attempt::of(Label::of_part(time, "in"), &[Arc::new(table.clone())]).label);
         }
         let times = RestoreTimes { taken_us: kept, restored_us: parts };
         let mut holdings = cluster.origin_at(&table, Version(kept as u64), times).restored.unwrap().holdings;

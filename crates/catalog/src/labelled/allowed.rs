@@ -2,29 +2,41 @@
 //!
 //! - An accepted loss forgets labels, and a table may [keep](crate::survivors) their rows. No load of it can be told from a
 //!   repeat of those.
-//! - Rows that were restored under another name may be anywhere, and any later DELETE may make room for them.
+//! - Rows that were restored under another name may be anywhere, and any later write may put them back.
+//! - After a restore, RESUME may be unable to tell whether its list is right.
 //!
 //! The owner's word is noted as a label, which every build keeps and none acts on.
 
-use berth_types::{Code, Result, Table};
+use std::collections::BTreeSet;
+
+use berth_types::{Code, Result, Table, Version};
 
 use crate::{Label, Snapshot};
 
 impl Snapshot {
     /// Those that the statement must commit.
     pub fn labels_to_allow(&self, table: &Table) -> Vec<Label> {
-        self.labels_of_losses(table).into_iter().chain(self.label_of_rows_aside(table)).collect()
+        let restores = self
+            .restores_of(table)
+            .into_iter()
+            .flat_map(|it| BTreeSet::from([it.aside_at.unwrap_or(it.at), it.at]));
+        let words = restores.filter_map(|at| self.word_on(&of_restore(table, at)));
+        self.labels_of_losses(table).into_iter().chain(words).collect()
+    }
+
+    fn word(&self, doubt: &str) -> Label {
+        // No role can have this name.
+        Label::new(Some("\0loss"), &format!("{} {doubt}", self.cluster))
     }
 
     /// None if it has been committed.
     pub(crate) fn word_on(&self, doubt: &str) -> Option<Label> {
-        // No role can have this name.
-        let label = Label::new(Some("\0loss"), &format!("{} {doubt}", self.cluster));
-        self.committed_as(label).is_none().then_some(label)
+        Some(self.word(doubt)).filter(|label| self.committed_as(*label).is_none())
     }
 
-    pub(crate) fn label_of_rows_aside(&self, table: &Table) -> Option<Label> {
-        self.word_on(&format!("aside {} {}", self.restores_of(table)?.aside_at?.0, table.name))
+    /// When the table's owner gave a word on the restore of this version.
+    pub(crate) fn allowed_at(&self, table: &Table, restore: Version) -> Option<Version> {
+        self.committed_as(self.word(&of_restore(table, restore)))
     }
 
     /// A table counts by its ids and by its name, so a copy does too.
@@ -50,4 +62,8 @@ impl Snapshot {
             table.name
         )))
     }
+}
+
+fn of_restore(table: &Table, at: Version) -> String {
+    format!("aside {} {}", at.0, table.name)
 }

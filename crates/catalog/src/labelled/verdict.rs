@@ -23,6 +23,8 @@ pub enum Verdict {
 #[derive(Clone, Copy)]
 pub(crate) enum Try<'a> {
     Earlier(&'a earlier::Entry),
+    /// An earlier one that has lost its position.
+    Overflowed(loads::Entry<'a>),
     Recorded(loads::Entry<'a>),
 }
 
@@ -31,7 +33,7 @@ impl Try<'_> {
     pub fn loaded(self) -> Option<u64> {
         match self {
             Try::Earlier(entry) => entry.3,
-            Try::Recorded(entry) => entry.kind().loaded,
+            Try::Overflowed(entry) | Try::Recorded(entry) => entry.kind().loaded,
         }
     }
 }
@@ -43,14 +45,8 @@ impl Snapshot {
         for commit in self.tries(label) {
             let of_own = |it: &&Table| self.holding(self.restores_of(it).as_ref(), Some(it), commit);
             let all = match commit {
-                Try::Earlier(_) => Vec::from_iter(tables.iter().map(of_own)),
-                Try::Recorded(entry) => {
-                    let of_name = |&(name, id): &(u64, TableId)| {
-                        let table = self.table_of(name, id);
-                        self.holding(self.restores_by(name, table).as_ref(), table, commit)
-                    };
-                    entry.kind().written.iter().map(of_name).collect()
-                }
+                Try::Earlier(_) | Try::Overflowed(_) => Vec::from_iter(tables.iter().map(of_own)),
+                Try::Recorded(entry) => self.holdings_of_written(entry).map(|(_, it)| it).collect(),
             };
             if all.iter().all(|it| *it == Holding::Whole) {
                 return Ok(Verdict::Done);
@@ -60,7 +56,7 @@ impl Snapshot {
                 [lacked, _] if lacked == all.len() => verdict = Verdict::Undone,
                 _ if all.iter().all(|it| *it == Holding::Unrelated) => is_unrelated = true,
                 [lacked, whole] if lacked > 0 && whole > 0 => {
-                    refusal = Some("a restore has undone it in only some of its tables")
+                    refusal = Some("only some of its tables lack it, since one has been restored")
                 }
                 _ => refusal = Some("its table has been restored, and may or may not have its rows"),
             }
@@ -74,6 +70,22 @@ impl Snapshot {
             None if verdict == Verdict::New && self.weak_labels.find(label).is_some() => Ok(Verdict::Done),
             None => Ok(verdict),
         }
+    }
+
+    /// For each name that the commit wrote, whether the table that has it now holds the commit.
+    pub(crate) fn holdings_of_written(&self, entry: loads::Entry) -> impl Iterator<Item = (u64, Holding)> {
+        let all = entry.kind().written.iter().map(|&(name, id)| {
+            let table = self.table_of(name, id);
+            let later = entry.kind().later_names.iter().filter_map(|name| self.restores_by(*name, None));
+            let restores = later.chain(self.restores_by(name, table)).reduce(Restores::and);
+            (name, self.holding(restores.as_ref(), table, Try::Recorded(entry)))
+        });
+        Vec::from_iter(all).into_iter()
+    }
+
+    /// The table that has its name now, or else itself. A job may drop its table and make it anew.
+    pub fn namesake_of<'a>(&'a self, table: &'a Table) -> &'a Table {
+        self.tables.get(&table.name).or_else(|| self.visible_table(table.id)).map_or(table, |it| &it.table)
     }
 
     /// Whether a restore has made the table, in a commit that did not have this label.
@@ -94,15 +106,19 @@ impl Snapshot {
     pub(crate) fn tries(&self, label: Label) -> impl Iterator<Item = Try<'_>> {
         label.2.into_iter().flat_map(|(role, digest)| {
             let earlier = self.labels.earlier_of(role).filter(move |it| it.0 == digest);
-            let recorded = self.labels.loads.named(name_of(digest)).filter(move |it| it.role() == role);
-            earlier.map(Try::Earlier).chain(recorded.map(Try::Recorded))
+            let [overflowed, recorded] = [&self.labels.overflow, &self.labels.loads]
+                .map(|loads| loads.named(name_of(digest)).filter(move |it| it.role() == role));
+            overflowed
+                .map(Try::Overflowed)
+                .chain(earlier.map(Try::Earlier))
+                .chain(recorded.map(Try::Recorded))
         })
     }
 
     pub(crate) fn moment_of(&self, commit: Try) -> Moment {
         match commit {
             Try::Earlier(entry) => Moment { cluster: self.cluster, version: entry.1 },
-            Try::Recorded(entry) => entry.moment(),
+            Try::Overflowed(entry) | Try::Recorded(entry) => entry.moment(),
         }
     }
 
@@ -136,6 +152,7 @@ impl Snapshot {
                 restored_us: it.cuts.last().map_or(i64::MAX, |cut| cut.restored_us),
                 aside_at: it.is_aside().then_some(it.restored_at),
                 tables: vec![table],
+                between: Vec::new(),
             }
         });
         let own = id.and_then(|id| labels.holdings.get(&id)?.restores.clone());
@@ -152,18 +169,44 @@ impl Snapshot {
         }
         let Some(table) = table else { return Holding::Unknown };
         let (holdings, own) = (self.labels.holdings_of(table.id), (self.cluster, table.id));
-        match commit {
+        let holding = match commit {
             Try::Recorded(entry) => {
-                holdings.of(own, at, |id| entry.kind().written.iter().any(|it| it.1 == id))
+                let wrote = |id| entry.kind().written.iter().any(|it| it.1 == id);
+                let is_on_record = at.cluster != self.cluster
+                    || self.labels.all_writes_noted_since.is_some_and(|since| since <= at.version)
+                    || wrote(table.id) && self.last_sql_write(table.id) <= at.version;
+                match holdings.of(own, at, wrote) {
+                    Holding::Whole if !is_on_record => Holding::Changed,
+                    holding => holding,
+                }
             }
-            Try::Earlier(entry) if self.surely_holds(table.id, entry) => Holding::Whole,
-            // It came with another table's restore.
-            Try::Earlier(entry) if is_brought && restores.is_none() && self.awaits(table, entry) => {
-                Holding::Lacked
-            }
-            Try::Earlier(_) if is_brought => Holding::Unknown,
-            Try::Earlier(_) => holdings.of(own, at, |_| false),
-        }
+            Try::Overflowed(_) => Holding::Unknown,
+            Try::Earlier(entry) => match self.earlier_holding(table.id, entry) {
+                // It came with another table's restore.
+                Holding::Unknown if is_brought && restores.is_none() && self.awaits(table, entry) => {
+                    Holding::Lacked
+                }
+                Holding::Unknown if !is_brought => holdings.of(own, at, |_| false),
+                holding => holding,
+            },
+        };
+        let is_spared =
+            |restores| !is_brought && at.cluster == self.cluster && self.spares(restores, table, commit);
+        if holding == Holding::Changed && restores.is_some_and(is_spared) { Holding::Whole } else { holding }
+    }
+
+    /// Whether only SQL can be to blame if the table has lost a commit that it took. A restore in place cannot be, if it came
+    /// before the commit or its source came after. Rows that were restored beside the table can, until its owner's word.
+    fn spares(&self, restores: &Restores, table: &Table, commit: Try) -> bool {
+        let version = self.moment_of(commit).version;
+        let since = restores.aside_at.map_or(Some(Version(0)), |at| self.allowed_at(table, at));
+        let is_apart = version > restores.at || restores.between.iter().any(|it| it.contains(&version));
+        is_apart && since.is_some_and(|since| since < version)
+    }
+
+    /// The last commit without a label that wrote to this id.
+    pub(crate) fn last_sql_write(&self, table: TableId) -> Version {
+        self.retained.get(&table).map_or(self.version, |it| it.written_before_loads.unwrap_or(it.written_at))
     }
 
     /// Whether the table is empty, and the only one that was loaded under the label.
@@ -173,24 +216,38 @@ impl Snapshot {
             && self.table(table.id).is_some_and(|state| state.rows == 0)
     }
 
-    /// Whether the table was there under its name for a commit that recorded no ids, and has lost no row since.
-    pub(crate) fn surely_holds(
+    /// Of a commit that recorded no ids. The table took it if it was there under its name.
+    pub(crate) fn earlier_holding(
         &self,
         table: TableId,
         &earlier::Entry(_, version, position, _): &earlier::Entry,
-    ) -> bool {
+    ) -> Holding {
         let (lineages, Some(retained)) = (&self.labels.lineages, self.retained.get(&table)) else {
-            return false;
+            return Holding::Unknown;
         };
-        let restored_at = || -> Option<Version> {
-            let recorded = self.labels.holdings_of(table).restores.as_ref().map(|it| it.at);
-            recorded.or_else(|| Some(lineages.of(table)?.restored_at))
-        };
-        retained.since <= version
-            && lineages.former_names(table).is_empty()
-            && !lineages.of(table).is_some_and(|it| it.may_lack(position))
-            && (!lineages.is_brought(position) || restored_at() == Some(version))
-            && (retained.written_at <= version || retained.deleted_since_s.is_none() && retained.purges == 0)
+        let (lineage, is_brought) = (lineages.of(table), lineages.is_brought(position));
+        let recorded = self.labels.holdings_of(table).restores.as_ref().map(|it| it.at);
+        let (restored_at, written_at) =
+            (recorded.or(lineage.map(|it| it.restored_at)), self.last_sql_write(table));
+        let took = retained.since <= version
+            && (lineages.former_names(table).is_empty() || retained.written_at == version)
+            && !lineage.is_some_and(|it| it.may_lack(position))
+            && (!is_brought || restored_at == Some(version));
+        // A labelled transaction may have deleted too.
+        let is_intact = retained.written_at <= version
+            || written_at <= version && retained.deleted_since_s.is_none() && retained.purges == 0;
+        let lacks = !is_brought
+            && !self.records_loads()
+            && version < retained.since
+            && lineage.is_some_and(|it| {
+                it.precedes(position) && [Version(0), it.restored_at].contains(&written_at)
+            });
+        match took {
+            true if is_intact => Holding::Whole,
+            true => Holding::Changed,
+            false if lacks => Holding::Lacked,
+            false => Holding::Unknown,
+        }
     }
 }
 

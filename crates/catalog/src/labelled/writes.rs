@@ -6,9 +6,9 @@ use std::sync::Arc;
 use berth_types::TableId;
 
 use crate::labels::digest_of;
-use crate::labels::holdings::{Restored, Restores};
+use crate::labels::holdings::{Restored, Restores, SqlWrite};
 use crate::labels::loads::Moment;
-use crate::{Commit, Edit, Label, Origin, Snapshot, Writes};
+use crate::{Commit, Edit, Label, Origin, Snapshot};
 
 impl Snapshot {
     pub(crate) fn moment(&self) -> Moment {
@@ -17,39 +17,52 @@ impl Snapshot {
 
     /// After the commit's edits are made.
     pub(crate) fn update_holdings(&mut self, commit: &Commit) {
+        if self.labels.all_writes_noted_since.is_none() {
+            Arc::make_mut(&mut self.labels).all_writes_noted_since = Some(self.version);
+        }
         let restores = |table| {
             commit.edits.iter().any(|it| matches!(it, Edit::Rewind { table: id, .. } if *id == table))
         };
-        // Retention would take the same rows from a repeat.
-        let expires = |table| {
-            commit.edits.iter().any(|it| matches!(it, Edit::Expire { table: id, .. } if *id == table))
-        };
-        let by_sql = commit.label.and_then(|label| label.5).map(|load| load.by_sql);
-        let writes_to = |table| {
-            let at = commit.tables.binary_search_by_key(&table, |delta| delta.table).ok();
-            let delta = at.map(|at| &commit.tables[at]).filter(|_| !restores(table) && !expires(table));
-            delta.map_or(Writes::default(), |delta| Writes {
-                add: delta.buckets.iter().any(|it| it.rows > 0) && by_sql.is_none_or(|it| it.add),
-                remove: delta.deletes_at_s.is_some() && by_sql.is_none_or(|it| it.remove),
+        let is_harmless = |table| {
+            commit.edits.iter().any(|edit| match *edit {
+                // Retention would take the same rows from a repeat.
+                Edit::Expire { table: id, .. } | Edit::Fill { table: id, is_whole: true, .. } => id == table,
+                _ => false,
             })
         };
-        commit.tables.iter().for_each(|delta| self.note_writes(delta.table, writes_to(delta.table)));
+        let by_sql = commit.label.and_then(|label| label.5).map(|load| load.by_sql);
+        let removal = if commit.label.is_some_and(Label::is_reload) {
+            SqlWrite::ReloadRemoves
+        } else {
+            SqlWrite::Removes
+        };
+        let write_to = |table| {
+            let at = commit.tables.binary_search_by_key(&table, |delta| delta.table).ok();
+            let delta =
+                at.map(|at| &commit.tables[at]).filter(|_| !restores(table) && !is_harmless(table))?;
+            let adds = delta.buckets.iter().any(|it| it.rows > 0) && by_sql.is_none_or(|it| it.add);
+            let removes = delta.deletes_at_s.is_some() && by_sql.is_none_or(|it| it.remove);
+            adds.then_some(SqlWrite::Adds).or(removes.then_some(removal))
+        };
+        commit.tables.iter().for_each(|delta| self.note_write(delta.table, write_to(delta.table)));
         for edit in &commit.edits {
             match edit {
                 Edit::Replace { old, new } => {
                     let mut holdings = self.labels.holdings_of(old.id).as_of(old.id, self.moment());
                     if !Edit::copies(&commit.edits).any(|copy| copy == *new) {
                         holdings.truncate();
+                        holdings.note(removal, self.version, std::iter::empty());
                     }
                     Arc::make_mut(&mut self.labels).holdings.insert(*new, Arc::new(holdings));
-                    self.note_writes(*new, writes_to(*new));
+                    self.note_write(*new, write_to(*new));
                 }
                 Edit::Rewind { table, origin } => self.note_restore(*table, origin),
                 _ => {}
             }
         }
         // A restore's own rows are those that its holdings tell of.
-        let others = commit.tables.iter().filter(|delta| !restores(delta.table) || commit.label.is_some());
+        let others = commit.tables.iter().filter(|it| !is_harmless(it.table));
+        let others = others.filter(|delta| !restores(delta.table) || commit.label.is_some());
         let is_part = commit.label.is_some_and(Label::is_of_a_part) && by_sql.is_some_and(|it| !it.add);
         others.for_each(|delta| {
             self.note_parts(delta.table, delta.buckets.iter().map(|it| it.rows).sum(), is_part)
@@ -61,13 +74,14 @@ impl Snapshot {
         }
     }
 
-    fn note_writes(&mut self, table: TableId, writes: Writes) {
-        if writes.remove
-            || writes.add && self.labels.holdings.get(&table).is_some_and(|it| it.has_gone_back())
-        {
+    fn note_write(&mut self, table: TableId, write: Option<SqlWrite>) {
+        let last_load = self.labels.loads.last.map(|(version, _)| version);
+        let is_moot =
+            self.labels.holdings.get(&table).map_or(last_load.is_none(), |it| it.proves_nothing(last_load));
+        if let Some(write) = write.filter(|_| !is_moot) {
             let saved = self.saved.versions.iter().map(|it| it.last_version());
             let holdings = Arc::make_mut(&mut self.labels).holdings.entry(table).or_default();
-            Arc::make_mut(holdings).note(writes, self.version, saved);
+            Arc::make_mut(holdings).note(write, self.version, saved);
         }
     }
 
@@ -84,10 +98,21 @@ impl Snapshot {
     fn note_restore(&mut self, table: TableId, origin: &Origin) {
         let Some(Restored { holdings, source, brought }) = origin.restored.as_deref() else { return };
         let Some(restores) = holdings.restores.clone() else { return };
-        let is_aside = self.retained.get(&table).is_some_and(|it| it.name != origin.name);
+        let is_renamed = self.retained.get(&table).is_some_and(|it| it.name != origin.name);
+        let is_aside = is_renamed
+            || source.and_then(|id| self.living(id)).is_some_and(|it| Some(it) != self.living(table));
         let aside_at = is_aside.then_some(self.version).or(restores.aside_at);
-        let restores = Restores { at: self.version, aside_at, tables: vec![table], ..restores };
-        let with = |known: Option<Restores>| known.into_iter().fold(restores.clone(), Restores::and);
+        let before =
+            self.restores_by(digest_of(&origin.name), self.visible_table(table).map(|it| &*it.table));
+        let taken_at = holdings.taken_at().filter(|it| it.cluster == self.cluster);
+        let last_before = before.as_ref().map(|it| it.at);
+        let between = before.zip(taken_at).map(|(it, at)| it.between_after(at.version)).unwrap_or_default();
+        let restores = Restores { at: self.version, aside_at, tables: vec![table], between, ..restores };
+        let with = |known: Option<Restores>| {
+            let is_accounted_for = known.as_ref().is_none_or(|it| Some(it.at) <= last_before);
+            let all = known.into_iter().fold(restores.clone(), Restores::and);
+            Restores { between: if is_accounted_for { restores.between.clone() } else { Vec::new() }, ..all }
+        };
         let later = self.retained.iter().filter(|(_, it)| source.is_some_and(|id| it.replaces.contains(&id)));
         let ids = BTreeSet::from_iter(
             later.flat_map(|(id, it)| it.replaces.iter().chain([id])).chain(source).copied(),
@@ -97,7 +122,7 @@ impl Snapshot {
         let names = names.chain([&origin.name]).map(digest_of);
         let names = BTreeSet::from_iter(names.chain(self.labels.loads.names_of(&ids)));
         // A table that has the name here knows nothing of another cluster's commits.
-        let is_apart = source.is_none() && is_aside;
+        let is_apart = source.is_none() && is_renamed;
         let is_foreign = restores.oldest_source.is_some_and(|it| it.cluster != self.cluster);
         let labels = Arc::make_mut(&mut self.labels);
         labels.loads.extend(brought, restores.restored_us as u64 / 1_000_000);

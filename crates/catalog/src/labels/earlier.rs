@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use berth_types::Version;
 use berth_types::hash::mix;
+use berth_types::{ClusterId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::loads::{self, Kind, Moment};
 use super::{Digest, Label, Labels, PARTS, RoleDigest};
 
 pub(crate) const OF_ONE_ROLE_MAX: usize = 10_000;
@@ -52,6 +53,12 @@ impl Labels {
         self.by_role.get(&role).into_iter().flat_map(|own| own.iter())
     }
 
+    /// Of all roles.
+    pub fn earlier_named(&self, digest: Digest) -> impl Iterator<Item = (RoleDigest, &Entry)> {
+        let by_role = self.by_role.iter();
+        by_role.flat_map(move |(role, own)| own.iter().filter(move |it| it.0 == digest).map(|it| (*role, it)))
+    }
+
     pub fn earlier(&self) -> impl Iterator<Item = &Entry> {
         self.by_role.values().flat_map(|own| own.iter())
     }
@@ -88,7 +95,7 @@ impl Labels {
         &mut self,
         (role, digest): (RoleDigest, Digest),
         tables: Option<u64>,
-        version: Version,
+        Moment { cluster, version }: Moment,
         most: usize,
     ) {
         let queue = Arc::make_mut(self.by_role.entry(role).or_default());
@@ -96,9 +103,9 @@ impl Labels {
         let is_full = queue.len() > most;
         (self.count, self.ever) = (self.count + 1, self.ever + 1);
         if is_full {
-            self.forget_oldest(role);
+            self.shed_oldest(role, cluster);
         } else if self.count > OF_ALL_ROLES_MAX {
-            self.forget_oldest(self.fullest_role());
+            self.shed_oldest(self.fullest_role(), cluster);
         }
     }
 
@@ -108,15 +115,24 @@ impl Labels {
         *with_old_ones.max_by_key(|(_, queue)| queue.len()).expect("more than the last ones are kept").0
     }
 
-    fn forget_oldest(&mut self, role: RoleDigest) {
+    fn shed_oldest(&mut self, role: RoleDigest, own: ClusterId) {
         let queue = Arc::make_mut(self.by_role.get_mut(&role).expect("it has labels"));
-        let position = queue.pop_front().expect("no queue is empty").2;
+        let Entry(digest, version, position, loaded) = queue.pop_front().expect("no queue is empty");
         self.count -= 1;
-        if role == *PARTS {
-            self.last_forgotten_part = Some(position);
-        }
         if queue.is_empty() {
             self.by_role.remove(&role);
         }
+        if role == *PARTS {
+            return self.last_forgotten_part = Some(position);
+        }
+        // One that a backup has brought counts as another cluster's.
+        let cluster = if self.lineages.is_brought(position) { ClusterId(!own.0) } else { own };
+        self.overflow.push(
+            (role, digest),
+            Moment { cluster, version },
+            Kind { loaded, ..Kind::default() },
+            (0, 0),
+        );
+        self.overflow.trim(own, 0, loads::PLENTY);
     }
 }

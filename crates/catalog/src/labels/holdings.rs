@@ -1,16 +1,17 @@
 //! Which labelled commits a table is known to hold, or to lack. It follows from the log alone, and no row is traced.
 //!
-//! Invariant: any write that is no labelled load's only takes knowledge away. One that may add rows ends what the table is
-//! known to lack, and one that may remove rows ends what it is known to hold.
+//! Invariant: any write that is not [harmless](crate::labels) ends both what the table is known to hold and what it is known
+//! to lack. Only the deletes of a load that is stored again leave the second alone.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use berth_types::{ClusterId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::Labels;
 use super::loads::{Loads, Moment};
-use super::{Labels, Writes};
 
 /// Of one table. The oldest go, which only causes refusals.
 const EARLIER_IDS_MAX: usize = 64;
@@ -26,13 +27,13 @@ pub struct Holdings {
     /// The digests of the names that it had up to its last restore. A load under any of them may be among its rows.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) names: BTreeSet<u64>,
-    /// When SQL may have removed rows: the last time, and the last before each snapshot.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    removals: Vec<Version>,
+    /// When SQL has written to it: the last time, and the last before each snapshot.
+    #[serde(rename = "removals", skip_serializing_if = "Vec::is_empty")]
+    changes: Vec<Version>,
     /// It went back to these moments, and so lacks the later commits that it has not taken.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     sources: Vec<Moment>,
-    /// When it first got rows that may be of those commits.
+    /// When SQL first wrote to it after that.
     #[serde(skip_serializing_if = "Option::is_none")]
     mixed_at: Option<Version>,
     /// A part of a RESUME found it empty then, so it has no rows of earlier parts, even by a copy.
@@ -50,7 +51,7 @@ pub struct Holdings {
 struct EarlierId {
     table: TableId,
     until: Moment,
-    /// No row of a commit from this version on has been removed. None after a TRUNCATE.
+    /// SQL has not written after this version. None after a TRUNCATE.
     whole_since: Option<Version>,
 }
 
@@ -71,6 +72,9 @@ pub(crate) struct Restores {
     pub aside_at: Option<Version>,
     /// Those that the last few have made.
     pub tables: Vec<TableId>,
+    /// Versions of commits that came after one of them and before the sources of all later ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub between: Vec<Range<Version>>,
 }
 
 /// What a restore gives its table.
@@ -86,17 +90,35 @@ pub(crate) struct Restored {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Holding {
     Whole,
-    /// It took the commit, and SQL has deleted some rows since.
-    Thinned,
+    /// It took the commit, and SQL has written to it since.
+    Changed,
     Lacked,
     /// It has had only labelled loads since it went back, but to the history of another cluster than the commit's.
     Unrelated,
     Unknown,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SqlWrite {
+    /// It may remove rows too.
+    Adds,
+    Removes,
+    /// As a part of a load that is stored again.
+    ReloadRemoves,
+}
+
 impl Restores {
     pub fn concern(&self, commit: Moment) -> bool {
         self.oldest_source.is_none_or(|it| it.cluster != commit.cluster || it.version < commit.version)
+    }
+
+    /// What [`Restores::between`] is after one more, which goes back to `source`.
+    pub fn between_after(&self, source: Version) -> Vec<Range<Version>> {
+        let after = |it: Version| Version(it.0 + 1);
+        let all = self.between.iter().cloned().chain([after(self.at)..after(source)]);
+        let all = all.map(|it| it.start..it.end.min(after(source))).filter(|it| !it.is_empty());
+        let mut all = Vec::from_iter(all);
+        all.split_off(all.len().saturating_sub(RESTORED_IDS_MAX))
     }
 
     pub fn and(self, other: Restores) -> Restores {
@@ -106,6 +128,7 @@ impl Restores {
         later.oldest_taken_us = later.oldest_taken_us.min(earlier.oldest_taken_us);
         later.labels_later_parts &= earlier.labels_later_parts;
         later.aside_at = later.aside_at.max(earlier.aside_at);
+        later.between.retain(|it| earlier.between.contains(it));
         later.tables.extend(earlier.tables);
         later.tables.sort_unstable_by(|a, b| b.cmp(a));
         later.tables.dedup();
@@ -126,18 +149,18 @@ impl Holdings {
         commit: Moment,
         wrote: impl Fn(TableId) -> bool,
     ) -> Holding {
-        let last_removal = self.removals.last().copied();
-        let whole_if = |is_whole| if is_whole { Holding::Whole } else { Holding::Thinned };
-        // Commits of one version share no bucket, so neither has removed the other's rows.
+        let last_change = self.changes.last().copied();
+        let whole_if = |is_whole| if is_whole { Holding::Whole } else { Holding::Changed };
+        // Commits of one version share no bucket, so neither has changed the other's rows.
         if commit.cluster == own.0 && wrote(own.1) {
-            return whole_if(last_removal <= Some(commit.version));
+            return whole_if(last_change <= Some(commit.version));
         }
         let took = |it: &&EarlierId| {
             it.until.cluster == commit.cluster && commit.version <= it.until.version && wrote(it.table)
         };
         let precedes = |it: &Moment| it.cluster == commit.cluster && it.version < commit.version;
         match self.earlier.iter().find(took).map(|it| it.whole_since) {
-            Some(Some(since)) => whole_if(since <= commit.version && last_removal.is_none()),
+            Some(since) => whole_if(since.is_some_and(|it| it <= commit.version) && last_change.is_none()),
             None if self.mixed_at.is_none() && self.sources.iter().any(precedes) => Holding::Lacked,
             None if self.mixed_at.is_none()
                 && self.has_gone_back()
@@ -155,12 +178,12 @@ impl Holdings {
 
     /// Those of a new table that has the rows which this one, with the id `table`, had then.
     pub(crate) fn as_of(&self, table: TableId, then: Moment) -> Holdings {
-        let last_removal = self.removals.iter().copied().rfind(|at| *at <= then.version);
+        let last_change = self.changes.iter().copied().rfind(|at| *at <= then.version);
         let mut earlier = self.earlier.clone();
-        for it in earlier.iter_mut().filter(|_| last_removal.is_some()) {
+        for it in earlier.iter_mut().filter(|_| last_change.is_some()) {
             it.whole_since = it.whole_since.and(Some(Version(it.until.version.0 + 1)));
         }
-        earlier.push(EarlierId { table, until: then, whole_since: Some(last_removal.unwrap_or_default()) });
+        earlier.push(EarlierId { table, until: then, whole_since: Some(last_change.unwrap_or_default()) });
         let mut sources = self.sources.clone();
         if self.mixed_at.is_some_and(|at| at <= then.version) || earlier.len() > EARLIER_IDS_MAX {
             sources.clear();
@@ -218,26 +241,36 @@ impl Holdings {
 
     pub(crate) fn truncate(&mut self) {
         self.earlier.iter_mut().for_each(|it| it.whole_since = None);
-        // They only keep a commit that it once took from passing for lacked.
-        if self.sources.is_empty() {
+        // They matter only once it has been restored.
+        if self.restores.is_none() {
             self.earlier.clear();
         }
     }
 
-    /// `saved` are the versions of the snapshots.
-    pub(crate) fn note(&mut self, writes: Writes, at: Version, saved: impl Iterator<Item = Version>) {
-        if writes.add {
+    /// The moment up to which it has the rows of the table that it replaced, or was restored from.
+    pub(crate) fn taken_at(&self) -> Option<Moment> {
+        self.earlier.last().map(|it| it.until)
+    }
+
+    /// Whether no later write by SQL can change anything that is known, if the last load came at this version.
+    pub(crate) fn proves_nothing(&self, last_load: Option<Version>) -> bool {
+        self.changes.last().copied() > last_load
+            && (self.mixed_at.is_some() || !self.has_gone_back())
+            && !self.has_only_parts()
+    }
+
+    /// SQL has written to it. `saved` are the versions of the snapshots.
+    pub(crate) fn note(&mut self, write: SqlWrite, at: Version, saved: impl Iterator<Item = Version>) {
+        if write == SqlWrite::Adds {
             self.end_parts(at);
         }
-        if writes.add && self.has_gone_back() {
+        if write != SqlWrite::ReloadRemoves && self.has_gone_back() {
             self.mixed_at.get_or_insert(at);
         }
-        if writes.remove {
-            let last_before = |saved| self.removals.iter().copied().rfind(|at| *at <= saved);
-            self.removals = saved.filter_map(last_before).chain([at]).collect();
-            self.removals.sort_unstable();
-            self.removals.dedup();
-        }
+        let last_before = |saved| self.changes.iter().copied().rfind(|at| *at <= saved);
+        self.changes = saved.filter_map(last_before).chain([at]).collect();
+        self.changes.sort_unstable();
+        self.changes.dedup();
     }
 }
 

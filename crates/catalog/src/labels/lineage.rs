@@ -1,6 +1,6 @@
 //! The restores from before feature version 8, in the form that logs, checkpoints and backups have them.
 //!
-//! They never show that a table lacks a load, since nothing recorded what was written after them. They only cause refusals.
+//! Their gaps only cause refusals, in this build and in 0.2.1, which judges by nothing else.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,9 +10,9 @@ use berth_types::{TableId, Version};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::holdings::Restored;
+use super::Label;
+use super::holdings::{Restored, SqlWrite};
 use super::loads::name_of;
-use super::{Label, Writes};
 
 /// Of one table. The oldest go.
 const FORMER_NAMES_MAX: usize = 64;
@@ -39,6 +39,7 @@ pub struct Cut {
     /// When the snapshot or backup was taken.
     pub(crate) taken_us: i64,
     pub(crate) restored_us: i64,
+    /// How many labels there had been by then. None if the table may have rows of later ones.
     pub(crate) position: Option<usize>,
     pub(crate) in_force_at: Version,
 }
@@ -112,9 +113,10 @@ impl Origin {
     }
 
     /// Its transaction has gone on to write to the restored table.
-    pub fn note_writes(&mut self, writes: Writes) {
+    pub fn note_write(&mut self) {
+        self.cuts.iter_mut().for_each(|cut| cut.position = None);
         if let Some(restored) = &mut self.restored {
-            restored.holdings.note(writes, Version(0), std::iter::empty());
+            restored.holdings.note(SqlWrite::Adds, Version(0), std::iter::empty());
         }
     }
 }
@@ -144,6 +146,11 @@ impl Lineage {
 
     pub fn first_gap(&self) -> Option<usize> {
         self.gaps.iter().filter(|gap| gap.is_open()).map(|gap| gap.positions.start).min()
+    }
+
+    /// Whether it went back to before the label at this position.
+    pub fn precedes(&self, position: usize) -> bool {
+        self.cuts.last().and_then(|cut| cut.position).is_some_and(|count| count <= position)
     }
 
     pub fn may_lack(&self, position: usize) -> bool {
@@ -219,6 +226,36 @@ impl Lineages {
         let gaps = gaps.filter_map(Gap::over).collect();
         let lineage = Lineage { gaps, name, aside, restored_at: at, cuts, names };
         Arc::make_mut(&mut self.by_table).insert(table, lineage);
+    }
+
+    /// The table may lack the labels of this gap, or have them, because of a restore at `restored_at`.
+    pub fn doubt(
+        &mut self,
+        (table, name): (TableId, &String),
+        gap: Gap,
+        (restored_at, cuts): (Version, Vec<Cut>),
+    ) {
+        let new = || Lineage { name: name.clone(), restored_at, cuts, ..Lineage::default() };
+        let own = Arc::make_mut(&mut self.by_table).entry(table).or_insert_with(new);
+        own.gaps.retain(|it| it.positions.start < gap.positions.start);
+        // Where they overlap, the first counts.
+        own.gaps.insert(0, gap);
+        own.names.extend((!own.names.contains(name)).then(|| name.clone()));
+    }
+
+    /// A table that takes its source's name in the commit of its restore has never stood aside.
+    pub fn note_in_place(&mut self, table: TableId, name: &String) {
+        let own = Arc::make_mut(&mut self.by_table).get_mut(&table).expect("it has been restored");
+        if own.aside.take_if(|aside| aside.names.contains(name)).is_some() {
+            own.name = name.clone();
+            self.former_names.remove(&table);
+        }
+    }
+
+    pub fn note_filled(&mut self, table: TableId) {
+        if let Some(own) = Arc::make_mut(&mut self.by_table).get_mut(&table) {
+            own.cuts.iter_mut().for_each(|cut| cut.position = None);
+        }
     }
 
     /// `old` lives on as `new`. It keeps its own only while `is_needed`.

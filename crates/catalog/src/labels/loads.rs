@@ -16,13 +16,15 @@ use berth_types::{ClusterId, TableId, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Digest, Load, RoleDigest};
+use super::{Digest, Outline, RoleDigest};
 
 /// A day at ten a second. None of the cluster's last so many is forgotten to make room.
 const RECENT: usize = 864_000;
-/// Beyond this, the role that has most loses its oldest.
-const OF_ALL_ROLES_MAX: usize = 1_000_000;
-/// A role's last so many are not forgotten for their age.
+/// Beyond this, the role that has most loses its oldest, unless those are among its last ones.
+pub(crate) const PLENTY: usize = 1_000_000;
+/// Beyond this, it loses even those.
+pub(crate) const OF_ALL_ROLES_MAX: usize = 3_000_000;
+/// A role's last so many are kept however old they are.
 const AGELESS: usize = 10_000;
 const AGE_MAX_S: u64 = 25 * 3600;
 const CHUNK_RECORDS: usize = 2048;
@@ -42,17 +44,21 @@ pub(crate) struct Moment {
 }
 
 /// What many commits have in common.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Kind {
     /// The digest of the names that were loaded under the label.
     pub loaded: Option<u64>,
     /// The lasting tables that it wrote, each with the digest of the name that it left them under.
     pub written: Vec<(u64, TableId)>,
+    /// The digests of the names that those have had since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub later_names: BTreeSet<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outline: Option<Outline>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loads {
-    /// Each role's are oldest first.
     chunks: Arc<Vec<Arc<Chunk>>>,
     /// The weight of all that there have been.
     ever: usize,
@@ -98,7 +104,7 @@ impl<'a> Entry<'a> {
     }
 
     pub fn has_rows(self, digest: u64) -> bool {
-        digest != 0 && digest.to_le_bytes().starts_with(&self.field::<ROWS_BYTES>(NAME_BYTES))
+        digest.to_le_bytes().starts_with(&self.field::<ROWS_BYTES>(NAME_BYTES))
     }
 
     pub fn moment(self) -> Moment {
@@ -166,9 +172,28 @@ impl Loads {
         written.filter(|(_, id)| ids.contains(id)).map(|(name, _)| *name)
     }
 
-    pub(crate) fn push(&mut self, (role, digest): (RoleDigest, Digest), at: Moment, kind: Kind, load: Load) {
+    /// A table that has had these `ids` has got a new name.
+    pub(crate) fn note_name(&mut self, ids: &BTreeSet<TableId>, name: u64) {
+        let wrote = |kind: &Arc<Kind>| kind.written.iter().any(|(_, id)| ids.contains(id));
+        for chunk in Arc::make_mut(&mut self.chunks).iter_mut().filter(|it| it.kinds.iter().any(wrote)) {
+            for kind in Arc::make_mut(chunk).kinds.iter_mut().filter(|it| wrote(it)) {
+                Arc::make_mut(kind).later_names.insert(name);
+            }
+        }
+    }
+
+    /// `now_s` has surely not passed, or is zero if no time is known.
+    pub(crate) fn push(
+        &mut self,
+        (role, digest): (RoleDigest, Digest),
+        at: Moment,
+        kind: Kind,
+        (rows, now_s): (u64, u64),
+    ) {
         let chunks = Arc::make_mut(&mut self.chunks);
-        let open = chunks.iter().rposition(|chunk| chunk.role == role);
+        let own = (0..chunks.len())
+            .filter(|it| (chunks[*it].role, chunks[*it].first.cluster) == (role, at.cluster));
+        let open = own.max_by_key(|index| chunks[*index].first.version);
         let open = open.and_then(|index| Some((index, chunks[index].offset_of(at)?)));
         let (index, offset) = open.unwrap_or((chunks.len(), 0));
         if open.is_none() {
@@ -188,34 +213,47 @@ impl Loads {
         let weight = if known.is_some() { 1 } else { kind.written.len().div_ceil(2).max(1) };
         let number = known.unwrap_or(chunk.kinds.len()) as u16;
         chunk.kinds.extend(known.is_none().then(|| Arc::new(kind)));
-        let rows = load.digest_of_rows.to_le_bytes();
+        let rows = rows.to_le_bytes();
         let record = [&name[..], &rows[..ROWS_BYTES], &offset.to_le_bytes(), &number.to_le_bytes()].concat();
         let place = chunk.records().partition_point(|other| other[..] < record[..]) * RECORD_BYTES;
         chunk.records = [&chunk.records[..place], &record, &chunk.records[place..]].concat().into();
         (self.ever, self.last) = (self.ever + weight, Some((at.version, name)));
         (chunk.weight, chunk.ended_at) = (chunk.weight + weight, self.ever);
-        chunk.ended_s = chunk.ended_s.max(load.latest_s);
-        if let Some(index) = self.due(load.earliest_s) {
-            let chunk = Arc::make_mut(&mut self.chunks).remove(index);
-            let own = chunk.entries().map(Entry::moment).filter(|it| it.cluster == at.cluster);
-            self.forgotten_until = own.map(|it| it.version).fold(self.forgotten_until, Version::max);
+        chunk.ended_s = chunk.ended_s.max(now_s);
+    }
+
+    /// Those that had no time count as committed now.
+    pub(crate) fn date(&mut self, now_s: u64) {
+        if self.chunks.iter().any(|chunk| chunk.ended_s == 0) {
+            let undated = Arc::make_mut(&mut self.chunks).iter_mut().filter(|chunk| chunk.ended_s == 0);
+            undated.for_each(|chunk| Arc::make_mut(chunk).ended_s = now_s);
         }
     }
 
-    /// The chunk to forget next, if it is time for any.
-    fn due(&self, now_s: u64) -> Option<usize> {
-        // Of each role, its oldest chunk and the weight of all.
-        let mut roles = BTreeMap::<RoleDigest, (usize, usize)>::new();
+    /// Forgets a chunk, if it is time for any. `now_s` has surely come.
+    pub(crate) fn trim(&mut self, cluster: ClusterId, now_s: u64, plenty: usize) {
+        // Of each role, its oldest chunk and the weight of all. Those of other clusters push out none of its own.
+        let mut roles = BTreeMap::<(RoleDigest, u64), (usize, usize)>::new();
         for (index, chunk) in self.chunks.iter().enumerate() {
-            roles.entry(chunk.role).or_insert((index, 0)).1 += chunk.weight;
+            let (oldest, weight) = roles.entry((chunk.role, chunk.first.cluster.0)).or_insert((index, 0));
+            *weight += chunk.weight;
+            if chunk.first.version < self.chunks[*oldest].first.version {
+                *oldest = index;
+            }
         }
-        let is_full = self.weight() > OF_ALL_ROLES_MAX;
+        let all = self.weight();
         let is_due = |&(index, weight): &(usize, usize)| {
             let oldest = &self.chunks[index];
-            is_full && oldest.ended_at + RECENT <= self.ever
-                || oldest.ended_s + AGE_MAX_S < now_s && weight - oldest.weight >= AGELESS
+            let is_outnumbered = |most| all > most && oldest.ended_at + RECENT <= self.ever;
+            is_outnumbered(OF_ALL_ROLES_MAX)
+                || weight - oldest.weight >= AGELESS
+                    && (is_outnumbered(plenty) || oldest.ended_s + AGE_MAX_S < now_s)
         };
-        roles.into_values().filter(is_due).max_by_key(|(_, weight)| *weight).map(|(index, _)| index)
+        if let Some((index, _)) = roles.into_values().filter(is_due).max_by_key(|(_, weight)| *weight) {
+            let chunk = Arc::make_mut(&mut self.chunks).remove(index);
+            let own = chunk.entries().map(Entry::moment).filter(|it| it.cluster == cluster);
+            self.forgotten_until = own.map(|it| it.version).fold(self.forgotten_until, Version::max);
+        }
     }
 
     /// For a backup or a restore.
@@ -269,17 +307,16 @@ fn read_records<'a, D: Deserializer<'a>>(input: D) -> Result<Bytes, D::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::labels::{Writes, strong};
+    use crate::labels::strong;
 
     /// Adds labels of a role, so many a second. The version stands for the time too, in milliseconds.
     fn add(loads: &mut Loads, role: RoleDigest, count: usize, per_second: u64) {
         for number in 0..count {
             let version = Version(loads.last.map_or(0, |(version, _)| version.0) + 1000 / per_second);
             let (now_s, digest) = (version.0 / 1000, strong(&format!("{role} {number}")));
-            let (table, by_sql) = (TableId(1), Writes::default());
-            let load = Load { table, digest_of_rows: digest.1, by_sql, earliest_s: now_s, latest_s: now_s };
-            let kind = Kind { loaded: Some(7), written: vec![(7, table)] };
-            loads.push((role, digest), Moment { cluster: ClusterId(1), version }, kind, load);
+            let kind = Kind { loaded: Some(7), written: vec![(7, TableId(1))], ..Kind::default() };
+            loads.push((role, digest), Moment { cluster: ClusterId(1), version }, kind, (digest.1, now_s));
+            loads.trim(ClusterId(1), now_s, PLENTY);
         }
     }
 
@@ -299,7 +336,26 @@ mod tests {
 
         add(loads, 3, 200_000, 1000);
         assert!(has(loads, 1, 0) && has(loads, 3, 0) && !has(loads, 2, 0));
-        assert!((RECENT..=OF_ALL_ROLES_MAX).contains(&loads.weight()));
+        assert!((RECENT..=PLENTY).contains(&loads.weight()));
+    }
+
+    #[test]
+    fn no_feed_pushes_out_the_last_labels_of_many_roles() {
+        let loads = &mut Loads::default();
+        (1..=15).for_each(|role| add(loads, role, AGELESS - 500, 1000));
+        add(loads, 99, RECENT + 20_000, 1000);
+        assert!((1..=15).all(|role| has(loads, role, 0)) && !has(loads, 99, 0));
+    }
+
+    #[test]
+    fn labels_from_a_backup_push_out_none_of_a_roles_last_ones() {
+        let (mut loads, mut brought) = (Loads::default(), Loads::default());
+        add(&mut loads, 1, AGELESS - 100, 1000);
+        add(&mut brought, 1, 2 * AGELESS, 1000);
+        brought.change_cluster(|it| *it = ClusterId(2));
+        loads.extend(&brought, 100);
+        (0..20).for_each(|_| loads.trim(ClusterId(1), 2 * AGE_MAX_S, PLENTY));
+        assert_eq!(loads.entries().filter(|it| it.moment().cluster == ClusterId(1)).count(), AGELESS - 100);
     }
 
     #[test]

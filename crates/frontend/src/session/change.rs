@@ -85,7 +85,8 @@ impl Session {
         // Clients match what is returned to what they sent by its order, which an exchange does not keep.
         let returns = matches!(statement, Statement::Change(Change { returns: true, .. }))
             || parameters.batching.is_some();
-        match returns || self.transaction.writes.as_ref().is_some_and(|it| it.is_repeat()) {
+        match returns || self.transaction.writes.as_ref().is_some_and(|it| it.is_repeat() && !it.is_loading())
+        {
             true => Site::Coordinator,
             false => self.settings.query.site(),
         }
@@ -105,8 +106,9 @@ impl Session {
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
         self.frontend.coordinator.catalog().cached().refuse_change_of_found(change.table.id)?;
-        // Its query may read a table that lacks the repeat's own rows.
-        if !statement.returns && self.writes().skips_change_of(change.table.id) {
+        // Its query may read a table that lacks the repeat's own rows. Files are read, to see that they are the same.
+        if self.writes().skips_change_of(change.table.id) && !statement.returns && change.digested.is_empty()
+        {
             return Ok(Some(self.changed(statement.tag, &change.table, 0)));
         }
         if parameters.batching.is_some() && parameters.batching != change.batching {

@@ -26,7 +26,8 @@ pub struct CopyIn {
     drawn: Vec<(usize, Column)>,
     /// Its label is that of an earlier commit.
     is_repeat: bool,
-    /// If it has a label: the positions of the columns that the client sends, in its order.
+    is_labelled: bool,
+    /// If its transaction has a label or may get one: the positions of the columns that the client sends, in its order.
     digested: Option<Vec<usize>>,
     /// None while a blocking thread has it.
     decoder: Option<Box<dyn Decoder>>,
@@ -82,12 +83,13 @@ impl Session {
             is_repeat = self.writes().skips_change_of(table.id);
         }
         let columns = target.columns().len();
-        let digested = label.is_some().then(|| target.given().to_vec());
+        let digested = (label.is_some() || self.may_have_label()).then(|| target.given().to_vec());
         Ok(CopyIn {
             table,
             mode: mode.clone(),
             drawn,
             is_repeat,
+            is_labelled: label.is_some(),
             digested,
             columns,
             form: format.form(),
@@ -101,6 +103,11 @@ impl Session {
             _setup,
             _ended: ended.drop_guard(),
         })
+    }
+
+    /// Whether another COPY of the transaction has named a label, or one in its block may yet.
+    pub(super) fn may_have_label(&mut self) -> bool {
+        self.check_in_block("").is_ok() || self.writes().has_label()
     }
 
     /// Ends if the COPY that is running is cancelled by its id.
@@ -152,12 +159,15 @@ impl CopyIn {
         batch: &RecordBatch,
         are_sent: &[BooleanArray],
     ) -> Result<()> {
-        let Some(positions) = self.digested.as_ref().filter(|_| !self.is_repeat) else { return Ok(()) };
+        let Some(positions) = &self.digested else { return Ok(()) };
         let deletes = self.mode.deletes(&mut batch.clone())?;
         // An operation counts by what it means.
         let of_table = positions.iter().enumerate().filter(|(_, at)| **at < self.table.columns.len());
         let sent = Vec::from_iter(of_table.map(|(field, at)| (*at, are_sent.get(field))));
-        session.writes().add_to_digest(digest_of_rows(batch, &sent, deletes.as_ref())?);
+        let (digest, writes) = (digest_of_rows(batch, &sent, deletes.as_ref())?, session.writes());
+        writes.set_loading(self.is_labelled);
+        writes.add_to_digest(digest);
+        writes.set_loading(false);
         Ok(())
     }
 
@@ -165,7 +175,7 @@ impl CopyIn {
         self.rows += batch.num_rows() as u64;
         let writes = session.writes();
         let deletes = self.mode.deletes(&mut batch)?;
-        writes.set_loading(self.digested.is_some());
+        writes.set_loading(self.is_labelled);
         let written = match deletes {
             // It reports no rows, so the table reads rightly without them.
             _ if self.is_repeat => Ok(()),

@@ -33,6 +33,7 @@ struct Loading<'a> {
     shown: String,
     rows: u64,
     rejected: u64,
+    chosen: ledger::Chosen,
 }
 
 impl Session {
@@ -48,7 +49,6 @@ impl Session {
             let own = Label::new(self.login.principal.as_ref().map(|principal| &*principal.name), label);
             if self.writes().set_label(own, &table)? {
                 self.notices.push(format!("a load with the label \"{label}\" {}", Label::REPEATED));
-                return Ok(Outcome::Done { tag: "COPY", rows: Some(0) });
             }
         }
         let names = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
@@ -69,6 +69,7 @@ impl Session {
             shown: String::new(),
             rows: 0,
             rejected: 0,
+            chosen: Default::default(),
         };
         let (all_files, all_bytes) = (files.files().len(), files.bytes());
         if let Some((rejects, _)) = &load.rejects {
@@ -108,7 +109,8 @@ impl Session {
         if let (Some((table, _)), rejected @ 1..) = (&load.rejects, loading.rejected) {
             self.notices.push(format!("{rejected} bad rows were set aside in {table}"));
         }
-        Ok(Outcome::Done { tag: "COPY", rows: Some(loading.rows) })
+        let is_repeat = self.transaction.writes.as_ref().is_some_and(|writes| writes.is_repeat());
+        Ok(Outcome::Done { tag: "COPY", rows: Some(if is_repeat { 0 } else { loading.rows }) })
     }
 
     /// Bad rows are found by a pass of their own, so that none is skipped unless it has been set aside.
@@ -121,10 +123,12 @@ impl Session {
             let ending = format!(" LIMIT {}", (limit - loading.rejected).min(u64::from(u32::MAX) << 16) + 1);
             let found = self.insert_files(&into, part.with_bad_rows(BadRows::Give), &ending, loading).await?;
             loading.rejected += found;
-            bad_rows = if found > 0 && loading.rejected <= *limit { BadRows::Skip } else { BadRows::Fail };
+            // A repeat sets none aside, and reads the good ones only for their digest.
+            let are_aside = found > 0 && loading.rejected <= *limit || self.writes().is_repeat();
+            bad_rows = if are_aside { BadRows::Skip } else { BadRows::Fail };
         }
         let into = format!("{} ({})", quote_table(&load.table), loading.columns);
-        let files = part.with_bad_rows(bad_rows).with_digest(load.label.is_some());
+        let files = part.with_bad_rows(bad_rows).with_digest(load.ledger.is_none() && self.may_have_label());
         let outcome = self.insert_files(&into, files, "", loading).await;
         loading.rows += match load.rejects {
             Some((_, limit)) if loading.rejected > limit => {

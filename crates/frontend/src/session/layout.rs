@@ -139,10 +139,16 @@ impl Session {
                 outcome => copied = Some(outcome?),
             }
         }
+        // The copy's rows are no new ones. After an error, the transaction can only be rolled back.
+        self.writes().set_loading(true);
         self.writes().switch(&rewrite).await?;
         self.notices.extend(rewrite.notices);
-        let Some(copied) = copied else { return Ok(None) };
-        Ok(Some((rewrite.new, self.accept_copy(copied).await?)))
+        let copy = match copied {
+            Some(copied) => Some((rewrite.new, self.accept_copy(copied).await?)),
+            None => None,
+        };
+        self.writes().set_loading(false);
+        Ok(copy)
     }
 
     pub(super) async fn copy_rows(

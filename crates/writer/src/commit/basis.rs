@@ -31,7 +31,6 @@ impl Basis {
         Arc::ptr_eq(checked, now)
             || now.may_still_win(commit.id)
                 && commit.label.is_none_or(|label| now.committed_as(label).is_none())
-                && now.check_new_label(commit).is_ok()
                 && commit.tables.iter().all(|delta| self.keeps_quorums(delta, now))
                 && conditions.premises.iter().all(|premise| premise.check(now).is_ok())
                 && self.rivals_ahead(now).all(|rival| self.rivals_ahead(checked).any(|known| known == rival))

@@ -250,11 +250,9 @@ impl CommitMachine {
             return Err(too_slow(self.duration_max));
         }
         if let Some(version) = self.commit.label.and_then(|label| self.snapshot.committed_as(label)) {
-            self.commit.label.into_iter().try_for_each(|label| self.snapshot.check_repeat(label))?;
             self.is_repeat = true;
             return Ok(vec![Action::Finish(Ok(version))]);
         }
-        self.snapshot.check_new_label(&self.commit)?;
         if let Some((key, violation)) = self.violation.take() {
             return Err(violated(&self.snapshot, key.table, violation));
         }

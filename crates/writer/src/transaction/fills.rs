@@ -33,7 +33,14 @@ impl Transaction {
     }
 
     pub(super) fn tell_of_fills(&mut self) {
-        if self.fills.filled.is_empty() || !self.context().catalog.cached().needs_fills(&self.edits) {
+        let now = self.context().catalog.cached();
+        if now.records_loads() {
+            return self.tell_of_copies();
+        }
+        // Its label would make these rows pass for a load's.
+        let added = self.by_sql.iter().filter(|(_, writes)| writes.add && self.labelled.label.is_some());
+        self.fills.filled.extend(added.map(|(table, _)| *table));
+        if self.fills.filled.is_empty() || !now.needs_fills(&self.edits) {
             return;
         }
         let Fills { filled, read } = self.fills.with_ids(|id| self.own_id(id));
@@ -42,5 +49,17 @@ impl Transaction {
             let from = read.iter().copied().chain([table]).collect();
             Edit::Fill { table, from, is_first: true, is_whole: false }
         }));
+    }
+
+    /// Says which new layouts have just the rows of their old ones, so that those do not pass for added by SQL.
+    fn tell_of_copies(&mut self) {
+        let is_untouched = |copy: &TableId| {
+            self.written.contains_key(copy)
+                && self.by_sql.iter().all(|it| self.own_id(it.0) != self.own_id(*copy))
+        };
+        for table in Vec::from_iter(Edit::copies(&self.edits).filter(is_untouched)) {
+            let from = vec![self.committed_id(table)];
+            self.edits.push(Edit::Fill { table, from, is_first: true, is_whole: true });
+        }
     }
 }

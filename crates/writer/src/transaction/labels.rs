@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use berth_catalog::{Edit, Label, Load, Origin, Snapshot, Verdict, Writes};
+use berth_catalog::{Attempt, Edit, Label, Load, Origin, Premise, Snapshot, Verdict, Writes};
 use berth_types::{Code, Result, Table, TableId};
 
 use super::Transaction;
@@ -14,12 +14,17 @@ pub(super) struct Labelled {
     pub label: Option<Label>,
     /// Those that were loaded under it.
     tables: Vec<Arc<Table>>,
-    digest_of_rows: u64,
+    /// Those that its statements were to change, with or without a label.
+    targets: Vec<TableId>,
+    /// See [`Attempt::digests`].
+    digests: [u64; 2],
+    /// Once it is settled.
+    attempt: Option<Arc<Attempt>>,
 }
 
 impl Transaction {
     /// If a recent commit had this label, this one succeeds without changing anything. Says whether that is known already.
-    /// But it fails if that commit loaded other tables under it.
+    /// But its commit fails if that was of other tables or rows.
     pub fn set_label(&mut self, label: Label, table: &Arc<Table>) -> Result<bool> {
         if self.labelled.label.is_some_and(|own| !own.matches(label)) {
             return Err(Code::InvalidSetting.error("a transaction can have only one label"));
@@ -38,7 +43,8 @@ impl Transaction {
         if !self.labelled.tables.iter().any(|known| known.name == table.name) {
             self.labelled.tables.push(table.clone());
         }
-        let verdict = now.judge(label, &self.judged_tables(&now))?;
+        let tables = self.judged_tables(&now);
+        let verdict = now.judge(label, &Vec::from_iter(tables.iter().map(|it| now.namesake_of(it))))?;
         let label = if verdict == Verdict::Undone { label.as_reload(now.version) } else { label };
         let label = *self.labelled.label.get_or_insert(label);
         self.repeats = self.repeats.or(now.committed_as(label));
@@ -53,9 +59,20 @@ impl Transaction {
         self.is_loading = is_loading;
     }
 
-    /// Of some rows of its label's load.
+    pub fn is_loading(&self) -> bool {
+        self.is_loading
+    }
+
+    /// Of some rows of a COPY.
     pub fn add_to_digest(&mut self, digest: u64) {
-        self.labelled.digest_of_rows = self.labelled.digest_of_rows.wrapping_add(digest);
+        let own = &mut self.labelled.digests[usize::from(!self.is_loading)..];
+        own.iter_mut().for_each(|sum| *sum = sum.wrapping_add(digest));
+    }
+
+    pub(super) fn note_target(&mut self, table: TableId) {
+        if !self.labelled.targets.contains(&table) {
+            self.labelled.targets.push(table);
+        }
     }
 
     pub(super) fn note_writes(&mut self, table: &Table, writes: Writes) {
@@ -88,11 +105,10 @@ impl Transaction {
     }
 
     /// The lasting tables that it loads, writes or redefines, as everybody else sees them.
-    fn judged_tables<'a>(&'a self, now: &'a Snapshot) -> Vec<&'a Table> {
-        let committed = |id: TableId| Some(&*now.visible_table(self.committed_id(id))?.table);
-        // A job may drop its table and make it anew, or another may have taken its name meanwhile.
+    fn judged_tables(&self, now: &Snapshot) -> Vec<Arc<Table>> {
+        let committed = |id: TableId| Some(now.visible_table(self.committed_id(id))?.table.clone());
         let loaded = self.labelled.tables.iter().map(|own| {
-            now.tables.get(&own.name).map(|it| &*it.table).or_else(|| committed(own.id)).unwrap_or(own)
+            committed(own.id).filter(|_| !now.tables.contains_key(&own.name)).unwrap_or_else(|| own.clone())
         });
         let edited = self.edits.iter().filter_map(|edit| match edit {
             Edit::Drop(table) => Some(table),
@@ -103,13 +119,36 @@ impl Transaction {
         loaded.chain(others).filter(|table| !table.is_temporary()).collect()
     }
 
+    /// See [`Attempt::targets`].
+    fn targets(&self, now: &Snapshot) -> Vec<String> {
+        let loaded = self.labelled.tables.iter().map(|it| it.id);
+        let ids = self
+            .labelled
+            .targets
+            .iter()
+            .copied()
+            .chain(loaded)
+            .chain(self.replacements().map(|(_, new)| new));
+        let as_left = |id: TableId| {
+            let altered = self.edits.iter().rev().find_map(|edit| match edit {
+                Edit::Alter { after, .. } if after.id == id => Some(after),
+                _ => None,
+            });
+            altered.or_else(|| Some(&now.retained_table(id)?.table))
+        };
+        let tables = ids.map(|id| self.own_id(id)).filter(|id| !self.has_dropped(*id)).filter_map(as_left);
+        tables.filter(|it| !it.is_temporary()).map(|it| it.name.clone()).collect()
+    }
+
     /// Completes its label and its restores for the commit. Fails if doing nothing would leave out some of its effects, or
     /// doing all could double some.
     pub(super) fn settle_label(&mut self) -> Result<()> {
         let mut origins = Vec::new();
         for edit in &mut self.edits {
             if let Edit::Rewind { table, origin } = edit {
-                self.by_sql.iter().filter(|it| it.0 == *table).for_each(|it| origin.note_writes(it.1));
+                if self.by_sql.iter().any(|it| it.0 == *table) {
+                    origin.note_write();
+                }
                 origins.push(&*origin);
             }
         }
@@ -121,21 +160,23 @@ impl Transaction {
         }
         let Some(label) = self.labelled.label else { return Ok(()) };
         let now = self.context().catalog.cached();
-        // Each session has its temporary tables in another schema.
-        let name = |it: &Arc<Table>| if it.is_temporary() { it.local_name() } else { &it.name }.to_owned();
-        let names = Vec::from_iter(self.labelled.tables.iter().map(name));
-        let label = now.label_for(label, &names, Some(self.load()));
-        self.labelled.label = Some(label);
-        now.check_repeat(label)?;
+        let mut attempt = Attempt::of(label, &self.labelled.tables);
+        (attempt.tables, attempt.targets) = (self.judged_tables(&now), self.targets(&now));
+        (attempt.digests, attempt.writes_rows) = (self.labelled.digests, self.appends > 0);
+        attempt.record(self.load(), &now);
+        let attempt = Arc::new(attempt);
+        (self.labelled.label, self.labelled.attempt) = (Some(attempt.label), Some(attempt.clone()));
         if label.is_reload() || self.repeats.is_some() {
             self.check_no_restore(label, &now)?;
         }
-        match now.judge(label, &self.judged_tables(&now))? {
+        let verdict = attempt.verdict(&now)?;
+        match verdict {
             Verdict::Done => self.repeats = self.repeats.or(Some(now.version)),
             _ if label.is_reload() && self.repeats.is_none() => self.check_only_loads(&now)?,
             Verdict::New => {}
             Verdict::Undone => self.check_not_undone(&now)?,
         }
+        self.rely_on([Premise::Verdict(attempt, verdict)]);
         Ok(())
     }
 
@@ -144,16 +185,17 @@ impl Transaction {
         let earliest = clock.earliest().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         Load {
             table: self.labelled.tables[0].id,
-            digest_of_rows: self.labelled.digest_of_rows,
+            digest_of_rows: 0,
+            outline: None,
             by_sql: self.by_sql.iter().fold(Writes::default(), |all, (_, writes)| all | *writes),
             earliest_s: earliest.map_or(0, |time| time.as_secs()),
             latest_s: clock.latest_known_us() as u64 / 1_000_000,
         }
     }
 
-    /// For a repeat that is to be skipped. Fails if a restore has come between.
+    /// For a repeat that is to be skipped. Fails if a restore has come between, or if another load has won the label.
     pub(super) fn check_not_undone(&self, now: &Snapshot) -> Result<()> {
-        match self.labelled.label.map(|label| now.judge(label, &self.judged_tables(now))).transpose()? {
+        match self.labelled.attempt.as_ref().map(|attempt| attempt.verdict(now)).transpose()? {
             Some(Verdict::Undone) => Err(Code::Conflict.error(
                 "a restore has meanwhile undone a load with this label; nothing was committed, so try again",
             )),
@@ -190,7 +232,7 @@ impl Transaction {
         };
         if self.by_sql.iter().any(|(_, writes)| writes.add) || self.edits.iter().any(moves_table) {
             return Err(Label::refusal(
-                "a restore has undone it, and this transaction also adds other rows or moves tables, which may bring it back",
+                "its table has been restored, and this transaction also adds other rows or moves tables, which may bring it back",
             ));
         }
         Ok(())

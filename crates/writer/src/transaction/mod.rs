@@ -187,6 +187,7 @@ impl Transaction {
 
     /// Whether it repeats a committed label, and so leaves the change out. It cannot read the table from then on.
     pub fn skips_change_of(&mut self, table: TableId) -> bool {
+        self.note_target(table);
         if self.repeats.is_some() && !self.skipped.contains(&table) {
             self.skipped.push(table);
         }

@@ -15,7 +15,7 @@ pub struct Savepoint {
     pub(super) edits: usize,
     appends: usize,
     premises: usize,
-    labelled: Option<Box<Labelled>>,
+    labelled: Box<Labelled>,
     is_loading: bool,
     skipped: usize,
     by_sql: usize,
@@ -32,7 +32,7 @@ impl Transaction {
             edits: self.edits.len(),
             appends: self.appends,
             premises: self.conditions.premises.len(),
-            labelled: self.has_label().then(|| Box::new(self.labelled.clone())),
+            labelled: Box::new(self.labelled.clone()),
             is_loading: self.is_loading,
             skipped: self.skipped.len(),
             by_sql: self.by_sql.len(),
@@ -58,8 +58,7 @@ impl Transaction {
         self.conditions.premises.truncate(savepoint.premises);
         self.skipped.truncate(savepoint.skipped);
         self.by_sql.truncate(savepoint.by_sql);
-        (self.labelled, self.is_loading) =
-            (savepoint.labelled.as_deref().cloned().unwrap_or_default(), savepoint.is_loading);
+        (self.labelled, self.is_loading) = (Labelled::clone(&savepoint.labelled), savepoint.is_loading);
         self.repeats = self.labelled.label.and(self.repeats);
         Ok(())
     }

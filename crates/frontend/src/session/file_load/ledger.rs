@@ -42,6 +42,15 @@ struct Listed {
     was_undone: bool,
 }
 
+/// What a run knows of the files that it is to load, by their addresses.
+#[derive(Default)]
+pub(super) struct Chosen {
+    /// As they are to be listed, if that differs. Runs that go by different links then meet in the ledger's key.
+    resolved: HashMap<String, String>,
+    /// The part that had loaded each before a restore.
+    undone: HashMap<String, Label>,
+}
+
 impl Session {
     pub(super) async fn not_yet_loaded(
         &mut self,
@@ -63,7 +72,8 @@ impl Session {
             return Err(lacks_rows(&row.table));
         }
         listed.retain(|row| row.table == *name);
-        let is_asked = !listed.is_empty() || snapshot.was_restored(&list) || !snapshot.losses.is_empty();
+        let was_restored = snapshot.was_restored(&list) || snapshot.was_restored(&loading.table);
+        let is_asked = !listed.is_empty() || was_restored || !snapshot.losses.is_empty();
         let has_rows = is_asked && self.has_rows(loading).await?;
         let undone = undone_parts(&listed, (&loading.table, has_rows), &list, &snapshot)?;
         // A part that is back can have its keys only once the others have given them up.
@@ -86,7 +96,9 @@ impl Session {
                 self.writes().set_loading(false);
             }
         }
-        listed.retain(|row| row.loaded_at_us.is_none_or(|time| !undone.contains(&time)));
+        let lacked = listed.extract_if(.., |row| row.loaded_at_us.is_some_and(|time| undone.contains(&time)));
+        let lacked = lacked.filter_map(|row| Some((row.file, Label::of_part(row.loaded_at_us?, &row.place))));
+        let lacked = Vec::from_iter(lacked);
         if listed.iter().any(|row| !row.version.ends_with(EMPTY)) && !has_rows {
             return Err(lacks_rows(name));
         }
@@ -98,7 +110,23 @@ impl Session {
         let (place, ledger) = (loading.place().to_owned(), ledger.clone());
         // Each snapshot has a place of its own.
         let is_whole_table = loading.load.from.format == FileFormat::Iceberg;
-        berth_lake::apart(move |_| unlisted(&files, &listed, (&place, is_whole_table), &ledger)).await
+        let choose = move |_| {
+            let (files, mut spellings) =
+                (unlisted(&files, &listed, (&place, is_whole_table), &ledger)?, Spellings::default());
+            let undone = lacked.into_iter().map(|(file, part)| (spellings.of_file(&file), part));
+            let (undone, mut chosen) = (HashMap::<_, _>::from_iter(undone), Chosen::default());
+            for File { address, .. } in files.files() {
+                let resolved = spellings.of_file(address);
+                chosen.undone.extend(undone.get(&resolved).map(|part| (address.clone(), *part)));
+                if address.starts_with('/') && resolved != *address {
+                    chosen.resolved.insert(address.clone(), resolved);
+                }
+            }
+            Ok((files, chosen))
+        };
+        let (files, chosen) = berth_lake::apart(choose).await?;
+        loading.chosen = chosen;
+        Ok(files)
     }
 
     /// Its rows for this load's table or place.
@@ -177,7 +205,8 @@ impl Session {
         let time_us = now_us();
         let row = |file: &File| {
             let version = version_of(file) + if rows == 0 { EMPTY } else { "" };
-            let values = [&loading.table.name, &file.address, &version, loading.place()];
+            let address = loading.chosen.resolved.get(&file.address).unwrap_or(&file.address);
+            let values = [&loading.table.name, address, &version, loading.place()];
             format!("({}, {})", values.map(literal).join(", "), time_literal(time_us))
         };
         let rows = Vec::from_iter(part.files().map(row)).join(", ");
@@ -185,6 +214,9 @@ impl Session {
             "INSERT INTO {} (table_name, file, version, place, loaded_at) VALUES {rows}",
             quote_table(ledger)
         );
+        let undone =
+            HashSet::<_>::from_iter(part.files().filter_map(|it| loading.chosen.undone.get(&it.address)));
+        self.writes().rely_on(undone.into_iter().map(|part| Premise::Lacks(loading.table.clone(), *part)));
         self.commit_to_ledger(&sql, Label::of_part(time_us, loading.place()), ledger, loading).await
     }
 
@@ -264,8 +296,9 @@ fn undone_parts(
     }
     if has_rows && now.is_list_behind(table, ledger, &parts, has_timeless_row) {
         return Err(Code::DuplicateObject.error(format!(
-            "the list has been restored, and lacks files that \"{}\" has: restore both to one moment, or add a row for \
-             each such file, with the version '{ANY_VERSION}' and a NULL for loaded_at",
+            "\"{}\" or its list has been restored, and the list lacks files that the table may have: restore both to one \
+             moment, or add a row for each such file, with the version '{ANY_VERSION}' and a NULL for loaded_at. If the table \
+             has been restored and the list is right as it stands, run ALTER TABLE ... ALLOW LABELS",
             table.name
         )));
     }
@@ -273,7 +306,7 @@ fn undone_parts(
         Code::DuplicateObject.error(format!(
             "\"{}\" has been restored, and RESUME cannot tell which files it has: in the list, delete the rows of those \
              that it lacks, and set loaded_at to NULL in the others. Or, if no restored rows have taken the place of \
-             loaded ones, run ALTER TABLE ... ALLOW LABELS, so that later deletes do not count",
+             loaded ones, run ALTER TABLE ... ALLOW LABELS, so that SQL's changes do not count",
             table.name
         ))
     })

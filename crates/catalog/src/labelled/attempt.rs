@@ -1,0 +1,136 @@
+//! A labelled transaction at its commit. It is a repeat only of the same load: the same role, tables and rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use berth_types::{Code, Column, ColumnType, Modifier, Result, Table, Version};
+
+use super::verdict::Try;
+use crate::labels::loads::{Entry, name_of};
+use crate::labels::{digest_of, digest_of_tables};
+use crate::{Label, Load, Outline, Snapshot, Verdict};
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Attempt {
+    /// As it is to be committed.
+    pub label: Label,
+    /// The lasting tables that it loads, writes or redefines, as everybody else saw them.
+    pub tables: Vec<Arc<Table>>,
+    /// The names that it leaves to the lasting tables which its statements were to change.
+    pub targets: Vec<String>,
+    /// Of the COPYs that name the label, and of all.
+    pub digests: [u64; 2],
+    pub writes_rows: bool,
+    rounding: u64,
+}
+
+impl Attempt {
+    /// Of one that has `loaded` these tables under the label, and done nothing else.
+    pub fn of(mut label: Label, loaded: &[Arc<Table>]) -> Attempt {
+        // Each session has its temporary tables in another schema.
+        let name = |it: &Arc<Table>| if it.is_temporary() { it.local_name() } else { &it.name }.to_owned();
+        label.3 = Some(digest_of_tables(&Vec::from_iter(loaded.iter().map(name))));
+        let columns = loaded.iter().flat_map(|table| table.visible_columns());
+        let rounding =
+            digest_of_tables(&Vec::from_iter(columns.filter_map(|(_, column)| rounding_of(column))));
+        Attempt {
+            label,
+            tables: Vec::new(),
+            targets: Vec::new(),
+            digests: [0; 2],
+            writes_rows: false,
+            rounding,
+        }
+    }
+
+    /// Adds to its label as much as every coordinator can read.
+    pub fn record(&mut self, load: Load, now: &Snapshot) {
+        if now.records_loads() {
+            let outline =
+                Some(self.outline()).filter(|_| now.feature_version >= Label::OUTLINES_SINCE_FEATURE_VERSION);
+            // No place before the last may be empty.
+            self.label.4.get_or_insert(Version(0));
+            self.label.5 =
+                Some(Load { digest_of_rows: self.digests[usize::from(outline.is_some())], outline, ..load });
+        }
+    }
+
+    /// Fails if its label is another load's, or if neither to store it nor to skip it is known to be right.
+    pub fn verdict(&self, now: &Snapshot) -> Result<Verdict> {
+        if let Some(other) = now.tries(self.label).find_map(|first| self.difference_from(first)) {
+            return Err(Code::DuplicateObject.error(format!(
+                "a load of other {other} has been committed with this label, so this one is not: give it a label of its own"
+            )));
+        }
+        let tables = Vec::from_iter(self.tables.iter().map(|own| now.namesake_of(own)));
+        let verdict = now.judge(self.label, &tables)?;
+        if verdict != Verdict::Done {
+            tables.iter().try_for_each(|table| now.check_takes_label(table, self.label))?;
+            self.check_other_roles(now)?;
+        }
+        Ok(verdict)
+    }
+
+    fn outline(&self) -> Outline {
+        Outline { targets: digest_of_tables(&self.targets), rounding: self.rounding }
+    }
+
+    fn has_rows_of(&self, first: Entry) -> bool {
+        first.has_rows(self.digests[usize::from(first.kind().outline.is_some())])
+    }
+
+    /// As far as its record tells.
+    fn difference_from(&self, first: Try) -> Option<&'static str> {
+        if first.loaded().is_some_and(|loaded| Some(loaded) != self.label.3) {
+            return Some("tables");
+        }
+        let Try::Recorded(first) = first else { return None };
+        let written = BTreeSet::from_iter(first.kind().written.iter().map(|(name, _)| *name));
+        let targets = BTreeSet::from_iter(self.targets.iter().map(digest_of));
+        // A statement that found no rows wrote no table.
+        let has_same_targets = match first.kind().outline {
+            Some(outline) => outline.targets == self.outline().targets,
+            None => written.is_subset(&targets),
+        };
+        if !has_same_targets && !targets.is_subset(&written) {
+            return Some("tables");
+        }
+        (!self.has_rows_of(first)).then_some("rows")
+    }
+
+    /// Fails if another role has committed the same label and tables, unless its rows are known to be others.
+    fn check_other_roles(&self, now: &Snapshot) -> Result<()> {
+        let Label(_, _, Some((role, digest)), loaded, ..) = self.label else { return Ok(()) };
+        let labels = &now.labels;
+        let names = self.targets.iter().chain(self.tables.iter().map(|it| &it.name));
+        let may_be_same = |first: Entry| {
+            let is_comparable = first.kind().outline.is_none_or(|it| it.rounding == self.rounding);
+            (self.has_rows_of(first) || !is_comparable)
+                && names.clone().map(digest_of).any(|name| first.kind().written.iter().any(|it| it.0 == name))
+        };
+        let of_others = |it: &Entry| it.role() != role && it.kind().loaded == loaded;
+        let is_taken = || {
+            labels.loads.named(name_of(digest)).filter(of_others).any(may_be_same)
+                || labels.overflow.named(name_of(digest)).any(|it| of_others(&it))
+                || labels.earlier_named(digest).any(|(other, it)| other != role && it.3 == loaded)
+        };
+        match self.writes_rows && is_taken() {
+            true => Err(Code::DuplicateObject.error(
+                "another role has committed what may be these rows with this label: repeat the load as that role, or use \
+                 a new label to store them again",
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
+/// None if it rounds nothing that a wider column would keep. Floats count as `REAL` in any case.
+fn rounding_of(column: &Column) -> Option<String> {
+    let places = match (column.modifier, column.kind) {
+        (Some(Modifier::Places(places)), _) => i64::from(places),
+        (Some(Modifier::Digits { scale, .. }), _) => scale.into(),
+        (_, ColumnType::Decimal { scale, .. }) => scale.into(),
+        _ => return None,
+    };
+    Some(format!("{} {places}", column.name))
+}

@@ -1,0 +1,126 @@
+"""What a repeat does while every node runs this build, the upgrade is not finished, and the release may come back."""
+
+import contextlib
+import itertools
+import os
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import pytest
+
+import cluster as clusters
+import upgrade
+from cluster import BERTH, ask, wait_until
+from nemesis import RECOVERY_MAX_S, attempt
+from releases import V0_2_1, V0_3_0, each_release
+from repeats import KINDS, History
+from test_feed_limits import load
+
+
+@pytest.fixture
+def cluster(tmp_path, release):
+    with contextlib.ExitStack() as stack:
+        with mock.patch.object(clusters, "BERTH", release):
+            cluster = stack.enter_context(clusters.Cluster(tmp_path / "cluster", workers=3, coordinators=2))
+        stack.callback(lambda: [node.kill() for node in cluster.nodes])
+        yield cluster
+
+
+def roll(cluster, binary):
+    for node in itertools.chain(*upgrade.steps(cluster)):
+        upgrade.replace(cluster, node, binary)
+
+
+def finish(cluster):
+    def finishes():
+        with cluster.connect() as db:
+            return ask(db, "FINISH UPGRADE") is None
+
+    wait_until(lambda: attempt(finishes), "the end of the upgrade", RECOVERY_MAX_S)
+
+
+def rows(db):
+    return [k for (k,) in ask(db, "SELECT k FROM t ORDER BY k")]
+
+
+@each_release
+def test_the_replay_after_a_restore_in_place_and_a_plain_retry(cluster, tmp_path):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t (k INT)")
+        load(db, "1", [1]), db.execute("CREATE SNAPSHOT a"), db.execute(f"BACKUP TABLE t TO '{tmp_path}/a'")
+        load(db, "2", [2])
+    roll(cluster, BERTH)
+    with cluster.connect() as db:
+        load(db, "3", [3]), db.execute("INSERT INTO t VALUES (9)")
+        assert ([load(db, f"{k}", [k]) for k in (2, 3)], rows(db)) == ([None] * 2, [1, 2, 3, 9])
+        for restore in "RESTORE TABLE t FROM SNAPSHOT a", f"DROP TABLE t; RESTORE FROM '{tmp_path}/a'":
+            db.execute(restore)
+            assert ([load(db, f"{k}", [k]) for k in (1, 2, 3, 2, 3)], rows(db)) == ([None] * 5, [1, 2, 3])
+            db.execute("INSERT INTO t VALUES (9)")
+            assert (load(db, "3", [3]), rows(db)) == (None, [1, 2, 3, 9])
+        db.execute(restore)
+        db.execute("BEGIN; INSERT INTO t VALUES (2)"), load(db, "4", [4]), db.execute("COMMIT")
+        assert (load(db, "2", [2]), rows(db)) == ("42710", [1, 2, 4])
+
+
+@each_release
+def test_random_histories_before_and_across_the_end_of_the_upgrade(cluster, tmp_path, release):
+    roll(cluster, BERTH)
+    first, count = int(os.environ.get("FIRST_SEED", 0)), int(os.environ.get("HISTORIES", 1))
+    for seed, kind in itertools.product(range(first, first + count), KINDS):
+        history = History(cluster, tmp_path, kind, seed)
+        history.has_records = release == V0_3_0
+        assert history.walk(30)
+    history = History(cluster, tmp_path, "copy", first + count, lambda it: it.now == 15 and finish(cluster))
+    history.has_records = release == V0_3_0
+    history.is_list_edited = True
+    assert history.walk(30)
+
+
+@pytest.mark.parametrize("release", [V0_3_0])
+def test_a_refill_under_the_release_ends_the_proof_of_a_load(cluster):
+    def feed(db):
+        with db.cursor().copy("COPY t FROM STDIN (MODE delete, LABEL 'erase')") as stream:
+            stream.write_row([1])
+
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)"), db.execute("CREATE SNAPSHOT a")
+        feed(db), db.execute("RESTORE TABLE t AS old FROM SNAPSHOT a"), db.execute("INSERT INTO t TABLE old")
+    roll(cluster, BERTH)
+    with cluster.connect() as db, pytest.raises(Exception, match="has been restored"):
+        feed(db)
+
+
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_a_restore_that_is_open_when_the_upgrade_ends_skips_no_load(cluster):
+    cluster.sql("CREATE TABLE t (k INT)"), cluster.sql("CREATE SNAPSHOT a")
+    roll(cluster, BERTH)
+    with cluster.connect() as db, cluster.connect() as restorer:
+        restorer.execute("BEGIN; RESTORE TABLE t AS old FROM SNAPSHOT a")
+        finish(cluster), load(db, "1", [1])
+        assert ask(restorer, "COMMIT") == "40001"
+
+
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_labels_outlast_the_releases_queue_and_the_release_skips_no_undone_load(cluster):
+    def feed(number):
+        with cluster.connect() as db:
+            assert not any(load(db, f"{number} {n}", [], "other") for n in range(1300))
+
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t (k INT); CREATE TABLE u (k INT); CREATE TABLE other (k INT) WITH (buckets = 1)")
+        db.execute("CREATE USER relief SUPERUSER PASSWORD 'p'"), db.execute("CREATE SNAPSHOT a")
+        load(db, "early", [1], "u")
+    roll(cluster, BERTH)
+    with cluster.connect() as db, cluster.connect(user="relief", password="p") as relief:
+        assert load(relief, "early", [1], "u") == "42710"
+        db.execute("RESTORE TABLE t AS old FROM SNAPSHOT a"), load(relief, "undone", [1])
+        db.execute("DROP TABLE t; ALTER TABLE old RENAME TO t")
+        # Enough for several checkpoints, too.
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(feed, range(8)))
+        assert [load(it, "early", [1], "u") for it in (db, relief)] == [None, "42710"]
+        assert ask(db, "TABLE u") == [(1,)]
+    roll(cluster, V0_2_1)
+    with cluster.connect(user="relief", password="p") as relief:
+        assert (load(relief, "undone", [1]), rows(relief)) in [(None, [1]), ("42710", [])]
