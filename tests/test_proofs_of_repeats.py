@@ -121,3 +121,10 @@ def test_a_list_has_a_file_under_one_name_whatever_link_led_to_its_folder(db, tm
     (tmp_path / "in/1.csv").write_text("n\n1\n"), (tmp_path / "current").symlink_to("in")
     assert (t.resume("current"), ask(db, "SELECT file FROM done")) == (None, [(f"{tmp_path}/in/1.csv",)])
     check_repeats(t, 2)
+
+
+def test_another_table_that_is_restored_in_its_place_lacks_even_older_loads(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    db.execute("CREATE TABLE u (n INT)"), t.load(1), t.save("snapshot", "a")
+    db.execute(f"DROP TABLE t; RESTORE TABLE u AS t FROM SNAPSHOT {t.schema}_a")
+    assert (t.load(1), t.load(2), t.load(2), t.rows()) == ("42710", None, None, [2])

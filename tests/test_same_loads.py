@@ -74,3 +74,24 @@ def test_every_copy_of_a_transaction_counts(db, connect, tmp_path, labelled):
     other = connect(user=role, password="p")
     assert [job(db, [1]), job(db, [1]), job(db, [2]), job(other, [1])] == [None, None, "42710", "42710"]
     assert (job(other, [2]), ask(db, "SELECT k FROM t ORDER BY k")) == (None, [(1,), (2,)])
+
+
+@pytest.mark.parametrize(
+    ("first", "other"),
+    [
+        ({"t": "1,2"}, {"t": "2,1"}),
+        ({"t": "1,1234567.89"}, {"t": "1,1234567.88"}),
+        ({"t": "1,1", "u": "2,2"}, {"t": "2,2", "u": "1,1"}),
+    ],
+    ids=["columns", "digits", "tables"],
+)
+def test_a_roles_own_loads_are_told_apart_by_where_each_value_is(db, tmp_path, first, other):
+    def job(rows):
+        db.execute("BEGIN")
+        for table, row in rows.items():
+            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, LABEL '{tmp_path}')") as stream:
+                stream.write(row)
+        return ask(db, "COMMIT")
+
+    db.execute("CREATE TABLE t (x FLOAT8, y FLOAT8); CREATE TABLE u (x FLOAT8, y FLOAT8)")
+    assert [job(first), job(first), job(other)] == [None, None, "42710"]

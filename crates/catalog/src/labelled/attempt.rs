@@ -10,6 +10,9 @@ use crate::labels::loads::{Entry, name_of};
 use crate::labels::{digest_of, digest_of_tables};
 use crate::{Label, Load, Outline, Snapshot, Verdict};
 
+/// Of a recorded digest of rows: the bits that no change of a table's columns alters, but for their rounding.
+const LOOSE: u64 = u32::MAX as u64;
+
 #[derive(Debug, Clone, PartialEq)]
 pub struct Attempt {
     /// As it is to be committed.
@@ -50,8 +53,7 @@ impl Attempt {
                 Some(self.outline()).filter(|_| now.feature_version >= Label::OUTLINES_SINCE_FEATURE_VERSION);
             // No place before the last may be empty.
             self.label.4.get_or_insert(Version(0));
-            self.label.5 =
-                Some(Load { digest_of_rows: self.digests[usize::from(outline.is_some())], outline, ..load });
+            self.label.5 = Some(Load { digest_of_rows: self.digest(outline), outline, ..load });
         }
     }
 
@@ -75,8 +77,15 @@ impl Attempt {
         Outline { targets: digest_of_tables(&self.targets), rounding: self.rounding }
     }
 
-    fn has_rows_of(&self, first: Entry) -> bool {
-        first.has_rows(self.digests[usize::from(first.kind().outline.is_some())])
+    /// As a record with this outline has it, in 48 bits. With one, the exact bits take the place of the last loose ones.
+    fn digest(&self, outline: Option<Outline>) -> u64 {
+        let [labelled, all] = self.digests;
+        outline.map_or(labelled & ((1 << 48) - 1), |_| all & LOOSE | all >> 48 << 32)
+    }
+
+    /// The bits in which its rows' digest differs.
+    fn rows_apart_from(&self, first: Entry) -> u64 {
+        first.rows() ^ self.digest(first.kind().outline)
     }
 
     /// As far as its record tells.
@@ -95,7 +104,7 @@ impl Attempt {
         if !has_same_targets && !targets.is_subset(&written) {
             return Some("tables");
         }
-        (!self.has_rows_of(first)).then_some("rows")
+        (self.rows_apart_from(first) != 0).then_some("rows")
     }
 
     /// Fails if another role has committed the same label and tables, unless its rows are known to be others.
@@ -105,7 +114,7 @@ impl Attempt {
         let names = self.targets.iter().chain(self.tables.iter().map(|it| &it.name));
         let may_be_same = |first: Entry| {
             let is_comparable = first.kind().outline.is_none_or(|it| it.rounding == self.rounding);
-            (self.has_rows_of(first) || !is_comparable)
+            (self.rows_apart_from(first) & LOOSE == 0 || !is_comparable)
                 && names.clone().map(digest_of).any(|name| first.kind().written.iter().any(|it| it.0 == name))
         };
         let of_others = |it: &Entry| it.role() != role && it.kind().loaded == loaded;

@@ -46,7 +46,7 @@ impl Snapshot {
             let of_own = |it: &&Table| self.holding(self.restores_of(it).as_ref(), Some(it), commit);
             let all = match commit {
                 Try::Earlier(_) | Try::Overflowed(_) => Vec::from_iter(tables.iter().map(of_own)),
-                Try::Recorded(entry) => self.holdings_of_written(entry).map(|(_, it)| it).collect(),
+                Try::Recorded(entry) => self.holdings_of_written(entry),
             };
             if all.iter().all(|it| *it == Holding::Whole) {
                 return Ok(Verdict::Done);
@@ -73,14 +73,19 @@ impl Snapshot {
     }
 
     /// For each name that the commit wrote, whether the table that has it now holds the commit.
-    pub(crate) fn holdings_of_written(&self, entry: loads::Entry) -> impl Iterator<Item = (u64, Holding)> {
+    fn holdings_of_written(&self, entry: loads::Entry) -> Vec<Holding> {
         let all = entry.kind().written.iter().map(|&(name, id)| {
             let table = self.table_of(name, id);
+            if table
+                .is_some_and(|it| self.labels.holdings_of(it.id).is_of_another_table(name, entry.moment()))
+            {
+                return Holding::Unknown;
+            }
             let later = entry.kind().later_names.iter().filter_map(|name| self.restores_by(*name, None));
             let restores = later.chain(self.restores_by(name, table)).reduce(Restores::and);
-            (name, self.holding(restores.as_ref(), table, Try::Recorded(entry)))
+            self.holding(restores.as_ref(), table, Try::Recorded(entry))
         });
-        Vec::from_iter(all).into_iter()
+        all.collect()
     }
 
     /// The table that has its name now, or else itself. A job may drop its table and make it anew.

@@ -172,6 +172,12 @@ impl Holdings {
         }
     }
 
+    /// Whether it was restored from after the commit, but from a table that never had the name which that wrote.
+    pub(crate) fn is_of_another_table(&self, name: u64, commit: Moment) -> bool {
+        let follows = |it: &Restores| !it.concern(commit);
+        !self.names.is_empty() && !self.names.contains(&name) && self.restores.as_ref().is_some_and(follows)
+    }
+
     pub(crate) fn has_had_id(&self, id: (ClusterId, TableId)) -> bool {
         self.earlier.iter().any(|it| (it.until.cluster, it.table) == id)
     }

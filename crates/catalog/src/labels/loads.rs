@@ -103,8 +103,9 @@ impl<'a> Entry<'a> {
         self.field(0)
     }
 
-    pub fn has_rows(self, digest: u64) -> bool {
-        digest.to_le_bytes().starts_with(&self.field::<ROWS_BYTES>(NAME_BYTES))
+    /// The low 48 bits of their digest.
+    pub fn rows(self) -> u64 {
+        u64::from_le_bytes(self.field(NAME_BYTES)) & ((1 << (8 * ROWS_BYTES)) - 1)
     }
 
     pub fn moment(self) -> Moment {

@@ -164,7 +164,8 @@ impl CopyIn {
         // An operation counts by what it means.
         let of_table = positions.iter().enumerate().filter(|(_, at)| **at < self.table.columns.len());
         let sent = Vec::from_iter(of_table.map(|(field, at)| (*at, are_sent.get(field))));
-        let (digest, writes) = (digest_of_rows(batch, &sent, deletes.as_ref())?, session.writes());
+        let (digest, writes) =
+            (digest_of_rows(&self.table, batch, &sent, deletes.as_ref())?, session.writes());
         writes.set_loading(self.is_labelled);
         writes.add_to_digest(digest);
         writes.set_loading(false);
