@@ -181,6 +181,20 @@ def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
     assert "work unfinished" not in coordinator.log.read_text()
 
 
+def test_libpq_gets_the_end_of_a_reply_of_long_rows_from_a_coordinator_that_stops(start_cluster):
+    cluster, rows = start_cluster(workers=1), 300
+    cluster.sql(f"CREATE TABLE t AS SELECT repeat('x', 100000) || n AS note FROM generate_series(1, {rows}) n")
+    coordinator = cluster.coordinators[0]
+    with cluster.connect(sslmode="require") as db:
+        for taken, _ in enumerate(db.cursor().stream("TABLE t"), 1):
+            if taken == 1:
+                os.kill(coordinator.pid, signal.SIGTERM)
+            # So that the coordinator is done first.
+            time.sleep(0.005)
+        assert taken == rows and ask(db, "SELECT 1") in ("57P01", "lost")
+    wait_until(lambda: not coordinator.is_running(), "the stop")
+
+
 def read_by_flight(coordinator, sql, begun):
     def field(tag, value):
         return bytes([tag, len(value)]) + value

@@ -52,6 +52,8 @@ pub struct Wire {
     /// Whole messages only. The first `sent` bytes have gone.
     pub output: Vec<u8>,
     sent: usize,
+    /// All that has been flushed.
+    pub flushed_bytes: u64,
     /// Replies that must wait for those of earlier messages.
     held_back: Option<Vec<u8>>,
     /// Set while the input is too full to read more.
@@ -97,6 +99,7 @@ impl Wire {
             output: Vec::new(),
             sent: 0,
             held_back: None,
+            flushed_bytes: 0,
             next_probe: None,
             charge: None,
             wanted_bytes: None,
@@ -407,6 +410,7 @@ impl Wire {
                 _ => return Err(self.fatal(Code::Cancelled, "the client has stopped reading")),
             }
         }
+        self.flushed_bytes += self.output.len() as u64;
         self.output.clear();
         self.sent = 0;
         Ok(())

@@ -5,6 +5,8 @@ mod copy;
 mod extended;
 mod results;
 
+use std::time::Duration;
+
 use self::extended::Portals;
 use self::results::{Formats, row_tag};
 use arrow::datatypes::Schema;
@@ -16,7 +18,7 @@ use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::statements::{NamedStatement, Statements};
@@ -26,6 +28,11 @@ use crate::rows::Rows;
 use crate::session::{Block, Outcome, Parameters, Session};
 use crate::socket::STALL_MAX;
 use crate::sql::{self, Control, Statement};
+
+/// With more than this in its buffer libpq reads on, and drops the reply if it meets the end of TLS.
+const LARGE_REPLY_BYTES: u64 = 32 << 10;
+/// How long a client may still be reading a reply that has all been sent.
+const READING_MAX: Duration = Duration::from_secs(5);
 
 pub struct Connection {
     pub wire: Wire,
@@ -45,6 +52,8 @@ pub struct Connection {
     skipping: bool,
     /// Nothing has come since the client was told that it is in no transaction.
     at_rest: bool,
+    /// How much had been sent when it was last at rest.
+    rested_at_bytes: u64,
     /// The client has had the answers to all that it has sent, so a cancel now has nothing to stop.
     is_answered: bool,
     /// The values of the reported settings, as the client knows them.
@@ -71,6 +80,7 @@ impl Connection {
             fetching: None,
             skipping: false,
             at_rest: false,
+            rested_at_bytes: 0,
             is_answered: false,
             reported: Vec::new(),
         }
@@ -120,7 +130,13 @@ impl Connection {
     /// A coordinator that is stopping ends a session only between transactions.
     async fn receive(&mut self, stopping: &CancellationToken) -> Result<Received> {
         if std::mem::take(&mut self.at_rest) {
+            let (rested_at, sent_bytes) = (Instant::now(), self.wire.flushed_bytes);
+            let reply_bytes = sent_bytes - std::mem::replace(&mut self.rested_at_bytes, sent_bytes);
             let received = stopping.run_until_cancelled(self.receive_request()).await;
+            if received.is_none() && self.wire.encrypted && reply_bytes > LARGE_REPLY_BYTES {
+                // Its next message shows that it has read all, and is refused.
+                _ = timeout_at(rested_at + READING_MAX, self.receive_request()).await;
+            }
             let received = self.session.check_open().and(received.ok_or_else(crate::stopping));
             self.wire.broken |= received.is_err();
             received?
