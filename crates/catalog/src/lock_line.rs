@@ -26,6 +26,8 @@ use crate::{Change, LockRequest, WaiterId};
 const QUEUED_MAX: usize = 4;
 const WAITING_MAX: usize = 1024;
 const WAIT_MAX: Duration = Duration::from_secs(100);
+/// Other coordinators may keep coming first.
+const APPENDS_MAX: u32 = 128;
 const LOOK_EVERY: Duration = Duration::from_millis(3);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
@@ -125,9 +127,15 @@ impl LockPlace {
     /// `request` is what this waiter's [`LockWaiter`](crate::LockWaiter) has made.
     pub async fn join(&self, request: Change) -> Result<()> {
         self.is_in_doubt.store(true, Relaxed);
-        self.lines.appender.change(|_| Ok(Some(request.clone()))).await?;
-        self.is_in_doubt.store(false, Relaxed);
-        Ok(())
+        // As a change that is decided already, so that the appender does not wait for this task to get a core.
+        let append = || self.lines.appender.append_if(request.clone(), Box::new(|_| true), Box::new(|_| {}));
+        for _ in 0..APPENDS_MAX {
+            if append().await?.is_some() {
+                self.is_in_doubt.store(false, Relaxed);
+                return Ok(());
+            }
+        }
+        Err(Code::Busy.error("the catalog is changing too fast for this to get in; try again"))
     }
 }
 
