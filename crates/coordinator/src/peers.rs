@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
-    Activity, Cancel, CancelRequest, CancelSession, DescribeBuild, Detail, FindQueries, HasServedFor,
-    InFlight, ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements,
-    NeedsNoHelp, QueryRecord, ReachesMostWorkers, RelayCancel, RelayedCancel, SealedQuestion, SessionKey,
-    SignalSession,
+    Activity, Cancel, CancelRequest, CancelSession, CancelStep, DescribeBuild, Detail, FindQueries,
+    HasServedFor, InFlight, ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions,
+    ListStatements, NeedsNoHelp, QueryRecord, ReachesMostWorkers, RelayCancel, RelayedCancel, SealedQuestion,
+    SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_types::{Code, ReplicaKey, Result, WorkerId};
@@ -82,16 +82,23 @@ impl Coordinator {
     /// Behind a balancer, the session may be any coordinator's. If this one cannot reach that, or has never heard of it,
     /// the workers can and have.
     pub async fn cancel_session(&self, key: SessionKey) {
-        let request = CancelRequest { id: key.id, secret: key.secret, nonce: Some(rand::random()) };
-        if self.sessions.cancel(request)
-            || self.ask(Vec::from_iter(self.running()), &CancelSession(request)).await.any(|found| found)
-        {
+        let nonce = Some(rand::random());
+        let request = |step| CancelRequest { id: key.id, secret: key.secret, nonce, step };
+        if self.sessions.cancel(request(CancelStep::Whole)) {
             return;
         }
-        let replies = FuturesUnordered::from_iter(
-            self.relays().iter().map(|peer| peer.call(&RelayCancel(request), TIMEOUT)),
-        );
-        replies.any(|reply| ready(reply == Ok(true))).await;
+        let send = async |step| {
+            self.ask(Vec::from_iter(self.running()), &CancelSession(request(step))).await.any(|found| found)
+        };
+        let relay = |step| {
+            let relays = self.relays();
+            let replies = relays.iter().map(|peer| peer.call(&RelayCancel(request(step)), TIMEOUT));
+            FuturesUnordered::from_iter(replies).any(|reply| ready(reply == Ok(true)))
+        };
+        let is_stopped = send(CancelStep::Aim).await && send(CancelStep::Fire).await;
+        if !is_stopped && relay(CancelStep::Aim).await {
+            relay(CancelStep::Fire).await;
+        }
     }
 
     /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use berth_protocol::coordinators::{
-    Activity, CancelRequest, ListSessions, SessionKey, SessionState, SignalSession,
+    Activity, CancelRequest, CancelStep, ListSessions, Nonce, SessionKey, SessionState, SignalSession,
 };
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
@@ -33,6 +33,10 @@ struct Running {
     is_cancelled: bool,
     /// Of the last signals. A late copy of one would stop a later statement.
     nonces: VecDeque<u64>,
+    /// How many requests have begun.
+    requests: u64,
+    /// The last cancels that were [aimed](CancelStep::Aim), each with that count when its first copy came.
+    aims: VecDeque<(Nonce, u64)>,
 }
 
 pub struct Registration {
@@ -63,9 +67,22 @@ impl Sessions {
     }
 
     /// False if the session is not one of these.
-    pub(crate) fn cancel(&self, CancelRequest { id, secret, nonce }: CancelRequest) -> bool {
-        let is_ours = self.0.lock().get(&id).is_some_and(|entry| entry.secret == secret);
-        is_ours && self.signal(SignalSession { pid: id, terminates: false, nonce })
+    pub(crate) fn cancel(&self, CancelRequest { id, secret, nonce, step }: CancelRequest) -> bool {
+        let Some(entry) = self.0.lock().get(&id).filter(|it| it.secret == secret).cloned() else {
+            return false;
+        };
+        let running = &mut *entry.running.lock();
+        let aimed_at = running.aims.iter().find(|(own, _)| *own == nonce).map(|(_, request)| *request);
+        match step {
+            CancelStep::Whole => running.cancel(nonce),
+            CancelStep::Fire if aimed_at == Some(running.requests) => running.cancel(nonce),
+            CancelStep::Aim if aimed_at.is_none() => {
+                running.aims.truncate(NONCES_REMEMBERED - 1);
+                running.aims.push_front((nonce, running.requests));
+            }
+            CancelStep::Aim | CancelStep::Fire => {}
+        }
+        true
     }
 
     /// False if the session is not one of these.
@@ -74,16 +91,7 @@ impl Sessions {
         if signal.terminates {
             entry.terminated.cancel();
         }
-        let mut running = entry.running.lock();
-        if let Some(nonce) = signal.nonce {
-            if running.nonces.contains(&nonce) {
-                return true;
-            }
-            running.nonces.truncate(NONCES_REMEMBERED - 1);
-            running.nonces.push_front(nonce);
-        }
-        running.is_cancelled = true;
-        running.statement.cancel();
+        entry.running.lock().cancel(signal.nonce);
         true
     }
 
@@ -92,6 +100,20 @@ impl Sessions {
         let all = entries.iter().map(|entry| entry.activity.lock().clone());
         let all = all.filter(|session| !session.user.is_empty());
         all.filter(|session| list.user.as_ref().is_none_or(|user| *user == session.user)).collect()
+    }
+}
+
+impl Running {
+    fn cancel(&mut self, nonce: Nonce) {
+        if let Some(nonce) = nonce {
+            if self.nonces.contains(&nonce) {
+                return;
+            }
+            self.nonces.truncate(NONCES_REMEMBERED - 1);
+            self.nonces.push_front(nonce);
+        }
+        self.is_cancelled = true;
+        self.statement.cancel();
     }
 }
 
@@ -112,7 +134,8 @@ impl Registration {
 
     /// The cancels so far were not meant for this request.
     pub fn begins_request(&self) {
-        self.entry.running.lock().is_cancelled = false;
+        let running = &mut *self.entry.running.lock();
+        (running.is_cancelled, running.requests) = (false, running.requests + 1);
     }
 
     pub fn terminated(&self) -> &CancellationToken {
@@ -140,4 +163,39 @@ impl Drop for Registration {
 
 fn now_unix_us() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancel_that_comes_late_stops_no_later_request() {
+        use CancelStep::*;
+        // What arrives during the request that was meant, and during the next. Then which of the two is stopped.
+        let cases: [(&[_], &[_], _); 4] = [
+            (&[Aim, Fire], &[Aim, Fire], [true, false]),
+            (&[], &[Aim], [false, false]),
+            (&[Aim], &[Aim, Fire], [false, false]),
+            (&[Whole], &[Whole], [true, false]),
+        ];
+        for (in_time, late, stopped) in cases {
+            let sessions = Sessions::default();
+            let session = sessions.register(1).unwrap();
+            let SessionKey { id, secret } = session.key;
+            let is_stopped_by = |steps: &[CancelStep]| {
+                let statement = CancellationToken::new();
+                session.begins_request();
+                session.now_running(&statement);
+                assert!(steps.iter().all(|&step| sessions.cancel(CancelRequest {
+                    id,
+                    secret,
+                    nonce: Some(1),
+                    step
+                })));
+                statement.is_cancelled()
+            };
+            assert_eq!([in_time, late].map(is_stopped_by), stopped, "{in_time:?}, then {late:?}");
+        }
+    }
 }

@@ -159,6 +159,20 @@ pub struct CancelRequest {
     pub secret: i32,
     #[serde(default)]
     pub nonce: Nonce,
+    #[serde(default)]
+    pub step: CancelStep,
+}
+
+/// A call may arrive long after its sender has given up. So a cancel that is passed on takes two, with one nonce. Earlier builds
+/// cancel at the first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelStep {
+    #[default]
+    Whole,
+    /// Only notes which request the session is at.
+    Aim,
+    /// Sent once that has been answered. It stops that request, and no later one.
+    Fire,
 }
 
 /// Drawn at random, and told to the session's client alone.
