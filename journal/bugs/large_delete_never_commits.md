@@ -13,4 +13,4 @@ A worker that has refused the commit does not count, and nor does any after the 
 
 **Test.** The commit's simulation has the deadline, and `storage/tests/changes/cases.rs` the report of progress. The whole case takes minutes, and was run by hand.
 
-**Cost.** None for a commit that ends within 15 s. Workers of earlier releases do not report, and get the old limit. The check itself is no faster.
+**Cost.** None for a commit that ends within 15 s. Workers of earlier releases do not report, and get the old limit. The check itself is no faster, so one that takes longer than a turn in the lock queue can still lose to a feed into its bucket.

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Each change is decided on the [`Batch`] so far, and one that is refused leaves the others be. If another coordinator wins
-//! the compare-and-swap, all are decided again.
+//! the compare-and-swap, all are decided again. If that keeps happening, it takes a [turn](Log::take_turn).
 //!
 //! Invariant: nobody is told anything that rests on a batch until that is published, not even a refusal.
 
@@ -30,6 +30,13 @@ const TRIES_IF_DECIDED_MAX: u32 = 8;
 /// For a caller to begin deciding. It gets another turn in the next batch.
 const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
 const YIELD_MAX: Duration = Duration::from_millis(50);
+/// Coordinators that are alike let each other in sooner.
+const STARVED_AFTER: Duration = Duration::from_millis(150);
+const STARVED_AFTER_LOSSES: u32 = TRIES_IF_DECIDED_MAX - 2;
+/// A turn has a read and an append, and is so many times as long as the append that was lost.
+const TURN_FACTOR: u32 = 4;
+const TURN_MIN: Duration = Duration::from_millis(200);
+const TURNS_SINCE_FEATURE_VERSION: u32 = 9;
 
 /// Whether a change that was decided on an earlier version may follow this one.
 pub type Condition = Box<dyn Fn(&Arc<Snapshot>) -> bool + Send + Sync>;
@@ -58,6 +65,48 @@ struct Turn {
     snapshot: Arc<Snapshot>,
     taken: oneshot::Sender<()>,
     decision: oneshot::Sender<Decision>,
+}
+
+/// The appends that have been lost in a row.
+#[derive(Default)]
+struct Losses {
+    count: u32,
+    /// How long they took in all, and the last.
+    time: Duration,
+    last: Duration,
+    has_turn: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Ended {
+    /// Or there was nothing to append.
+    #[default]
+    Won,
+    LostAfter(Duration),
+    Failed,
+}
+
+impl Losses {
+    /// Before an append.
+    async fn await_turn(&mut self, log: &Log, publisher: &Publisher) -> Result<()> {
+        let is_starved = self.time >= STARVED_AFTER || self.count >= STARVED_AFTER_LOSSES;
+        if !is_starved || log.cached().check_feature_version(TURNS_SINCE_FEATURE_VERSION).is_err() {
+            return log.give_way().await;
+        }
+        self.has_turn = true;
+        log.take_turn(TURN_MIN.max(self.last * TURN_FACTOR)).await?;
+        publisher.follow_store().await
+    }
+
+    async fn note(&mut self, ended: Ended, log: &Log) {
+        if let Ended::LostAfter(took) = ended {
+            (self.count, self.time, self.last) = (self.count + 1, self.time + took, took);
+        } else if std::mem::take(self).has_turn
+            && let Err(error) = log.end_turn().await
+        {
+            tracing::debug!(%error, "the others wait for this coordinator until its turn is over");
+        }
+    }
 }
 
 impl Appender {
@@ -127,30 +176,37 @@ impl Request {
 }
 
 async fn serve(log: &Arc<Log>, publisher: &Arc<Publisher>, mut queue: mpsc::Receiver<Request>) {
-    let (mut waiting, mut has_failed) = (VecDeque::new(), false);
+    let (mut waiting, mut ended, mut losses) = (VecDeque::new(), Ended::Won, Losses::default());
     loop {
         if waiting.is_empty() {
             let Some(first) = queue.recv().await else { return };
             waiting.push_back(first);
         }
-        let ready = publisher.get_ready(std::mem::take(&mut has_failed)).await;
+        let ready = publisher.get_ready(std::mem::take(&mut ended) == Ended::Failed).await;
+        if ready.is_ok()
+            && let Err(error) = losses.await_turn(log, publisher).await
+        {
+            tracing::debug!(%error, "an append goes out of turn");
+        }
         waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(WAITING_MAX - waiting.len()));
         if let Err(error) = ready {
             waiting.drain(..).for_each(|request| request.answer(Err(error.clone())));
+            losses.note(Ended::Failed, log).await;
             continue;
         }
         // A task, so that a change which panics does not end all later appends.
-        (waiting, has_failed) =
+        (waiting, ended) =
             tokio::spawn(append_some(log.clone(), publisher.clone(), waiting)).await.unwrap_or_default();
+        losses.note(ended, log).await;
     }
 }
 
-/// Returns those that must still wait, and whether the append has failed.
+/// Returns those that must still wait, and how the append has ended.
 async fn append_some(
     log: Arc<Log>,
     publisher: Arc<Publisher>,
     mut waiting: VecDeque<Request>,
-) -> (VecDeque<Request>, bool) {
+) -> (VecDeque<Request>, Ended) {
     let base = log.published();
     let (mut batch, mut decided, mut absent) = (Batch::after(base.snapshot.clone()), Vec::new(), Vec::new());
     let mut batch_bytes = 0;
@@ -181,7 +237,7 @@ async fn append_some(
         if !waiting.is_empty() {
             sleep(Duration::from_millis(10)).await;
         }
-        return (waiting, false);
+        return (waiting, Ended::Won);
     };
     let began = Instant::now();
     let outcome = publisher.append(base, &change, next).await;
@@ -198,5 +254,9 @@ async fn append_some(
     if matches!(outcome, Ok(CasOutcome::Won(version)) if log.is_contended_at(version)) {
         sleep(YIELD_MAX.min(began.elapsed() / 2)).await;
     }
-    (waiting, outcome.is_err())
+    match outcome {
+        Ok(CasOutcome::Won(_)) => (waiting, Ended::Won),
+        Ok(CasOutcome::Lost) => (waiting, Ended::LostAfter(began.elapsed())),
+        Err(_) => (waiting, Ended::Failed),
+    }
 }

@@ -163,6 +163,22 @@ async fn racing_coordinators_apply_one_log_and_pin_each_others_commits() {
     assert_eq!(catalogs[1].latest().await.unwrap(), newest);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_has_lost_to_many_entries_is_not_in_doubt() {
+    let members = Members::start();
+    let (slow, busy) = (members.open().await, members.open().await);
+    append(&slow, set_up(1)).await;
+    let overtaken = std::sync::Once::new();
+    let condition = move |_: &std::sync::Arc<Snapshot>| {
+        let fences = append(&busy, vec![Change::Fence { writer: WriterId(0), lowest_open: 0 }; 100]);
+        overtaken
+            .call_once(|| tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(fences)));
+        true
+    };
+    let outcome = slow.append_if(commit(0, 1), Box::new(condition), Box::new(|_| {})).await;
+    assert_eq!(outcome, Ok(CasOutcome::Won(Version(104))));
+}
+
 #[tokio::test]
 async fn large_changes_and_checkpoints_are_chunked_and_the_log_is_trimmed() {
     let members = Members::start();

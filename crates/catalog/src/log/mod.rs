@@ -7,6 +7,7 @@
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
 //! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
+//! | `turn/ID` | a coordinator that keeps losing, and how long the others are to [wait for it](turns) |
 //! | `ballot` | that of the last repair to begin |
 //! | `change` | the ballot and step of the last change of keepers to begin |
 //! | `progress` | a note that changes while a repair copies the catalog |
@@ -36,6 +37,7 @@ mod progress;
 mod simulation;
 mod terms;
 mod trimming;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -51,6 +53,7 @@ pub(crate) use self::chunks::chunk_key;
 use self::chunks::chunks_key;
 pub(crate) use self::progress::Progress;
 use self::terms::{TERM, TermRecord};
+use self::turns::Turn;
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
 use crate::store::{Read, Reply, Store, Transaction, Write};
@@ -123,6 +126,8 @@ pub(crate) struct Log {
     id: u64,
     /// The last version for which another is known to have lost a CAS.
     contended: AtomicU64,
+    /// As the store last had them.
+    turns: Mutex<Vec<Turn>>,
     /// The store's checkpoint, and the log's [weight](Applied::weight) when it was first seen.
     checkpointed: Mutex<(Version, u64)>,
     erasure: Mutex<erasure::Erasure>,
@@ -194,6 +199,7 @@ impl Log {
             highest_stored: 0.into(),
             id: rand::random(),
             contended: 0.into(),
+            turns: Mutex::default(),
             checkpointed: Mutex::default(),
             erasure: Mutex::default(),
             squeezed_at: Mutex::default(),
@@ -295,7 +301,7 @@ impl Log {
         };
         cas.writes
             .push(Write::PutOtherwise(CONTENDER.into(), encode(&Position { nonce: self.id, ..position })));
-        cas.reads.push(Read::one(CONTENDER));
+        cas.reads.extend([Read::one(CONTENDER), Turn::read_all()]);
         Ok(Proposal { base, next, cas })
     }
 
@@ -314,12 +320,24 @@ impl Log {
         let reply = self.store.transact(cas.clone()).await?;
         let contender = reply[3].first().map(|it| decode::<Position>(it)).transpose()?;
         contender.filter(|it| it.nonce != self.id).inspect(|it| self.contended.store(it.version.0, Relaxed));
+        self.note_turns(&reply[4]);
         let mut tail = Tail::of(reply)?;
         if tail.records.first().is_none_or(|record| record.position != next.position) {
             return self.follow(base.clone(), base.clone(), tail).await;
         }
         tail.records.remove(0);
         self.follow(base.clone(), next.clone(), tail).await
+    }
+
+    /// The entry that was chosen in that proposal's place, if the store shows it: only a chosen entry is followed by another.
+    pub async fn winner_against(&self, Proposal { base, .. }: &Proposal) -> Result<Option<Position>> {
+        let [.., entries] = tail_after(base.position.version);
+        let reply = self.store.transact(Transaction::reading(vec![Read { limit: 2, ..entries }])).await?;
+        let [first, second] = &reply[0][..] else { return Ok(None) };
+        let (first, second) = (decode::<Record>(first)?, decode::<Record>(second)?);
+        let is_chain =
+            first.previous_nonce == base.position.nonce && second.previous_nonce == first.position.nonce;
+        Ok(is_chain.then_some(first.position))
     }
 
     /// Sets the term, and puts a checkpoint of `catalog` in the place of the whole log. False if the tip was not `tip`, or

@@ -239,7 +239,11 @@ impl Publisher {
                 self.settle(true, deadline).await.map_err(outcome_unknown)?;
                 published = log.published();
             }
-            match published.position_of(own.version) {
+            let mut winner = published.position_of(own.version);
+            if winner.is_none() && published.position.version > own.version {
+                winner = log.winner_against(&proposal).await.map_err(outcome_unknown)?;
+            }
+            match winner {
                 Some(winner) if winner == own => return Ok(CasOutcome::Won(own.version)),
                 Some(_) => return Ok(CasOutcome::Lost),
                 None if published.position.version > own.version => {
