@@ -1,6 +1,7 @@
 """What a session owns (temporary tables, batches of INSERTs), and how another session sees and stops it."""
 
 import concurrent.futures
+import contextlib
 import datetime
 import decimal
 import uuid
@@ -85,6 +86,26 @@ def test_binary_copy_both_ways(db):
     with pytest.raises(psycopg.errors.BadCopyFileFormat), db.cursor().copy("COPY packed FROM STDIN BINARY") as copy:
         copy.write(whole[:-5])
     assert db.execute("SELECT count(*) FROM packed").fetchone() == (2,)
+
+
+@pytest.mark.parametrize(
+    ("column", "sent", "items", "is_taken"),
+    [
+        ("BIGINT[]", "float8[]", [1.5], False),
+        ("REAL[]", "int4[]", [None, 7], False),
+        ("TIMESTAMPTZ[]", "timestamp[]", [datetime.datetime(2024, 1, 1)], False),
+        ("VARCHAR(9)[]", "varchar[]", ["a"], True),
+        ("TEXT[]", "varchar[]", ["a"], True),
+        ("INT[]", "text[]", [], True),
+    ],
+)
+def test_a_binary_array_must_have_the_items_of_its_column(db, column, sent, items, is_taken):
+    db.execute(f"CREATE TEMP TABLE lists (k INT, items {column})")
+    refusal = contextlib.nullcontext() if is_taken else pytest.raises(psycopg.errors.DatatypeMismatch)
+    with refusal, db.cursor().copy("COPY lists (items) FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types([sent])
+        copy.write_row([items])
+    assert ask(db, "SELECT items FROM lists") == [(items,)] * is_taken
 
 
 def test_a_request_of_several_statements_may_declare_a_cursor_and_lock_a_table(db):

@@ -196,6 +196,9 @@ fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarVal
         Code::InvalidData
             .error(format!("malformed array: it must have one dimension, of {ITEMS_MAX} items at most"))
     })?;
+    if form == Form::Binary && items.iter().any(Option::is_some) {
+        check_item_type(item, bytes)?;
+    }
     let values = items
         .iter()
         .map(|bytes| parameter(item, bytes.as_deref(), form, zone))
@@ -222,6 +225,16 @@ fn list_of_numerics(values: &[ScalarValue]) -> Result<ScalarValue> {
     let values = values.iter().map(|value| forms::constant_in(value, &kind)).collect::<Option<Vec<_>>>();
     let values = values.ok_or_else(|| Code::DatatypeMismatch.error("the items of a list differ in type"))?;
     Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values, &kind)))
+}
+
+/// A binary array names the type of its items, whose bytes would be nonsense in another. All kinds of text are alike.
+fn check_item_type(expected: &Type, array: &[u8]) -> Result<()> {
+    let named = array.get(8..).and_then(|mut rest| Type::from_oid(rest.try_get_u32().ok()?));
+    match named.filter(|named| *named != Type::UNKNOWN && arrow_type(named) != arrow_type(expected)) {
+        Some(named) => Err(Code::DatatypeMismatch
+            .error(format!("binary data has array element type {named} instead of expected {expected}"))),
+        None => Ok(()),
+    }
 }
 
 fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
