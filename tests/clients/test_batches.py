@@ -113,6 +113,15 @@ def test_a_batch_takes_few_plans(start_cluster, prepare_threshold):
             assert (cursor.rowcount, db.execute("SELECT sum(n) FROM t").fetchone()[0]) == (count, total)
 
 
+def test_two_local_times_may_name_one_row(db):
+    """The clocks of Oslo skip from 02:00 to 03:00."""
+    db.execute("SET TIME ZONE 'Europe/Oslo'; CREATE TEMP TABLE watches (at TIMESTAMPTZ PRIMARY KEY, n INT)")
+    db.execute("INSERT INTO watches VALUES ('2025-03-30 03:15', 0), ('2025-03-30 04:15', 0)")
+    times = [(datetime.datetime(2025, 3, 30, hour, 15),) for hour in range(6)]
+    db.cursor().executemany("UPDATE watches SET n = n + 1 WHERE at = %s", times)
+    assert db.execute("SELECT n FROM watches ORDER BY at").fetchall() == [(2,), (1,)]
+
+
 def test_a_failed_batch_is_undone_by_its_savepoint(db):
     db.execute("CREATE TABLE saved_batch (k BIGINT PRIMARY KEY, n INTEGER)")
     upsert = "INSERT INTO saved_batch VALUES (%s, %s) ON CONFLICT (k) DO UPDATE SET n = saved_batch.n + excluded.n"

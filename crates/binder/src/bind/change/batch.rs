@@ -68,14 +68,14 @@ impl Rewriter<'_, '_> {
     }
 }
 
-/// What `filter` requires the column to equal, whatever the row.
-pub(super) fn required_value<'e>(filter: &'e Expr, column: &Expr) -> Option<&'e Expr> {
+/// What `filter` requires the column to equal, whatever the row, and the type of the side that has the column.
+pub(super) fn required_value<'e>(filter: &'e Expr, column: &Expr) -> Option<(&'e Expr, Type)> {
     match &filter.kind {
         Kind::And(terms) => terms.iter().find_map(|term| required_value(term, column)),
         Kind::Call(function, sides) if function.name == "=" => {
             let at = sides.iter().position(|side| uncast(side) == column)?;
-            Some(&sides[1 - at])
-                .filter(|it| matches!(uncast(it).kind, Kind::Parameter(_) | Kind::Constant(_)))
+            Some((&sides[1 - at], sides[at].of))
+                .filter(|(it, _)| matches!(uncast(it).kind, Kind::Parameter(_) | Kind::Constant(_)))
         }
         _ => None,
     }

@@ -12,6 +12,7 @@ use super::rows::{Rows, row_number, whole};
 use super::{Affected, Rewriter, Target, code, syntax};
 use crate::bind::Binder;
 use crate::tree::{self, Expr, Query};
+use crate::types::{Base, Type};
 
 pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Query, Change)> {
     let is_postgres = update.table.joins.is_empty()
@@ -94,7 +95,12 @@ impl Rewriter<'_, '_> {
         let key = self.key(rows, target);
         let values = key.iter().map(|column| required_value(rows.filter.as_ref()?, column));
         if let Some(values) = values.collect::<Option<Vec<_>>>().filter(|values| !values.is_empty()) {
-            self.allow_batches(values, takes_repeats);
+            // Beside an instant, a local time that the clocks skip is the same as one after the gap.
+            let is_fixed = self.binder.environment.zone.is_fixed();
+            let tells = |(value, beside): &(&Expr, Type)| {
+                is_fixed || beside.base != Base::Timestamptz || value.of.base == Base::Timestamptz
+            };
+            self.allow_batches(values.into_iter().filter(tells).map(|(value, _)| value), takes_repeats);
         }
     }
 
