@@ -87,6 +87,12 @@ pub(super) fn rewrite(binder: &mut Binder, insert: &Insert) -> Result<(Query, Ch
     rewriter.finish(affected, insert.returning.as_deref())
 }
 
+/// Whether the order of its rows decides what it stores or returns.
+pub(super) fn shows_order(insert: &Insert) -> bool {
+    insert.returning.is_some()
+        || matches!(&insert.on, Some(OnInsert::OnConflict(clause)) if clause.action == OnConflictAction::DoNothing)
+}
+
 impl Rewriter<'_, '_> {
     /// None if there can be no conflict.
     fn on_conflict<'c>(&self, clause: &'c OnConflict) -> Result<Option<&'c OnConflictAction>> {

@@ -15,6 +15,7 @@
 
 mod assign;
 mod batch;
+mod given_order;
 mod insert;
 mod lock;
 mod merge;
@@ -114,7 +115,10 @@ impl Binder<'_> {
             self.rights.reads_target = true;
             (query, change) = self.in_level(rewrite)?;
         }
-        let query = Query { with, ..query };
+        let mut query = Query { with, ..query };
+        if matches!(statement, ast::Statement::Insert(insert) if insert::shows_order(insert)) {
+            given_order::keep(self, &mut query);
+        }
         change.batching.take_if(|_| !Rewriter::fits_batches(self, &query));
         Ok(Some((query, change)))
     }
