@@ -44,22 +44,31 @@ impl Parts {
     }
 }
 
-/// `columns` are those of the fields, in their order.
+/// `columns` are those of the fields, in their order, among `all` that a file may have.
 pub async fn copy(
     session: &Session,
     destination: Destination<'_>,
     file: &Plain,
     layout: &Layout,
-    columns: &[(&str, Class)],
+    (columns, all): (&[(&str, Class)], &[String]),
     progress: &ProgressBar,
 ) -> Result<u64> {
     let mut rows = layout.rows(&Watched(file, progress))?;
     let mut values = Values::new(file, layout, columns);
+    let check_whole = destination.whole_rows(all, layout.names.as_deref().unwrap_or(all));
+    let operation = columns.iter().position(|(name, _)| destination.operation == Some(name));
     let next_row = |row: &mut Vec<u8>| {
         if !rows.advance()? {
             return Ok(false);
         }
-        values.each(&rows, |_, value| text::push_field(row, value)).map(|()| true)
+        let mut checked = Ok(());
+        values.each(&rows, |at, value| {
+            if at == operation.unwrap_or(0) {
+                checked = check_whole(rows.line(), operation.and(value));
+            }
+            text::push_field(row, value);
+        })?;
+        checked.map(|()| true)
     };
     let line_of = |rows_before: usize| {
         let mut rows = layout.rows(file).ok()?;

@@ -93,11 +93,14 @@ pub async fn copy(
     let mut values = Values::new(file, (keys.columns, keys.columns.iter().map(kind)), options);
     let (mut lines, mut matcher) = (objects(file, options)?, KeyMatcher::new(keys.columns));
     let marks_defaults = destination.label.is_some() && !expressions.is_empty();
+    let check_whole = destination.whole_rows(keys.columns, &keys.names());
     let next_row = |row: &mut Vec<u8>| {
         let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
         let found = matcher.columns_of(line, &object)?.into_iter().zip(&object);
         let object =
             BTreeMap::from_iter(found.filter_map(|(at, (_, json))| Some((&keys.columns[at?], (at?, json)))));
+        let operation = destination.operation.and_then(|name| object.iter().find(|(own, _)| **own == name));
+        check_whole(line, operation.map(|(_, (_, json))| json.get().trim_matches('"')))?;
         for column in &mut given {
             let value = match object.get(&column.name) {
                 Some((at, json)) => values.read(*at, json.get(), line)?,

@@ -43,9 +43,17 @@ pub struct Args {
     options: Options,
 }
 
+impl Args {
+    fn destination(&self, keeps_order: bool) -> Destination<'_> {
+        let (mode, operation, label) =
+            (self.mode.as_deref(), self.operation.as_deref(), self.label.as_deref());
+        Destination { table: &self.table, mode, operation, label, keeps_order }
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
-    let inputs = sources::list(&args.files).await?;
+    let inputs = sources::list(&args.files, args.destination(false).upserts()).await?;
     let session = Session::open(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
@@ -101,8 +109,7 @@ async fn stage(
     keeps_order: bool,
     progress: &ProgressBar,
 ) -> Result<(u64, Option<Columns>)> {
-    let (mode, operation, label) = (args.mode.as_deref(), args.operation.as_deref(), args.label.as_deref());
-    let destination = Destination { table: &args.table, mode, operation, label, keeps_order };
+    let destination = args.destination(keeps_order);
     let creates = args.create.is_some() && table_columns(session, destination).await.is_err();
     session.execute("BEGIN").await?;
     // Parquet files that are here already are read several at a time.
@@ -189,7 +196,7 @@ async fn stage(
                     )?;
                     parts.add(input, &layout, names, key.as_deref())?;
                     let fields = fields(&layout, columns, key.as_deref());
-                    csv::copy(session, destination, file, &layout, &fields, progress).await
+                    csv::copy(session, destination, file, &layout, (&fields, names), progress).await
                 }
                 Format::JsonLines => {
                     let own = folders::columns_for(&input.name, names, options);

@@ -6,6 +6,7 @@ mod columns;
 mod csv;
 mod json_lines;
 pub mod load;
+mod order;
 pub mod output;
 mod parquet;
 mod sources;
@@ -60,7 +61,30 @@ impl Destination<'_> {
 
     /// It is wherever a later row may take the place of an earlier one.
     fn is_ordered(&self) -> bool {
-        self.keeps_order || self.operation.is_some() || self.mode == Some("upsert")
+        self.keeps_order || self.upserts()
+    }
+
+    fn upserts(&self) -> bool {
+        self.operation.is_some() || self.mode == Some("upsert")
+    }
+
+    /// Tests each row of a file that has only the `given` ones of these `columns`, by the row's operation if it has one.
+    /// An upsert would put a default in the place of a stored value, so only a delete passes.
+    fn whole_rows(
+        &self,
+        columns: &[String],
+        given: &[String],
+    ) -> impl Fn(u64, Option<&str>) -> Result<()> + use<> {
+        let is_lacking =
+            |name: &&String| self.upserts() && !given.contains(name) && self.operation != Some(name);
+        let lacking = columns.iter().find(is_lacking).cloned();
+        move |line, operation| match &lacking {
+            Some(name) if !operation.is_some_and(|it| it.starts_with(['d', 'D'])) => Err(anyhow!(
+                "line {line}: an upsert replaces the whole row, and the file lacks the column {name}: add it, or \
+                 change only some columns with MERGE"
+            )),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -78,6 +102,8 @@ impl Session {
             config.password(password);
         }
         config.application_name("berth");
+        let settings = settings(config.get_options());
+        config.options(settings);
         let (client, mut connection) = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(connector))
             .await
             .context("the coordinator did not answer")?
@@ -146,6 +172,13 @@ impl Session {
         }
         sink.finish().await.map_err(readable)
     }
+}
+
+/// Those that psql would start its session with, if the URL has these `options`.
+fn settings(options: Option<&str>) -> String {
+    let options = options.map_or_else(|| std::env::var("PGOPTIONS").unwrap_or_default(), str::to_owned);
+    let zone = std::env::var("PGTZ").ok().filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case("default"));
+    options + &zone.map_or(String::new(), |zone| format!(" -c TimeZone={}", zone.replace(' ', "\\ ")))
 }
 
 /// An error of the coordinator.

@@ -81,8 +81,7 @@ pub async fn copy(
         let names = columns.iter().map(|(name, _)| name.clone());
         let given = Vec::from_iter(names.filter(|name| alike[0].schema.column_with_name(name).is_some()));
         // An upsert would put a default in the place of a stored value.
-        let only_inserts =
-            destination.operation.is_none() && destination.mode.is_none_or(|it| it == "insert");
+        let only_inserts = !destination.upserts() && destination.mode != Some("delete");
         let list = if only_inserts && !given.is_empty() { column_list(&given) } else { String::new() };
         rows += arrow::copy(session, destination, &list, alike[0].schema.clone(), count, read)
             .await

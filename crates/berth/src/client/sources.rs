@@ -15,6 +15,8 @@ use berth_types::FileFormat;
 use tempfile::NamedTempFile;
 use tokio_postgres::types::Type;
 
+use super::order;
+
 pub struct Source {
     /// As the user would write it.
     pub name: String,
@@ -36,14 +38,21 @@ pub struct Plain {
     copy: Option<NamedTempFile>,
 }
 
-/// Each address is a file, a folder or a glob, here or in S3. Files are in the order of their names.
-pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
+/// Each address is a file, a folder or a glob, here or in S3. Files are in the order of their names, and a feed's
+/// in [that of their numbers](order).
+pub async fn list(addresses: &[String], is_feed: bool) -> Result<Vec<Source>> {
+    if is_feed {
+        order::check_meant(addresses)?;
+    }
     let mut all = Vec::new();
     for address in addresses {
         let place = Place::of_client(address)?;
         let listed = place.clone();
-        let (files, notices) = apart(move |io| berth_lake::list_data(&io.reach(&listed))).await?;
+        let (mut files, notices) = apart(move |io| berth_lake::list_data(&io.reach(&listed))).await?;
         notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
+        if is_feed {
+            order::sort(&mut files);
+        }
         let source = |file: berth_lake::File| Source {
             name: file.address.clone(),
             bytes: file.bytes,

@@ -1,0 +1,83 @@
+"""`berth load` changes no stored value that its files do not speak of, and takes them in the order and the zone meant."""
+
+import datetime
+import os
+
+import pytest
+
+from cluster import ask, berth
+from lakes import text
+
+STORED = [(1, "booked", "fragile"), (2, "booked", None)]
+
+
+@pytest.fixture
+def load(cluster, db):
+    db.execute("""DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, status TEXT, note TEXT) WITH (buckets = 1);
+        INSERT INTO t VALUES (1, 'booked', 'fragile'), (2, 'booked', NULL)""")
+    return lambda *arguments: berth("load", "--url", cluster.url, "--table", "t", *arguments, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "flags", "line"),
+    [
+        ("a.csv", "id,status\n1,shipped\n", "--mode upsert", 2),
+        ("a.csv", "id,status,note\n1,shipped,x\n", "--mode upsert --ignore note", 2),
+        ("a.csv", "id,op,status\n2,D,\n1,U,delayed\n", "--operation op", 3),
+        ("a.jsonl", '{"id": 1, "status": "shipped"}\n', "--mode upsert", 1),
+        ("a.jsonl", '{"op": "d", "id": 2}\n{"op": "u", "id": 1, "status": "shipped"}\n', "--operation op", 2),
+    ],
+)
+def test_upserts_that_lack_a_column_are_refused(load, db, tmp_path, name, content, flags, line):
+    error = load(*flags.split(), text(tmp_path / name, content))
+    assert f"line {line}: an upsert replaces the whole row, and the file lacks the column note" in error
+    assert ask(db, "SELECT * FROM t ORDER BY 1") == STORED
+
+
+def test_a_feeds_deletes_need_only_their_key(load, db, tmp_path):
+    text(tmp_path / "a.csv", "id,op\n1,D\n"), text(tmp_path / "b.jsonl", '{"op": "delete", "id": 2}\n')
+    assert (load("--operation", "op", tmp_path), ask(db, "TABLE t")) == ("", [])
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["part-2", "part-9", "part-11"],
+        ["day=9/z", "day=10/a"],
+        ["2027-9-30", "2027-10-2", "2027-10-11"],
+        ["changes", "changes2", "changes10"],
+        ["000F", "0010", "001A"],
+    ],
+    ids=" ".join,
+)
+def test_the_last_file_of_a_feed_wins(load, db, tmp_path, names):
+    for number, name in enumerate(names):
+        text(tmp_path / f"{name}.csv", f"id,status,note\n{number},{name},\n{number + 1},overwritten,\n")
+    for place in tmp_path, tmp_path / "**/*.csv":
+        assert load("--mode", "upsert", place) == ""
+        assert ask(db, f"SELECT status FROM t WHERE id < {len(names)} ORDER BY id") == [(name,) for name in names]
+
+
+def test_files_that_a_shell_has_put_out_of_order_are_refused(load, db, tmp_path):
+    files = [text(tmp_path / f"part-{number}.csv", f"id,status,note\n1,{number},\n") for number in (1, 9, 11)]
+    for as_sorted in sorted(files), [files[2], files[0], files[1]]:
+        assert "part-11.csv is given before" in load("--mode", "upsert", *as_sorted)
+    assert ask(db, "SELECT * FROM t ORDER BY 1") == STORED
+    for given, last in (files, "11"), (files[::-1], "1"):
+        assert (load("--mode", "upsert", *given), ask(db, "SELECT status FROM t WHERE id = 1")) == ("", [(last,)])
+
+
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {"PGTZ": "Asia/Tokyo"},
+        {"PGOPTIONS": "-c TimeZone=Asia/Tokyo"},
+        {"PGOPTIONS": "-c TimeZone=Europe/Oslo", "PGTZ": "Asia/Tokyo"},
+    ],
+    ids=" ".join,
+)
+def test_times_are_read_in_the_zone_that_psql_would_use(cluster, db, tmp_path, variables):
+    db.execute("DROP TABLE IF EXISTS times; CREATE TABLE times (at TIMESTAMPTZ) WITH (buckets = 1)")
+    path = text(tmp_path / "a.csv", "at\n2027-01-05 09:00\n")
+    berth("load", "--url", cluster.url, "--table", "times", path, env=os.environ | variables)
+    assert ask(db, "TABLE times") == [(datetime.datetime(2027, 1, 5, tzinfo=datetime.UTC),)]
