@@ -24,6 +24,7 @@ REFUSALS = {
     "moved": (301, "PermanentRedirect"),
     "expired": (400, "ExpiredToken"),
     "wrong region": (400, "AuthorizationHeaderMalformed"),
+    "busy keys": (400, "ThrottlingException"),
     "slow upload": (400, "RequestTimeout"),
 }
 

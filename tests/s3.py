@@ -2,6 +2,7 @@
 make or spoil. `Minio` also keeps S3's conditional writes and encryption."""
 
 import contextlib
+import hashlib
 import socket
 import ssl
 import subprocess
@@ -73,6 +74,14 @@ class Minio(S3):
         }
         self.process = subprocess.Popen([SERVER, self.root, str(self.port)], stdout=subprocess.DEVNULL)
         wait_until(self._serves, "MinIO to serve")
+
+    def put(self, path, body, *headers):
+        """A signed request to a bucket or an object."""
+        keys = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**self.environment)
+        headers += (f"x-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}",)
+        flags = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", keys, "--cacert", self.certificate]
+        flags += ["--noproxy", "*", "--data-binary", body, *(f"-H{header}" for header in headers)]
+        subprocess.run(["curl", "-sSf", "-XPUT", *flags, f"https://127.0.0.1:{self.port}/{path}"], check=True)
 
     def _serves(self):
         assert self.process.poll() is None, "MinIO has ended"

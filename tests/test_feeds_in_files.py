@@ -2,7 +2,9 @@
 
 import datetime
 import os
+from functools import partial
 
+import pandas
 import pytest
 
 from cluster import ask, berth
@@ -81,3 +83,32 @@ def test_times_are_read_in_the_zone_that_psql_would_use(cluster, db, tmp_path, v
     path = text(tmp_path / "a.csv", "at\n2027-01-05 09:00\n")
     berth("load", "--url", cluster.url, "--table", "times", path, env=os.environ | variables)
     assert ask(db, "TABLE times") == [(datetime.datetime(2027, 1, 5, tzinfo=datetime.UTC),)]
+
+
+def test_a_feed_makes_its_table_without_its_operation(cluster, db, tmp_path):
+    path = text(tmp_path / "a.csv", "Op,id,port\nI,1,Oslo\nI,2,Riga\nD,1,\n")
+    berth("load", "--url", cluster.url, "--table", "made", "--create=primary_key = 'id'", "--operation", "op", path)
+    assert ask(db, "TABLE made") == [(2, "Riga")]
+
+
+@pytest.mark.parametrize(
+    ("kind", "version"), [("BIGINT", "100101"), ("BIGINT", "1704067200000"), ("DATE", "25/04/2024")]
+)
+def test_the_version_of_a_delete_without_a_header_has_its_columns_type(load, db, tmp_path, kind, version):
+    db.execute(f"""DROP TABLE t; CREATE TABLE t ("Seen at" {kind}, id INT PRIMARY KEY) WITH (version_by = 'Seen at');
+        INSERT INTO t VALUES ('{"1999-01-01" if kind == "DATE" else 1}', 1)""")
+    assert (load("--mode", "delete", text(tmp_path / "a.csv", f"1,{version}\n")), ask(db, "TABLE t")) == ("", [])
+
+
+@pytest.mark.parametrize(("status", "operation", "column"), [(None, "U", "status"), ("lost", "t", "op")])
+@pytest.mark.parametrize(("format", "place"), [("csv", "line 4"), ("jsonl", "line 3"), ("parquet", "row 3")])
+def test_a_feeds_bad_row_is_named(load, db, tmp_path, format, place, status, operation, column):
+    db.execute("DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY, status TEXT NOT NULL) WITH (buckets = 1)")
+    rows = pandas.DataFrame({"id": [7, 8, 9], "status": [None, "booked", status], "op": ["D", "U", operation]})
+    writers = {
+        "csv": rows.to_csv,
+        "jsonl": partial(rows.to_json, orient="records", lines=True),
+        "parquet": rows.to_parquet,
+    }
+    writers[format](path := tmp_path / f"a.{format}", index=False)
+    assert f"{place}, column {column}" in load("--operation", "op", path)

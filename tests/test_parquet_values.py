@@ -1,10 +1,12 @@
 """Values of Parquet that only a footer explains, or that are at the edge of a type, and the rows that REJECTS gets."""
 
+import base64
 import datetime
 import json
 import uuid
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from cluster import ask, berth
@@ -131,3 +133,21 @@ def test_a_list_of_durations_and_one_of_numbers_are_not_one_column(db, tmp_path)
     for name, laps in enumerate([pa.array([[5]]), pa.array([[5]], pa.list_(pa.duration("ms")))]):
         parquet(tmp_path / f"{name}.parquet", {"laps": laps})
     assert "choose one with TYPES" in failure(db, f"SELECT * FROM read_parquet('{tmp_path}')")
+
+
+def test_a_maps_keys_may_be_of_any_type(db, tmp_path):
+    by_day = pa.map_(pa.date32(), pa.map_(pa.int32(), pa.string()))
+    path = parquet(tmp_path / "a.parquet", {"m": pa.array([[[(NOON.date(), [(7, "tug")])]], None], pa.list_(by_day))})
+    assert ask(db, f"SELECT m FROM read_parquet('{path}')") == [([{"2026-01-02": {"7": "tug"}}],), (None,)]
+
+
+def test_polars_integers_of_128_bits_are_refused_by_name(db, tmp_path):
+    schema = lambda kind: pa.schema({"wide": kind, "took": pa.duration("s")}).serialize().to_pybytes()
+    # The two differ only in that width.
+    widened = bytes(own if own == other else 128 for own, other in zip(schema(pa.int64()), schema(pa.int32())))
+    rows = pa.table({"wide": pa.array([bytes(16)], pa.binary(16)), "took": [90]})
+    with pq.ParquetWriter(path := tmp_path / "a.parquet", rows.schema, store_schema=False) as file:
+        file.write(rows)
+        file.add_key_value_metadata({"ARROW:schema": base64.b64encode(widened)})
+    assert "INT128 is not supported" in failure(db, f"SELECT * FROM read_parquet('{path}')")
+    assert ask(db, f"SELECT * FROM read_parquet('{path}', ignore => 'wide')") == [(datetime.timedelta(seconds=90),)]

@@ -231,3 +231,19 @@ def test_a_backup_to_a_silent_store_ends(cluster, db, place):
         assert ask(db, f"BACKUP TABLE unheard TO '{place[1]}'") == "58000"
     finally:
         ended.set()
+
+
+@pytest.mark.parametrize(
+    ("statement", "method", "name", "fault"),
+    [
+        ("BACKUP TABLE asked TO '{}/backups'", "PUT", "manifest.json", "slow upload"),
+        ("COPY asked TO '{}/out' (FORMAT parquet)", "PUT", "UNFINISHED", "slow upload"),
+        ("SELECT n FROM read_parquet('{}/a.parquet')", "GET", "a.parquet", "busy keys"),
+    ],
+)
+def test_a_request_is_repeated_after_a_400_that_passes(cluster, db, place, statement, method, name, fault):
+    db.execute("CREATE TABLE IF NOT EXISTS asked WITH (buckets = 1) AS SELECT 1 AS n")
+    parquet(place[0] / "a.parquet", {"n": [1]})
+    left = spoil_once(cluster, method, name, fault)
+    db.execute(statement.format(place[1]))
+    assert left == []

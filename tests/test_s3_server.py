@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import Cluster, ask
-from s3 import Minio
+from s3 import BUCKET, Minio
 
 ROWS = "SELECT count(*), sum(n) FROM"
 
@@ -78,3 +78,16 @@ def test_an_export_does_not_hide_below_an_object(cluster, db):
         outcome = ask(db, f"COPY calls TO '{address}' (FORMAT parquet)")
         assert outcome == "58P02" or ask(db, f"{ROWS} read_parquet('{address}')") == [(1000, 500500)]
     assert ask(db, f"COPY calls TO '{cluster.store.url('taken/part-00000.parquet/')}' (FORMAT parquet)") == "58P02"
+
+
+def test_an_export_to_one_file_takes_a_checksum(cluster, db):
+    address = cluster.store.url("summed.parquet")
+    given = {name: value for name, value in cluster.store.environment.items() if name != "AWS_CA_BUNDLE"}
+    options = ", ".join(f"{name} '{value}'" for name, value in given.items())
+    db.execute(f"COPY calls TO '{address}' (FORMAT parquet, aws_checksum_algorithm 'sha256', {options})")
+    assert ask(db, f"{ROWS} read_parquet('{address}')") == [(1000, 500500)]
+
+
+def test_an_object_is_read_whatever_headers_it_was_stored_with(cluster, db):
+    cluster.store.put(f"{BUCKET}/named/a.csv", "n\n5\n", 'Content-Disposition: attachment; filename="Malmö.csv"')
+    assert ask(db, f"SELECT n FROM read_csv('{cluster.store.url('named')}')") == [(5,)]

@@ -10,8 +10,17 @@ use std::io;
 use object_store::RetryError;
 
 /// S3 sends these with 400, though the request was right.
-const PASSING: [&str; 5] =
-    ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "SlowDown"];
+const PASSING: [&str; 9] = [
+    "RequestTimeout",
+    "IncompleteBody",
+    "BadDigest",
+    "XAmzContentSHA256Mismatch",
+    "SlowDown",
+    "Throttling",
+    "ThrottlingException",
+    "KMS.ThrottlingException",
+    "RequestLimitExceeded",
+];
 /// And these, where 403 would be expected.
 const OF_KEYS: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
@@ -42,10 +51,10 @@ impl Failure {
         use object_store::Error::*;
         let reply = causes(error).find_map(<dyn StdError>::downcast_ref::<RetryError>);
         let body = reply.and_then(RetryError::body).unwrap_or_default();
-        let says = |code: &&str| body.contains(&format!("<Code>{code}</Code>"));
+        let says = |code: &&str| has_code(body, code);
         match (error, reply.and_then(RetryError::status).map(|status| status.as_u16())) {
             _ if says(&"NoSuchBucket") => Failure::NoBucket,
-            _ if PASSING.iter().any(says) => Failure::Unreachable,
+            _ if is_passing(body) => Failure::Unreachable,
             _ if OF_KEYS.iter().any(says) => Failure::Denied,
             _ if causes(error).any(<dyn StdError>::is::<Moved>) => Failure::Misconfigured,
             (NotFound { .. }, _) => Failure::Absent,
@@ -59,6 +68,15 @@ impl Failure {
             _ => Failure::Unreachable,
         }
     }
+}
+
+fn has_code(body: &str, code: &str) -> bool {
+    body.contains(&format!("<Code>{code}</Code>"))
+}
+
+/// Whether the `body` of a refusal asks for the same request again.
+pub(crate) fn is_passing(body: &str) -> bool {
+    PASSING.iter().any(|code| has_code(body, code))
 }
 
 /// The error, and all below it.

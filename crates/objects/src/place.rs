@@ -185,6 +185,11 @@ impl Place {
         Ok(builder.with_disable_bulk_delete(true).build()?)
     }
 
+    /// Its bucket, by a client that can copy an object if the new name is free.
+    pub fn for_copies(&self) -> Result<AmazonS3, AnyError> {
+        s3::client_without_checksums(split(&self.address).ok_or("it is not in S3")?.0, &self.options)
+    }
+
     /// One try to delete an object of its bucket, if that still has the `tag`. The library sets no condition on a
     /// delete, so this takes a client that sets it on every request.
     pub async fn delete_if_unchanged(&self, key: &Key, tag: &str) -> Result<(), AnyError> {

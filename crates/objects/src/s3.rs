@@ -78,7 +78,20 @@ pub fn split(address: &str) -> Option<(&str, &str)> {
 
 /// `options` override this process's variables. Without keys, the machine's role is used.
 pub fn client(bucket: &str, options: &Options) -> Result<AmazonS3, AnyError> {
-    let builder = builder_among(&variables(), bucket, options, ClientOptions::new())?.with_retry(RETRY);
+    client_among(&variables(), bucket, options)
+}
+
+/// For a copy in parts, whose upload would demand checksums that not every store computes. No bytes are sent.
+pub(crate) fn client_without_checksums(bucket: &str, options: &Options) -> Result<AmazonS3, AnyError> {
+    let (mut variables, mut options) = (variables(), options.clone());
+    for settings in [&mut variables, &mut options] {
+        settings.retain(|name, _| !matches!(name.parse(), Ok(Key::Checksum)));
+    }
+    client_among(&variables, bucket, &options)
+}
+
+fn client_among(variables: &Options, bucket: &str, options: &Options) -> Result<AmazonS3, AnyError> {
+    let builder = builder_among(variables, bucket, options, ClientOptions::new())?.with_retry(RETRY);
     let client = builder.clone().build()?;
     if builder.get_config_value(&"aws_sse_customer_key_base64".parse()?).is_none() {
         return Ok(client);

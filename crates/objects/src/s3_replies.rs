@@ -15,7 +15,7 @@ use quick_xml::escape::{escape, unescape};
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use crate::failure::Moved;
+use crate::failure::{Moved, is_passing};
 use crate::keys;
 use crate::retry::SILENCE_MAX;
 use crate::s3_copies::Signer;
@@ -76,7 +76,21 @@ impl HttpService for CheckingClient {
             added.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
         }
         let asked = Asked::by(&request);
-        let response = self.send(request).await?;
+        let mut response = self.send(request).await?;
+        // The library refuses an object whose uploader gave it such a header, as with a file's name. None of them is used.
+        let is_unread = |name| response.headers().get_all(name).iter().any(|value| value.to_str().is_err());
+        for name in Vec::from_iter(response.headers().keys().filter(|name| is_unread(*name)).cloned()) {
+            response.headers_mut().remove(name);
+        }
+        if response.status().as_u16() == 400 {
+            let (mut head, body) = response.into_parts();
+            let body = body.bytes().await.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
+            // The library repeats no request after a 400, and any after a 503.
+            if is_passing(&String::from_utf8_lossy(&body)) {
+                head.status = 503.try_into().expect("it is a status");
+            }
+            return Ok(HttpResponse::from_parts(head, body.into()));
+        }
         if matches!(response.status().as_u16(), 301 | 307) {
             let region = response.headers().get("x-amz-bucket-region").and_then(|name| name.to_str().ok());
             return Err(HttpError::new(HttpErrorKind::InvalidRequest, Moved(region.map(String::from))));

@@ -41,6 +41,14 @@ impl Columns {
         Ok(Columns(columns))
     }
 
+    /// That of a feed's `operation` is no column of its table.
+    pub fn without(mut self, operation: Option<&str>) -> Columns {
+        if let Some(at) = operation.and_then(|name| self.names().matched(&[name])[0]) {
+            self.0.remove(at);
+        }
+        self
+    }
+
     pub fn names(&self) -> Names {
         self.0.iter().map(|(name, _)| name).collect()
     }

@@ -122,21 +122,23 @@ async fn stage(
         if let (0, true, Some(options)) = (position, creates, &args.create) {
             let settled = sources::settled(inputs, &[], None, &args.options).await?;
             let columns = Columns::of(&file, &settled)
-                .with_context(|| format!("cannot make a table from {}", input.name))?;
+                .with_context(|| format!("cannot make a table from {}", input.name))?
+                .without(destination.operation);
             let options = if options.is_empty() { String::new() } else { format!(" WITH ({options})") };
             let definition = made.insert(columns).definition();
             session
                 .execute(&format!("CREATE TABLE IF NOT EXISTS {} ({definition}){options}", args.table))
                 .await?;
         }
-        let (columns, names, key, options) = match &known {
+        let (columns, names, key, version, options) = match &known {
             Some(known) => known,
             None => {
                 let columns = table_columns(session, destination).await?;
                 let names = Names::from_iter(columns.iter().map(|(name, _)| name));
                 let key = key_of_deletes(session, destination, &names).await?;
                 let options = sources::settled(inputs, &columns, key.clone(), &args.options).await?;
-                &*known.insert((columns, names, key, options))
+                let version = version_of_deletes(session, destination).await?;
+                &*known.insert((columns, names, key, version, options))
             }
         };
         if let Some(columns) = &made {
@@ -195,7 +197,7 @@ async fn stage(
                         key.as_deref().unwrap_or(names).iter().filter(|it| !options.may_ignore(it)),
                     )?;
                     parts.add(input, &layout, names, key.as_deref())?;
-                    let fields = fields(&layout, columns, key.as_deref());
+                    let fields = fields(&layout, columns, (key.as_deref(), version.as_ref()));
                     csv::copy(session, destination, file, &layout, (&fields, names), progress).await
                 }
                 Format::JsonLines => {
@@ -218,11 +220,11 @@ async fn table_columns(session: &Session, destination: Destination<'_>) -> Resul
     Ok(own.chain(destination.operation.map(|name| (name.to_owned(), Type::TEXT))).collect())
 }
 
-/// The column of each field of a CSV file. `key` is that of a load that only deletes.
+/// The column of each field of a CSV file. `key` and `version` are those of a load that only deletes.
 fn fields<'a>(
     layout: &'a Layout,
     columns: &'a [(String, Type)],
-    key: Option<&'a [String]>,
+    (key, version): (Option<&'a [String]>, Option<&'a String>),
 ) -> Vec<(&'a str, Class)> {
     let field = |name: &'a String| {
         let column = columns.iter().find(|(column, _)| column == name);
@@ -230,8 +232,7 @@ fn fields<'a>(
     };
     match (&layout.names, key) {
         (Some(names), _) => names.iter().map(field).collect(),
-        // A version may be a time. A number passes as it is.
-        (None, Some(key)) => key.iter().map(field).chain([("of the version", Class::Dated)]).collect(),
+        (None, Some(key)) => key.iter().chain(version).map(field).collect(),
         (None, None) => columns.iter().map(|(name, _)| field(name)).collect(),
     }
 }
@@ -253,6 +254,19 @@ async fn key_of_deletes(
     let name = |number: &str| columns.get(number.parse::<usize>().ok()?.checked_sub(1)?).cloned();
     let key = numbers.map(name).collect::<Option<Vec<_>>>().filter(|key| !key.is_empty());
     key.context("deletes need a table with a primary key").map(Some)
+}
+
+/// The column of `version_by`, if the load only deletes.
+async fn version_of_deletes(session: &Session, destination: Destination<'_>) -> Result<Option<String>> {
+    if destination.mode != Some("delete") {
+        return Ok(None);
+    }
+    let query = format!(
+        "SELECT attname FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE oid = {}::regclass \
+         AND ARRAY['version_by=' || attname, 'version_by=' || quote_ident(attname)] && reloptions",
+        quote_literal(destination.table)
+    );
+    Ok(session.query(&query).await?.rows.into_iter().flatten().flatten().next())
 }
 
 /// Drawn on a terminal only. `rate` is a piece of an indicatif template.

@@ -122,8 +122,9 @@ impl Binary {
             )
         };
         let columns = fields.iter_mut().zip(target.columns()).map(column).collect::<Result<_>>()?;
+        let first = self.rows_before + 1;
         self.rows_before += std::mem::take(&mut self.rows);
-        self.target.batch(columns)
+        self.target.batch(columns, |row| format!("row {}", first + row))
     }
 }
 

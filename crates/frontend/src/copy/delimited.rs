@@ -37,7 +37,8 @@ pub struct Delimited {
     respelt: Vec<Option<Type>>,
     /// For each column, if the dialect has filled values.
     are_sent: Vec<BooleanBuilder>,
-    batch_rows: usize,
+    /// Where each row of the batch begins.
+    lines: Vec<u64>,
     batch_bytes: usize,
     /// The last field that had quotes or backslashes, without them.
     unescaped: Vec<u8>,
@@ -56,9 +57,9 @@ impl Decoder for Delimited {
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        while self.batch_rows == 0 || self.batch_rows < BATCH_ROWS && self.batch_bytes < BATCH_BYTES {
+        while self.lines.is_empty() || self.lines.len() < BATCH_ROWS && self.batch_bytes < BATCH_BYTES {
             let Some(end) = self.record_end()? else {
-                if self.ended && self.batch_rows > 0 {
+                if self.ended && !self.lines.is_empty() {
                     break;
                 }
                 return Ok(None);
@@ -70,8 +71,13 @@ impl Decoder for Delimited {
             self.line += record.iter().filter(|byte| **byte == line_end).count() as u64;
             (self.input, self.start, self.searched) = (input, end, end);
         }
-        (self.batch_rows, self.batch_bytes) = (0, 0);
-        self.target.batch(self.columns.iter_mut().map(|column| column.finish()).collect()).map(Some)
+        self.batch_bytes = 0;
+        let lines = std::mem::take(&mut self.lines);
+        self.target
+            .batch(self.columns.iter_mut().map(|column| column.finish()).collect(), |row| {
+                format!("line {}", lines[row])
+            })
+            .map(Some)
     }
 
     fn are_sent(&mut self) -> Vec<BooleanArray> {
@@ -102,7 +108,7 @@ impl Delimited {
             line_end: None,
             ended: false,
             saw_end_marker: false,
-            batch_rows: 0,
+            lines: Vec::new(),
             batch_bytes: 0,
             unescaped: Vec::new(),
         }
@@ -205,7 +211,7 @@ impl Delimited {
         if rest.is_some() {
             return Err(self.error(malformed(format!("there are more than {} fields", self.columns.len()))));
         }
-        self.batch_rows += usize::from(header == Header::Absent);
+        self.lines.extend((header == Header::Absent).then_some(self.line));
         Ok(())
     }
 }

@@ -8,9 +8,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use berth_catalog::Privileges;
 use berth_sql::literals::excerpt;
+use berth_sql::storing::{Misfit, null_refused};
 use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 
 /// In any case. The letters are those that Debezium and AWS DMS write.
@@ -46,7 +47,7 @@ impl Mode {
         }
     }
 
-    /// The table that the input is decoded as. A delete needs only its key, so the writer checks for NULLs.
+    /// The table that the input is decoded as. A delete needs only its key, so [`check_rows`] looks for NULLs.
     pub fn input(&self, table: &Arc<Table>) -> Result<Arc<Table>> {
         if *self != Mode::Insert && table.primary_key.is_empty() {
             return Err(Code::InvalidDefinition.error(format!(
@@ -84,21 +85,36 @@ impl Mode {
 
     /// Which rows of a decoded batch are deletes. It takes the operations out of the batch. None for plain inserts.
     pub fn deletes(&self, batch: &mut RecordBatch) -> Result<Option<BooleanArray>> {
-        let is_delete = |operation: Option<&str>| {
-            let operation = operation.unwrap_or_default();
-            let is_among = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(operation));
-            let is_delete = is_among(&DELETES);
-            (is_delete || is_among(&UPSERTS)).then_some(Some(is_delete)).ok_or_else(|| unknown(operation))
-        };
         Ok(Some(match self {
             Mode::Insert => return Ok(None),
             Mode::Upsert | Mode::Delete => vec![*self == Mode::Delete; batch.num_rows()].into(),
             Mode::ByOperation(_) => {
                 let operations = batch.remove_column(batch.num_columns() - 1);
-                operations.as_string_view().iter().map(is_delete).collect::<Result<_>>()?
+                operations.as_string_view().iter().map(|it| is_delete(it).map(Some)).collect::<Result<_>>()?
             }
         }))
     }
+}
+
+/// Of a decoded batch for that `table`, which ends with the rows' operations. It fails with a column's position too.
+pub(super) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<(), (usize, Misfit)> {
+    let last = batch.num_columns() - 1;
+    let may_fail = |at: &usize| !table.columns[*at].nullable && batch.column(*at).null_count() > 0;
+    let with_nulls = Vec::from_iter((0..last).filter(may_fail));
+    for (row, operation) in batch.column(last).as_string_view().iter().enumerate() {
+        let is_delete = is_delete(operation).map_err(|error| (last, Misfit { row, error }))?;
+        if !is_delete && let Some(at) = with_nulls.iter().find(|at| batch.column(**at).is_null(row)) {
+            return Err((*at, Misfit { row, error: null_refused() }));
+        }
+    }
+    Ok(())
+}
+
+fn is_delete(operation: Option<&str>) -> Result<bool> {
+    let operation = operation.unwrap_or_default();
+    let is_among = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(operation));
+    let is_delete = is_among(&DELETES);
+    (is_delete || is_among(&UPSERTS)).then_some(is_delete).ok_or_else(|| unknown(operation))
 }
 
 fn unknown(operation: &str) -> Error {

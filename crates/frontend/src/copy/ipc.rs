@@ -107,7 +107,7 @@ impl Ipc {
                 self.target.error_at(place, misfit.error)
             })
         });
-        self.target.batch(columns.collect::<Result<_>>()?)
+        self.target.batch(columns.collect::<Result<_>>()?, |row| format!("row {}", self.rows_done + row + 1))
     }
 }
 

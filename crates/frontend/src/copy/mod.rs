@@ -103,6 +103,8 @@ pub struct Target {
     /// The session's.
     zone: Zone,
     peak: Peak,
+    /// The table that the rows go to, if each has an operation.
+    fed: Option<Arc<Table>>,
 }
 
 /// The most that one COPY has needed at once, which is charged until it ends. Clones share it.
@@ -153,7 +155,12 @@ impl Target {
             given.extend(table.visible_columns().map(|(position, _)| position));
         }
         let fillers = table.columns.iter().map(|column| Column { missing: None, ..column.clone() }).collect();
-        Ok(Target { table, given, fillers, zone, peak })
+        Ok(Target { table, given, fillers, zone, peak, fed: None })
+    }
+
+    /// `table` is the one that the rows go to, by that `mode`.
+    pub fn feeding(self, table: &Arc<Table>, mode: &Mode) -> Target {
+        Target { fed: matches!(mode, Mode::ByOperation(_)).then(|| table.clone()), ..self }
     }
 
     pub fn given(&self) -> &[usize] {
@@ -191,13 +198,19 @@ impl Target {
         CELL_BYTES * self.table.columns.len()
     }
 
-    fn batch(&self, given: Vec<ArrayRef>) -> Result<RecordBatch> {
+    /// `place_of` tells where the input has one of its rows.
+    fn batch(&self, given: Vec<ArrayRef>, place_of: impl Fn(usize) -> String) -> Result<RecordBatch> {
         let column = |(index, filler): (usize, &Column)| match self.given.iter().position(|at| *at == index) {
             Some(position) => Ok(given[position].clone()),
             None => filler.conform(None, given[0].len()),
         };
         let columns = self.fillers.iter().enumerate().map(column).collect::<Result<_>>()?;
-        RecordBatch::try_new(self.table.schema(), columns).map_err(Error::internal)
+        let batch = RecordBatch::try_new(self.table.schema(), columns).map_err(Error::internal)?;
+        if let Some(Err((column, misfit))) = self.fed.as_ref().map(|table| feed::check_rows(table, &batch)) {
+            let (place, name) = (place_of(misfit.row), &self.table.columns[column].name);
+            return Err(self.error_at(format_args!("{place}, column {name}"), misfit.error));
+        }
+        Ok(batch)
     }
 
     fn error_at(&self, place: std::fmt::Arguments, error: Error) -> Error {

@@ -71,7 +71,9 @@ impl Session {
         let _setup = self.quota.wait_for(setup_bytes).await?;
         let drawn = target.left_out().zip(&defaults).filter(|(_, default)| default.is_volatile);
         let drawn = drawn.map(|(position, _)| (position, input.columns[position].clone())).collect();
-        let target = target.with_defaults(defaults.into_iter().map(|default| default.value).collect())?;
+        let target = target
+            .feeding(&table, mode)
+            .with_defaults(defaults.into_iter().map(|default| default.value).collect())?;
         let is_repeat;
         if let Some(label) = label {
             let role = self.login.principal.as_ref().map(|principal| &*principal.name);

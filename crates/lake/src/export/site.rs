@@ -197,8 +197,12 @@ impl Site {
 
     /// Only if the name is free, in one step.
     pub async fn name_the_file(&self, staged: &Key) -> Result<()> {
-        let copy = || self.store.copy_if_not_exists(staged, &self.target);
-        let copied = if self.destination.place.is_remote() { whole_reply(copy).await } else { copy().await };
+        let copied = if self.destination.place.is_remote() {
+            let store = self.destination.place.for_copies().map_err(Error::internal)?;
+            whole_reply(|| store.copy_if_not_exists(staged, &self.target)).await
+        } else {
+            self.store.copy_if_not_exists(staged, &self.target).await
+        };
         self.check_created(&self.target, copied).await
     }
 

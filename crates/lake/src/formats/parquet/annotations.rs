@@ -6,6 +6,7 @@ use parquet::schema::types::Type;
 use serde_json::Value;
 
 use super::footer::{Footer, is_interval};
+use super::written::UNKNOWN_TYPE;
 
 /// The name of a type that the column has at any depth, and that is not read.
 pub fn unread_type(footer: &Footer, position: usize) -> Option<String> {
@@ -15,7 +16,9 @@ pub fn unread_type(footer: &Footer, position: usize) -> Option<String> {
     }
     // Spark 4.0 names a variant only in its own schema.
     let is_sparks_variant = || has_variant(&footer.sparks_type(position, "\"variant\""));
-    unread_in(column).or_else(|| is_sparks_variant().then(|| "VARIANT".into()))
+    let unknown_to_arrow =
+        || footer.written.as_ref()?.fields().get(position)?.metadata().get(UNKNOWN_TYPE).cloned();
+    unread_in(column).or_else(unknown_to_arrow).or_else(|| is_sparks_variant().then(|| "VARIANT".into()))
 }
 
 fn unread_in(part: &Type) -> Option<String> {

@@ -11,6 +11,8 @@ use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataRead
 use parquet::file::reader::ChunkReader;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
+use super::written;
+
 #[derive(Clone)]
 pub struct Footer {
     pub reader: ArrowReaderMetadata,
@@ -26,8 +28,7 @@ impl Footer {
         let metadata = ParquetMetaDataReader::new().parse_and_finish(file)?;
         let declared: Arc<[TypePtr]> = metadata.file_metadata().schema().get_fields().into();
         let mut reader = ArrowReaderMetadata::try_new(with_bare_types(metadata).into(), options.clone())?;
-        let written = ArrowReaderMetadata::try_new(reader.metadata().clone(), ArrowReaderOptions::new());
-        let written = written.ok().map(|written| written.schema().clone());
+        let written = written::schema_of(reader.metadata());
         let (leaves, mut fields) = (reader.parquet_schema(), reader.schema().fields().to_vec());
         let mut keys = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
         let is_of_spark = keys.any(|pair| pair.key.starts_with("org.apache.spark."));

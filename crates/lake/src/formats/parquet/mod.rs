@@ -6,6 +6,7 @@ mod conversion;
 mod footer;
 mod nested;
 mod views;
+mod written;
 
 pub use self::conversion::Conversion;
 pub use self::footer::Footer;

@@ -13,9 +13,11 @@ use berth_sql::functions::text::print::printed;
 use serde_json::value::RawValue;
 
 use crate::formats::BadRow;
+use crate::formats::json_lines::unquoted;
 
 /// A leaf of `LargeUtf8` is JSON already.
 pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
+    let values = &with_keys_as_text(values)?;
     let field = Arc::new(Field::new("", values.data_type().clone(), true));
     let options =
         EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Lossless));
@@ -34,17 +36,52 @@ pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(texts.finish()))
 }
 
+fn has_other_keys(kind: &DataType) -> bool {
+    match kind {
+        DataType::List(item) => has_other_keys(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|it| has_other_keys(it.data_type())),
+        DataType::Map(entries, _) => {
+            matches!(entries.data_type(), DataType::Struct(pair) if !pair[0].data_type().is_string())
+                || has_other_keys(entries.data_type())
+        }
+        _ => false,
+    }
+}
+
+/// An object has no other keys. Each is as JSON would write that value.
+fn with_keys_as_text(values: &ArrayRef) -> Result<ArrayRef> {
+    if !has_other_keys(values.data_type()) {
+        return Ok(values.clone());
+    }
+    let values = map_parts(values, &mut with_keys_as_text)?;
+    if values.as_map_opt().is_none_or(|map| map.key_type().is_string()) {
+        return Ok(values);
+    }
+    let keys = as_json(values.as_map().keys())?;
+    let keys = keys.as_string::<i64>().iter().map(|json| json.map(unquoted).transpose());
+    let mut keys = Some(Arc::new(keys.collect::<Result<StringArray, _>>()?) as ArrayRef);
+    map_parts(&values, &mut |entries| map_parts(entries, &mut |part| Ok(keys.take().unwrap_or(part.clone()))))
+}
+
 /// The same shape around what `change` makes of each plain part. Those come in the order of Parquet's leaves.
 pub fn map_leaves(
     values: &ArrayRef,
     change: &mut dyn FnMut(&ArrayRef) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
-    if !matches!(values.data_type(), DataType::List(_) | DataType::Map(..) | DataType::Struct(_)) {
-        return change(values);
+    if has_parts(values) { map_parts(values, &mut |part| map_leaves(part, change)) } else { change(values) }
+}
+
+fn has_parts(values: &ArrayRef) -> bool {
+    matches!(values.data_type(), DataType::List(_) | DataType::Map(..) | DataType::Struct(_))
+}
+
+/// The same for only those that lie directly in it, if any.
+fn map_parts(values: &ArrayRef, change: &mut dyn FnMut(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
+    if !has_parts(values) {
+        return Ok(values.clone());
     }
     let data = values.to_data();
-    let parts =
-        data.child_data().iter().map(|part| Ok(map_leaves(&make_array(part.clone()), change)?.to_data()));
+    let parts = data.child_data().iter().map(|part| Ok(change(&make_array(part.clone()))?.to_data()));
     let parts = parts.collect::<Result<Vec<_>>>()?;
     let retyped = |(at, field): (usize, &FieldRef)| {
         Arc::new(field.as_ref().clone().with_data_type(parts[at].data_type().clone()))
