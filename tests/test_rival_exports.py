@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import ask, wait_until
+from cluster import ask, comes_true, wait_until
+from known_bugs import expect, known_bug
 from lakes import cluster_with_s3
 
 
@@ -145,3 +146,14 @@ def test_a_marker_that_is_written_late_spoils_no_export(cluster, db):
             lambda name=name: not cluster.store.path(f"{name}/UNFINISHED.parquet").exists(), "the marker to go", 30
         )
         assert ask(db, f"SELECT who FROM read_parquet('{cluster.store.url(name)}')") == [(who,)]
+
+
+@known_bug("a marker that is written late stays if its coordinator has stopped")
+def test_a_marker_that_is_written_after_a_restart_spoils_no_export(tmp_path):
+    with cluster_with_s3(tmp_path, workers=1) as cluster:
+        proxy = cluster.proxy
+        proxy.fault = lambda method, path: method == "PUT" and "UNFINISHED" in path and not proxy.refused and "late"
+        assert export(cluster, "first", "out") is None
+        cluster.coordinators[0].restart()
+        assert [write()[0] for write in proxy.refused] == [200]
+        expect(comes_true(lambda: not cluster.store.path("out/UNFINISHED.parquet").exists(), 7))

@@ -195,6 +195,12 @@ def test_a_log_that_cannot_be_listed_is_not_taken_for_absent(db, tmp_path):
     assert ask(db, f"SELECT n FROM read_parquet('{tmp_path}/day=1')") == "58030"
 
 
+def test_a_partition_of_hudi_is_known_by_its_own_mark(db, place):
+    folder, address = place
+    parquet(folder / "europe/oslo/a.parquet", {"n": [1]}), text(folder / "europe/oslo/.hoodie_partition_metadata", "#")
+    assert "is a table of Hudi" in failure(db, f"SELECT n FROM read_parquet('{address}/europe')")
+
+
 def test_an_iceberg_table_is_known_by_its_manifests_too(db, place):
     folder, address = place
     text(folder / "metadata/0a1b-m0.avro", "x"), parquet(folder / "data/a.parquet", {"n": [1]})

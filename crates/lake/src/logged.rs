@@ -50,9 +50,13 @@ pub fn check_folder(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Fails if one of these keys is in the log of such a table.
+/// Fails if one of these keys is in the log of such a table, or marks a partition of Hudi.
 pub fn check_keys<'a>(bucket: &str, keys: impl Iterator<Item = &'a str>) -> Result<()> {
     for key in keys {
+        // Its folders may have any names, so nothing else points to its log.
+        if let Some((partition, _)) = key.split_once("/.hoodie_partition_metadata") {
+            return refuse("Hudi", format_args!("s3://{bucket}/{partition}, or a folder above it,"));
+        }
         let mut parts = key.rsplitn(3, '/').skip(1);
         let (parent, table) = (parts.next(), parts.next().unwrap_or_default());
         if let Some((format, ..)) =
