@@ -24,6 +24,11 @@ FROM_GREENWICH = [
     "14/03/2024 1:30 AM GMT-8",
     "2024-03-14 08:30 Etc/GMT+1",
     "2024-03-14 09:30 GMT",
+    "2024-03-14 10:30:00 CET+0100",
+    "14-Mar-2024 05:30:00 EDT-04:00",
+    "2024-03-14T15:00:00IST+05:30",
+    "2024-03-14 5:30AM-04:00",
+    "2024-03-14 05:30 America/New_York-0400",
 ]
 
 
@@ -202,6 +207,8 @@ AGREED = {
             "1.parquet": {"n": range(1, len(FROM_GREENWICH) + 1), "x": FROM_GREENWICH},
         }.items()
     },
+    "a zone that may be of POSIX": ("TIMESTAMPTZ", {"1.csv": "n,x\n1,2024-03-14 10:30 CET-1\n"}, "west as in posix"),
+    "a date of seven digits": ("DATE", {"1.csv": "n,x\n1,1240403\n"}, "a century or a day of the year"),
     "a day of Excel": ("DATE", {"1.csv": "n,x\n1,45376.125\n"}, "count of days or seconds"),
     "a day of Excel with a comma": ("DATE", {"1.csv": "n;x\n1;45376,125\n"}, "count of days or seconds"),
     "seconds with an offset": ("TIMESTAMP", {"1.csv": "n,x\n1,1709251201 +0100\n"}, "count of days or seconds"),

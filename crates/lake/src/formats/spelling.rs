@@ -201,10 +201,16 @@ impl Speller {
                 format!("{} is a count of days or seconds, and no date: load it as a number", excerpt(text));
             return Err(Doubt::closed(message));
         }
+        // SQL would take all but the last four for a year.
+        if text.trim().bytes().take_while(u8::is_ascii_digit).count() == 7 {
+            let why =
+                "may have a century or a day of the year: write it as 2024-04-03, or load it as a number";
+            return Err(Doubt::closed(format!("{} {why}", excerpt(text))));
+        }
         let plain = |text| with_plain_offset(without_dash(text));
-        let Some(date) = NumericDate::of(text.trim()) else { return Ok(plain(text.into())) };
+        let Some(date) = NumericDate::of(text.trim()) else { return plain(text.into()) };
         let read = |order| date.in_order(order).map(Cow::from);
-        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").map(plain)
+        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").and_then(plain)
     }
 
     fn number<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
@@ -311,20 +317,34 @@ fn is_count_of_time(text: &str) -> bool {
     }
 }
 
-/// Programs write `GMT+0100` for an hour east of Greenwich. To SQL it is a zone of POSIX, a hundred hours west.
-fn with_plain_offset(text: Cow<'_, str>) -> Cow<'_, str> {
+/// Programs write `GMT+0100` or `CET+0100` for an hour east of Greenwich. To SQL it is a zone of POSIX, a hundred hours west.
+fn with_plain_offset(text: Cow<'_, str>) -> Result<Cow<'_, str>, Doubt> {
     let bytes = text.as_bytes();
-    let word_before = |sign: usize| {
-        let start = sign - bytes[..sign].iter().rev().take_while(|it| it.is_ascii_alphabetic()).count();
-        let is_greenwich = ["GMT", "UTC", "UT"].iter().any(|it| it.eq_ignore_ascii_case(&text[start..sign]));
-        // `Etc/GMT+1` is a name, and does lie west.
-        (is_greenwich && !text[..start].ends_with('/')).then_some(start..sign)
-    };
+    let is_among = |word: &str, all: &[&str]| all.iter().any(|it| it.eq_ignore_ascii_case(word));
     let signs = (1..bytes.len()).filter(|at| b"+-".contains(&bytes[at - 1]) && bytes[*at].is_ascii_digit());
-    match signs.map(|after| after - 1).find_map(word_before) {
-        Some(word) => format!("{} {}", &text[..word.start], &text[word.end..]).into(),
-        None => text,
+    for sign in signs.map(|after| after - 1) {
+        let before = text[..sign].trim_end_matches(|it: char| it.is_ascii_alphabetic() || "/_".contains(it));
+        let (name, offset) = (&text[before.len()..sign], &text[sign..]);
+        let word = name.rsplit(['/', '_']).next().unwrap_or(name);
+        let is_greenwich = is_among(word, &["GMT", "UTC", "UT"]);
+        let is_of_date = month_named(word).is_some() || !before.contains(|it: char| it.is_ascii_digit());
+        match word {
+            // `Etc/GMT+1` is a name, and does lie west.
+            _ if is_greenwich && name != word => {}
+            _ if word.is_empty() || is_of_date && !is_greenwich => {}
+            _ if is_among(word, &["AM", "PM", "BC", "AD"]) => {
+                return Ok(format!("{before}{name} {offset}").into());
+            }
+            _ if is_greenwich || bytes.get(sign + 2).is_some_and(u8::is_ascii_digit) => {
+                return Ok(format!("{before} {offset}").into());
+            }
+            _ => {
+                let why = "may be east of Greenwich, or west as in POSIX: write its offset as +01:00";
+                return Err(Doubt::closed(format!("{} {why}", excerpt(&text))));
+            }
+        }
     }
+    Ok(text)
 }
 
 /// A date whose parts SQL would take in an order of its own, and what follows it: `03/04/2024`, `030424` or `03-Apr-24`.
@@ -459,6 +479,12 @@ mod tests {
                 "?|1999-04-03|3 April 2024|1999-04-03|2024-04-03",
             ),
             (Class::Dated, "03 / 04 / 2024|03_04_2024|03,04,2024|#03/04/2024#|'03/04/2024", "?|?|?|?|?"),
+            (Class::Dated, "1240403|2021101 10:30|2024-04-03 10:30 CET-1", "!|!|!"),
+            (
+                Class::Dated,
+                "03-Apr-2024|Wed-03-Apr-2024|10:30 Apr-03-2024",
+                "03-Apr-2024|Wed-03-Apr-2024|10:30 Apr-03-2024",
+            ),
             (Class::Fraction, "1,234|1 234|2,5|1.234|1.5", "?|1234|2.5|1234|!"),
             (Class::Fraction, "1.234|-1,234.5e3|1,23|NaN", "1.234|-1234.5e3|!|NaN"),
             (Class::Whole, "1.000| 12 | |2.0|1.000|2.5|NA", "?|12|NULL|2|1|2.5|!"),

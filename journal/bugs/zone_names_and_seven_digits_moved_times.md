@@ -1,0 +1,12 @@
+# A zone's name before its offset, or seven digits, moved a time
+
+**Found by** a trial from outside of how other programs write times.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `10:30 CET+0100` was stored 101 hours late, and `EST-05:00` with its sign reversed | SQL takes a word before an offset for a zone of POSIX. Only `GMT`, `UTC` and `UT` were mended | The offset counts after any word but a month's. `CET-1` may be meant as POSIX has it, and is refused |
+| IBM i's `1240403` was in the year 124, and the ordinal `2021101` in 202 | SQL takes all but four digits for the year | Seven digits are refused, since they have both readings |
+
+**Test.** The cases of offsets and of seven digits in `tests/test_files_agree.py`.
+
+**Cost.** The two refusals.
