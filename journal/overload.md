@@ -75,4 +75,32 @@ With tiles spread over 2 s, at twice the capacity, the simulation's torn pages w
 On a slow host, 150 queries that arrived within about a second lost some 30 to `53000`. The gate began to hold in mid-burst. A goal later it compared the queue with its length then, and took the rest of the burst for three seconds of growth.
 Now the queue must also have grown since the last tick. What is left of a burst never does, and an overload does within a few ticks. Asking for a new peak would have missed a queue that stands at `waiting-max`.
 
-The fix is partial. In a model of the gate, with another query every two seconds, a draining burst was still shed in 28 of 30 seeds. In the same model a lasting overload is shed at most 0.2 s later than before. `bench/run overload` has not run since.
+That fix was partial. In a model of the gate, with another query every two seconds, a draining burst was still shed in 28 of 30 seeds. In the same model a lasting overload is shed at most 0.2 s later than before. `bench/run overload` has not run since.
+
+## Stalls, cheap answers and bursts
+
+The gate took the cluster for stalled while its answers a second were under a third of their best of the last minute. Five seconds of kept results set a best that no real query could reach.
+So the next overload counted as a fault, and was served in order. The simulation now has cheap answers and short bursts, and we asked whether the gate could stop guessing and refuse only by how long a query has waited.
+
+Goodput is at 2.5 times the capacity, over twelve seeds. The other columns count the seeds of 100 in which anything was refused, where nothing should be.
+
+| | Goodput after 5 s of 3,000 kept results a second | Beside 1,000 a second | 3 s at 2 times | 1 s at 6 times | 2 s at 4 times | A stall of 8 s | 100 clients that wait |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 0.08 to 0.15 | 0.71 to 0.91 | 5 | 7 | 63 | 2 | 0 |
+| No stalls and no growth: shed once one has been held for 3 s | 0.85 to 0.96 | 0.75 to 0.91 | 94 | 100 | 100 | 100 | 100 |
+| The same at 6 s | 0.85 to 0.96 | 0.75 to 0.91 | 38 | 51 | 88 | 100 | 98 |
+| A stall is 2 s without an answer for the queue's older half | 0.85 to 0.96 | 0.64 to 0.91 | | | | | |
+| And shedding takes a new peak | | | 0 | 0 | 0 | 2 | 0 |
+| And no answer under 20 ms counts | 0.91 to 1.03 | 0.88 to 1.01 | 3 | 0 | 0 | 2 | 0 |
+| **Or only kept results under 100 ms do not count** | **0.89 to 1.03** | **0.88 to 1.03** | **0** | **0** | **0** | **2** | **0** |
+
+- **A wait alone cannot judge.** Pages must be refused early within ten seconds of an overload's start. But a stall, a burst and patient clients all make waits of 6 to 10 s, and lose nothing by them.
+  Both tries failed three of the older tests. They still began to hold by growth, since a queue in order has nobody to pass.
+- **A stall is told without history.** However dear the queries have become, the front of an overload's queue is answered. That of a stall is not, even if newer queries get past it.
+  Not built: a best rate of estimated work, since a query that a summary answers has a scan's estimate; and the workers' CPU time, since planners or disks may be the limit.
+- **Kept results made the queue look short,** since its length is divided by the rate of answers. Leaving out every quick answer went too far: the rate before a peak was too low, and an older test lost pages.
+  Quick queries that do reach a worker still count. Beside 1,000 of those a second the goodput is 0.77 to 0.91, and was 0.72 to 0.91.
+- **A queue that has grown since the last tick may only be trembling.** Now it must pass its peak by 5%, which what is left of a burst does not. A queue that stands at its bound sets no peak, so an overflow of the gate itself sheds, as one behind it did.
+  Ending a hold as soon as the queue is short changed no figure.
+
+Two seeds in 100 still lose pages around a stall, as before. We have not looked for the cause. `bench/run overload` has not run on these rules.

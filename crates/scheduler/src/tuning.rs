@@ -77,11 +77,12 @@ pub(crate) mod gate {
     pub const GROWTH_OF_WAIT: f64 = 0.2;
     /// Then a cohort that has waited for this part of the goal is refused.
     pub const TOO_OLD_OF_GOAL: f64 = 0.4;
-    /// The times over which the rate of answers, and its best, are forgotten.
+    /// A query that needed no worker has stood in the queue if it took this long, as by following an identical one.
+    pub const QUEUED_FROM: Duration = Duration::from_millis(100);
+    /// The time over which the rate of answers is forgotten.
     pub const RATE_OVER: Duration = Duration::from_secs(2);
-    pub const BEST_RATE_OVER: Duration = Duration::from_secs(60);
-    /// A rate under this part of the best is a fault's.
-    pub const STALLED_BELOW: f64 = 1.0 / 3.0;
+    /// A queue whose older half has had no answer for this part of the goal is a fault's. It shows before any is shed.
+    pub const STALLED_OF_GOAL: f64 = 2.0 / 3.0;
     /// A cohort that is let in is in a few reports, since one may be lost.
     pub const TOLD_FOR: Duration = Duration::from_millis(350);
     /// What was decided for a cohort holds so long for its later queries. The refused are told to try again after it.

@@ -40,6 +40,10 @@ pub struct Load {
     pub planning: Duration,
     /// The workers do nothing in these seconds.
     pub stall: std::ops::Range<u64>,
+    /// In these seconds, so many queries a second are answered a millisecond after they have passed the gate.
+    pub cheap: (std::ops::Range<u64>, u64),
+    /// What each of those was estimated to cost. None for a kept result, which goes no further than the gate.
+    pub cheap_estimate_us: Option<u64>,
     pub has_gate: bool,
 }
 
@@ -76,6 +80,8 @@ struct World<'a> {
     worker: [BTreeSet<(i64, Ticket)>; 2],
     coming: BTreeSet<(Duration, Ticket)>,
     tiles: BTreeMap<Ticket, Tile>,
+    /// With their coordinators.
+    cheap: BTreeMap<Ticket, usize>,
     last_ticket: Ticket,
     verdicts: Vec<Verdict>,
     pages: Vec<Page>,
@@ -91,6 +97,8 @@ impl Default for Load {
             estimated: 1.0,
             planning: Duration::from_micros(300),
             stall: 0..0,
+            cheap: (0..0, 0),
+            cheap_estimate_us: None,
             has_gate: true,
         }
     }
@@ -122,6 +130,7 @@ pub fn run(seed: u64, load: &Load) -> Vec<Page> {
         worker: Default::default(),
         coming: BTreeSet::new(),
         tiles: BTreeMap::new(),
+        cheap: BTreeMap::new(),
         last_ticket: 0,
         verdicts: Vec::new(),
         pages: Vec::new(),
@@ -131,12 +140,13 @@ pub fn run(seed: u64, load: &Load) -> Vec<Page> {
         (0..count).filter(|at| step == 0 || step % STEPS_A_TICK == phases[*at]).for_each(|at| world.tick(at));
         match load.rate_at(world.now) {
             Some(rate) if world.random.random_bool(rate * STEP_US as f64 / 1e6) => world.open_page(false),
-            None if world.tiles.is_empty() => break,
+            None if world.tiles.is_empty() && world.cheap.is_empty() => break,
             _ => {}
         }
         world.send(&skews);
         (0..count).for_each(|at| world.plan(at));
         world.obey();
+        world.send_cheap(step, &skews);
         world.now += Duration::from_micros(STEP_US);
         if !load.stall.contains(&world.now.as_secs()) {
             world.work(step);
@@ -190,6 +200,30 @@ impl World<'_> {
         }
     }
 
+    fn send_cheap(&mut self, step: u64, skews: &[Duration]) {
+        let (seconds, a_second) = &self.load.cheap;
+        let sent_by = |step| step * STEP_US * a_second / 1_000_000;
+        for _ in (sent_by(step)..sent_by(step + 1)).filter(|_| seconds.contains(&self.now.as_secs())) {
+            self.last_ticket += 1;
+            let (ticket, at) = (self.last_ticket, self.random.random_range(0..skews.len()));
+            self.cheap.insert(ticket, at);
+            let cohort = Cohort::at(self.now + skews[at]);
+            self.verdicts.extend(self.coordinators[at].approach(self.now, ticket, share(), cohort));
+        }
+    }
+
+    fn end_cheap(&mut self, ticket: Ticket, at: usize, has_passed: bool) {
+        let admission = &mut self.coordinators[at];
+        if let Some(likely_us) = self.load.cheap_estimate_us.filter(|_| has_passed) {
+            let estimate = Estimate { least_us: 0, likely_us, scans: true, writes: false };
+            let (_, mut verdicts) = admission.arrive(self.now, ticket, share(), estimate);
+            verdicts.extend(admission.leave(self.now, ticket));
+            self.verdicts.extend(verdicts.into_iter().filter(|(other, _)| *other != ticket));
+        }
+        let end = if has_passed { End::Answered } else { End::Refused };
+        self.verdicts.extend(admission.depart(self.now, ticket, share().id, end));
+    }
+
     fn estimated_us(&self, ticket: Ticket) -> u64 {
         (self.tiles[&ticket].cost_us as f64 * self.load.estimated) as u64
     }
@@ -212,6 +246,10 @@ impl World<'_> {
 
     fn obey(&mut self) {
         for (ticket, verdict) in std::mem::take(&mut self.verdicts) {
+            if let Some(at) = self.cheap.remove(&ticket) {
+                self.end_cheap(ticket, at, verdict.is_ok());
+                continue;
+            }
             let Tile { coordinator, priority, .. } = self.tiles[&ticket];
             match (verdict, priority) {
                 (Err(_), _) => self.end(ticket, false),

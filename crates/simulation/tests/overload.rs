@@ -94,6 +94,20 @@ fn nor_do_planners_that_could_not_plan_all_that_is_offered() {
 }
 
 #[test]
+fn nor_do_cheap_answers_before_an_overload() {
+    for cheap_estimate_us in [None, Some(20_000)] {
+        check(Load { cheap: (5..10, 3000), cheap_estimate_us, ..overload(2.5) }, 10..70, keeps_up);
+    }
+}
+
+#[test]
+fn nor_do_cheap_answers_all_through_it() {
+    for cheap_estimate_us in [None, Some(1000)] {
+        check(Load { cheap: (0..90, 1000), cheap_estimate_us, ..overload(2.5) }, 10..70, keeps_up);
+    }
+}
+
+#[test]
 fn named_pages_stay_whole_however_their_tiles_are_spread() {
     let load = Load { spread: Duration::from_millis(500), are_pages_named: true, ..overload(4.0) };
     check(load, 10..70, |it| keeps_up(it) && it.torn < 0.05);
@@ -129,6 +143,20 @@ fn nothing_is_refused_below_capacity_or_in_a_short_peak() {
 fn nor_for_a_stall() {
     let load = Load { phases: vec![(60, 0.5)], stall: 20..28, ..Load::default() };
     check(load, 0..60, |it| it.refused == 0);
+}
+
+#[test]
+fn nor_for_a_stall_that_cheap_answers_go_on_through() {
+    let load = Load { phases: vec![(60, 0.5)], stall: 20..28, cheap: (0..60, 100), ..Load::default() };
+    check(load, 0..60, |it| it.refused == 0);
+}
+
+#[test]
+fn nor_while_a_burst_drains() {
+    for burst in [(1, 6.0), (2, 4.0)] {
+        let load = Load { phases: vec![(10, 0.2), burst, (30, 0.2)], ..Load::default() };
+        check(load, 0..40, |it| it.refused == 0);
+    }
 }
 
 #[test]

@@ -21,8 +21,8 @@ use crate::admission::elsewhere::ShareElsewhere;
 use crate::admission::surge::Surge;
 use crate::admission::{Ticket, Verdict, wait_ran_out};
 use crate::tuning::gate::{
-    BEST_RATE_OVER, COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, DECIDED_FOR, HIGH_OF_GOAL, INSIDE_MIN,
-    LOW_OF_GOAL, ONE_OF_GOAL_MAX, PASSED_OF_WAIT, QUEUE_MIN, RATE_OVER, REFUSALS_OF_ANSWERS, STALLED_BELOW,
+    COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, DECIDED_FOR, HIGH_OF_GOAL, INSIDE_MIN, LOW_OF_GOAL,
+    ONE_OF_GOAL_MAX, PASSED_OF_WAIT, QUEUE_MIN, QUEUED_FROM, RATE_OVER, REFUSALS_OF_ANSWERS, STALLED_OF_GOAL,
     TOLD_FOR, TOO_OLD_OF_GOAL,
 };
 
@@ -70,10 +70,12 @@ pub struct Gate {
     /// Of queries, and of their estimated costs.
     answers: Rate,
     work: Rate,
-    /// Behind the gate.
+    /// For lack of room, at the gate or behind it.
     refusals: Rate,
-    /// On all coordinators.
-    best_answers: f64,
+    /// When the middle one of those inside came in, as of the last tick.
+    middle: Duration,
+    /// When that or an older one was last answered, or there was none.
+    last_moved: Duration,
     surge: Surge,
     /// As of the last tick.
     queue: usize,
@@ -90,8 +92,10 @@ enum Decision {
 }
 
 struct Inside {
+    /// To the gate, and through it.
+    came: Duration,
     since: Duration,
-    /// None until it has been planned.
+    /// None until it has been planned, and if it needs no worker.
     cost_us: Option<u64>,
 }
 
@@ -140,7 +144,8 @@ impl Gate {
             answers,
             work,
             refusals,
-            best_answers: 0.0,
+            middle: now,
+            last_moved: now,
             surge,
             queue: 0,
             last_tick: now,
@@ -181,7 +186,7 @@ impl Gate {
             if decision.is_none() && cohort.is_named() {
                 self.decide(now, cohort, Decision::Passed);
             }
-            self.inside.insert(ticket, Inside { since: now, cost_us: None });
+            self.inside.insert(ticket, Inside { came: now, since: now, cost_us: None });
             return vec![(ticket, Ok(()))];
         }
         match self.held.iter_mut().rev().find(|held| held.cohort == cohort) {
@@ -197,7 +202,9 @@ impl Gate {
         if self.held() > self.rules.held_max {
             let full =
                 format!("busy: the queue is full, with {} queries waiting; try again in 1 s", self.held());
-            verdicts.extend(self.refuse_oldest(now, Code::Busy.error(full)));
+            let refused = self.refuse_oldest(now, Code::Busy.error(full));
+            self.refusals.add(refused.len() as f64);
+            verdicts.extend(refused);
         }
         verdicts
     }
@@ -211,8 +218,14 @@ impl Gate {
         if let Some(inside) = self.inside.remove(&ticket).or_else(|| self.lingering.remove(&ticket)) {
             match end {
                 End::Answered => {
-                    self.answers.add(1.0);
-                    self.work.add(inside.cost_us.unwrap_or(1) as f64);
+                    if inside.since <= self.middle {
+                        self.last_moved = now;
+                    }
+                    // A kept result that never stood in the queue says nothing of how fast that moves.
+                    if inside.cost_us.is_some() || now >= inside.came + QUEUED_FROM {
+                        self.answers.add(1.0);
+                        self.work.add(inside.cost_us.unwrap_or(1) as f64);
+                    }
                 }
                 End::Refused => self.refusals.add(1.0),
                 End::Other => {}
@@ -248,12 +261,11 @@ impl Gate {
             .for_each(|rate| rate.tick(elapsed));
         self.lingering.extend(self.inside.extract_if(.., |_, it| now >= it.since + goal * COUNTS_FOR_GOALS));
         self.decided.retain(|(.., at)| now < *at + DECIDED_FOR);
-        self.queue = if self.is_underused(behind) { 0 } else { self.queries() };
+        // A queue also grows while a fault stalls the cluster, and is then best waited out.
+        let is_stalled = self.watch_for_stall(now);
+        self.queue = if is_stalled || self.is_underused(behind) { 0 } else { self.queries() };
         // One gate that held queries back alone would only leave the cores to the others' queries.
         let answers = self.answers.recent() + others.answers_a_second;
-        self.best_answers = answers.max(self.best_answers * left_of(BEST_RATE_OVER, elapsed));
-        // A queue also grows while a fault stalls the cluster, and is then best waited out.
-        let is_stalled = answers < self.best_answers * STALLED_BELOW;
         let queue = if is_stalled { 0 } else { self.queue + others.queue };
         self.surge.watch(now, queue, answers, (goal, wait_max));
         // A queue does not grow while it overflows, or while another gate sheds.
@@ -282,6 +294,17 @@ impl Gate {
 
     pub fn is_holding(&self) -> bool {
         self.surge.is_holding()
+    }
+
+    /// However long a queue is, its front is answered. What a fault has caught stays, even if newer queries get past it.
+    fn watch_for_stall(&mut self, now: Duration) -> bool {
+        let mut times = Vec::from_iter(self.inside.values().map(|inside| inside.since));
+        times.sort_unstable();
+        self.middle = times.get(times.len() / 2).copied().unwrap_or(now);
+        if self.queries() == 0 {
+            self.last_moved = now;
+        }
+        now >= self.last_moved + self.rules.goal.mul_f64(STALLED_OF_GOAL)
     }
 
     fn decision(&self, cohort: Cohort) -> Option<Decision> {
@@ -341,8 +364,9 @@ impl Gate {
     }
 
     fn let_in(&mut self, now: Duration, at: usize) -> Vec<Verdict> {
-        let tickets = self.held.remove(at).expect("it is held").tickets;
-        self.inside.extend(tickets.iter().map(|ticket| (*ticket, Inside { since: now, cost_us: None })));
+        let Held { since: came, tickets, .. } = self.held.remove(at).expect("it is held");
+        self.inside
+            .extend(tickets.iter().map(|ticket| (*ticket, Inside { came, since: now, cost_us: None })));
         tickets.into_iter().map(|ticket| (ticket, Ok(()))).collect()
     }
 

@@ -23,8 +23,8 @@ pub enum Surge {
     Holding {
         first: Mark,
         last: Mark,
-        /// The queue at the tick before. What is left of a burst may be long, but only shrinks.
-        previous: usize,
+        /// What is left of a burst may be long, but does not pass this again.
+        peak: f64,
     },
     Shedding {
         last_refusal: Duration,
@@ -76,22 +76,23 @@ impl Surge {
             Surge::Calm { rises, .. } if rises + 1 < RISES_MIN => {
                 Surge::Calm { peak: here, rises: rises + 1 }
             }
-            Surge::Calm { .. } => Surge::Holding { first: here, last: here, previous: queue },
+            Surge::Calm { .. } => Surge::Holding { first: here, last: here, peak: here.queue },
             Surge::Holding { .. } if queue == 0 => calm,
-            Surge::Holding { first, previous, .. }
+            Surge::Holding { first, peak, .. }
                 if now >= first.at + goal
-                    && queue > previous
+                    && here.queue >= peak * GROWTH_MIN
                     && here.queue > first.queue + answers * wait_max.as_secs_f64() * GROWTH_OF_WAIT =>
             {
                 Surge::Shedding { last_refusal: now }
             }
-            Surge::Holding { first, last, .. } if now < last.at + calm_after => {
-                Surge::Holding { first, last, previous: queue }
+            Surge::Holding { first, last, peak } if here.queue >= peak * GROWTH_MIN => {
+                Surge::Holding { first, last, peak: here.queue }
             }
-            Surge::Holding { first, last, .. } => {
+            Surge::Holding { last, .. } if now < last.at + calm_after => return,
+            Surge::Holding { first, last, peak } => {
                 let same_within = answers * calm_after.as_secs_f64() * SAME_WITHIN;
                 match stands && (here.queue - last.queue).abs() > same_within {
-                    true => Surge::Holding { first, last: here, previous: queue },
+                    true => Surge::Holding { first, last: here, peak },
                     false => calm,
                 }
             }
