@@ -1,6 +1,7 @@
 """The gate before planning, on a real cluster. How many pages it saves is for the simulation, and `bench/run overload`."""
 
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -64,6 +65,75 @@ def test_an_overload_is_shed_and_answers_stay_right(cluster):
     wait_until(lambda: not coordinator.metric("berth_group_queries_waiting"), "no query to wait")
     with cluster.connect(user="ann", password="ann") as db:
         assert ask(db, TILE) == [(160_000,)]
+
+
+def is_shed(db, sql):
+    """By the gate. The queue behind it has little room, and may refuse anything."""
+    try:
+        db.execute(sql)
+    except psycopg.errors.InsufficientResources as error:
+        return SHED in str(error)
+    return False
+
+
+@pytest.fixture
+def shed_pages(cluster):
+    """Keeps the gate shedding, and lists the names that it has refused."""
+    stop, pages = threading.Event(), []
+
+    def client():
+        with cluster.connect() as db:
+            db.execute("SET berth.query_cache = off")
+            while not stop.wait(0.1):
+                db.execute(f"SET berth.page = '{(page := uuid.uuid4())}'")
+                if is_shed(db, TILE):
+                    pages.append(page)
+
+    with ThreadPoolExecutor(CLIENTS) as pool:
+        clients = [pool.submit(client) for _ in range(CLIENTS)]
+        try:
+            wait_until(lambda: pages, "a refusal at the gate", timeout=180)
+            yield pages
+        finally:
+            stop.set()
+        for each in clients:
+            each.result()
+
+
+@pytest.fixture(scope="module")
+def resumed_load(cluster, tmp_path_factory):
+    file = tmp_path_factory.mktemp("files") / "a.csv"
+    file.write_text("n\n1\n")
+    cluster.sql("CREATE TABLE loaded (n int) WITH (buckets = 1)")
+    cluster.sql(sql := f"COPY loaded FROM '{file}' (FORMAT csv, HEADER, RESUME done)")
+    return sql
+
+
+@pytest.mark.parametrize("query", ["list of files", "defaults"])
+def test_the_queries_that_a_load_needs_pass(cluster, resumed_load, shed_pages, query):
+    sql = {
+        "list of files": resumed_load,
+        # As `berth load` draws them for lines of JSON.
+        "defaults": "SELECT v, count(*) FROM (SELECT extract(year FROM now()) AS v FROM generate_series(1, 9)) d GROUP BY 1",
+    }[query]
+    with cluster.connect() as db:
+
+        def passes_where_a_tile_does_not():
+            db.execute(f"SET berth.page = '{shed_pages[-1]}'")
+            assert not is_shed(db, sql)
+            return is_shed(db, TILE)
+
+        wait_until(passes_where_a_tile_does_not, "the page's tile to be refused")
+
+
+def test_a_wide_range_does_not_pass_as_a_lookup(cluster, shed_pages):
+    with cluster.connect() as db:
+
+        def is_range_shed():
+            sql = "SELECT count(*) FROM keyed WHERE id BETWEEN 1 AND {}"
+            return not is_shed(db, sql.format(1)) and is_shed(db, sql.format(1_000_000))
+
+        wait_until(is_range_shed, "the gate to refuse a range")
 
 
 def test_anybody_may_name_a_page(cluster):

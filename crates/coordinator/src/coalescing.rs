@@ -162,6 +162,7 @@ fn may_share(request: &Request) -> bool {
         version,
         is_alone: _,
         write: _,
+        serves_a_write: _,
         site: _,
     } = request;
     *mode == Mode::Run && edits.is_empty() && version.is_none() && settings.let_queries_share()

@@ -22,13 +22,16 @@ impl Lookups {
         !self.0.is_empty() && self.0.get(&shape(sql)).is_some()
     }
 
-    pub fn note(&self, planned: &Planned) {
+    /// Whether it reads a table, and is no lookup.
+    pub fn note(&self, planned: &Planned) -> bool {
         let mut scans = planned.graph.fragments.iter().flat_map(|it| it.program.scans()).peekable();
-        if !planned.may_run_long && scans.peek().is_some() && scans.all(|scan| reads_one_row(planned, scan)) {
+        let reads_a_table = scans.peek().is_some();
+        if !planned.may_run_long && reads_a_table && scans.all(|scan| reads_one_row(planned, scan)) {
             self.0.insert(planned.shape, ());
-        } else {
-            self.0.remove(&planned.shape);
+            return false;
         }
+        self.0.remove(&planned.shape);
+        reads_a_table
     }
 }
 

@@ -97,12 +97,17 @@ impl Coordinator {
                 return Ok((self.explain(request).await?, None));
             }
             // A write's transaction may have done much already.
-            if writes.is_none() && request.write.is_none() {
+            let only_reads = writes.is_none() && request.write.is_none() && !request.serves_a_write;
+            if only_reads && self.seems_a_tile(request) {
+                pass = self.approach(&live, request, bounds.refused_at()).await?;
+            }
+            let planned = self.plan(request, &live).await?;
+            let is_a_tile = self.lookups.note(&planned.0);
+            // The plan has the last word: a wide range has the text of a lookup.
+            if only_reads && pass.is_none() && is_a_tile {
                 pass = self.approach(&live, request, bounds.refused_at()).await?;
             }
             let held_for = pass.as_ref().map_or(Duration::ZERO, |pass| pass.held_for);
-            let planned = self.plan(request, &live).await?;
-            self.lookups.note(&planned.0);
             if planned.0.tables().any(|table| table.is_system()) {
                 self.catch_up_query_history().await;
             }

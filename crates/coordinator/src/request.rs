@@ -38,6 +38,8 @@ pub struct Request {
     pub is_alone: bool,
     /// If its rows are to be written: the words of the statement that come before `source`, if any.
     pub write: Option<String>,
+    /// Whether a statement that writes needs its rows, as a load needs its list of files.
+    pub serves_a_write: bool,
     pub site: Site,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
-use berth_binder::parse::skim;
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_catalog::{Access, Edit};
 use berth_protocol::coordinators::{QueryState, Wait};
 use berth_scheduler::admission::{Cohort, Estimate, ResourceGroup};
@@ -39,7 +39,14 @@ impl Coordinator {
         }
     }
 
-    /// Waits at its share's gate, before it is planned. None for a query that is no page's.
+    /// By its text, so that a query which is refused has not been planned.
+    pub(crate) fn seems_a_tile(&self, request: &Request) -> bool {
+        let text = request.source.text();
+        (matches!(request.source, Source::Plan(_)) || may_read_tables(text))
+            && (request.settings.page.is_some() || !self.lookups.has(text))
+    }
+
+    /// Waits at its share's gate. None if that has none.
     pub(crate) async fn approach(
         &self,
         live: &Live,
@@ -50,11 +57,8 @@ impl Coordinator {
         let (group, share) = self
             .group_for(&access, request)
             .unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
-        // A pool's `SELECT 1` must not fail, and a group with a limit has one line over all coordinators.
-        if !may_read_tables(&request.source) || share.limits.concurrency.is_some() {
-            return Ok(None);
-        }
-        if request.settings.page.is_none() && self.lookups.has(request.source.text()) {
+        // A group with a limit has one line over all coordinators.
+        if share.limits.concurrency.is_some() {
             return Ok(None);
         }
         let by_time = || Cohort::at(UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -148,9 +152,21 @@ impl Coordinator {
     }
 }
 
-fn may_read_tables(source: &Source) -> bool {
-    let is_from = |(word, _): (skim::Lexeme, _)| word.is_word("from") || word.is_word("table");
-    matches!(source, Source::Plan(_)) || skim::lexemes(source.text()).any(is_from)
+/// A pool's `SELECT 1` must not fail, nor a loader's draw of defaults from a series.
+fn may_read_tables(sql: &str) -> bool {
+    // For each open bracket, whether it has a SELECT: `extract(day FROM x)` has none.
+    let (mut selects, mut follows_from) = (vec![true], false);
+    skim::lexemes(sql).any(|(lexeme, _)| {
+        let is_relation = std::mem::take(&mut follows_from) && !lexeme.is_word("generate_series");
+        match lexeme {
+            Lexeme::Symbol(b'(') => selects.push(false),
+            Lexeme::Symbol(b')') => _ = selects.pop(),
+            _ if is_relation || lexeme.is_word("table") => return true,
+            _ if lexeme.is_word("select") => selects.last_mut().into_iter().for_each(|it| *it = true),
+            _ => follows_from = lexeme.is_word("from") && selects.last() == Some(&true),
+        }
+        false
+    })
 }
 
 fn share_of(group: &ResourceGroup) -> Share {
@@ -172,4 +188,28 @@ pub(crate) fn role_setting_sql(role: &str, name: &str, value: &str) -> String {
         _ => format!("'{}'", value.replace('\'', "''")),
     };
     format!("ALTER ROLE {} SET {name} TO {value}", identifier(role))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_relation_after_from_may_be_a_table() {
+        for sql in [
+            "SELECT 1",
+            "SELECT extract(day FROM now()), substring('abc' FROM 2)",
+            "SELECT v, count(*) FROM (SELECT extract(day FROM now()) AS v FROM generate_series(1, 9)) d GROUP BY 1",
+        ] {
+            assert!(!may_read_tables(sql), "{sql}");
+        }
+        for sql in [
+            "TABLE t",
+            "select extract(day from d) from \"T\"",
+            "SELECT (SELECT max(x) FROM t) FROM generate_series(1, 9)",
+            "SELECT * FROM (SELECT * FROM s.t) u",
+        ] {
+            assert!(may_read_tables(sql), "{sql}");
+        }
+    }
 }

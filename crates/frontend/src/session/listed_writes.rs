@@ -14,6 +14,8 @@ pub struct Writes {
     pub unlisted: Option<String>,
     /// While a write is being run: its words before its query.
     pub lead: Option<String>,
+    /// Whether the client's statement writes. Unlike `lead`, it holds through the queries that this makes for itself.
+    pub is_writing: bool,
 }
 
 impl Drop for Writes {

@@ -563,6 +563,7 @@ impl Session {
             version,
             is_alone,
             write,
+            serves_a_write: self.transaction.listed_writes.is_writing,
             site,
         })
     }

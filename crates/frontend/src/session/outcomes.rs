@@ -25,13 +25,15 @@ impl Session {
             }
             Statement::CopyFrom { table, .. } => (String::new(), format!("COPY {table} FROM STDIN")),
             Statement::LoadFiles(load) => (String::new(), load.to_string()),
-            _ => return writes.lead = None,
+            _ => return (writes.lead, writes.is_writing) = (None, false),
         };
         (writes.unlisted, writes.lead) = (Some(format!("{lead}{text}")), Some(lead));
+        writes.is_writing = true;
     }
 
     /// After it has been run.
     pub(super) fn note_outcome(&mut self, outcome: &Result<Outcome>) {
+        self.transaction.listed_writes.is_writing = false;
         if self.transaction.listed_writes.lead.take().is_none() {
             return;
         }
