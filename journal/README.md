@@ -192,6 +192,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Starved workers](starved-workers.md): why 600 workers on too few cores failed queries, and what mended that.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.
 - [Promises](promises.md): the 78 promises of that check, each with its verdict.
+- [A repeat is skipped or stored only with proof](proofs-of-repeats.md): what is harmless, the same load, and upgrades.
 - [Judging a repeated load by what was written](judging-repeats.md): one rule after restores, a day of labels, and other roles' repeats.
 - [Which loads a restored table holds](lineage-of-restored-tables.md): the tracing of rows that this has replaced.
 - [The cost of fixes](cost-of-fixes.md): sixteen kinds of work, timed before and after.

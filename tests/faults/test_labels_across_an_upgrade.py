@@ -11,10 +11,13 @@ import pytest
 import cluster as clusters
 import upgrade
 from cluster import BERTH, ask, wait_until
+from known_bugs import expect, known_bug
 from nemesis import RECOVERY_MAX_S, attempt
 from releases import V0_2_1, V0_3_0, each_release
 from repeats import KINDS, History
 from test_feed_limits import load
+from test_loads_and_renames import resume_in_u
+from test_repeated_loads import Loads
 
 
 @pytest.fixture
@@ -91,6 +94,21 @@ def test_a_refill_under_the_release_ends_the_proof_of_a_load(cluster):
         feed(db)
 
 
+@pytest.mark.parametrize("release", [V0_3_0])
+def test_the_release_reads_this_builds_checkpoints_of_labels(cluster):
+    roll(cluster, BERTH)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE u (k INT)"), load(db, "1", [1], "u"), db.execute("ALTER TABLE u RENAME TO t")
+        for number in 2, 3:
+            load(db, f"{number}", [number]), db.execute(f"CREATE SNAPSHOT s{number}"), load(db, f"undone {number}", [9])
+            db.execute(f"RESTORE TABLE t FROM SNAPSHOT s{number}")
+        db.execute("CREATE TABLE other (k INT) WITH (buckets = 1)")
+        assert not any(load(db, f"filler {n}", [], "other") for n in range(1500))
+    roll(cluster, V0_3_0)
+    with cluster.connect() as db:
+        assert ([load(db, "3", [3]), load(db, "undone 3", [9])], rows(db)) == ([None] * 2, [1, 2, 3, 9])
+
+
 @pytest.mark.parametrize("release", [V0_2_1])
 def test_a_restore_that_is_open_when_the_upgrade_ends_skips_no_load(cluster):
     cluster.sql("CREATE TABLE t (k INT)"), cluster.sql("CREATE SNAPSHOT a")
@@ -124,3 +142,22 @@ def test_labels_outlast_the_releases_queue_and_the_release_skips_no_undone_load(
     roll(cluster, V0_2_1)
     with cluster.connect(user="relief", password="p") as relief:
         assert (load(relief, "undone", [1]), rows(relief)) in [(None, [1]), ("42710", [])]
+
+
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_resume_knows_the_parts_of_a_table_that_is_restored_under_another_name(cluster, tmp_path):
+    roll(cluster, BERTH)
+    with cluster.connect() as db:
+        t = Loads(db, tmp_path, "resume")
+        t.load(1), t.save("snapshot", "a"), db.execute("RESTORE TABLE t AS u FROM SNAPSHOT public_a")
+        assert resume_in_u(t) == ("42710", [1])
+
+
+@known_bug("the form of label that 0.2.1 reads has no digest of the rows")
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_a_label_is_not_used_again_for_other_rows_before_the_upgrade_ends(cluster):
+    roll(cluster, BERTH)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t (k INT)")
+        assert load(db, "day", [1]) is None
+        expect(load(db, "day", [2]) == "42710")

@@ -110,7 +110,9 @@ impl Snapshot {
     pub fn holdings_at(&self, table: &Table, version: Version) -> Holdings {
         let mut holdings =
             self.labels.holdings_of(table.id).as_of(table.id, Moment { cluster: self.cluster, version });
-        let names = self.labels.lineages.former_names(table.id).iter().chain([&table.name]);
+        let lineages = &self.labels.lineages;
+        let of_source = lineages.of(table.id).into_iter().flat_map(|it| &it.names);
+        let names = lineages.former_names(table.id).iter().chain(of_source).chain([&table.name]);
         holdings.names.extend(names.map(digest_of));
         holdings.restores = self.restores_of(table);
         holdings

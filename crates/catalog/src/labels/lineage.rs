@@ -79,7 +79,7 @@ pub(crate) struct Lineage {
     pub cuts: Vec<Cut>,
     /// Those under which the loads in its gaps were made.
     #[serde(default)]
-    names: Vec<String>,
+    pub names: Vec<String>,
 }
 
 /// Of a table while another gets the loads that are meant for it.
