@@ -221,3 +221,51 @@ def test_a_view_neither_passes_deletes_on_nor_names_its_table(db, connect):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match='deleted from "live"') as refusal:
         connect(user="copier", password="p").execute(f"CREATE TEMP TABLE t {VERSIONED}; INSERT INTO t TABLE live")
     assert '"old"' not in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    "old, cast, new, key, answer",
+    [
+        ("TIMESTAMP", "TIMESTAMP(0)", "TIMESTAMP", "2027-01-05 10:00:00.25", "0A000"),
+        ("NUMERIC(12,4)", "NUMERIC(12,2)", "NUMERIC", "1.2345", "0A000"),
+        ("NUMERIC(12,4)", "NUMERIC(12,2)", "NUMERIC(12,4)", "1.2345", "0A000"),
+        ("VARCHAR(9)", "VARCHAR(2)", "VARCHAR(9)", "abc", "0A000"),
+        ("TIMESTAMP", "TIMESTAMP(0)", "TIMESTAMP", "2027-01-05 10:00:00", []),
+        ("NUMERIC(12,4)", "NUMERIC(12,2)", "NUMERIC(14,4)", "1.23", []),
+    ],
+)
+def test_a_cast_that_is_narrower_than_the_copy_must_keep_each_deleted_key(db, old, cast, new, key, answer):
+    db.execute(f"CREATE TABLE old {VERSIONED.replace('k INT', f'k {old}')}")
+    copy(db, "old", "MODE delete", [(key, 6)])
+    create = f"CREATE TABLE t {VERSIONED.replace('k INT', f'k {new}')}"
+    refusal = ask(db, f"{create}; INSERT INTO t SELECT k::{cast}, at FROM old")
+    if not refusal:
+        copy(db, "t", "MODE upsert", [(key, 5)])
+    assert (refusal or ask(db, "TABLE t")) == answer
+
+
+def test_a_cast_rounds_the_versions_of_deletes_as_it_does_those_of_rows(db):
+    definition = VERSIONED.replace("at INT", "at TIMESTAMP")
+    db.execute(f"CREATE TABLE old {definition}")
+    copy(db, "old", "MODE delete", [(1, "2027-01-05 10:00:00.25")])
+    db.execute(f"CREATE TABLE t {definition}; INSERT INTO t SELECT k, at::timestamp(0) FROM old")
+    copy(db, "t", "MODE upsert", [(1, "2027-01-05 10:00:00")])
+    assert ask(db, "SELECT k FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("source", ["SNAPSHOT fed", "'{}'"])
+def test_rows_are_copied_back_from_a_restore_while_the_table_has_all_its_deletes(db, tmp_path, source):
+    make_original(db)
+    db.execute("CREATE SNAPSHOT fed")
+    db.execute(f"BACKUP TABLE old TO '{tmp_path}'")
+    copy(db, "old", "MODE delete", [(1, 7), (4, 1)])
+    db.execute("DELETE FROM old")
+    db.execute(f"RESTORE TABLE old AS earlier FROM {source.format(tmp_path)}")
+    db.execute("DROP SNAPSHOT fed")
+    back = "INSERT INTO old SELECT * FROM earlier WHERE k > 0 ON CONFLICT DO NOTHING"
+    db.execute(back)
+    copy(db, "old", "MODE upsert", [(1, 6)])
+    assert ask(db, "TABLE old ORDER BY 1") == [(2, 0), (3, 5)]
+    assert ask(db, f"TRUNCATE old; {back}") == "0A000"
+    copy(db, "earlier", "MODE delete", [(4, 2)])
+    assert ask(db, back) == "0A000"

@@ -19,7 +19,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Int16Type, Schema, SchemaRef};
 pub use berth_types::ChangeKind as Kind;
-use berth_types::{Code, Error, Result, Table, TableId};
+use berth_types::{Code, Column, Error, Result, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -63,6 +63,8 @@ pub struct Original {
     pub table: TableId,
     /// Where those columns are in the copy, and in the original.
     pub columns: Vec<(usize, usize)>,
+    /// Those that are first cast to a precision or a length of its own, each with a column of that type.
+    pub casts: Vec<(usize, Column)>,
     /// The other columns of the copy's key, each with the SQL of the value that all rows get. None stands for its default.
     pub gained: Vec<(usize, Option<String>)>,
     /// Whether it takes every row.

@@ -65,6 +65,29 @@ impl Transaction {
         }
     }
 
+    /// Shows `visit` each marker of a pinned table, once or more.
+    pub async fn read_markers(
+        &mut self,
+        state: &Arc<TableState>,
+        mut visit: impl FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<()> {
+        let (context, suspects, mut readouts) = (self.context().clone(), Suspects::default(), 1);
+        loop {
+            let (batches, mut received) = mpsc::channel(1);
+            let readout = Readout { context: &context, since: None, state, suspects: &suspects };
+            let visiting = async {
+                while let Some((_, batch)) = received.recv().await {
+                    visit(batch)?;
+                }
+                Ok(())
+            };
+            match tokio::try_join!(readout.send_to(batches), visiting) {
+                Err(Failure::Midway(_)) if readouts < READOUTS_MAX => readouts += 1,
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+    }
+
     /// Returns how many rows there were. In whatever order they come, the removals take effect first and the added rows last.
     pub(crate) async fn write_readout(
         &mut self,

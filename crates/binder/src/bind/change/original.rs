@@ -50,12 +50,14 @@ pub(super) fn original(copy: &Table, filled: &[usize], query: &Query) -> Option<
         .all(|it| it.is_none())
         && select.distinct.is_none()
         && relation.sample.is_none();
-    is_same_key.then(|| Original {
-        table: table.id,
-        columns: [key, vec![version]].concat(),
-        gained,
-        is_whole,
-    })
+    let (columns, mut casts) = ([key, vec![version]].concat(), Vec::new());
+    for (at, value) in filled.iter().zip(&select.values) {
+        let may_round = matches!(value.kind, Kind::Cast(..)) && value.of.modifier.is_some();
+        if may_round && columns.iter().any(|(copied, _)| copied == at) {
+            casts.push((*at, value.of.column("")?));
+        }
+    }
+    is_same_key.then_some(Original { table: table.id, columns, casts, gained, is_whole })
 }
 
 /// Whether another statement would get the same one value from it.

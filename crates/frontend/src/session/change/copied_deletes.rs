@@ -1,11 +1,14 @@
 //! A statement that adds rows to a table with `version_by` also gives it the records of what feeds have deleted in the
-//! tables that it names, itself or by a view, or fails. Without them, a late upsert would bring a key back in the copy.
+//! tables that it names, itself or by a view, or fails unless it has them already. Without them, a late upsert would bring a
+//! key back in the copy.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::cast;
-use berth_coordinator::{Answer, WriteRecord};
+use arrow::row::{RowConverter, Rows, SortField};
+use berth_coordinator::{Answer, Charge, WriteRecord};
 use berth_sql::change::Original;
 use berth_sql::literals::Zone;
 use berth_sql::storing::convert;
@@ -55,9 +58,10 @@ impl Session {
         }
         // In a table that has other rows, the records could delete those. And some of a table's rows are no copy of it,
         // unless it is locked in order to be replaced.
-        let original = original.filter(|it| {
+        let takes_records = original.is_some_and(|it| {
             self.writes().is_new_and_empty(copy.id) && (it.is_whole || self.writes().has_locked(it.table))
         });
+        let original = original.filter(|it| takes_records || it.gained.is_empty());
         let gained = match original {
             Some(original) => self.gained_columns(original, copy, parameters, cancel).await?,
             None => None,
@@ -85,10 +89,21 @@ impl Session {
             let mapping = original.filter(|it| it.table == table.id).zip(gained.as_deref());
             let arrange = |markers| {
                 let (original, gained) = mapping.ok_or_else(|| would_forget(&named, copy))?;
-                arranged(&markers, [&from.table, copy], &original.columns, gained, &zone)
+                arranged(&markers, [&from.table, copy], original, gained, &zone)
                     .ok_or_else(|| would_forget(&named, copy))
             };
-            writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
+            if takes_records {
+                writes.copy_markers_as(from, copy, &arrange, &|_| check()).await?;
+            } else if !writes.skips_change_of(copy.id) {
+                let mut lacking = Lacking::new(copy, self.quota.empty_charge())?;
+                writes.read_markers(from, |markers| check().and(lacking.add(&arrange(markers)?))).await?;
+                if let Some(own) = view.snapshot().visible_table(copy.id).filter(|_| !lacking.is_empty()) {
+                    writes.read_markers(own, |markers| check().and(lacking.remove(&markers))).await?;
+                }
+                if !lacking.is_empty() {
+                    return Err(would_forget(&named, copy));
+                }
+            }
         }
         self.check_write_cancelled()
     }
@@ -124,6 +139,65 @@ impl Session {
     }
 }
 
+/// The records that a table is not yet known to have, such as those of a copy that was restored from it.
+struct Lacking<'a> {
+    table: &'a Table,
+    /// Of the key, and of the version. Their bytes sort as the values do.
+    converters: [RowConverter; 2],
+    /// The highest version of each key.
+    versions: HashMap<Box<[u8]>, Box<[u8]>>,
+    charge: Charge,
+}
+
+impl<'a> Lacking<'a> {
+    /// Beside its bytes, in the map and in the allocator.
+    const ENTRY_BYTES: usize = 96;
+
+    fn new(table: &'a Table, charge: Charge) -> Result<Lacking<'a>> {
+        let converter = |columns: &[usize]| {
+            let fields = columns.iter().map(|at| SortField::new(table.columns[*at].kind.arrow()));
+            RowConverter::new(fields.collect()).map_err(Error::internal)
+        };
+        let converters = [converter(&table.primary_key)?, converter(table.version_by.as_slice())?];
+        Ok(Lacking { table, converters, versions: HashMap::new(), charge })
+    }
+
+    fn is_empty(&self) -> bool {
+        self.versions.is_empty()
+    }
+
+    fn keys_and_versions(&self, markers: &RecordBatch) -> Result<[Rows; 2]> {
+        let rows = |which: usize, columns: &[usize]| {
+            self.converters[which].convert_columns(markers.project(columns)?.columns())
+        };
+        let keys = rows(0, &self.table.primary_key).map_err(Error::internal)?;
+        Ok([keys, rows(1, self.table.version_by.as_slice()).map_err(Error::internal)?])
+    }
+
+    fn add(&mut self, markers: &RecordBatch) -> Result<()> {
+        let [keys, versions] = self.keys_and_versions(markers)?;
+        self.charge.grow(keys.size() + versions.size() + markers.num_rows() * Self::ENTRY_BYTES)?;
+        for (key, version) in keys.iter().zip(&versions) {
+            let highest = self.versions.entry(key.data().into()).or_default();
+            if **highest < *version.data() {
+                *highest = version.data().into();
+            }
+        }
+        Ok(())
+    }
+
+    /// `markers` are the table's own.
+    fn remove(&mut self, markers: &RecordBatch) -> Result<()> {
+        let [keys, versions] = self.keys_and_versions(markers)?;
+        for (key, version) in keys.iter().zip(&versions) {
+            if self.versions.get(key.data()).is_some_and(|highest| **highest <= *version.data()) {
+                self.versions.remove(key.data());
+            }
+        }
+        Ok(())
+    }
+}
+
 fn would_forget(from: &Table, copy: &Table) -> Error {
     let (from, copy) = (from.local_name(), copy.local_name());
     Code::Unsupported.error(format!(
@@ -137,7 +211,7 @@ fn would_forget(from: &Table, copy: &Table) -> Error {
 fn arranged(
     markers: &RecordBatch,
     [from, copy]: [&Table; 2],
-    columns: &[(usize, usize)],
+    original: &Original,
     gained: &[(usize, Column)],
     zone: &Zone,
 ) -> Option<RecordBatch> {
@@ -146,9 +220,12 @@ fn arranged(
     for (at, column) in gained {
         all[*at].1 = column.conform(None, rows).ok()?;
     }
-    for &(at, source) in columns {
+    for &(at, source) in &original.columns {
         let (old, new, values) = (&from.columns[source], &copy.columns[at], markers.column(source));
-        all[at].1 = converted(values, [old, new], zone)?;
+        all[at].1 = match original.casts.iter().find(|(cast_at, _)| *cast_at == at) {
+            Some((_, cast)) => converted(&converted(values, [old, cast], zone)?, [cast, new], zone)?,
+            None => converted(values, [old, new], zone)?,
+        };
         if copy.version_by != Some(at) && converted(&all[at].1, [new, old], zone)? != values.clone() {
             return None;
         }
