@@ -51,9 +51,19 @@ impl Stalls {
         keys.into_iter().for_each(|key| _ = self.failing.remove(&key));
     }
 
+    pub fn has(&self, key: &ReplicaKey) -> bool {
+        self.failing.get(key).is_some_and(Failing::has_lasted)
+    }
+
     pub fn list(&self, now: Instant) -> Vec<(ReplicaKey, Stall)> {
-        let is_stalled = |it: &Failing| it.since + STALLED_AFTER <= it.last && now < it.last + REPORTED_FOR;
+        let is_stalled = |it: &Failing| it.has_lasted() && now < it.last + REPORTED_FOR;
         self.failing.iter().filter(|(_, it)| is_stalled(it)).map(|(key, it)| (*key, it.why)).collect()
+    }
+}
+
+impl Failing {
+    fn has_lasted(&self) -> bool {
+        self.since + STALLED_AFTER <= self.last
     }
 }
 
