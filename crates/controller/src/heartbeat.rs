@@ -194,7 +194,9 @@ impl Membership {
 }
 
 fn is_on_record(snapshot: &Snapshot, joiner: &Joiner) -> bool {
-    snapshot.member_named(&joiner.name).is_some_and(|(_, member)| member.describes(joiner))
+    // A run that is on record is not new, though its first heartbeat says so. That may come after its drain has ended.
+    let known = Joiner { is_new: joiner.is_new && joiner.incarnation.is_none(), ..joiner.clone() };
+    snapshot.member_named(&joiner.name).is_some_and(|(_, member)| member.describes(&known))
 }
 
 #[cfg(test)]
@@ -298,6 +300,27 @@ mod tests {
             () = membership.admit_joiners() => unreachable!(),
         };
         assert_eq!(membership.catalog.cached().workers[1].state, MemberState::Draining);
+    }
+
+    #[tokio::test]
+    async fn a_late_first_heartbeat_does_not_undo_a_finished_drain() {
+        let dir = tempfile::tempdir().unwrap();
+        let (membership, _) = desk_with(3, &dir).await;
+        let state_after = async |run| {
+            let first = Heartbeat { incarnation: Some(Incarnation(run)), ..heartbeat(3, None) };
+            tokio::select! {
+                reply = membership.heartbeat(first) => assert!(reply.is_ok()),
+                () = membership.admit_joiners() => unreachable!(),
+            };
+            membership.catalog.cached().workers[3].state
+        };
+        assert_eq!(state_after(1).await, MemberState::Active);
+        let workers = vec![WorkerId(3)];
+        for change in [Change::Drain { workers: workers.clone(), dismissed: true }, Change::Remove(workers)] {
+            membership.catalog.change(|_| Ok(Some(change.clone()))).await.unwrap();
+        }
+        assert_eq!(state_after(1).await, MemberState::Removed);
+        assert_eq!(state_after(2).await, MemberState::Active);
     }
 
     #[tokio::test]
