@@ -163,7 +163,8 @@ impl Site {
         let cause = match obstacle {
             Obstacle::Silent(names) => format!(
                 "too few workers have confirmed that the catalog is up to date: unless another coordinator serves, \
-                 start {}, or empty workers of those names",
+                 start {}, or empty workers of those names. Empty ones give up any commit that only \
+                 the lost disks have: first make sure that no other worker's disk has been put back to an older state",
                 names.into_iter().sorted().map(with_cause).join(", ")
             ),
             Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
