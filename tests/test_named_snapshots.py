@@ -191,6 +191,34 @@ def test_a_restore_shortens_no_retention(db):
     assert "retention=1 year 1 month" in options_of(db)
 
 
+@pytest.mark.parametrize("name, naming", [("t", ""), ("twin", "AS twin")])
+def test_a_table_keeps_its_retention_through_a_restore_only_if_no_row_would_expire(db, name, naming):
+    db.execute("CREATE TABLE t (day DATE) WITH (partition_by = 'day', retention = '30 days')")
+    db.execute("INSERT INTO t VALUES (current_date)")
+    db.execute("CREATE SNAPSHOT young")
+    # The late row may expire before the snapshot is taken.
+    while True:
+        db.execute("INSERT INTO t VALUES (current_date - 100)")
+        db.execute("CREATE SNAPSHOT late")
+        if as_of(db, "late", "SELECT count(*) > 1 FROM t") == [(True,)]:
+            break
+        db.execute("DROP SNAPSHOT late")
+    for snapshot, has_retention in ("young", True), ("late", False):
+        db.execute(f"DROP TABLE IF EXISTS twin; RESTORE TABLE t {naming} FROM SNAPSHOT {snapshot}")
+        [(options,)] = ask(db, f"SELECT reloptions FROM pg_class WHERE oid = '{name}'::regclass")
+        assert ("retention=30 days" in options) == has_retention
+    assert ask(db, f"SELECT count(*) > 1 FROM {name}") == [(True,)]
+
+
+def test_a_snapshot_lists_its_tables_after_one_is_purged(db):
+    db.execute("CREATE TABLE t (n INT) WITH (buckets = 7); CREATE TABLE other (n INT)")
+    db.execute("CREATE SNAPSHOT both_tables")
+    db.execute("DROP TABLE t PURGE")
+    listed = f"SELECT reloptions FROM pg_class WHERE relname = 't' AND relnamespace = '{db.schema}'::regnamespace"
+    wait_until(lambda: "replicas" not in str(as_of(db, "both_tables", listed)), "its workers to be forgotten")
+    assert as_of(db, "both_tables", listed) == [(["bucket_by=n", "buckets=7"],)]
+
+
 def test_no_further_one_is_taken_while_named_snapshots_fill_their_share_of_memory(start_cluster):
     with start_cluster(workers=1, flags=settings(worker="cache=64KiB")).connect() as db:
         make(db, options="buckets = 64")

@@ -1,6 +1,7 @@
 """Whatever a cluster let be made comes back from its backup, and behaves as it did."""
 
 import json
+import re
 import runpy
 import shutil
 import tarfile
@@ -248,15 +249,17 @@ def test_a_table_restores_though_its_group_now_has_other_buckets(db, tmp_path):
     db.execute("DROP TABLE moved, old")
 
 
-def test_a_restore_says_how_to_keep_rows_that_are_past_their_retention(db, tmp_path):
+def test_restored_rows_that_are_past_their_retention_stay_until_it_is_set_again(db, tmp_path):
     with tarfile.open(FIRST_FORMAT) as archive:
         archive.extractall(tmp_path, filter="data")
     restore = f"RESTORE TABLE aging AS {{}} FROM '{tmp_path}/backup'"
-    db.execute(f"BEGIN; {restore.format('kept')}; ALTER TABLE kept RESET (retention); COMMIT")
-    assert "RESET (retention)" in notices_of(db, restore.format("expiring"))
+    db.execute(f"BEGIN; {restore.format('reset')}; ALTER TABLE reset RESET (retention); COMMIT")
+    db.execute(restore.format("kept"))
+    [setting] = re.findall(r"SET \(retention = .*?\)", notices_of(db, restore.format("expiring")))
+    db.execute(f"ALTER TABLE expiring {setting}")
     wait_until(lambda: ask(db, "SELECT * FROM expiring") == [], "the row to expire")
-    assert ask(db, "SELECT count(*) FROM kept") == [(1,)]
-    db.execute("DROP TABLE kept, expiring")
+    assert ask(db, "SELECT count(*) FROM kept UNION ALL SELECT count(*) FROM reset") == [(1,), (1,)]
+    db.execute("DROP TABLE kept, reset, expiring")
 
 
 def test_a_backup_succeeds_without_any_one_worker(start_cluster, tmp_path):

@@ -1,13 +1,14 @@
 """Snapshots keep their rows through seals, restarts, lost disks and moves, and give way before a disk fills."""
 
 import random
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from cluster import ask, settings, wait_until
+from cluster import ask, comes_true, settings, wait_until
 from test_room_on_disks import load, on_small_disks
 from test_snapshots import as_of, take_automatic
 
@@ -170,3 +171,27 @@ def test_automatic_snapshots_give_way_before_a_disk_fills(tmp_path, mistake):
         assert as_of(db, names[0], "SELECT count(*) FROM large") == "72000"
         assert as_of(db, names[0], "TABLE small") == [(0,)]
         assert as_of(db, names[23], "SELECT count(*) FROM large") == [(16_000,)]
+
+
+@pytest.mark.root
+def test_an_automatic_snapshot_does_not_give_way_to_a_restore_from_itself(tmp_path):
+    dice, flags = random.Random(1), settings(coordinator="seal-after=1s")
+    with on_small_disks(tmp_path / "cluster", "256m", 1, workers=1, coordinators=2, flags=flags) as cluster:
+        [worker], db = cluster.workers, cluster.connect(1)
+        db.execute("CREATE TABLE large (id int, body text) WITH (buckets = 8)")
+        load(db, "large", 60_000, dice)
+        db.execute("VACUUM large")
+        name = take_automatic(db)
+        db.execute("TRUNCATE large")
+        kept = f"SELECT bytes FROM system.snapshots WHERE name = '{name}' AND bytes > 25e6"
+        wait_until(lambda: ask(db, kept), "only the snapshot to have the rows")
+        [(size,)] = ask(db, kept)
+        # Room for one more copy, and not for two.
+        spare = shutil.disk_usage(worker.data_dir).free - worker.metric("berth_disk_reserve_bytes")
+        (tmp_path / "cluster/data/w0/filler").write_bytes(bytes(int(spare - 1.8 * size)))
+        db.execute(f"BEGIN; RESTORE TABLE large FROM SNAPSHOT {name}")
+        erased = f"SELECT erased_tables FROM system.snapshots WHERE name = '{name}'"
+        before = cluster.sql(erased)
+        assert not comes_true(lambda: cluster.sql(erased) != before, 25)
+        db.execute("ROLLBACK")
+        assert as_of(db, name, "SELECT count(*) FROM large") == [(60_000,)]

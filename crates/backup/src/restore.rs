@@ -98,6 +98,11 @@ pub async fn restore(
             transaction.rely_on(meanings.bind(saved, &mut report.notices)?);
         }
         tables.iter_mut().for_each(|saved| keep_restrictions(saved, &then, &now.access, &mut report.notices));
+        for saved in tables.iter_mut().filter(|saved| saved.rows > 0) {
+            report.notices.extend(
+                saved.definition.spare_restored_rows(|at| saved.summaries.get(at)?.range, chrono::Utc::now()),
+            );
+        }
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
         let of_tables =
             Vec::from_iter(tables.iter().map(|SavedTable { definition, holdings, gaps, cuts, .. }| {
@@ -168,7 +173,6 @@ impl Restoration<'_> {
             for edit in rights::edits(draft, &saved.acl) {
                 transaction.edit(Edit::Access(edit));
             }
-            report.notices.extend(expiry_notice(saved, draft));
         }
         present.check_features_of(transaction.edits())?;
         for (saved, draft) in tables.iter().zip(&drafts) {
@@ -278,19 +282,6 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
         acls.into_iter().map(|(object, acl)| Edit::Access(AccessEdit::Restore { object, acl: acl.clone() })),
     );
     edits
-}
-
-fn expiry_notice(saved: &SavedTable, draft: &Table) -> Option<String> {
-    let partitioning = draft.partitioning.filter(|_| saved.rows > 0)?;
-    let kept_from = partitioning.kept_from(draft.columns[partitioning.column].kind, chrono::Utc::now())?;
-    let (least, _) = saved.summaries.get(partitioning.column)?.range?;
-    (least < kept_from as f64).then(|| {
-        format!(
-            "table \"{}\" has rows past its retention, which expire at once: to keep them, restore it in a transaction \
-             that also has ALTER TABLE ... RESET (retention)",
-            draft.name
-        )
-    })
 }
 
 /// Earlier builds let a materialized view come to stand on a column of another type that is stored alike. No commit

@@ -17,6 +17,7 @@ mod moves;
 mod promotion;
 mod purging;
 mod rebalancer;
+mod restores;
 mod sealing;
 mod setbacks;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use std::time::Duration;
 
 use berth_catalog::{Catalog, Change, Member, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, Locate};
+use berth_protocol::snapshots::NoteRestores;
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
 use berth_writer::Clock;
@@ -89,6 +91,7 @@ pub struct Controller {
     away: Mutex<Vec<WorkerId>>,
     has_overdue_worker: Mutex<bool>,
     strays: Mutex<survivors::Strays>,
+    restores: restores::Restores,
 }
 
 impl Controller {
@@ -110,6 +113,7 @@ impl Controller {
             away: Mutex::default(),
             has_overdue_worker: Mutex::default(),
             strays: Mutex::default(),
+            restores: restores::Restores::default(),
         })
     }
 
@@ -122,6 +126,11 @@ impl Controller {
         router.on(move |call: Heartbeat| {
             let controller = controller.clone();
             async move { controller.membership.heartbeat(call).await }
+        });
+        let controller = self.clone();
+        router.on(move |call: NoteRestores| {
+            controller.restores.note(&call.snapshots);
+            std::future::ready(())
         });
         let controller = self.clone();
         router.on(move |call: Locate| {
@@ -147,6 +156,7 @@ impl Controller {
             self.collect_garbage(),
             self.tend_keepers(),
             self.tend_snapshots(),
+            self.tell_of_restores(),
             self.watch_workers(),
             self.adopt_survivors(),
             self.search_after_losses(),

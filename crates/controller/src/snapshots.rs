@@ -3,6 +3,7 @@
 //! Room is made table by table, so that one large change leaves the other tables their way back.
 //!
 //! Invariant: nothing here takes anything from a named snapshot. What those keep counts as the tables' own rows do.
+//! Only a purge takes anything from one that is [being restored from](crate::restores).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -119,7 +120,9 @@ impl Controller {
                 Duration::from_micros((self.clock.earliest_us() - then_us).try_into().unwrap_or(0))
             };
             let old = automatic.filter(|saved| least_age(saved.unix_us) > self.config.keep_snapshots);
-            unless_empty(old.map(|saved| saved.number).collect(), SavedChange::Drop)
+            let spared = self.restores.spared();
+            let old = old.map(|saved| saved.number).filter(|number| !spared.contains(number));
+            unless_empty(old.collect(), SavedChange::Drop)
         })
         .await?;
         self.change_if_due(|snapshot| {
@@ -136,7 +139,7 @@ impl Controller {
         let rooms = self.measure_snapshots(true).await.into_iter().flat_map(|it| [it.disk, it.memory]);
         for room in rooms.chain([room_in_catalog(&self.catalog.cached())]).filter(Room::is_exceeded) {
             let snapshot = self.catalog.cached();
-            let images = giving_way(&snapshot, &room);
+            let images = giving_way(&snapshot, &room, &self.restores.spared());
             let Some(change) =
                 unless_empty(images.iter().copied().map(Image::name).collect(), SavedChange::Erase)
             else {
@@ -177,12 +180,13 @@ fn room_in_catalog(snapshot: &Snapshot) -> Room {
 
 /// The images to erase: those of the table that takes most, and the oldest first.
 /// A worker may still count what has just been erased.
-fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room) -> Vec<&'a Image> {
+fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room, spared: &[u64]) -> Vec<&'a Image> {
     let bytes = |(taken, images): &(Vec<&Taken>, Vec<&Image>)| -> u64 {
         taken.iter().filter(|it| images.iter().any(|image| keeps(image, it))).map(|it| it.bytes).sum()
     };
     let mut tables = BTreeMap::<TableId, (Vec<&Taken>, Vec<&Image>)>::new();
-    for taken in room.taken.iter().filter(|taken| !is_named(snapshot, taken)) {
+    let is_spared = |taken: &Taken| spared.iter().any(|number| taken.numbers.contains(number));
+    for taken in room.taken.iter().filter(|taken| !is_named(snapshot, taken) && !is_spared(taken)) {
         tables.entry(taken.table).or_default().0.push(taken);
     }
     let mut candidates = Vec::new();

@@ -26,6 +26,13 @@ pub struct MeasureSnapshots {
 }
 call!(171, Bulk, MeasureSnapshots => Result<SnapshotRoom>);
 
+/// Tells a coordinator the numbers of the snapshots that the sender's transactions restore from.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NoteRestores {
+    pub snapshots: Vec<u64>,
+}
+call!(172, Control, NoteRestores => ());
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct SnapshotRoom {
     pub disk: Room,

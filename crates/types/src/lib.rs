@@ -25,6 +25,7 @@ mod partitioning;
 mod policy;
 mod ranges;
 mod recipe;
+mod retention;
 mod runtime_filter;
 mod sample;
 mod segment_id;

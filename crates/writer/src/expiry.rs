@@ -52,10 +52,7 @@ pub(crate) async fn keep_expiring(context: Arc<Context>) {
 
 /// The first time to keep, if the table may have earlier ones.
 fn due(state: &TableState, now: DateTime<Utc>) -> Option<(TimePartitions, i64)> {
-    let partitioning = state.table.partitioning?;
-    let kept_from = partitioning.kept_from(state.table.columns[partitioning.column].kind, now)?;
-    let (least, _) = state.columns[partitioning.column].range?;
-    (least < kept_from as f64).then_some((partitioning, kept_from))
+    state.table.partitioning.zip(state.table.overdue_before(|at| state.columns[at].range, now))
 }
 
 async fn expire(

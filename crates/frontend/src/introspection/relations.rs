@@ -166,14 +166,13 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
     let mut options = match &table.layout {
         Layout::Replicated => vec!["replicated=true".to_owned()],
         Layout::Bucketed { key, buckets } => {
-            let group = &snapshot.groups[&table.group];
-            let replicas = group.replicas_wanted;
-            let layout = [
-                format!("bucket_by={}", names(key)),
-                format!("buckets={buckets}"),
-                format!("replicas={replicas}"),
-            ];
-            layout.into_iter().chain(group.name.iter().map(|name| format!("colocate_with={name}"))).collect()
+            let mut layout = vec![format!("bucket_by={}", names(key)), format!("buckets={buckets}")];
+            // A snapshot still lists a table whose rows and group are gone.
+            if let Some(group) = snapshot.groups.get(&table.group) {
+                layout.push(format!("replicas={}", group.replicas_wanted));
+                layout.extend(group.name.iter().map(|name| format!("colocate_with={name}")));
+            }
+            layout
         }
     };
     options.extend((!table.sort_by.is_empty()).then(|| format!("sort_by={}", names(&table.sort_by))));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use berth_catalog::{AccessEdit, Cause, Edit, Object, Pinned, Snapshot};
 use berth_coordinator::{AsOf, lost_the_rest};
 use berth_sql::values::fitted;
-use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table};
+use berth_types::{Code, Column, ColumnStats, Modifier, Name, RelationKind, Result, Table};
 use tokio_util::sync::CancellationToken;
 
 use super::change::RERUNS_AFTER_LOSS_MAX;
@@ -37,11 +37,13 @@ impl Session {
         let committed = self.frontend.coordinator.catalog().cached();
         let own = committed.present_of(then.id).map(|table| self.writes().own_id(table.id));
         let now = own.and_then(|id| Some(&present.visible_table(id)?.table)).or(present.present_of(then.id));
-        let into = match now.filter(|now| new_name.is_none() && now.name == then.name) {
-            Some(now) => self.empty_in_place(&then, now.clone()).await?,
-            None => self.create_like(&then, new_name.unwrap_or(name), (&saved, &present)).await?,
-        };
         let found = as_of.find(&committed, self.settings.time_zone())?;
+        self.transaction.restores.push(self.frontend.coordinator.controller().begin_restore(found.number));
+        let ranges = saved.visible_table(then.id).filter(|it| it.rows > 0).map_or(&[][..], |it| &it.columns);
+        let into = match now.filter(|now| new_name.is_none() && now.name == then.name) {
+            Some(now) => self.empty_in_place((&then, ranges), now.clone()).await?,
+            None => self.create_like((&then, ranges), new_name.unwrap_or(name), (&saved, &present)).await?,
+        };
         let times = berth_catalog::RestoreTimes {
             taken_us: found.unix_us,
             restored_us: chrono::Utc::now().timestamp_micros(),
@@ -56,7 +58,11 @@ impl Session {
     }
 
     /// As TRUNCATE does, so the table keeps today's definition, grants and views.
-    async fn empty_in_place(&mut self, then: &Table, mut now: Arc<Table>) -> Result<Arc<Table>> {
+    async fn empty_in_place(
+        &mut self,
+        (then, ranges): (&Table, &[ColumnStats]),
+        mut now: Arc<Table>,
+    ) -> Result<Arc<Table>> {
         let mut columns = then.columns.iter().zip(&now.columns);
         // The restored rows get the default that a later column was added with.
         let fits = |column: &Column| {
@@ -79,12 +85,12 @@ impl Session {
         self.save_before_commit(Cause::Restore);
         let partitioning =
             now.partitioning.map(|it| it.keeping_all_of(then.partitioning, chrono::Utc::now()));
-        if partitioning != now.partitioning {
-            let after = Table { partitioning, ..Table::clone(&now) };
-            self.notices.push(format!(
-                "table \"{}\" gets back the longer retention or partitions that it had",
-                now.name
-            ));
+        let mut after = Table { partitioning, ..Table::clone(&now) };
+        let spared = after.spare_restored_rows(|at| ranges.get(at)?.range, chrono::Utc::now());
+        if after.partitioning != now.partitioning {
+            self.notices.push(spared.unwrap_or_else(|| {
+                format!("table \"{}\" gets back the longer retention or partitions that it had", now.name)
+            }));
             let before = std::mem::replace(&mut now, Arc::new(after));
             self.writes().alter_table(before, now.clone());
         }
@@ -95,7 +101,7 @@ impl Session {
 
     async fn create_like(
         &mut self,
-        then: &Table,
+        (then, ranges): (&Table, &[ColumnStats]),
         name: &Name,
         (saved, present): (&Snapshot, &Snapshot),
     ) -> Result<Arc<Table>> {
@@ -108,6 +114,7 @@ impl Session {
         if let Err(taken) = present.check_name_is_free(like.schema_name(), like.local_name()) {
             return Err(taken.code.error(format!("{taken}: give another name with AS")));
         }
+        self.notices.extend(like.spare_restored_rows(|at| ranges.get(at)?.range, chrono::Utc::now()));
         self.notices.extend(present.rename_taken_indexes([&mut like]));
         let drafting = self.writes().draft_like(&like, group.name.clone(), group.replicas_wanted as u32);
         let (table, notices) = drafting.await?;

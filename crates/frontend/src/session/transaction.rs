@@ -77,6 +77,8 @@ pub struct Transaction {
     /// The change of layout whose switch is among those, or has just conflicted.
     pub relayout: Option<Box<berth_writer::Relayout>>,
     pub listed_writes: Writes,
+    /// The numbers of the snapshots that it restores from, which keep their rows while these are held.
+    pub restores: Vec<Arc<u64>>,
     /// For the edits among those.
     pub edits_charge: Option<Charge>,
     /// For its first rows and its savepoints.
@@ -294,6 +296,7 @@ impl Session {
             listed_writes,
             edits_charge: _edits_charge,
             kept_charge: _kept_charge,
+            restores: _restores,
             ..
         } = std::mem::take(&mut self.transaction);
         if let Some(settings) = settings_after {
