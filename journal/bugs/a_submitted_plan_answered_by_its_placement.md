@@ -20,7 +20,10 @@ and what a partial aggregate or limit has left for its readers to do. Whatever i
 The first version refused 40 of 659 random queries that could be exported before. Nearly all had one of three causes, which are mended:
 a sort key sent beside its column, the `LIMIT 1` of an `EXISTS`, and tables of one bucket.
 
-**Test.** `tests/plans/test_placement.py`: 26 plans that must be refused, 17 that must run, and random plans against DuckDB.
+An independent reading then found four wrong plans that passed: a total under a constant key, which an empty run also gives; a constant key
+on the nulled side of a join; `any_value` of a broadcast; and a join on the texts of two types. All four are refused now.
 
-**Cost.** Some plans that are right are refused, such as a partial `string_agg`, or lists of distinct values that are merged by hand.
+**Test.** `tests/plans/test_placement.py`: plans that must be refused, plans that must run, and random plans against DuckDB.
+
+**Cost.** Some plans that are right are refused, such as a partial `string_agg`, groups by the key of a `FULL JOIN ... USING`, `WITH TIES` in two steps, or lists of distinct values that are merged by hand.
 An exported `count(DISTINCT)` was such a plan, and now sends its rows to one place for each group.

@@ -10,6 +10,7 @@ import pytest
 
 from cluster import ask
 from fragments import COUNT_OF, fragment, part, result, submit
+from known_bugs import expect, known_bug
 
 SEED = int(os.environ.get("BERTH_TEST_SEED", "1"))
 PLANS = int(os.environ.get("BERTH_TEST_STATEMENTS", "400"))
@@ -18,6 +19,7 @@ PORTS = "SELECT origin_port AS p, count(*) AS n FROM shipments GROUP BY 1"
 FIRST = "SELECT shipment_id AS n FROM shipments ORDER BY 1 LIMIT 3"
 RANKED = "SELECT p, n FROM (SELECT p, n, rank() OVER (PARTITION BY p ORDER BY n) AS r FROM {}) x WHERE r <= {}"
 SHIPPED = "(SELECT origin_port AS p, shipment_id AS n FROM shipments) s"
+FIFTH = "(SELECT * FROM customers WHERE customer_id = 5)"
 BY_PORT = {"split": {"by": ["origin_port"]}}
 
 
@@ -39,6 +41,16 @@ REFUSED = [
     (
         "another skew split",
         part(COUNT_OF + "shipments JOIN charges USING (customer_id)", split={"by": ["shipment_id"]}),
+    ),
+    ("a join", part(COUNT_OF + f"shipments s LEFT JOIN {FIFTH} c USING (customer_id) LEFT JOIN {FIFTH} d ON true")),
+    ("a join", part(COUNT_OF + "claims a JOIN claims b ON a.shipment_id::real::text = b.shipment_id::float8::text")),
+    (
+        "order of its rows",
+        part(COUNT_OF + "shipments, (SELECT any_value(carrier_id) FROM carriers) c (x) WHERE x = carrier_id"),
+    ),
+    (
+        "an aggregate",
+        two(COUNT_OF + "shipments WHERE customer_id = 1 AND origin_port = 2", "TABLE fragment.part", **BY_PORT),
     ),
     ("a window", part("SELECT rank() OVER (PARTITION BY origin_port ORDER BY shipment_id) AS n FROM shipments")),
     ("OFFSET", two(FIRST + " OFFSET 1", "SELECT n FROM fragment.part ORDER BY 1 LIMIT 3")),
@@ -77,6 +89,11 @@ ACCEPTED = [
         "SELECT amount::numeric / 4 AS x, sum(amount::numeric / 4) AS n, min(reason) AS r FROM claims GROUP BY 1",
         "SELECT x, sum(n), min(r) FROM fragment.part GROUP BY 1",
     ),
+    two(
+        "SELECT max(reason::char(5)) AS r, sum(shipment_id::real) AS x, sum(shipment_id) AS n FROM claims",
+        "SELECT max(r)::text, sum(x), sum(n::float8) FROM fragment.part",
+    ),
+    part(COUNT_OF + "shipments s LEFT JOIN charges c ON s.customer_id IS NOT DISTINCT FROM c.customer_id AND s.shipment_id = c.shipment_id"),
     part("SELECT count(DISTINCT customer_id) AS n FROM shipments"),
     part("SELECT coalesce(sum(origin_port), 0) - count(*) AS n FROM shipments"),
     part(COUNT_OF + "shipments s, customers c, charges h WHERE s.customer_id = h.customer_id AND c.customer_id = h.customer_id"),
@@ -99,6 +116,13 @@ def test_one_that_depends_on_its_placement_is_refused(db, reference, cause, plan
 def test_one_that_is_right_for_any_rows_runs(db, reference, plan):
     db.execute(WIDE)
     assert Counter(submit(db, plan)) == Counter(reference.execute(on_one_machine(plan)).fetchall())
+
+
+@known_bug("the check does not know that the key of a FULL JOIN USING is still the bucket key")
+def test_groups_by_the_key_of_a_full_join_are_whole(db, reference):
+    joined = "SELECT count(*) AS n FROM shipments FULL JOIN customers USING (customer_id) GROUP BY customer_id"
+    plan = json.dumps({"fragments": two(joined, "SELECT count(*) FROM fragment.part")})
+    expect(ask(db, f"SUBMIT $plan${plan}$plan$") == [(211,)])
 
 
 def test_an_exported_plan_is_checked_against_todays_layout(db):

@@ -48,6 +48,16 @@ impl Division {
         Division(self.0.into_iter().map(|input| input.within(columns)).collect())
     }
 
+    /// For rows that an outer join may have added. A column is NULL in those, but a constant stays what it is.
+    pub fn without_nulled(mut self, constants: &[Col]) -> Division {
+        for input in &mut self.0 {
+            if let Distribution::Partitions(partitions) = input {
+                partitions.key.iter_mut().for_each(|part| part.or_null.retain(|it| !constants.contains(it)));
+            }
+        }
+        self
+    }
+
     /// Of the product of the two.
     pub fn times(self, other: Division) -> Division {
         Division([self.0, other.0].concat())

@@ -1,5 +1,7 @@
 //! Aggregates: they make pieces where a group is divided among runs, and merge those where it is not.
 
+use berth_sql::functions::text::print::AS_TEXT;
+use berth_sql::search::ignores_order;
 use berth_types::Result;
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -15,12 +17,9 @@ use crate::tree::{Aggregate, Col, ColSet, Node, Op, substitute};
 impl Checker<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &Aggregate, input: &Node) -> Result<Rows> {
         // Any two rows of a scalar subquery are the same error.
-        let input = match (&input.op, &aggregate.calls[..]) {
-            (Op::Limit { skip: 0, fetch: Some(2), .. }, [(_, count), (_, first)])
-                if name_of(count) == "count"
-                    && name_of(first) == "first_value"
-                    && aggregate.groups.is_empty() =>
-            {
+        let is_scalar = matches!(&aggregate.calls[..], [(_, count), (_, first)] if name_of(count) == "count" && name_of(first) == "first_value");
+        let input = match input.op {
+            Op::Limit { skip: 0, fetch: Some(2), .. } if is_scalar && aggregate.groups.is_empty() => {
                 &input.inputs[0]
             }
             _ => input,
@@ -33,7 +32,10 @@ impl Checker<'_> {
         let always = Vec::from_iter(
             (0..aggregate.groups.len()).filter(is_in_every_set).map(|at| aggregate.groups[at]),
         );
-        let always = self.with_constants(&always);
+        // A group of no columns has a row in every run, also in one that a constant key leaves empty.
+        let mut sets = aggregate.sets.iter().flat_map(|it| &it.nulled);
+        let has_total = aggregate.groups.is_empty() || sets.any(|set| set.iter().all(|nulled| *nulled));
+        let always = if has_total { always } else { self.with_constants(&always) };
         if aggregate.is_domain {
             // It is joined back to the rows that it came from, so each run has all the values that it will ask for.
             for division in rows.divisions.iter_mut().filter(|division| !division.groups_by(&always)) {
@@ -50,10 +52,19 @@ impl Checker<'_> {
             let Expr::AggregateFunction(function) = call else { unreachable!("{call} is no aggregate") };
             let reads_true_values = below.merges.are_same(Col::used_by([call]));
             let spelled = self.group_spelled_by(function, aggregate, input);
+            let is_ordered = !function.params.order_by.is_empty();
+            if !(is_scalar
+                || is_ordered
+                || spelled.is_some()
+                || ignores_order(call, self.columns.kind(*column).is_floating()))
+            {
+                rows.unrepeatable =
+                    rows.unrepeatable.or(Some("an aggregate that depends on the order of its rows"));
+            }
             spellings.extend(spelled.map(|(group, merge)| (*column, group, merge)));
             let merge = match below.pieces {
                 Some(_) if has_whole_groups && reads_true_values && !call.is_volatile() => Merge::Same,
-                Some(_) if !below.merges.are_merged_by(function, &self.columns) => Merge::Lost,
+                Some(_) if !below.merges.are_merged_by(function, &self.chars, &self.columns) => Merge::Lost,
                 None if !reads_true_values => Merge::Lost,
                 _ if is_complete => Merge::Same,
                 _ if let Some((_, merge)) = spelled => merge,
@@ -114,7 +125,11 @@ impl Checker<'_> {
             return None;
         }
         let value = substitute(value, |column| definition(input, column));
-        let value = told_by(&value, &ColSet::new(), &self.columns).clone();
+        let value = match &value {
+            Expr::ScalarFunction(printed) if printed.name() == AS_TEXT.name => &printed.args[0],
+            value => value,
+        };
+        let value = told_by(value, &ColSet::new(), &self.columns).clone();
         let keys = Vec::from_iter(
             aggregate.groups.iter().map(|group| (*group, value_of(input, *group, &self.columns))),
         );

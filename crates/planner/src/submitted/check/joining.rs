@@ -51,13 +51,19 @@ impl Checker<'_> {
             joined.divisions[at] = match join.kind {
                 JoinType::Inner => left.clone().times(right.clone()),
                 kind => {
-                    let pairs = equalities.iter().filter(|it| it.nulls_match == join.nulls_match);
-                    let pairs = pairs.flat_map(|it| [it.columns, (it.columns.1, it.columns.0)]);
-                    let has = |side: usize, column| inputs[side].output.contains(&column);
-                    let mut keys = Vec::from_iter(pairs.filter(|(a, b)| has(0, *a) && has(1, *b)));
-                    keys.extend(self.constants.values().map(|constant| (*constant, *constant)));
-                    let pairing = Pairing { kind, keys: &keys, nulls_match: join.nulls_match };
-                    left.joined(right, pairing).ok_or_else(|| unmet(reader))?
+                    let constants = self.with_constants(&[]);
+                    let paired = |nulls_match: bool| {
+                        let pairs = equalities.iter().filter(|it| nulls_match || !it.nulls_match);
+                        let pairs = pairs.flat_map(|it| [it.columns, (it.columns.1, it.columns.0)]);
+                        let has = |side: usize, column| inputs[side].output.contains(&column);
+                        let mut keys = Vec::from_iter(pairs.filter(|(a, b)| has(0, *a) && has(1, *b)));
+                        keys.extend(constants.iter().map(|constant| (*constant, *constant)));
+                        left.joined(right, Pairing { kind, keys: &keys, nulls_match })
+                    };
+                    paired(false)
+                        .or_else(|| paired(true))
+                        .ok_or_else(|| unmet(reader))?
+                        .without_nulled(&constants)
                 }
             };
         }

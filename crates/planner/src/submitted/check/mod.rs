@@ -61,7 +61,7 @@ struct Checker<'a> {
     columns: Columns,
     /// Each is given a column, so that `key = 5` can be noted as `key = other` is.
     constants: HashMap<ScalarValue, Col>,
-    /// The columns of keys that are `CHAR`s.
+    /// The columns that are `CHAR`s.
     chars: ColSet,
     shared: Memo<Rows>,
 }
@@ -170,17 +170,15 @@ impl Checker<'_> {
             }
         };
         let mut rows = Rows { name: leaf.name(), partial, ..Rows::default() };
+        let of = |position| leaf.type_at(position, &|from, at| body.sent[from.index()].types[at]);
+        self.chars
+            .extend(read.iter().filter(|(_, at)| of(*at).base == Base::Bpchar).map(|(column, _)| *column));
         if !leaf.is_partitioned() {
             return Ok(rows);
         }
-        let mut by = |positions: Vec<Option<usize>>| {
-            let mut column_at = |position: usize| {
-                let (column, _) = read.iter().find(|(_, at)| *at == position)?;
-                let of = leaf.type_at(position, &|from, at| body.sent[from.index()].types[at]);
-                self.chars.extend(Some(*column).filter(|_| of.base == Base::Bpchar));
-                Some(*column)
-            };
-            Division::by(&Vec::from_iter(positions.into_iter().map(|position| column_at(position?))))
+        let column_at = |position: Option<usize>| Some(read.iter().find(|(_, at)| Some(*at) == position)?.0);
+        let by = |positions: Vec<Option<usize>>| {
+            Division::by(&Vec::from_iter(positions.into_iter().map(column_at)))
         };
         if !body.has_one_partition() {
             rows.divisions[0] = by(key.iter().copied().map(Some).collect());
@@ -222,7 +220,9 @@ impl Checker<'_> {
         let mut rows = self.rows(input)?;
         for (made, value) in values {
             if rows.partial.pieces.is_some() || !rows.partial.merges.are_same(Col::used_by([value])) {
-                rows.partial.merges.set(*made, rows.partial.merges.of_value(value, &self.columns));
+                rows.partial
+                    .merges
+                    .set(*made, rows.partial.merges.of_value(value, &self.chars, &self.columns));
             }
             rows.unrepeatable = rows.unrepeatable.or(value.is_volatile().then_some(VOLATILE));
             if let Some(column) = self.column_told_by(value) {

@@ -3,12 +3,13 @@
 
 use std::collections::BTreeMap;
 
+use berth_sql::functions::number::casts::CAST;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Case, Expr};
 
 use super::division::Division;
 use super::values::{bare, is_zero};
-use crate::tree::{Col, Columns};
+use crate::tree::{Col, ColSet, Columns};
 
 /// Taking a value twice changes none of these.
 const IDEMPOTENT: [&str; 8] =
@@ -98,11 +99,13 @@ impl Merges {
     }
 
     /// Of a value that is computed for each piece.
-    pub fn of_value(&self, value: &Expr, columns: &Columns) -> Merge {
-        let of = |value: &Expr| berth_sql::with_room(|| self.of_value(value, columns));
+    pub fn of_value(&self, value: &Expr, chars: &ColSet, columns: &Columns) -> Merge {
+        let of = |value: &Expr| berth_sql::with_room(|| self.of_value(value, chars, columns));
         let (never_null, nullable) =
             (Merge::Sum { is_never_null: true }, Merge::Sum { is_never_null: false });
         let is_sum = |value: &Expr| matches!(of(value), Merge::Sum { .. });
+        // A sum of floats is rounded in any case.
+        let is_float = |value: &Expr| columns.kind_of(value).is_some_and(|kind| kind.is_floating());
         match bare(value, columns) {
             value if self.is_same(value) => Merge::Same,
             value if let Some(column) = Col::of(value) => self.get(column),
@@ -112,8 +115,12 @@ impl Merges {
                 ("+" | "-", [a, b]) if of(a) == never_null && of(b) == never_null => never_null,
                 ("*", [a, b]) if self.is_same(a) && is_sum(b) || self.is_same(b) && is_sum(a) => nullable,
                 ("negate", [a]) if is_sum(a) => of(a),
+                (name, [a, to]) if name == CAST.name && is_float(to) && is_sum(a) => of(a),
+                ("pad_chars", [a, _]) if matches!(of(a), Merge::By(_) | Merge::LeastPadded) => of(a),
+                ("rtrim", [a]) if Col::of(a).is_some_and(|column| chars.contains(&column)) => of(a),
                 _ => Merge::Lost,
             },
+            value @ Expr::Cast(cast) if is_float(value) && is_sum(&cast.expr) => of(&cast.expr),
             Expr::Case(Case { expr, when_then_expr: arms, else_expr }) => {
                 let mut tests = expr.iter().chain(arms.iter().map(|(when, _)| when));
                 let mut results = arms.iter().map(|(_, then)| then).chain(else_expr);
@@ -128,7 +135,7 @@ impl Merges {
     }
 
     /// Whether the call gives the same over all the pieces of some rows as over those rows.
-    pub fn are_merged_by(&self, call: &AggregateFunction, columns: &Columns) -> bool {
+    pub fn are_merged_by(&self, call: &AggregateFunction, chars: &ColSet, columns: &Columns) -> bool {
         let (name, params) = (call.func.name(), &call.params);
         let mut others =
             params.filter.as_deref().into_iter().chain(params.order_by.iter().map(|key| &key.expr));
@@ -137,7 +144,7 @@ impl Merges {
                 all if all.iter().all(|value| self.is_same(value)) => {
                     params.distinct || IDEMPOTENT.contains(&name)
                 }
-                [value] => match self.of_value(value, columns) {
+                [value] => match self.of_value(value, chars, columns) {
                     Merge::Sum { .. } => name == "sum" && !params.distinct,
                     Merge::By(own) => name == own && (!params.distinct || IDEMPOTENT.contains(&name)),
                     Merge::LeastPadded => name == "min",

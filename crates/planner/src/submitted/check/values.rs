@@ -44,7 +44,10 @@ pub fn told_by<'e>(expr: &'e Expr, chars: &ColSet, columns: &Columns) -> &'e Exp
     let expr = bare(expr, columns);
     let Expr::ScalarFunction(call) = expr else { return expr };
     match (call.name(), &call.args[..]) {
-        (name, [value]) if name == AS_TEXT.name => told_by(value, chars, columns),
+        // Equal texts of two types need not be equal values, so this is only the way back to what is stored.
+        (name, [Expr::ScalarFunction(read)]) if name == AS_TEXT.name && read.name() == STORED.name => {
+            told_by(&read.args[0], chars, columns)
+        }
         (name, [value, ..]) if name == STORED.name => told_by(value, chars, columns),
         ("rtrim", [value]) | ("pad_chars", [value, _]) => Some(told_by(value, chars, columns))
             .filter(|value| Col::of(value).is_some_and(|column| chars.contains(&column)))
