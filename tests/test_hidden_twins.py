@@ -100,6 +100,10 @@ def test_explain_shows_nothing_that_the_statistics_chose(eve, views, verb, endin
         assert {"join", "filter", "scan scans", "scan items_b"} <= set(second)
 
 
+def test_no_plan_that_the_statistics_chose_is_exported(eve, views):
+    assert ask(eve, "EXPLAIN (FORMAT plan) SELECT id FROM scans JOIN sold_a USING (item) WHERE price > 2000") == "0A000"
+
+
 @pytest.mark.parametrize("unless", ["", "IF NOT EXISTS"])
 def test_a_new_table_is_not_sized_by_hidden_rows(eve, views, unless):
     def layout(twin):

@@ -118,6 +118,11 @@ impl Coordinator {
                 None => Code::Conflict.error(format!("{why} since this transaction began: try again")),
             });
         }
+        // The statistics count hidden rows, and would show in the plan.
+        if matches!(request.mode, Mode::Export) && planned.rules.hides_rows() {
+            return Err(Code::Unsupported
+                .error("a query from which a policy or a view hides rows cannot be exported as a plan"));
+        }
         if !planned.rules.is_empty() {
             check_under_policies(request, planned, read, &newest)?;
         }
@@ -231,7 +236,6 @@ fn check_under_policies(
     }
     match request.mode {
         Mode::Run => Ok(()),
-        Mode::Export => Err(Code::Unsupported.error("a query under row-level security cannot be exported as a plan")),
         _ if request.caller.as_ref().is_none_or(|caller| caller.is_admins_session) => Ok(()),
         _ => Err(Code::Forbidden.error(
             "permission denied to EXPLAIN a query under row-level security, since estimates and counts tell of hidden \
