@@ -25,5 +25,5 @@ on the nulled side of a join; `any_value` of a broadcast; and a join on the text
 
 **Test.** `tests/plans/test_placement.py`: plans that must be refused, plans that must run, and random plans against DuckDB.
 
-**Cost.** Some plans that are right are refused, such as a partial `string_agg`, groups by the key of a `FULL JOIN ... USING`, `WITH TIES` in two steps, or lists of distinct values that are merged by hand.
+**Cost.** Some plans that are right are refused, such as a partial `string_agg`, groups by the key of a `FULL JOIN ... USING`, `WITH TIES` in two steps, `max` of a partial `max` of a `CHAR` unless it is cast to text, or lists of distinct values that are merged by hand.
 An exported `count(DISTINCT)` was such a plan, and now sends its rows to one place for each group.

@@ -21,3 +21,6 @@ there is a `top` at all change just where a condition passes the greatest hidden
 
 **Cost.** The reader of a view that hides rows sees no fragments or strategies. A large table that such a role makes is copied once
 more, to get its buckets, and a small one takes two more stages.
+
+**A way round, found by an independent reading of the fix.** `EXPLAIN (FORMAT plan)` was refused under policies, but not under a view that hides rows. The join of the exported plan
+flipped at a constant, which gave 731,460 for a hidden 731,337. It is now refused wherever rows are hidden (`test_no_plan_that_the_statistics_chose_is_exported`). That role could not have submitted the plan anyway.

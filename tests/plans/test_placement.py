@@ -91,7 +91,7 @@ ACCEPTED = [
     ),
     two(
         "SELECT max(reason::char(5)) AS r, sum(shipment_id::real) AS x, sum(shipment_id) AS n FROM claims",
-        "SELECT max(r)::text, sum(x), sum(n::float8) FROM fragment.part",
+        "SELECT max(r::text), sum(x), sum(n::float8) FROM fragment.part",
     ),
     part(COUNT_OF + "shipments s LEFT JOIN charges c ON s.customer_id IS NOT DISTINCT FROM c.customer_id AND s.shipment_id = c.shipment_id"),
     part("SELECT count(DISTINCT customer_id) AS n FROM shipments"),
