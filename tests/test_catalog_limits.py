@@ -2,7 +2,7 @@
 
 import pytest
 
-from cluster import Cluster, ask, comes_true, memory_limit, settings
+from cluster import Cluster, ask, comes_true, memory_limit, settings, wait_until
 
 TOO_LARGE = "54001"
 
@@ -102,6 +102,26 @@ def test_comments_on_schemas_take_room(start_cluster):
         schemas = (f"CREATE SCHEMA s{n}; COMMENT ON SCHEMA s{n} IS '{'x' * 16_000}'" for n in range(100))
         outcome = ask(eve, "; ".join(schemas))
     assert outcome == TOO_LARGE
+
+
+def test_automatic_snapshots_give_way_to_a_role_that_refills_its_tables(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(coordinator="snapshot-every=1s"))
+    cluster.sql("CREATE USER eve PASSWORD 'p'; CREATE SCHEMA AUTHORIZATION eve")
+    columns, tables = ", ".join(f"c{n} INT" for n in range(1600)), [f"eve.t{n}" for n in range(10)]
+
+    def snapshots():
+        return cluster.sql("SELECT count(*) FROM system.snapshots")
+
+    with cluster.connect(user="eve", password="p") as eve:
+        for table in tables:
+            eve.execute(f"CREATE TABLE {table} ({columns}) WITH (buckets = 1)")
+        # Each run leaves a sixth of the role's room to a snapshot.
+        for run in range(9):
+            eve.execute("; ".join(f"TRUNCATE {table}; INSERT INTO {table} (c0) VALUES ({run})" for table in tables))
+            before = snapshots()
+            wait_until(lambda before=before: snapshots() > before, "another snapshot")
+    [coordinator] = cluster.coordinators
+    wait_until(lambda: "snapshots are short of room" in coordinator.log.read_text(), "snapshots to give way")
 
 
 def test_a_refused_truncate_takes_no_room(cluster):

@@ -167,8 +167,8 @@ impl Snapshot {
         }
         let is_by_role = growth.iter().any(|(role, _)| role.is_some());
         let charged = |id| is_by_role.then(|| self.charged_for_id(id)).flatten();
-        let mut taken =
-            Vec::from_iter(self.retained.iter().map(|(&id, it)| (charged(id), self.room_of(it.bulk))));
+        let own = self.retained.iter().filter(|(id, _)| self.room_given_to_snapshots(**id).is_none());
+        let mut taken = Vec::from_iter(own.map(|(&id, it)| (charged(id), self.room_of(it.bulk))));
         taken.extend(self.schemas.iter().map(|(name, schema)| {
             let owner = self.unless_admin(self.access.schema(name).owner.as_deref());
             (owner, schema_bytes(name) + schema.comment.as_ref().map_or(0, String::len))
@@ -193,6 +193,12 @@ impl Snapshot {
             require(&|other| other.is_some(), OF_ALL_ROLES_MAX, "all roles")?;
         }
         require(&|_| true, OF_ALL_MAX, "a cluster")
+    }
+
+    /// The room of a table that only automatic snapshots keep. It is theirs, since they give way and its owner cannot.
+    pub fn room_given_to_snapshots(&self, id: TableId) -> Option<usize> {
+        let is_named = || self.images_of(id).iter().any(|image| image.has_rows() && self.is_named(image));
+        (self.is_only_saved(id) && !is_named()).then(|| self.room_of(self.retained[&id].bulk))
     }
 
     /// Its owner, or before it has one its creator. None stands for the admins.

@@ -173,7 +173,14 @@ fn is_named(snapshot: &Snapshot, taken: &Taken) -> bool {
 }
 
 fn room_in_catalog(snapshot: &Snapshot) -> Room {
-    let taken = |it: &Image| Taken { table: it.state.table.id, numbers: it.numbers.clone(), bytes: it.bytes };
+    let taken = |it: &Image| {
+        let table = it.state.table.id;
+        // The table goes with the last of its images.
+        let is_last =
+            snapshot.images_of(table).iter().rfind(|it| it.has_rows()).map(Image::name) == Some(it.name());
+        let table_bytes = is_last.then(|| snapshot.room_given_to_snapshots(table)).flatten().unwrap_or(0);
+        Taken { table, numbers: it.numbers.clone(), bytes: it.bytes + table_bytes as u64 }
+    };
     let whole = snapshot.images().filter(|image| !image.is_erased());
     Room { taken: whole.map(taken).collect(), allowed_bytes: CATALOG_BYTES_MAX }
 }
@@ -189,18 +196,20 @@ fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room, spared: &[u64]) -> Vec<&'
     for taken in room.taken.iter().filter(|taken| !is_named(snapshot, taken) && !is_spared(taken)) {
         tables.entry(taken.table).or_default().0.push(taken);
     }
-    let mut candidates = Vec::new();
+    // By name, since a table has had another id before each TRUNCATE.
+    let (mut candidates, mut bytes_by_name) = (Vec::new(), BTreeMap::<&str, u64>::new());
     for (&id, own) in &mut tables {
         own.1 = snapshot
             .images_of(id)
             .iter()
             .filter(|image| own.0.iter().any(|taken| keeps(image, taken)))
             .collect();
-        let own_bytes = bytes(own);
-        candidates.extend(own.1.iter().map(|&image| (own_bytes, image)));
+        let Some(name) = own.1.last().map(|&image| image.state.table.name.as_str()) else { continue };
+        *bytes_by_name.entry(name).or_default() += bytes(own);
+        candidates.extend(own.1.iter().map(|&image| (name, image)));
     }
     let mut total_bytes: u64 = tables.values().map(bytes).sum();
-    candidates.sort_by_key(|&(bytes, _)| Reverse(bytes));
+    candidates.sort_by_key(|(name, _)| Reverse(bytes_by_name[name]));
     let mut chosen = Vec::new();
     for (_, image) in candidates {
         if total_bytes <= room.allowed_bytes {
