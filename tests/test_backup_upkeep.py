@@ -163,3 +163,11 @@ def test_a_backup_does_without_the_files_that_a_paused_prune_will_delete(db, tmp
     for path in doomed:
         path.unlink()
     assert restores(db, tmp_path)
+
+
+def test_a_prune_removes_what_a_killed_worker_left_half_written(db, tmp_path):
+    db.execute(f"BACKUP TABLE a TO '{tmp_path}'")
+    whole, file = data_files(tmp_path), largest(tmp_path)
+    file.with_name(f"{file.name}#1").write_bytes(file.read_bytes()[:1000])
+    db.execute(f"PRUNE BACKUPS FROM '{tmp_path}' KEEP 1")
+    assert data_files(tmp_path) == whole and restores(db, tmp_path)

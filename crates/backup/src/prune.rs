@@ -1,14 +1,17 @@
 //! Removes old backups, and the files that no other has.
 //!
 //! ```text
-//! list the backups ─► abandon those that were interrupted ─► check those that stay ─► remove the others
+//! list the backups ─► abandon those that were interrupted ─► check those that stay ─► abandon the others
+//!   ─► has another prune abandoned those that stay? ── no ─► remove the others
 //!   ─► for each folder: note its garbage as doomed ─► has a backup begun? ── no ─► delete it ─► take the note away
 //! ```
 //!
 //! Invariant: a backup that began after the listing either is seen before a file is deleted, or sees that file's
 //! [note](crate::notes) and does without it. So a prune takes no lock, and may be paused or killed at any point.
+//! And of two prunes that each remove what the other keeps, at least one sees that, and gives up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use berth_protocol::backups::Location;
 use berth_types::{Code, Result};
@@ -45,6 +48,7 @@ type Needed = BTreeMap<String, BTreeSet<String>>;
 struct Garbage {
     folder: String,
     names: Vec<String>,
+    half_written: Vec<PathBuf>,
     bytes: u64,
     is_all: bool,
 }
@@ -63,6 +67,7 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         (Vec::new(), Ok(vec![Needed::new(); prefixes.len()]), BTreeMap::new());
     // Of each cluster and choice of tables: the oldest that stays, and the listings of those that go.
     let (mut successors, mut replaced) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut relied_on = BTreeMap::<_, Vec<_>>::new();
     let most = match pruning {
         Pruning::Keep(most) => most.get(),
         Pruning::Backup(_) => usize::MAX,
@@ -87,10 +92,13 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
                             "backup {backup} stays too, since it has a later time than one with a later version"
                         ));
                     }
-                    if !under_way::is_abandoned(repository, backup).await? {
+                    let is_abandoned = under_way::is_abandoned(repository, backup).await?;
+                    if !is_abandoned {
                         staying.insert(backup);
+                        relied_on.entry(kind.clone()).or_default().push((backup, repository));
                     }
-                    pruned.kept += 1;
+                    // Another prune may be removing it, for the sake of the very one that is named here.
+                    pruned.kept += u64::from(!is_abandoned || matches!(pruning, Pruning::Keep(_)));
                     for (folder, listing) in manifest.listings() {
                         needed.iter_mut().for_each(|all| {
                             _ = all[*at].entry(folder.clone()).or_default().insert(listing.clone())
@@ -131,6 +139,12 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         },
         found => found?,
     };
+    for (backup, repository) in &going {
+        under_way::mark_abandoned(repository, backup).await?;
+    }
+    for staying in relied_on.values() {
+        check_any_stays(staying).await?;
+    }
     for (backup, repository) in going.into_iter().rev() {
         under_way::remove(repository, backup).await?;
         tracing::info!(backup, from = location.address, "removed a backup");
@@ -142,6 +156,16 @@ pub async fn prune(location: &Location, pruning: &Pruning) -> Result<Pruned> {
         delete_garbage(prefixes[at], garbage, &known).await?;
     }
     Ok(pruned)
+}
+
+async fn check_any_stays(backups: &[(&String, &Repository)]) -> Result<()> {
+    for (backup, repository) in backups {
+        if !under_way::is_abandoned(repository, backup).await? {
+            return Ok(());
+        }
+    }
+    Err(Code::Busy
+        .error("nothing was pruned, since another prune removes the backups that would stay: prune again"))
 }
 
 async fn delete_garbage(repository: &Repository, garbage: &[Garbage], known: &[String]) -> Result<()> {
@@ -164,7 +188,8 @@ async fn find_garbage(repository: &Repository, mut needed: Needed) -> Result<Vec
     }
     let found = stream::iter(needed).map(|(folder, listings)| Garbage::find(repository, folder, listings));
     let found = found.buffer_unordered(FOLDERS_AT_ONCE);
-    found.try_filter(|garbage| std::future::ready(!garbage.names.is_empty())).try_collect().await
+    let has_any = |garbage: &Garbage| !garbage.names.is_empty() || !garbage.half_written.is_empty();
+    found.try_filter(|garbage| std::future::ready(has_any(garbage))).try_collect().await
 }
 
 impl Garbage {
@@ -175,7 +200,14 @@ impl Garbage {
         }
         files.retain(|name, _| is_hashed_name(name) && !needed.contains(name));
         let bytes = files.values().map(|stat| stat.bytes).sum();
-        Ok(Garbage { folder, bytes, names: files.into_keys().collect(), is_all: needed.is_empty() })
+        let half_written = repository.half_written(&folder).await;
+        Ok(Garbage {
+            folder,
+            bytes,
+            half_written,
+            names: files.into_keys().collect(),
+            is_all: needed.is_empty(),
+        })
     }
 
     /// `known` are the backups that it was found for. `once` is the same location, without retries.
@@ -190,6 +222,7 @@ impl Garbage {
         repository.put(&note, json(&self.names)).await?;
         let new = repository.folders("backups").await?.into_iter().find(|backup| !known.contains(backup));
         if new.is_none() {
+            Repository::sweep(self.half_written.clone()).await;
             let paths = self.names.iter().map(|name| format!("{}/{name}", self.folder));
             let paths = Vec::from_iter(paths.chain(self.is_all.then(|| verified_path(&self.folder))));
             if once.delete(paths.clone()).await.is_err() {

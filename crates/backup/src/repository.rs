@@ -154,22 +154,25 @@ impl Repository {
         Ok(all.filter_map(|(path, stat)| Some((path.filename()?.to_owned(), stat))).collect())
     }
 
-    /// Takes away what a crash has left half written directly in `folder`, so that the folder can go.
-    /// The `spared` file may be being written.
-    pub async fn sweep(&self, folder: &str, spared: &'static str) {
-        if self.is_folder() {
-            let path = std::path::PathBuf::from(format!("{}/{folder}", self.address));
-            let sweep = move || {
-                let is_partial = |file: &std::path::PathBuf| {
-                    file.file_name().is_some_and(|it| {
-                        it.to_string_lossy().contains('#') && !it.to_string_lossy().starts_with(spared)
-                    })
-                };
-                let files = local::walk(&path, 1).flatten().map(|(file, _)| file);
-                files.filter(is_partial).for_each(|file| _ = std::fs::remove_file(file));
-            };
-            _ = mounts::spawn_blocking(sweep).await;
+    /// The files directly in `folder` that are being written, or that a crash has left so. S3 shows none.
+    pub async fn half_written(&self, folder: &str) -> Vec<std::path::PathBuf> {
+        if !self.is_folder() {
+            return Vec::new();
         }
+        let path = std::path::PathBuf::from(format!("{}/{folder}", self.address));
+        let list = move || {
+            let files = local::walk(&path, 1).flatten().map(|(file, _)| file);
+            let is_numbered =
+                |name: &str| name.rsplit_once('#').is_some_and(|(_, it)| it.parse::<u64>().is_ok());
+            files.filter(|file| file.to_str().is_some_and(is_numbered)).collect()
+        };
+        mounts::spawn_blocking(list).await.unwrap_or_default()
+    }
+
+    /// Takes [half-written](Repository::half_written) files away.
+    pub async fn sweep(files: Vec<std::path::PathBuf>) {
+        _ = mounts::spawn_blocking(|| files.into_iter().for_each(|file| _ = std::fs::remove_file(file)))
+            .await;
     }
 
     pub async fn has(&self, path: &str) -> Result<bool> {

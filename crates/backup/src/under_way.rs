@@ -88,16 +88,24 @@ pub(crate) async fn abandon(repository: &Repository, backup: &str, is_named: boo
             Some(_) => sleep(SIGN_EVERY).await,
         }
     }
-    repository.put(&format!("{folder}/abandoned"), Vec::new()).await?;
+    mark_abandoned(repository, backup).await?;
     if repository.has(&format!("{folder}/finished")).await? { Err(under_way()) } else { Ok(()) }
 }
 
-/// Of one that is finished or abandoned. If this is interrupted, the next prune ends it.
+/// One that is finished can still be restored, but no prune counts on it.
+pub(crate) async fn mark_abandoned(repository: &Repository, backup: &str) -> Result<()> {
+    repository.put(&format!("backups/{backup}/abandoned"), Vec::new()).await
+}
+
+/// Of one that is abandoned. If this is interrupted, the next prune ends it.
 pub(crate) async fn remove(repository: &Repository, backup: &str) -> Result<()> {
     let path_of = |name: &str| format!("backups/{backup}/{name}");
-    repository.put(&path_of("abandoned"), Vec::new()).await?;
     repository.delete([path_of("finished")]).await?;
     repository.delete(["manifest.json", "begun", "alive"].map(path_of)).await?;
-    repository.sweep(&format!("backups/{backup}"), "abandoned").await;
+    let mut half_written = repository.half_written(&format!("backups/{backup}")).await;
+    // Another prune may be writing that one.
+    half_written
+        .retain(|file| !file.file_name().is_some_and(|it| it.to_string_lossy().starts_with("abandoned")));
+    Repository::sweep(half_written).await;
     repository.delete([path_of("abandoned")]).await
 }
