@@ -91,3 +91,15 @@ def test_an_export_to_one_file_takes_a_checksum(cluster, db):
 def test_an_object_is_read_whatever_headers_it_was_stored_with(cluster, db):
     cluster.store.put(f"{BUCKET}/named/a.csv", "n\n5\n", 'Content-Disposition: attachment; filename="Malmö.csv"')
     assert ask(db, f"SELECT n FROM read_csv('{cluster.store.url('named')}')") == [(5,)]
+
+
+def test_a_pruned_backup_is_gone_from_a_bucket_with_versions(cluster, db):
+    cluster.store.put("versioned", "")
+    cluster.store.put(
+        "versioned?versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    )
+    address = "s3://versioned/backups"
+    for _ in range(3):
+        db.execute(f"BACKUP TO '{address}'")
+    db.execute(f"PRUNE BACKUPS FROM '{address}' KEEP 1")
+    assert [state for _, state, *_ in ask(db, f"SHOW BACKUPS FROM '{address}'")] == ["finished"]

@@ -24,7 +24,7 @@ pub(crate) async fn by_version(repository: &Repository) -> Result<Vec<String>> {
 pub(crate) async fn copies_by_version(repository: &Repository) -> Result<Vec<(String, usize)>> {
     let mut copies = Vec::new();
     for (number, prefix) in repository.prefixes().enumerate() {
-        copies.extend(prefix.folders("backups").await?.into_iter().map(|name| (name, number)));
+        copies.extend(prefix.backups().await?.into_iter().map(|name| (name, number)));
     }
     copies.sort_by_cached_key(|(name, _)| (Rank::of(name), name.clone()));
     Ok(copies)

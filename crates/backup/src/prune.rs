@@ -220,7 +220,7 @@ impl Garbage {
     ) -> Result<()> {
         let note = doomed_path(&self.folder, prune);
         repository.put(&note, json(&self.names)).await?;
-        let new = repository.folders("backups").await?.into_iter().find(|backup| !known.contains(backup));
+        let new = repository.backups().await?.into_iter().find(|backup| !known.contains(backup));
         if new.is_none() {
             Repository::sweep(self.half_written.clone()).await;
             let paths = self.names.iter().map(|name| format!("{}/{name}", self.folder));

@@ -1,6 +1,6 @@
 //! A location, opened: its files by their paths, with errors that name them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::sync::Arc;
@@ -131,6 +131,21 @@ impl Repository {
         let mut names = Vec::from_iter(entries.filter_map(|(name, stat)| stat.is_none().then_some(name)));
         names.sort();
         Ok(names)
+    }
+
+    /// Their names, ascending. In a bucket with versions, some stores go on listing a folder whose files are all deleted.
+    pub async fn backups(&self) -> Result<Vec<String>> {
+        if self.is_folder() {
+            return self.folders("backups").await;
+        }
+        let folder = self.key("backups")?;
+        let files = whole_reply(|| self.store.list(Some(&folder)).try_collect::<Vec<_>>()).await;
+        let files = files.map_err(|error| self.failure("backups", error))?;
+        let name = |file: &Key| match &Vec::from_iter(file.parts())[..] {
+            [_, name, _, ..] if !keys::is_stand_in(file) => Some(name.as_ref().to_owned()),
+            _ => None,
+        };
+        Ok(BTreeSet::from_iter(files.iter().filter_map(|file| name(&file.location))).into_iter().collect())
     }
 
     async fn entries(&self, folder: &str) -> Result<Vec<Entry>> {

@@ -66,7 +66,7 @@ pub(crate) async fn abandon(repository: &Repository, backup: &str, is_named: boo
         let mut files = repository.files(&folder).await?;
         let Some(last_ns) = files.values().map(|stat| stat.modified_ns).max() else {
             // In a file system, a backup's folder appears before its first file.
-            let is_there = repository.folders("backups").await?.iter().any(|name| name == backup);
+            let is_there = repository.backups().await?.iter().any(|name| name == backup);
             if !is_there || began.elapsed() > SILENCE_MAX {
                 break;
             }
