@@ -23,6 +23,7 @@ from keepers import (
     start,
     way_on,
 )
+from known_bugs import expect, known_bug
 
 COUNT = "SELECT count(*) FROM t"
 
@@ -241,6 +242,20 @@ def test_an_old_keeper_and_a_laggard_are_no_majority(start_cluster, tmp_path):
     assert serves_nothing(cluster, 20)
     knowing.start(wait=False)
     assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+@known_bug("an empty worker in a dead keeper's place gives up a commit, if another keeper's disk has gone back")
+def test_an_empty_worker_beside_an_old_keeper_loses_no_commit_in_silence(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, coordinators=2)
+    (dead, forgetful, lagging), control = cluster.workers, cluster.catalogs + cluster.coordinators
+    restore = snapshot([*control, forgetful], tmp_path)
+    lagging.kill()
+    commit(cluster, "s")
+    cut_power(cluster.nodes)
+    restore()
+    dead.wipe()
+    start(cluster.nodes)
+    expect(serves_nothing(cluster, 60) or first_rows(cluster, SCHEMA) == [(1,)])
 
 
 def test_an_old_store_is_led_to_the_keepers_that_have_replaced_its_own(start_cluster, tmp_path):

@@ -9,4 +9,4 @@
 **Change.** The error and the manual's step now say what is given up, and ask whether any disk has gone back. The cluster does not wait for an answer: starting the empty worker is that answer.
 Asking for `--accept-loss-after` as well was not tried. It would begin a new era after every power cut that costs a disk.
 
-**Test.** None new: only words changed.
+**Test.** `test_an_empty_worker_beside_an_old_keeper_loses_no_commit_in_silence` in `tests/test_keepers.py`, which is expected to fail.
