@@ -25,7 +25,10 @@ def test_a_restore_during_an_upgrade_and_one_after_it(half_upgraded, tmp_path_fa
     assert (t.load(2), t.rows()) == ("42710", [1])
     t.restore("snapshot", "a")
     assert on_both(2) == [("42710", [1]), (None, [1, 2])]
-    assert on_both(2) in [[(outcome, [1, 2]), (None, [1, 2])] for outcome in (None, "42710")]
+    assert on_both(2) == [(None, [1, 2])] * 2
+    # This build must also see a write that 0.2.1 has made since the restore.
+    t.restore("snapshot", "a"), old.execute("INSERT INTO t VALUES (2)")
+    assert on_both(2) == [("42710", [1, 2])] * 2
     t.restore("snapshot", "a")
 
     old.close()
