@@ -25,6 +25,10 @@ The restore's gaps stay unknown to 0.2.1, which would otherwise trust them witho
 **The digest** has a loose part, for other roles, and since feature version 9 an exact one of 16 bits, for a role's own loads. So loads that differ only in where their values are pass for the same once in 65,536 times.
 The order of rows counts in neither, since workers read files side by side. The same upserts in another order are therefore a repeat.
 
+**An outside trial of this rule** found five holes within minutes, all mended. The worst was new: one restore of a table vouched for a later one of its list, so `RESUME` doubled files that 0.3.0 refused.
+A part that a restored list has not taken now always counts, until a later run or the owner has seen to it. The others: the exact digest called a repeat another load after a change of columns, a later snapshot passed for holding a load that its table never took,
+a staged load from 0.2.1 got `40001` for ever, and a pipeline's first `COPY` of files was left out of the digest. The model had found none of them.
+
 **The model** (`tests/repeats.py`) runs on real clusters, since half of these bugs lay in the writer and the frontend. It knows only rows, and which of them SQL alone has taken.
 On 0.3.0, 29 of its first 36 histories fail, most on another load that passes for a repeat, and others on `RESUME`'s lists, a load that was renamed into place, and a layout.
 With the steps for those left out, 10 of 60 fail, by a refill that loses a feed's delete or doubles a load.

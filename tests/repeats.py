@@ -18,7 +18,7 @@ STEPS = {
     **{"insert": 1, "delete": 1, "truncate": 1, "keep": 1, "refill": 2, "overwrite": 1, "swap": 1, "rename": 1},
 }
 OF_LABELS = {"other_rows": 1, "other_role": 1, "other_table": 1, "race": 2, "load_beside": 1}
-OF_RESUME = {"move_folder": 1, "resume_elsewhere": 1, "mend": 3}
+OF_RESUME = {"move_folder": 1, "resume_elsewhere": 1, "mend": 3, "restore_list": 1}
 
 
 class Broken(AssertionError):
@@ -285,6 +285,12 @@ class History:
         if not self.was_replaced and not self.others:
             self.resume("there", f"list{self.now}"), self.held("there")
         self.run("DROP TABLE there")
+
+    def restore_list(self):
+        source, *_ = self.rng.choice(self.saved)
+        if source[0] == "S" and self.place.name == "in":
+            self.run(f"RESTORE TABLE done FROM {source}")
+            self.was_restored = self.is_list_edited = True
 
     def mend(self):
         """Has the list tell the truth, as the errors ask."""

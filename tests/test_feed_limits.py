@@ -252,6 +252,13 @@ def test_a_widened_timestamp_hides_no_other_roles_repeat(db, sends):
     assert sends("workers", "k,x", "1,2020-01-01 01:00:00.6") == "42710"
 
 
+def test_nor_does_text_that_has_lost_its_length(db, sends):
+    db.execute("CREATE TABLE t (k INT, x CHAR(3))")
+    assert sends("client", "x", "a  ") is None
+    db.execute("ALTER TABLE t ALTER x TYPE TEXT")
+    assert sends("client", "x", "a  ") == "42710"
+
+
 @known_bug("the digest does not say which column has which value")
 def test_the_same_values_in_other_columns_are_no_repeat(db, sends):
     db.execute("CREATE TABLE t (k INT, x INT)")

@@ -125,6 +125,29 @@ def test_a_list_has_a_file_under_one_name_whatever_link_led_to_its_folder(db, tm
 
 def test_another_table_that_is_restored_in_its_place_lacks_even_older_loads(db, tmp_path):
     t = Loads(db, tmp_path, "label")
-    db.execute("CREATE TABLE u (n INT)"), t.load(1), t.save("snapshot", "a")
+    db.execute("ALTER TABLE t RENAME TO u; CREATE TABLE t (n INT)"), t.load(1), t.save("snapshot", "a")
     db.execute(f"DROP TABLE t; RESTORE TABLE u AS t FROM SNAPSHOT {t.schema}_a")
     assert (t.load(1), t.load(2), t.load(2), t.rows()) == ("42710", None, None, [2])
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["load", "RESTORE TABLE t AS old {}", "RESTORE TABLE done {}"],
+        ["load", "RESTORE TABLE t {}", "load", "RESTORE TABLE done {}"],
+        ["RESTORE TABLE done AS old {}", "load", "DROP TABLE done; ALTER TABLE old RENAME TO done"],
+    ],
+)
+def test_no_earlier_restore_vouches_for_a_list_that_has_lost_a_part(db, tmp_path, steps):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a")
+    [t.load(2) if step == "load" else db.execute(step.format(f"FROM SNAPSHOT {t.schema}_a")) for step in steps]
+    assert (t.load(2), t.rows()) == ("42710", [1, 2])
+
+
+def test_a_later_snapshot_lacks_a_load_that_was_not_yet_in_place(db, tmp_path):
+    t = Loads(db, tmp_path, "label")
+    db.execute("CREATE TABLE fresh (n INT)"), t.load(1, "fresh"), t.save("snapshot", "a")
+    db.execute("DROP TABLE t; ALTER TABLE fresh RENAME TO t")
+    db.execute(f"DROP TABLE t; {aside(t, 'snapshot', 'a', 't')}; CREATE TABLE fresh (n INT)")
+    assert t.load(1, "fresh") == "42710"

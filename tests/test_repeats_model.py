@@ -59,7 +59,8 @@ class Model:
     def is_promised(self, number):
         known = self.tables["t"]
         is_lacked = known.source is not None and self.loaded_at[number] > known.source and number not in known.took
-        return not self.follows_a_source(number) or number in known.holds or is_lacked
+        is_left_out = known.is_restored and number not in known.took
+        return not (self.follows_a_source(number) or is_left_out) or number in known.holds or is_lacked
 
     def load(self):
         number = len(self.loaded_at) + 1

@@ -1,5 +1,6 @@
 """A label makes a repeat only of the same load: the same rows, for the same tables."""
 
+import contextlib
 import subprocess
 
 import pytest
@@ -95,3 +96,33 @@ def test_a_roles_own_loads_are_told_apart_by_where_each_value_is(db, tmp_path, f
 
     db.execute("CREATE TABLE t (x FLOAT8, y FLOAT8); CREATE TABLE u (x FLOAT8, y FLOAT8)")
     assert [job(first), job(first), job(other)] == [None, None, "42710"]
+
+
+@pytest.mark.parametrize(
+    ("columns", "value", "change", "is_skipped"),
+    [
+        ("id INT, k REAL", "0.1", "ALTER TABLE t ALTER k TYPE FLOAT8", True),
+        ("x INT, k INT", "1", "CREATE TABLE n AS SELECT k FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t", True),
+        ("k TIMESTAMP(0)", "2027-01-01 01:01:01.4", "ALTER TABLE t ALTER k TYPE TIMESTAMP", False),
+    ],
+)
+def test_a_change_of_columns_makes_no_other_load_of_a_repeat(db, tmp_path, columns, value, change, is_skipped):
+    (tmp_path / "day.csv").write_text(f"k\n{value}\n")
+    load = f"COPY t (k) FROM '{tmp_path}/day.csv' (FORMAT csv, HEADER, LABEL '{tmp_path}')"
+    db.execute(f"CREATE TABLE t ({columns})"), db.execute(load), db.execute(change)
+    with contextlib.nullcontext() if is_skipped else pytest.raises(Exception, match="check the table"):
+        db.execute(load)
+    assert len(ask(db, "TABLE t")) == 1
+
+
+def test_a_copy_that_precedes_the_label_in_a_pipeline_counts(db, tmp_path):
+    def job(n):
+        (tmp_path / "first.csv").write_text(f"n\n{n}\n")
+        with db.pipeline():
+            db.execute(f"COPY t FROM '{tmp_path}/first.csv' (FORMAT csv, HEADER)")
+            db.execute(f"COPY t FROM '{tmp_path}/last.csv' (FORMAT csv, HEADER, LABEL '{tmp_path}')")
+
+    db.execute("CREATE TABLE t (n INT)"), (tmp_path / "last.csv").write_text("n\n0\n")
+    job(1), job(1)
+    with pytest.raises(Exception, match="other rows"):
+        job(2)

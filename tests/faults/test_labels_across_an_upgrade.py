@@ -161,3 +161,17 @@ def test_a_label_is_not_used_again_for_other_rows_before_the_upgrade_ends(cluste
         db.execute("CREATE TABLE t (k INT)")
         assert load(db, "day", [1]) is None
         expect(load(db, "day", [2]) == "42710")
+
+
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_a_staged_load_of_the_release_is_refused_for_good_after_a_restore(cluster, tmp_path):
+    def job():
+        return t.job("CREATE TEMP TABLE stage (n INT)", 1, "INSERT INTO t TABLE stage; DROP TABLE stage", "stage")
+
+    with cluster.connect() as db:
+        t = Loads(db, tmp_path, "label")
+        t.save("snapshot", "a"), job()
+    roll(cluster, BERTH), finish(cluster)
+    with cluster.connect() as t.db:
+        t.restore("snapshot", "a")
+        assert job() == "42710"

@@ -82,6 +82,8 @@ pub struct Outline {
     pub(crate) targets: u64,
     /// Of how the loaded tables round values, which the digest of rows depends on.
     pub(crate) rounding: u64,
+    /// Of their columns' places and types, which the exact bits of that digest depend on.
+    pub(crate) columns: u64,
 }
 
 /// What some writes may have done to a table's rows.

@@ -137,15 +137,16 @@ impl Snapshot {
         let parts = with_words(parts, &unlisted);
         let listed =
             Vec::from_iter(parts.iter().filter_map(|part| Some((part, unlisted.remove(&part.name())?))));
-        if has_timeless_row && self.is_edited_after(list.id, last)
-            || listed.iter().any(|(_, (commit, _))| self.follows(*commit, last))
-            || of_table.as_ref().and_then(|it| self.allowed_at(table, it.at)).is_some_and(|at| at > last)
-            || self
-                .joint_restore(table, list)
-                .is_some_and(|it| it.at == last || !self.is_edited_after(list.id, it.at))
-        {
+        if has_timeless_row && self.is_edited_after(list.id, last) {
             return false;
         }
+        let runs = listed
+            .iter()
+            .map(|(_, (commit, _))| self.moment_of(*commit))
+            .filter(|it| it.cluster == self.cluster);
+        let allowed_at = of_table.as_ref().and_then(|it| self.allowed_at(table, it.at));
+        let checked_at = runs.map(|it| it.version).chain(allowed_at).max().filter(|at| *at > last);
+        let is_joint = self.joint_restore(table, list).is_some();
         let words = listed
             .iter()
             .filter(|(part, (_, holding))| part.place == PLACE_OF_WORDS && *holding == Holding::Whole);
@@ -157,10 +158,16 @@ impl Snapshot {
             // A table may have several lists. But one that is new to it may stand for any.
             let is_of_another_list = matches!(part, Try::Recorded(entry)
                 if !parts.is_empty() && !entry.kind().written.iter().any(|(name, _)| names.contains(name)));
+            // A restore has taken it from the list, or brought it back to the table.
+            let is_lost = !matches!(
+                self.holding(of_list.as_ref(), Some(list), part),
+                Holding::Whole | Holding::Changed
+            );
+            let is_back = of_table.is_some() && !is_joint && !self.follows(part, last);
             holding != Holding::Lacked
                 && !is_of_another_list
-                && !self.follows(part, last)
-                && (of_table.is_some() || of_list.as_ref().is_some_and(|it| it.concern(at)))
+                && (is_lost && of_list.is_some() || is_back)
+                && checked_at.is_none_or(|it| self.follows(part, it))
                 && !holdings.has_only_parts_after(at)
                 && !words.iter().any(|word| word.cluster == at.cluster && word.version > at.version)
         })

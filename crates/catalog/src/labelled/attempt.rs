@@ -25,6 +25,7 @@ pub struct Attempt {
     pub digests: [u64; 2],
     pub writes_rows: bool,
     rounding: u64,
+    columns: u64,
 }
 
 impl Attempt {
@@ -33,10 +34,13 @@ impl Attempt {
         // Each session has its temporary tables in another schema.
         let name = |it: &Arc<Table>| if it.is_temporary() { it.local_name() } else { &it.name }.to_owned();
         label.3 = Some(digest_of_tables(&Vec::from_iter(loaded.iter().map(name))));
-        let columns = loaded.iter().flat_map(|table| table.visible_columns());
+        let columns = Vec::from_iter(loaded.iter().flat_map(|table| table.visible_columns())).into_iter();
         let rounding =
-            digest_of_tables(&Vec::from_iter(columns.filter_map(|(_, column)| rounding_of(column))));
+            digest_of_tables(&Vec::from_iter(columns.clone().filter_map(|(_, column)| rounding_of(column))));
+        let form = |(at, it): (usize, &Column)| format!("{at} {} {:?} {:?}", it.name, it.kind, it.modifier);
+        let columns = digest_of_tables(&Vec::from_iter(columns.map(form)));
         Attempt {
+            columns,
             label,
             tables: Vec::new(),
             targets: Vec::new(),
@@ -59,11 +63,7 @@ impl Attempt {
 
     /// Fails if its label is another load's, or if neither to store it nor to skip it is known to be right.
     pub fn verdict(&self, now: &Snapshot) -> Result<Verdict> {
-        if let Some(other) = now.tries(self.label).find_map(|first| self.difference_from(first)) {
-            return Err(Code::DuplicateObject.error(format!(
-                "a load of other {other} has been committed with this label, so this one is not: give it a label of its own"
-            )));
-        }
+        now.tries(self.label).try_for_each(|first| self.check_repeats(first))?;
         let tables = Vec::from_iter(self.tables.iter().map(|own| now.namesake_of(own)));
         let verdict = now.judge(self.label, &tables)?;
         if verdict != Verdict::Done {
@@ -74,7 +74,7 @@ impl Attempt {
     }
 
     fn outline(&self) -> Outline {
-        Outline { targets: digest_of_tables(&self.targets), rounding: self.rounding }
+        Outline { targets: digest_of_tables(&self.targets), rounding: self.rounding, columns: self.columns }
     }
 
     /// As a record with this outline has it, in 48 bits. With one, the exact bits take the place of the last loose ones.
@@ -88,12 +88,17 @@ impl Attempt {
         first.rows() ^ self.digest(first.kind().outline)
     }
 
-    /// As far as its record tells.
-    fn difference_from(&self, first: Try) -> Option<&'static str> {
+    /// Fails unless it is the same load, as far as the record of the `first` tells.
+    fn check_repeats(&self, first: Try) -> Result<()> {
+        let of_other = |what: &str| {
+            Err(Code::DuplicateObject.error(format!(
+                "a load of other {what} has been committed with this label, so this one is not: give it a label of its own"
+            )))
+        };
         if first.loaded().is_some_and(|loaded| Some(loaded) != self.label.3) {
-            return Some("tables");
+            return of_other("tables");
         }
-        let Try::Recorded(first) = first else { return None };
+        let Try::Recorded(first) = first else { return Ok(()) };
         let written = BTreeSet::from_iter(first.kind().written.iter().map(|(name, _)| *name));
         let targets = BTreeSet::from_iter(self.targets.iter().map(digest_of));
         // A statement that found no rows wrote no table.
@@ -102,9 +107,14 @@ impl Attempt {
             None => written.is_subset(&targets),
         };
         if !has_same_targets && !targets.is_subset(&written) {
-            return Some("tables");
+            return of_other("tables");
         }
-        (self.rows_apart_from(first) != 0).then_some("rows")
+        match (self.rows_apart_from(first), first.kind().outline.map(|it| it.columns == self.columns)) {
+            (0, _) => Ok(()),
+            (_, Some(true)) => of_other("rows"),
+            (apart, Some(false)) if apart & LOOSE == 0 => Ok(()),
+            _ => Err(Label::refusal("with other rows, or before a change of its table's columns")),
+        }
     }
 
     /// Fails if another role has committed the same label and tables, unless its rows are known to be others.
@@ -136,7 +146,10 @@ impl Attempt {
 /// None if it rounds nothing that a wider column would keep. Floats count as `REAL` in any case.
 fn rounding_of(column: &Column) -> Option<String> {
     let places = match (column.modifier, column.kind) {
-        (Some(Modifier::Places(places)), _) => i64::from(places),
+        // A length cuts off spaces.
+        (Some(Modifier::Places(places) | Modifier::Char(places) | Modifier::Varchar(places)), _) => {
+            i64::from(places)
+        }
         (Some(Modifier::Digits { scale, .. }), _) => scale.into(),
         (_, ColumnType::Decimal { scale, .. }) => scale.into(),
         _ => return None,

@@ -6,7 +6,7 @@ use berth_types::{Code, Error, Result, Table, TableId, Version};
 
 use crate::Snapshot;
 use crate::labels::holdings::{Holding, Restores};
-use crate::labels::loads::{Moment, name_of};
+use crate::labels::loads::{Kind, Moment, name_of};
 use crate::labels::{Label, digest_of, earlier, loads};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,14 +74,18 @@ impl Snapshot {
 
     /// For each name that the commit wrote, whether the table that has it now holds the commit.
     fn holdings_of_written(&self, entry: loads::Entry) -> Vec<Holding> {
-        let all = entry.kind().written.iter().map(|&(name, id)| {
+        let Kind { written, later_names, .. } = entry.kind();
+        let comes_without = |it: &Table| {
+            let wrote = |id| written.iter().any(|it| it.1 == id);
+            self.labels.holdings_of(it.id).comes_without((self.cluster, it.id), entry.moment(), wrote)
+        };
+        let all = written.iter().map(|&(name, id)| {
             let table = self.table_of(name, id);
-            if table
-                .is_some_and(|it| self.labels.holdings_of(it.id).is_of_another_table(name, entry.moment()))
-            {
+            let restored = later_names.iter().filter(|name| self.labels.restores.contains_key(*name));
+            if restored.filter_map(|name| self.table_of(*name, id)).chain(table).any(comes_without) {
                 return Holding::Unknown;
             }
-            let later = entry.kind().later_names.iter().filter_map(|name| self.restores_by(*name, None));
+            let later = later_names.iter().filter_map(|name| self.restores_by(*name, None));
             let restores = later.chain(self.restores_by(name, table)).reduce(Restores::and);
             self.holding(restores.as_ref(), table, Try::Recorded(entry))
         });

@@ -50,7 +50,7 @@ impl Snapshot {
                 Edit::Replace { old, new } => {
                     let mut holdings = self.labels.holdings_of(old.id).as_of(old.id, self.moment());
                     if !Edit::copies(&commit.edits).any(|copy| copy == *new) {
-                        holdings.truncate();
+                        holdings.truncate(!self.labels.loads.is_empty());
                         holdings.note(removal, self.version, std::iter::empty());
                     }
                     Arc::make_mut(&mut self.labels).holdings.insert(*new, Arc::new(holdings));

@@ -172,10 +172,18 @@ impl Holdings {
         }
     }
 
-    /// Whether it was restored from after the commit, but from a table that never had the name which that wrote.
-    pub(crate) fn is_of_another_table(&self, name: u64, commit: Moment) -> bool {
-        let follows = |it: &Restores| !it.concern(commit);
-        !self.names.is_empty() && !self.names.contains(&name) && self.restores.as_ref().is_some_and(follows)
+    /// Whether a restore has made it since the commit, from a table that had not taken that.
+    pub(crate) fn comes_without(
+        &self,
+        own: (ClusterId, TableId),
+        commit: Moment,
+        wrote: impl Fn(TableId) -> bool,
+    ) -> bool {
+        let follows =
+            |it: &Restores| !it.concern(commit) && (commit.cluster != own.0 || commit.version < it.at);
+        !self.names.is_empty()
+            && self.restores.as_ref().is_some_and(follows)
+            && !matches!(self.of(own, commit, wrote), Holding::Whole | Holding::Changed)
     }
 
     pub(crate) fn has_had_id(&self, id: (ClusterId, TableId)) -> bool {
@@ -245,10 +253,9 @@ impl Holdings {
         !self.sources.is_empty()
     }
 
-    pub(crate) fn truncate(&mut self) {
+    pub(crate) fn truncate(&mut self, has_loads: bool) {
         self.earlier.iter_mut().for_each(|it| it.whole_since = None);
-        // They matter only once it has been restored.
-        if self.restores.is_none() {
+        if !has_loads && self.restores.is_none() {
             self.earlier.clear();
         }
     }

@@ -107,9 +107,9 @@ impl Session {
         })
     }
 
-    /// Whether another COPY of the transaction has named a label, or one in its block may yet.
+    /// Whether another COPY of the transaction has named a label, or a later one may yet.
     pub(super) fn may_have_label(&mut self) -> bool {
-        self.check_in_block("").is_ok() || self.writes().has_label()
+        self.check_in_block("").is_ok() || self.transaction.is_followed || self.writes().has_label()
     }
 
     /// Ends if the COPY that is running is cancelled by its id.

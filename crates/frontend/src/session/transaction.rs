@@ -69,6 +69,8 @@ pub struct Transaction {
     is_script: bool,
     /// A statement of the extended protocol has run in it, and no Sync has followed.
     is_pipeline: bool,
+    /// More of a pipeline follows its load of files.
+    pub is_followed: bool,
     /// Its isolation level is settled once it has.
     pub has_read: bool,
     /// Under REPEATABLE READ, what it reads and since when.
@@ -138,6 +140,10 @@ impl Session {
     /// Before each statement of a request that has several.
     pub fn note_script(&mut self) {
         self.transaction.is_script = true;
+    }
+
+    pub fn note_followed(&mut self) {
+        self.transaction.is_followed = true;
     }
 
     /// For a statement whose effect ends with its transaction.

@@ -174,10 +174,20 @@ impl Transaction {
             Verdict::Done => self.repeats = self.repeats.or(Some(now.version)),
             _ if label.is_reload() && self.repeats.is_none() => self.check_only_loads(&now)?,
             Verdict::New => {}
+            // A label from before an upgrade tells nothing of the tables behind a temporary one, so no retry would know better.
+            Verdict::Undone if self.loads_seem_done(label, &now) => {
+                return Err(Label::refusal("a table that its other statements write has been restored"));
+            }
             Verdict::Undone => self.check_not_undone(&now)?,
         }
         self.rely_on([Premise::Verdict(attempt, verdict)]);
         Ok(())
+    }
+
+    fn loads_seem_done(&self, label: Label, now: &Snapshot) -> bool {
+        let loaded =
+            self.labelled.tables.iter().filter(|it| !it.is_temporary()).map(|it| now.namesake_of(it));
+        now.judge(label, &Vec::from_iter(loaded)).is_ok_and(|it| it == Verdict::Done)
     }
 
     fn load(&self) -> Load {

@@ -244,6 +244,9 @@ impl Connection {
             }
         }
         self.note_fetch(statement);
+        if matches!(statement, Statement::LoadFiles(_)) && !self.wire.next_is_sync().await? {
+            self.session.note_followed();
+        }
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
