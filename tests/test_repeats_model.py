@@ -44,6 +44,8 @@ class Model:
         self.loaded_at, self.oldest_source = {}, None
         # When each was last stored, and for each restore its source and the last time that it concerns.
         self.stored_at, self.restores = {}, []
+        # Those that a restore took out of `t` and whose source never had them, however late that source was.
+        self.undone = set()
         # RESUME does not make up for a DELETE of what was loaded with no restored table in sight.
         self.in_peace, self.outcomes = set(), set()
 
@@ -51,7 +53,8 @@ class Model:
         return self.rng.choice(sorted(self.tables))
 
     def is_concerned(self, number):
-        return any(source < self.stored_at[number] < until for source, until in self.restores)
+        at = self.stored_at[number]
+        return number in self.undone or any(source < at < until for source, until in self.restores)
 
     def follows_a_source(self, number):
         return self.oldest_source is not None and self.loaded_at[number] > self.oldest_source
@@ -86,6 +89,7 @@ class Model:
         self.loaded_at.setdefault(number, self.now)
         stored = set(rows) - set(before)
         self.stored_at |= dict.fromkeys(stored, self.now)
+        self.undone -= stored
         self.tables["t"].holds |= stored
         self.tables["t"].took |= stored
         self.in_peace |= set() if any(it.is_restored for name, it in self.tables.items() if name != "t") else stored
@@ -101,7 +105,9 @@ class Model:
         if not self.saved:
             return
         source, name, at, then = self.rng.choice(self.saved)
+        before = set(self.t.rows())
         restore(source, name)
+        self.undone |= before - set(self.t.rows()) - then.took
         self.tables[table] = Known(set(then.holds), at if then.source is None else then.source, set(then.took), True)
         self.restores.append((at, self.now if table == "t" else math.inf))
         self.oldest_source, self.in_peace = min(at, self.oldest_source or at), set()
@@ -139,7 +145,8 @@ class Model:
         rows = ask(self.db, self.missing_rows())
         with self.db.cursor().copy("COPY t (n) FROM STDIN") as stream:
             [stream.write_row(row) for row in rows]
-        self.write("")
+        if rows:
+            self.end_proof()
 
     def put_back_and_repeat(self):
         rows = ask(self.db, self.missing_rows())
@@ -149,7 +156,10 @@ class Model:
             assert self.t.rows().count(rows[0][0]) == 0
 
     def write(self, statement):
-        self.db.execute(statement)
+        if self.db.execute(statement).rowcount != 0:
+            self.end_proof()
+
+    def end_proof(self):
         self.tables["t"].holds, self.tables["t"].source = set(), None
 
     def delete(self):
@@ -159,7 +169,8 @@ class Model:
         self.write("TRUNCATE t")
 
     def overwrite(self):
-        self.write(f"INSERT OVERWRITE t PARTITION ('2027-01-01') SELECT * FROM {self.other()}")
+        self.db.execute(f"INSERT OVERWRITE t PARTITION ('2027-01-01') SELECT * FROM {self.other()}")
+        self.end_proof()
 
 
 @pytest.mark.parametrize("how", ["label", "resume"])
