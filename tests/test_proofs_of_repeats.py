@@ -151,3 +151,11 @@ def test_a_later_snapshot_lacks_a_load_that_was_not_yet_in_place(db, tmp_path):
     db.execute("DROP TABLE t; ALTER TABLE fresh RENAME TO t")
     db.execute(f"DROP TABLE t; {aside(t, 'snapshot', 'a', 't')}; CREATE TABLE fresh (n INT)")
     assert t.load(1, "fresh") == "42710"
+
+
+def test_so_it_does_the_parts_of_a_resume(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    db.execute("INSERT INTO t VALUES (9); ALTER TABLE t RENAME TO old; CREATE TABLE t (n INT)")
+    t.load(1), t.save("snapshot", "a")
+    db.execute(f"DROP TABLE t; RESTORE TABLE old AS t FROM SNAPSHOT {t.schema}_a")
+    assert (t.load(1), t.rows()) == ("42710", [9])

@@ -12,4 +12,4 @@
 
 **Test.** `catalog/src/labels/loads.rs`, `catalog/src/labelled.rs`, and `tests/faults/test_labels_across_an_upgrade.py`.
 
-**Cost.** The catalog may have 66 MB of labels where it had 22. A role that guesses a label from before the upgrade, for the same table's name, blocks that load. A checkpoint that 0.2.1 or 0.3.0 writes drops the overflow, and they judge without it.
+**Cost.** The catalog may have 66 MB of labels where it had 22. A role that guesses a label from before the upgrade, for the same table's name, blocks that load. A checkpoint that 0.2.1 or 0.3.0 writes drops the overflow, and they judge without it. **Still open:** a backup leaves the overflow out, so another cluster stores such a repeat again.

@@ -75,14 +75,10 @@ impl Snapshot {
     /// For each name that the commit wrote, whether the table that has it now holds the commit.
     fn holdings_of_written(&self, entry: loads::Entry) -> Vec<Holding> {
         let Kind { written, later_names, .. } = entry.kind();
-        let comes_without = |it: &Table| {
-            let wrote = |id| written.iter().any(|it| it.1 == id);
-            self.labels.holdings_of(it.id).comes_without((self.cluster, it.id), entry.moment(), wrote)
-        };
         let all = written.iter().map(|&(name, id)| {
             let table = self.table_of(name, id);
             let restored = later_names.iter().filter(|name| self.labels.restores.contains_key(*name));
-            if restored.filter_map(|name| self.table_of(*name, id)).chain(table).any(comes_without) {
+            if restored.filter_map(|name| self.table_of(*name, id)).any(|it| self.comes_without(it, entry)) {
                 return Holding::Unknown;
             }
             let later = later_names.iter().filter_map(|name| self.restores_by(*name, None));
@@ -90,6 +86,11 @@ impl Snapshot {
             self.holding(restores.as_ref(), table, Try::Recorded(entry))
         });
         all.collect()
+    }
+
+    fn comes_without(&self, table: &Table, entry: loads::Entry) -> bool {
+        let wrote = |id| entry.kind().written.iter().any(|it| it.1 == id);
+        self.labels.holdings_of(table.id).comes_without((self.cluster, table.id), entry.moment(), wrote)
     }
 
     /// The table that has its name now, or else itself. A job may drop its table and make it anew.
@@ -174,7 +175,9 @@ impl Snapshot {
         // It was not committed here, and may have written to tables that have not come with it.
         let is_brought = matches!(commit, Try::Earlier(entry) if self.labels.lineages.is_brought(entry.2));
         if !is_brought && restores.map_or(at.cluster == self.cluster, |it| !it.concern(at)) {
-            return Holding::Whole;
+            let is_left_out =
+                matches!((table, commit), (Some(it), Try::Recorded(entry)) if self.comes_without(it, entry));
+            return if is_left_out { Holding::Unknown } else { Holding::Whole };
         }
         let Some(table) = table else { return Holding::Unknown };
         let (holdings, own) = (self.labels.holdings_of(table.id), (self.cluster, table.id));
