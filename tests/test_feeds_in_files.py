@@ -8,6 +8,7 @@ import pandas
 import pytest
 
 from cluster import ask, berth
+from known_bugs import expect, known_bug
 from lakes import text
 
 STORED = [(1, "booked", "fragile"), (2, "booked", None)]
@@ -49,6 +50,12 @@ def test_a_feeds_deletes_need_only_their_key(load, db, tmp_path):
         ["2027-9-30", "2027-10-2", "2027-10-11"],
         ["changes", "changes2", "changes10"],
         ["000F", "0010", "001A"],
+        ["2027-9-30", "2027-10-2"],
+        ["day=9/hour=23", "day=10/hour=0"],
+        ["d9h23", "d10h0"],
+        ["0009-of-a-retry", "000A", "0019", "001A"],
+        ["1019-9", "101A-10"],
+        ["01JQC34W8Z3V5X7Y9B2C4D6E8F-80", "01JQC3A0KM3V5X7Y9B2C4D6E8F-120"],
     ],
     ids=" ".join,
 )
@@ -58,6 +65,40 @@ def test_the_last_file_of_a_feed_wins(load, db, tmp_path, names):
     for place in tmp_path, tmp_path / "**/*.csv":
         assert load("--mode", "upsert", place) == ""
         assert ask(db, f"SELECT status FROM t WHERE id < {len(names)} ORDER BY id") == [(name,) for name in names]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["1798761600.375", "1798761600.5"],
+        ["2027-01-01T08:00:00.375Z", "2027-01-01T08:00:00.5Z"],
+        ["20270101.9", "20270101.11"],
+        ["9", "19", "1A"],
+        ["0019-9", "0019-10", "001A-1"],
+    ],
+    ids=" ".join,
+)
+def test_names_with_two_orders_are_refused_until_they_are_listed(load, db, tmp_path, names):
+    files = [text(tmp_path / f"{name}.csv", f"id,status,note\n1,{name},\n") for name in names]
+    assert "has the later changes: list the files in their order" in load("--mode", "upsert", tmp_path)
+    assert ask(db, "SELECT * FROM t ORDER BY 1") == STORED
+    assert (load("--mode", "upsert", *files), ask(db, "SELECT status FROM t WHERE id = 1")) == ("", [(names[-1],)])
+
+
+def test_times_of_two_precisions_are_no_counters(load, tmp_path):
+    for name in "202701011800", "20270102":
+        text(tmp_path / f"{name}.csv", "id,status,note\n1,,\n")
+    assert "has the later changes" in load("--mode", "upsert", tmp_path)
+
+
+def test_a_shells_order_is_refused_for_names_of_one_length_too(load, tmp_path):
+    files = [text(tmp_path / f"2027-{day}.csv", "id,status,note\n1,,\n") for day in ("10-2", "9-30")]
+    assert "10-2.csv is given before" in load("--mode", "upsert", *files)
+
+
+@known_bug("upserts from JSON that leaves its NULLs out are refused if a column is NULL throughout a file")
+def test_upserts_of_json_may_leave_out_a_column_of_nulls(load, tmp_path):
+    expect(load("--mode", "upsert", text(tmp_path / "a.jsonl", '{"id": 2, "status": "shipped"}\n')) == "")
 
 
 def test_files_that_a_shell_has_put_out_of_order_are_refused(load, db, tmp_path):

@@ -51,7 +51,7 @@ pub async fn list(addresses: &[String], is_feed: bool) -> Result<Vec<Source>> {
         let (mut files, notices) = apart(move |io| berth_lake::list_data(&io.reach(&listed))).await?;
         notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
         if is_feed {
-            order::sort(&mut files);
+            order::sort(&mut files)?;
         }
         let source = |file: berth_lake::File| Source {
             name: file.address.clone(),
