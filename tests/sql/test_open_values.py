@@ -220,3 +220,12 @@ def test_a_recursive_term_keeps_the_order_of_a_series(db):
     steps = f"SELECT array_agg(2 * step - k - {below}) FROM ({fourths}) s"
     rounds = f"SELECT 1, ARRAY[0] UNION ALL SELECT k + 1, ({steps}) FROM r WHERE k < 2"
     assert ask(db, f"WITH RECURSIVE r (k, l) AS ({rounds}) SELECT l FROM r WHERE k = 2") == [([19, 15, 11, 7, 3],)]
+
+
+@known_bug("a set in the select list loses its order beside a correlated subquery")
+def test_do_nothing_keeps_the_first_of_a_set_beside_a_subquery(db):
+    db.execute("""CREATE TABLE piers (id INT PRIMARY KEY, name TEXT); INSERT INTO piers SELECT n, 'north' FROM generate_series(1, 2000) n;
+        CREATE TABLE moorings (pier INT PRIMARY KEY, turn INT, name TEXT)""")
+    kept = db.execute("""INSERT INTO moorings SELECT pier, unnest(ARRAY[7, 8, 9]), (SELECT name FROM piers WHERE id = pier)
+        FROM (VALUES (4)) asked (pier) ON CONFLICT DO NOTHING RETURNING turn""")
+    expect(kept.fetchall() == [(7,)])

@@ -39,8 +39,8 @@ impl Keeper<'_, '_> {
             }
             Body::SetOperation { .. } => false,
         };
-        let has_subquery = || query.expressions().iter().any(|it| it.any(&|part| part.subquery().is_some()));
-        if has_order && query.order.is_empty() && has_subquery() {
+        let meets_subquery = || query.expressions().iter().any(|it| has_subquery(it));
+        if has_order && query.order.is_empty() && meets_subquery() {
             let place = self.number(query);
             query.order.push(ascending(place.value()));
         }
@@ -66,6 +66,10 @@ impl Keeper<'_, '_> {
 
     /// Gives the query an input with one more column, which has each row's place.
     fn number(&mut self, query: &mut Query) -> Column {
+        let mut early = match &mut query.body {
+            Body::Select(select) => take_plain_terms(&mut select.filter),
+            _ => None,
+        };
         let (place, used) = (self.binder.new_column("place", Type::INT8), query.used_columns());
         let (mut outside, mut input) = match &mut query.body {
             Body::Values(rows) => {
@@ -82,8 +86,17 @@ impl Keeper<'_, '_> {
                 let inside = self.binder.copies(&relation.columns);
                 let pairs = relation.columns.iter().zip(&inside).filter(|(own, _)| used.contains(&own.id));
                 let (outside, values) = pairs.map(|(own, copy)| (own.clone(), copy.value())).unzip();
+                if let Some(filter) = &mut early {
+                    filter.each_part_mut(&mut |part| {
+                        if let Some(at) =
+                            relation.columns.iter().position(|own| part.column() == Some(own.id))
+                        {
+                            part.kind = Kind::Column(inside[at].id);
+                        }
+                    });
+                }
                 let from = FromItem::of(Relation { columns: inside, ..*relation });
-                (outside, Body::Select(Select::of(values, Some(from)).into()))
+                (outside, Body::Select(Select { filter: early, ..Select::of(values, Some(from)) }.into()))
             }
             Body::SetOperation { .. } => unreachable!("it passes no order on"),
         };
@@ -97,6 +110,29 @@ impl Keeper<'_, '_> {
         }
         place
     }
+}
+
+fn has_subquery(value: &Expr) -> bool {
+    value.any(&|part| part.subquery().is_some())
+}
+
+/// Those without a subquery keep the order. They go before the numbering, which no filter can pass.
+fn take_plain_terms(filter: &mut Option<Expr>) -> Option<Expr> {
+    let Some(Expr { kind: Kind::And(terms), .. }) = filter else {
+        return filter.take_if(|it| !has_subquery(it));
+    };
+    let (mut plain, mut rest) = (Vec::new(), Vec::new());
+    for mut term in std::mem::take(terms).into_iter().map(Some) {
+        plain.extend(take_plain_terms(&mut term));
+        rest.extend(term);
+    }
+    let empty = filter.take()?;
+    let all = |mut terms: Vec<Expr>| match terms.len() {
+        0 | 1 => terms.pop(),
+        _ => Some(Expr { kind: Kind::And(terms), ..empty.clone() }),
+    };
+    *filter = all(rest);
+    all(plain)
 }
 
 fn gives_set(value: &Expr) -> bool {
