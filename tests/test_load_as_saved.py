@@ -58,7 +58,7 @@ def test_it_loads_as_the_clean_file_does(load, db, name, columns):
     done = load(columns, {"1.csv": as_bytes(data)}, *flags)
     assert done.returncode == 0, done.stderr
     assert ask(db, "SELECT * FROM t ORDER BY 1") == ROWS
-    assert ('"price" numeric, "day" date, "paid" boolean)' in done.stdout) == (not columns)
+    assert ('"price" double precision, "day" date, "paid" boolean)' in done.stdout) == (not columns)
 
 
 UNSETTLED = {

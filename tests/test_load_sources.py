@@ -27,7 +27,7 @@ def test_a_folder_of_compressed_files_makes_its_table(cluster, tmp_path):
     (tmp_path / "later/b.csv.zst").write_bytes(pyarrow.compress(CSV, "zstd", asbytes=True))
     (tmp_path / "_SUCCESS").write_text("no rows")
     load(cluster, "zips", "--create=buckets = 4", tmp_path)
-    assert cluster.sql(TYPES, ["zips"]) == [("id", "int8"), ("zip", "text"), ("day", "date"), ("part", "numeric")]
+    assert cluster.sql(TYPES, ["zips"]) == [("id", "int8"), ("zip", "text"), ("day", "date"), ("part", "float8")]
     assert cluster.sql("SELECT count(*), min(zip), sum(part) FROM zips") == [(4, "0150", 3)]
 
 

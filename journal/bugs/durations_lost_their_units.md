@@ -1,17 +1,18 @@
-# Durations lost their units, and money its cents
+# Durations lost their units
 
 **Found by** reproductions from outside, two of them of limits that the manual stated.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| 90 seconds were 90 from one file and 90,000 from another, in one `BIGINT` column or array | A duration was stored as its count, in the file's unit | `--duration-unit` names the unit, or the load is refused. So is a stream of Arrow, and pandas' periods are no numbers either |
+| 90 seconds were 90 from one file and 90,000 from another, in one `BIGINT` column or array | A duration was stored as its count, in the file's unit | `--duration-unit` names the unit, or the load is refused. A float takes a fraction of it. So is a stream of Arrow, and pandas' periods are no numbers either |
 | A list of durations was a list of such counts | No array holds intervals | It is `JSONB`, as other nested durations are. The comparison of files' units is gone |
 | fastparquet's 90 minutes were the time 01:30 | It marks durations as times of day | Its times are durations. Only pandas' `ns` and `us` are read: it writes seconds unconverted, which it misreads itself |
 | `1-02` was 14 months | SQL reads it so, and Slurm as 26 hours | It needs `--duration-unit days`, or a sign |
-| After `--create`, 0.10 and 0.20 did not add up to 0.3 | A fraction became a double | It becomes a `NUMERIC`. A `DECIMAL(p,s)` is quicker, but would round tomorrow's file |
 
-Nanoseconds are still cut, as in PostgreSQL and DuckDB. A query of text still guesses a double, as DuckDB does.
+Nanoseconds are still cut, as in PostgreSQL and DuckDB.
 
-**Test.** `tests/test_durations_in_files.py`, and the case `money` in `tests/test_load_fidelity.py`.
+**Undone.** After `--create`, 0.10 and 0.20 do not add up to 0.3, since a fraction becomes a double. A plain `NUMERIC` was tried, and a tester showed it to be worse: exports had text, whose greatest of 9.5 and 10.5 is 9.5, a load took three times as long, and `ln` over a hundred times. A `DECIMAL(p,s)` would round tomorrow's file. So this is open.
 
-**Cost.** The refusals above. A sum over a `NUMERIC` that `--create` has made takes about three times as long.
+**Test.** `tests/test_durations_in_files.py`, and `tests/test_load_guesses.py`.
+
+**Cost.** The refusals above.

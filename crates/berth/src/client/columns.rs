@@ -9,7 +9,6 @@ use berth_lake::formats::names::Names;
 use berth_lake::formats::options::Options;
 use berth_lake::formats::{csv, json_lines};
 use berth_sql::literals::excerpt;
-use berth_types::NUMERIC;
 
 use super::sources::{Format, Plain};
 use super::{parquet, quote_identifier};
@@ -20,11 +19,7 @@ pub struct Columns(Vec<(String, DataType)>);
 
 impl Columns {
     pub fn of(file: &Plain, options: &Options) -> Result<Columns> {
-        let typed = |(name, kind): (String, Option<Kind>)| match kind.unwrap_or(Kind::Text) {
-            // It may be money, and no double is 0.1.
-            Kind::Double => (name, NUMERIC),
-            kind => (name, kind.data_type()),
-        };
+        let typed = |(name, kind): (String, Option<Kind>)| (name, kind.unwrap_or(Kind::Text).data_type());
         let columns = match file.format {
             Format::Parquet => parquet::columns(&file.path, options)?,
             Format::Csv if options.header == Some(false) => bail!("only a header can name the columns"),
@@ -122,7 +117,7 @@ fn is_within(kind: &DataType, column: &DataType) -> bool {
     match (kind, column) {
         (List(item), List(column)) => is_within(item.data_type(), column.data_type()),
         (Decimal128(_, scale), Decimal128(_, most)) => scale <= most,
-        (_, &NUMERIC) if kind.is_numeric() => true,
+        (Decimal128(..), &berth_types::NUMERIC) => true,
         (Null, _) | (Int16 | Int32 | Float32, Float64) | (Date32, Timestamp(..)) => true,
         (_, Null) => kind.is_string(),
         _ => kind == column || kind.is_integer() && (column.is_integer() || column.is_decimal()),

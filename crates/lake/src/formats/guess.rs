@@ -176,7 +176,6 @@ impl Kind {
             _ if column.is_integer() => Kind::Long,
             DataType::Boolean => Kind::Boolean,
             DataType::Float64 => Kind::Double,
-            &berth_types::NUMERIC => return matches!(self, Kind::Whole | Kind::Long | Kind::Double),
             DataType::Date32 => Kind::Date,
             DataType::Timestamp(_, None) => Kind::Timestamp,
             DataType::Timestamp(_, Some(_)) => Kind::TimestampTz,
