@@ -75,6 +75,7 @@ def test_an_export_is_whole_though_one_reply_is_not(cluster, db, place, name, me
     [
         (f"day=1/part-00000-{UUID}.c000.parquet", False),
         (f"data/day=1/00000-0-{UUID}.parquet", False),
+        (f"data/0110/1000/1101/00101110/day=1/00000-0-{UUID}.parquet", False),
         (f"data/part-00000-{UUID}.c000.parquet", True),
         ("day=1/calls.parquet", True),
     ],

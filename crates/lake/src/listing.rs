@@ -106,8 +106,10 @@ impl Glob {
 fn on_disk(reach: &Reach, root: &str, glob: &Glob, refuses_tables: bool) -> Result<Vec<File>> {
     let place = &reach.place;
     let real = place.real_path(root)?;
-    let check_folder = |folder: &Path| if refuses_tables { logged::check_folder(folder) } else { Ok(()) };
-    real.ancestors().skip(1).try_for_each(check_folder)?;
+    let mut unlisted = None;
+    let mut check_folder =
+        |folder: &Path| if refuses_tables { logged::check_folder(folder, &mut unlisted) } else { Ok(()) };
+    real.ancestors().skip(1).try_for_each(&mut check_folder)?;
     let (mut files, mut entered) = (Vec::new(), HashSet::new());
     let mut pending: Vec<(String, PathBuf, Matched)> = vec![(root.to_owned(), real, glob.from(0))];
     while let Some((address, real, matched)) = pending.pop() {
@@ -143,6 +145,7 @@ fn on_disk(reach: &Reach, root: &str, glob: &Glob, refuses_tables: bool) -> Resu
                 .error(format!("a link leads to {address} a second time, so its rows would be doubled")));
         }
     }
+    logged::check_unlisted(unlisted, &files)?;
     Ok(files)
 }
 

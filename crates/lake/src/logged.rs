@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use berth_objects::place::{Place, unreadable};
-use berth_types::{Code, Result};
+use berth_types::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::ObjectStore;
 use object_store::path::Path as Key;
@@ -37,17 +37,29 @@ fn refuse(format: &str, folder: impl std::fmt::Display) -> Result<()> {
     )))
 }
 
-/// Fails if this very folder is such a table.
-pub fn check_folder(folder: &Path) -> Result<()> {
+/// Fails if this very folder is such a table. Anybody may have a private `metadata`, so that refusal is only kept in `unlisted`.
+pub fn check_folder(folder: &Path, unlisted: &mut Option<Error>) -> Result<()> {
     for (format, log, endings) in FORMATS {
         let log = folder.join(log);
         let listed = log.read_dir().and_then(|entries| entries.take(NAMES_LOOKED_AT_MAX).collect());
-        let entries = if_present(listed.map_err(|cause| unreadable(&log.to_string_lossy(), cause)))?;
+        let entries = match if_present(listed.map_err(|cause| unreadable(&log.to_string_lossy(), cause))) {
+            Err(error) if error.code == Code::Forbidden && format == "Iceberg" => {
+                *unlisted = Some(error);
+                continue;
+            }
+            listed => listed?,
+        };
         if entries.iter().any(|entry| ends_in_any(&entry.file_name().to_string_lossy(), endings)) {
             return refuse(format, folder.display());
         }
     }
     Ok(())
+}
+
+/// Fails with the refusal that [`check_folder`] has kept, if a table's writer may have named one of the files.
+pub fn check_unlisted(unlisted: Option<Error>, files: &[File]) -> Result<()> {
+    let is_suspect = |file: &File| file.address.rsplit('/').next().is_some_and(|name| UUID.is_match(name));
+    unlisted.filter(|_| files.iter().any(is_suspect)).map_or(Ok(()), Err)
 }
 
 /// Fails if one of these keys is in the log of such a table, or marks a partition of Hudi.
@@ -101,8 +113,13 @@ fn depth_of_table(address: &str) -> Option<usize> {
     let mut names = address.strip_prefix("s3://")?.rsplit('/');
     let name = names.next().filter(|name| UUID.is_match(name))?;
     let mut folders = names.skip_while(|folder| folder.contains('=')).peekable();
-    // Iceberg's, which names no file as Spark and Delta Lake do.
-    folders.next_if(|folder| *folder == "data" && !name.starts_with("part-"));
+    // Iceberg's, which names no file as Spark and Delta Lake do. It may spread them over folders named by a hash's bits.
+    let is_hash =
+        |folder: &&str| [4, 8].contains(&folder.len()) && folder.bytes().all(|it| b"01".contains(&it));
+    if !name.starts_with("part-") {
+        while folders.next_if(is_hash).is_some() {}
+        folders.next_if_eq(&"data");
+    }
     folders.count().checked_sub(1)
 }
 

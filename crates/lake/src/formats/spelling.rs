@@ -323,12 +323,22 @@ fn with_plain_offset(text: Cow<'_, str>) -> Result<Cow<'_, str>, Doubt> {
     let is_among = |word: &str, all: &[&str]| all.iter().any(|it| it.eq_ignore_ascii_case(word));
     let signs = (1..bytes.len()).filter(|at| b"+-".contains(&bytes[at - 1]) && bytes[*at].is_ascii_digit());
     for sign in signs.map(|after| after - 1) {
-        let before = text[..sign].trim_end_matches(|it: char| it.is_ascii_alphabetic() || "/_".contains(it));
+        let before = text[..sign].trim_end_matches(|it: char| it.is_ascii_alphabetic() || "/_.".contains(it));
         let (name, offset) = (&text[before.len()..sign], &text[sign..]);
-        let word = name.rsplit(['/', '_']).next().unwrap_or(name);
+        let word = name.trim_end_matches('.').rsplit(['/', '_', '.']).next().unwrap_or(name);
         let is_greenwich = is_among(word, &["GMT", "UTC", "UT"]);
         let is_of_date = month_named(word).is_some() || !before.contains(|it: char| it.is_ascii_digit());
+        // As in `p.m.` and `PMEST`, which would be lost with the name.
+        let may_have_half_of_day = name.contains('.')
+            || name.len() > 2
+                && is_among(&name[..2], &["AM", "PM"])
+                && !is_among(name, &["AMT", "AMST", "PMST", "PMDT"])
+                && !name.starts_with("America/");
         match word {
+            _ if may_have_half_of_day && !word.is_empty() && !is_of_date => {
+                let why = format!("has {name} before its offset: write it as 10:30 PM +01:00");
+                return Err(Doubt::closed(format!("{} {why}", excerpt(&text))));
+            }
             // `Etc/GMT+1` is a name, and does lie west.
             _ if is_greenwich && name != word => {}
             _ if word.is_empty() || is_of_date && !is_greenwich => {}
@@ -479,6 +489,7 @@ mod tests {
                 "?|1999-04-03|3 April 2024|1999-04-03|2024-04-03",
             ),
             (Class::Dated, "03 / 04 / 2024|03_04_2024|03,04,2024|#03/04/2024#|'03/04/2024", "?|?|?|?|?"),
+            (Class::Dated, "2024-01-15 10:30 p.m.-05:00|2024-01-15 10:30PMEST-05:00", "!|!"),
             (Class::Dated, "1240403|2021101 10:30|2024-04-03 10:30 CET-1", "!|!|!"),
             (
                 Class::Dated,

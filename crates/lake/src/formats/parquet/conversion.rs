@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow, bail};
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, Field, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, TimeUnit,
+    DataType, Date32Type, Field, Float64Type, Int32Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
 use berth_sql::values::{column_for, foreign, items_of};
 use berth_types::{Textual, UTC};
@@ -53,6 +53,8 @@ enum Step {
     Durations,
     /// From durations in the first unit to numbers of the second.
     Counts(DurationUnit, DurationUnit),
+    /// Likewise to floats, which may have fractions.
+    Amounts(DurationUnit, DurationUnit),
     /// From pandas' periods of so many months, counted from 1970, to their first days.
     Months(i64),
     /// Text for a column of dates or durations. The second has been shown the file's values.
@@ -140,7 +142,11 @@ impl Conversion {
                 let wanted = options.duration_unit.context(
                     "it has durations, and a number has no unit: give --duration-unit, or load it as an INTERVAL",
                 )?;
-                (Step::Counts(own, wanted), with_item(DataType::Int64))
+                let floats = [Type::FLOAT4, Type::FLOAT8, Type::FLOAT4_ARRAY, Type::FLOAT8_ARRAY];
+                match target.is_some_and(|it| floats.contains(it)) {
+                    true => (Step::Amounts(own, wanted), with_item(DataType::Float64)),
+                    false => (Step::Counts(own, wanted), with_item(DataType::Int64)),
+                }
             }
             _ if is_duration => (Step::Durations, DataType::Duration(TimeUnit::Microsecond)),
             _ if footer::is_interval(declared) => {
@@ -295,6 +301,13 @@ impl Conversion {
                 let counts = cast(durations, &DataType::Int64)?;
                 let counts = counts.as_primitive::<Int64Type>();
                 Ok(Arc::new(counts.try_unary::<_, Int64Type, _>(|count| recounted(count, *own, *wanted))?))
+            })?,
+            Step::Amounts(own, wanted) => map_leaves(values, &mut |durations| {
+                let (own, wanted) = (own.nanoseconds(), wanted.nanoseconds());
+                let (times, parts) = ((own / wanted).max(1) as f64, (wanted / own).max(1) as f64);
+                let counts = cast(durations, &DataType::Int64)?;
+                let counts = counts.as_primitive::<Int64Type>();
+                Ok(Arc::new(counts.unary::<_, Float64Type>(|count| count as f64 * times / parts)))
             })?,
             Step::SoManyMonths => {
                 let months = values.as_primitive::<Int32Type>();
