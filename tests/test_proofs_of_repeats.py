@@ -109,7 +109,7 @@ def test_nor_one_that_was_restored_under_another_name(db, tmp_path, listing):
 def test_its_owner_accepts_a_list_from_which_archived_files_have_gone(db, tmp_path):
     t = Loads(db, tmp_path, "resume")
     t.load(2), (tmp_path / "in/2.csv").unlink(), db.execute("DELETE FROM done")
-    t.save("snapshot", "a"), t.load(1), t.restore("snapshot", "a")
+    t.save("snapshot", "a"), t.restore("snapshot", "a")
     assert t.load(1) == "42710"
     db.execute("ALTER TABLE t ALLOW LABELS")
     assert (t.load(1), t.rows()) == (None, [1, 2])
@@ -159,3 +159,10 @@ def test_so_it_does_the_parts_of_a_resume(db, tmp_path):
     t.load(1), t.save("snapshot", "a")
     db.execute(f"DROP TABLE t; RESTORE TABLE old AS t FROM SNAPSHOT {t.schema}_a")
     assert (t.load(1), t.rows()) == ("42710", [9])
+
+
+def test_no_word_has_a_file_loaded_again_that_an_unlisted_part_has_brought_back(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a"), db.execute("TRUNCATE t; DELETE FROM done"), t.load(1)
+    t.restore("snapshot", "a"), db.execute("ALTER TABLE t ALLOW LABELS")
+    assert (t.load(1), t.rows()) == ("42710", [1])

@@ -63,14 +63,21 @@ impl Snapshot {
         let is_own = |(name, commit): &(Name, Try)| {
             listed.contains(name) || commit.loaded().is_some_and(|it| names.contains(&it))
         };
-        let is_accepted = restores.as_ref().is_some_and(|it| self.allowed_at(table, it.at).is_some());
+        // A write after the owner's word may still put back rows from before the restore.
+        let word = restores.as_ref().and_then(|it| Some((it.at, self.allowed_at(table, it.at)?)));
+        let is_unwritten = |word| {
+            self.retained.get(&table.id).is_some_and(|it| it.since < word)
+                && !self.is_edited_after(table.id, word)
+        };
+        let is_accepted =
+            |part| word.is_some_and(|(restore, word)| self.follows(part, restore) || is_unwritten(word));
         let earlier = self.labels.earlier_of(*PARTS).map(|it| (name_of(it.0), Try::Earlier(it)));
         let recorded = self.labels.loads.entries().filter(|it| it.role() == *PARTS);
         let all = earlier.chain(recorded.map(|it| (it.name(), Try::Recorded(it))));
         let mut parts = HashMap::new();
         for (name, commit) in all.filter(is_own) {
             let holding = match self.holding(restores.as_ref(), Some(table), commit) {
-                Holding::Changed if is_accepted => Holding::Whole,
+                Holding::Changed if is_accepted(commit) => Holding::Whole,
                 holding => holding,
             };
             // A backup may have brought a part a second time.
@@ -249,6 +256,14 @@ impl Snapshot {
         }
         // A part that was undone does not matter if the table holds all that was loaded in its stead.
         if last_unsure.is_some() && (is_newly_undone || last_held < last_unsure) {
+            return None;
+        }
+        // The table may have the same files by parts that have left the list.
+        let holdings = self.labels.holdings_of(table.id);
+        let may_have = |&(part, holding): &(Try, Holding)| {
+            holding != Holding::Lacked && !holdings.has_only_parts_after(self.moment_of(part))
+        };
+        if is_newly_undone && unlisted.values().any(may_have) {
             return None;
         }
         let same = self.joint_restore(table, list);
