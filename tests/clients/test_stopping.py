@@ -82,6 +82,29 @@ def test_a_cancel_that_a_balancer_sends_to_another_coordinator(start_cluster, en
                 outcome.result()
 
 
+@pytest.mark.parametrize("is_meant", [True, False], ids=["its statement", "a later statement"])
+def test_a_cancel_that_outlasts_a_stall_stops_only_its_statement(start_cluster, endless, is_meant):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (first, second), port = cluster.coordinators, urlsplit(cluster.url).port
+    with socket.create_server(("127.0.0.1", 0)) as balancer, ThreadPoolExecutor() as pool:
+        pool.submit(relay, balancer, first.host, port)
+        with cluster.connect(
+            host="127.0.0.1", port=balancer.getsockname()[1], options="-c statement_timeout=20s"
+        ) as db:
+            if is_meant:
+                outcome = pool.submit(db.execute, endless)
+                wait_until(lambda: first.metric("berth_queries_running"), "the query to run")
+            first.pause()
+            pool.submit(relay, balancer, second.host, port)
+            db.cancel_safe()
+            # The copies that were sent in time only aim. Those that are sent from now on must tell the two cases apart.
+            first.resume()
+            if not is_meant:
+                outcome = pool.submit(db.execute, f"SET statement_timeout = '3s'; {endless}")
+            with pytest.raises(errors.QueryCanceled, match="user request" if is_meant else "timeout"):
+                outcome.result()
+
+
 def test_a_cancel_during_copy(db):
     db.execute("CREATE TABLE copied (n INTEGER)")
     with pytest.raises(errors.QueryCanceled, match="user request"), db.cursor().copy("COPY copied FROM STDIN") as copy:

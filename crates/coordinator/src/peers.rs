@@ -1,5 +1,6 @@
 //! The other coordinators: what they have admitted, and their queries. No answer depends on any of it.
 
+mod cancels;
 mod detour;
 
 use std::collections::HashSet;
@@ -9,16 +10,13 @@ use std::time::Duration;
 
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
-    Activity, Cancel, CancelRequest, CancelSession, CancelStep, DescribeBuild, Detail, FindQueries,
-    HasServedFor, InFlight, ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions,
-    ListStatements, NeedsNoHelp, QueryRecord, ReachesMostWorkers, RelayCancel, RelayedCancel, SealedQuestion,
-    SessionKey, SignalSession,
+    Activity, AimLate, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, HasServedFor, InFlight,
+    ListDashboards, ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, NeedsNoHelp,
+    QueryRecord, ReachesMostWorkers, RelayedCancel, SealedQuestion, SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_types::{Code, ReplicaKey, Result, WorkerId};
-use futures::StreamExt;
 use futures::future::{join_all, ready};
-use futures::stream::FuturesUnordered;
 use quick_cache::sync::Cache;
 
 use crate::statistics::{Group, grouped};
@@ -79,28 +77,6 @@ impl Coordinator {
         Ok(self.records.cancel(cancel.clone()) || self.ask_running(&cancel).await.any(|found| found))
     }
 
-    /// Behind a balancer, the session may be any coordinator's. If this one cannot reach that, or has never heard of it,
-    /// the workers can and have.
-    pub async fn cancel_session(&self, key: SessionKey) {
-        let nonce = Some(rand::random());
-        let request = |step| CancelRequest { id: key.id, secret: key.secret, nonce, step };
-        if self.sessions.cancel(request(CancelStep::Whole)) {
-            return;
-        }
-        let send = async |step| {
-            self.ask(Vec::from_iter(self.running()), &CancelSession(request(step))).await.any(|found| found)
-        };
-        let relay = |step| {
-            let relays = self.relays();
-            let replies = relays.iter().map(|peer| peer.call(&RelayCancel(request(step)), TIMEOUT));
-            FuturesUnordered::from_iter(replies).any(|reply| ready(reply == Ok(true)))
-        };
-        let is_stopped = send(CancelStep::Aim).await && send(CancelStep::Fire).await;
-        if !is_stopped && relay(CancelStep::Aim).await {
-            relay(CancelStep::Fire).await;
-        }
-    }
-
     /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.
     pub async fn activity(&self, viewer: Option<Viewer<'_>>) -> Vec<Activity> {
         let list = ListSessions { user: Viewer::name(viewer) };
@@ -134,6 +110,8 @@ impl Coordinator {
         router.on(move |list: ListStatements| ready(records.statistics.list(&list)));
         let sessions = self.sessions.clone();
         router.on(move |CancelSession(key)| ready(sessions.cancel(key)));
+        let sessions = self.sessions.clone();
+        router.on(move |aim: AimLate| ready(sessions.aim_late(aim)));
         let sessions = self.sessions.clone();
         router.on(move |RelayedCancel(key)| ready(sessions.cancel(key)));
         let sessions = self.sessions.clone();

@@ -2,10 +2,11 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use berth_protocol::coordinators::{
-    Activity, CancelRequest, CancelStep, ListSessions, Nonce, SessionKey, SessionState, SignalSession,
+    Activity, AimLate, CancelRequest, CancelStep, ListSessions, Nonce, SessionKey, SessionState,
+    SignalSession,
 };
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ struct Running {
     nonces: VecDeque<u64>,
     /// How many requests have begun.
     requests: u64,
+    last_began: Option<Instant>,
     /// The last cancels that were [aimed](CancelStep::Aim), each with that count when its first copy came.
     aims: VecDeque<(Nonce, u64)>,
 }
@@ -68,9 +70,7 @@ impl Sessions {
 
     /// False if the session is not one of these.
     pub(crate) fn cancel(&self, CancelRequest { id, secret, nonce, step }: CancelRequest) -> bool {
-        let Some(entry) = self.0.lock().get(&id).filter(|it| it.secret == secret).cloned() else {
-            return false;
-        };
+        let Some(entry) = self.find(SessionKey { id, secret }) else { return false };
         let running = &mut *entry.running.lock();
         let aimed_at = running.aims.iter().find(|(own, _)| *own == nonce).map(|(_, request)| *request);
         match step {
@@ -83,6 +83,16 @@ impl Sessions {
             CancelStep::Aim | CancelStep::Fire => {}
         }
         true
+    }
+
+    pub(crate) fn aim_late(&self, AimLate(key, nonce): AimLate) -> Option<Duration> {
+        self.cancel(CancelRequest { id: key.id, secret: key.secret, nonce, step: CancelStep::Aim });
+        // After the aim, so that the request that was aimed at is no younger.
+        self.find(key)?.running.lock().last_began.map(|began| began.elapsed())
+    }
+
+    fn find(&self, key: SessionKey) -> Option<Arc<Entry>> {
+        self.0.lock().get(&key.id).filter(|it| it.secret == key.secret).cloned()
     }
 
     /// False if the session is not one of these.
@@ -136,6 +146,7 @@ impl Registration {
     pub fn begins_request(&self) {
         let running = &mut *self.entry.running.lock();
         (running.is_cancelled, running.requests) = (false, running.requests + 1);
+        running.last_began = Some(Instant::now());
     }
 
     pub fn terminated(&self) -> &CancellationToken {

@@ -1,6 +1,7 @@
 //! What coordinators tell each other, so that each can show, cancel and make room for all queries.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use berth_types::{
     AttemptId, Error, FragmentId, Incarnation, OperatorStats, QueryId, ReplicaKey, ShareId, Version, WorkerId,
@@ -82,6 +83,12 @@ call!(12, Control, Cancel => bool);
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct CancelSession(pub CancelRequest);
 call!(16, Control, CancelSession => bool);
+
+/// An [aim](CancelStep::Aim) that the client no longer waits for. The reply says how long ago the session's last request began, if the
+/// session is the receiver's. Earlier builds decline it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AimLate(pub SessionKey, pub Nonce);
+call!(29, Control, AimLate => Option<Duration>);
 
 /// Has a worker send a [`RelayedCancel`] to every coordinator that it knows of. The reply says whether one had the session.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
