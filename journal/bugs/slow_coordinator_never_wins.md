@@ -8,12 +8,16 @@
 
 **Fix.** After six losses in a row, or 150 ms of them, a coordinator asks for a turn: `catalog/src/log/turns.rs`. The others see that in the reply to their next append, and wait until it has won, or for four times its last try.
 
+**What that broke.** A tester from outside put one coordinator a second away from etcd. Its turns stopped all others' commits for 6 s at a time, half of the time. So those who wait now keep a budget for each asker: an eighth of their time, with 2 s of credit for a burst. A wait ends after 2 s, and a turn that has outlasted it gets its asker no other for 16 s.
+
 | Weighed | Outcome |
 |---|---|
 | A longer yield for every contender | It would slow coordinators that are alike, and no fixed time suits every entry |
 | Chunks that outlive a lost try | It ends the flood, but not the starving, and their keys have the version |
+| A budget that the asker keeps | It learns how long its turn was only when the others have paid |
+| One budget for all askers | A slow coordinator would use up that of one with a large entry |
 | The lock queue | To join it is an append too |
 
-**Test.** `tests/test_commit_bursts.py` has the large entries. The far coordinator was run by hand.
+**Test.** `tests/test_commit_bursts.py` has the large entries. The far coordinator was run by hand. `log/turns/tests.rs` has the budget.
 
-**Cost.** Each append reads one more range of keys. The other coordinators' commits pause during a turn, for 10 s at most. Turns begin with feature version 9, since earlier releases would not wait.
+**Cost.** Each append reads one more range of keys. The other coordinators' commits pause during a turn, for 2 s at most. A coordinator whose turn needs longer, as with 0.4 s or more to etcd, still starves beside a busy one. Turns begin with feature version 9, since earlier releases would not wait.

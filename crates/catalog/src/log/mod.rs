@@ -53,7 +53,7 @@ pub(crate) use self::chunks::chunk_key;
 use self::chunks::chunks_key;
 pub(crate) use self::progress::Progress;
 use self::terms::{TERM, TermRecord};
-use self::turns::Turn;
+use self::turns::{Budgets, Turn};
 use crate::cipher::{Key, OuterKey};
 use crate::format::{self, Stored, decode, encode};
 use crate::store::{Read, Reply, Store, Transaction, Write};
@@ -128,6 +128,7 @@ pub(crate) struct Log {
     contended: AtomicU64,
     /// As the store last had them.
     turns: Mutex<Vec<Turn>>,
+    budgets: Mutex<Budgets>,
     /// The store's checkpoint, and the log's [weight](Applied::weight) when it was first seen.
     checkpointed: Mutex<(Version, u64)>,
     erasure: Mutex<erasure::Erasure>,
@@ -200,6 +201,7 @@ impl Log {
             id: rand::random(),
             contended: 0.into(),
             turns: Mutex::default(),
+            budgets: Mutex::default(),
             checkpointed: Mutex::default(),
             erasure: Mutex::default(),
             squeezed_at: Mutex::default(),

@@ -23,7 +23,7 @@ const STEPS: usize = 600;
 type Request = (usize, Transaction, oneshot::Sender<Reply>);
 
 #[derive(Clone, Default)]
-struct Memory {
+pub(super) struct Memory {
     pairs: Arc<Mutex<BTreeMap<String, Vec<u8>>>>,
     /// A leader's number, and where its requests wait for their turns.
     leader: Option<(usize, mpsc::Sender<Request>)>,

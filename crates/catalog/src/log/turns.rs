@@ -2,7 +2,10 @@
 //!
 //! It asks for a *turn*, under a key of its own. The others find that in the reply to their next append, and wait until it is gone or its
 //! time is up. Of those that ask at once, the lowest id goes first. This gives only fairness.
+//!
+//! Those who wait keep the [`Budgets`], so a coordinator that is slow, however slow, takes only a small part of their time.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use berth_types::Result;
@@ -15,7 +18,11 @@ use crate::store::{Read, Transaction, Write, only};
 
 const TURNS_MAX: usize = 64;
 /// For all turns together, before one append.
-const WAIT_MAX: Duration = Duration::from_secs(10);
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// In the long run, one coordinator is waited for during one part in so many of the time.
+const SHARE: u32 = 8;
+/// How far a budget may be spent ahead, for a burst of turns.
+const CREDIT: Duration = WAIT_MAX.saturating_mul(SHARE);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -31,6 +38,26 @@ impl Stored for Turn {}
 impl Turn {
     pub fn read_all() -> Read {
         Read { keys: "turn/".into().."turn0".into(), limit: TURNS_MAX }
+    }
+}
+
+/// By coordinator: when the time that was spent waiting for it is earned back.
+#[derive(Default)]
+pub(super) struct Budgets(HashMap<u64, Instant>);
+
+impl Budgets {
+    fn allows(&self, id: u64, now: Instant) -> bool {
+        self.0.get(&id).is_none_or(|earned| *earned <= now + CREDIT)
+    }
+
+    fn charge(&mut self, id: u64, waited: Duration, now: Instant) {
+        self.0.retain(|_, earned| *earned > now);
+        *self.0.entry(id).or_insert(now) += waited * SHARE;
+    }
+
+    /// For a turn that was too long to be of use. The next would be so too, so it gets no credit.
+    fn forfeit(&mut self, id: u64, now: Instant) {
+        self.0.insert(id, now + CREDIT + WAIT_MAX * SHARE);
     }
 }
 
@@ -64,15 +91,22 @@ impl Log {
         loop {
             // Taken, so that nothing is waited for again after a failure.
             let mut found = std::mem::take(&mut *self.turns.lock());
-            found.retain(|turn| is_ahead(turn.id));
+            found.retain(|turn| is_ahead(turn.id) && self.budgets.lock().allows(turn.id, began));
             if found != ahead {
                 (ahead, since) = (found, Instant::now());
             }
-            if ahead.iter().all(|turn| since.elapsed() > turn.time) || began.elapsed() > WAIT_MAX {
+            if ahead.iter().all(|turn| since.elapsed() > turn.time) {
+                break;
+            }
+            // The first pays, since the rest wait for it too.
+            let (first, looked) = (ahead[0].id, Instant::now());
+            if looked > began + WAIT_MAX {
+                self.budgets.lock().forfeit(first, looked);
                 break;
             }
             sleep(LOOK_EVERY).await;
             self.note_turns(&self.store.glance(vec![Turn::read_all()]).await?[0]);
+            self.budgets.lock().charge(first, looked.elapsed(), looked);
         }
         // Their coordinators may have died.
         for turn in ahead {
@@ -87,3 +121,6 @@ impl Log {
 fn key(id: u64) -> String {
     format!("turn/{id:016x}")
 }
+
+#[cfg(test)]
+mod tests;
