@@ -12,12 +12,14 @@
 - A coordinator has four commits to a table in the queue. Up to 1,024 more sleep in a line, for up to 100 s. The rest get `53000`.
 - Every coordinator takes out a request that has been first for longer than its timeout, so those of a dead coordinator go too.
 
+**What that broke.** A tester from outside found that a large `DELETE` never committed beside one `INSERT` every 4 s. Its timeout is cut to 5 s, and it was taken out while it worked, so the next rival did not wait at all. A request whose timeout was cut is now taken out after 60 s. Each rival still waits 5 s for it, from its own arrival.
+
 | Weighed | Outcome |
 |---|---|
 | A new kind of change for leaving | It could not be written before `FINISH UPGRADE`. Finishing no moves already does just that, in every release |
 | A bound on the catalog's queue alone | A dead coordinator would leave that many requests, and every waiter would still poll |
 | Four permits, held until the commit ends | Four slow commits, which others pass over today, would stop the line |
 
-**Test.** `tests/test_commit_bursts.py`, and `catalog/tests/lock_queue.rs`.
+**Test.** `tests/test_commit_bursts.py`, `catalog/tests/lock_queue.rs`, and the one in `catalog/src/lock_queue.rs`.
 
 **Cost.** A queued commit that gives up appends one more change. No format changes.

@@ -20,6 +20,8 @@ use crate::{Change, LockRequest, Snapshot, WaiterId};
 
 const TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// A request whose timeout was cut to that may need far longer. A rival waits no more for it, but it stays in the queue for this long.
+const SWEPT_IF_CUT_AFTER: Duration = Duration::from_secs(60);
 
 /// One contender's view of the queue.
 #[derive(Debug, Clone)]
@@ -77,7 +79,8 @@ impl Overdue {
             if !tables.iter().any(|table| wanted.contains(table)) {
                 let since = known.iter().find(|(id, _)| id == waiter_id).map_or(now, |(_, since)| *since);
                 self.0.push((*waiter_id, since));
-                overdue.extend((now >= since + *timeout).then_some(*waiter_id));
+                let time = if *timeout == TIMEOUT_MAX { SWEPT_IF_CUT_AFTER } else { *timeout };
+                overdue.extend((now >= since + time).then_some(*waiter_id));
             }
             wanted.extend(tables.iter().copied());
         }
@@ -94,5 +97,21 @@ impl Snapshot {
     pub(crate) fn leaving_lock_queue(&self, waiter_id: WaiterId) -> Option<Change> {
         let group = *self.groups.keys().next().filter(|_| self.is_queued(waiter_id))?;
         Some(Change::FinishMoves { group, buckets: Vec::new(), waiter_id })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_types::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn a_waiter_with_long_rounds_is_not_swept_while_it_works() {
+        let request = LockWaiter::new(WaiterId(1), vec![TableId(0)]).request(Duration::from_secs(9));
+        let snapshot = Snapshot::empty(ClusterId(1)).then(&request).unwrap();
+        let mut overdue = Overdue::default();
+        let swept = [0, 36, 60].map(|seconds| overdue.find(&snapshot, Duration::from_secs(seconds)).len());
+        assert_eq!(swept, [0, 0, 1]);
     }
 }
