@@ -46,8 +46,9 @@ impl Turn {
 pub(super) struct Budgets(HashMap<u64, Instant>);
 
 impl Budgets {
-    fn allows(&self, id: u64, now: Instant) -> bool {
-        self.0.get(&id).is_none_or(|earned| *earned <= now + CREDIT)
+    /// The coordinators that are not waited for.
+    fn spent(&self, now: Instant) -> Vec<u64> {
+        self.0.iter().filter(|(_, earned)| **earned > now + CREDIT).map(|(id, _)| *id).collect()
     }
 
     fn charge(&mut self, id: u64, waited: Duration, now: Instant) {
@@ -88,10 +89,12 @@ impl Log {
     async fn wait_for_turns(&self, is_ahead: impl Fn(u64) -> bool) -> Result<()> {
         let began = Instant::now();
         let (mut ahead, mut since) = (Vec::new(), began);
+        // Once, since part of a turn is of no use.
+        let spent = self.budgets.lock().spent(began);
         loop {
             // Taken, so that nothing is waited for again after a failure.
             let mut found = std::mem::take(&mut *self.turns.lock());
-            found.retain(|turn| is_ahead(turn.id) && self.budgets.lock().allows(turn.id, began));
+            found.retain(|turn| is_ahead(turn.id) && !spent.contains(&turn.id));
             if found != ahead {
                 (ahead, since) = (found, Instant::now());
             }

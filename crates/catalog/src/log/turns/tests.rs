@@ -27,7 +27,7 @@ fn a_coordinator_that_always_asks_gets_its_share_and_no_more() {
     let (step, steps, began) = (Duration::from_millis(100), 8000, Instant::now());
     let (mut budgets, mut waited) = (Budgets::default(), Duration::ZERO);
     for now in (0..steps).map(|n| began + step * n) {
-        if budgets.allows(1, now) {
+        if budgets.spent(now).is_empty() {
             budgets.charge(1, step, now);
             waited += step;
         }
