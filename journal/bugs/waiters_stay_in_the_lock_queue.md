@@ -10,9 +10,9 @@
 
 - A waiter holds a `LockPlace`, and dropping it leaves the queue. That goes for moves and changes of layout too.
 - A coordinator has four commits to a table in the queue. Up to 1,024 more sleep in a line, for up to 100 s. The rest get `53000`.
-- Every coordinator takes out a request that has been first for longer than its timeout, so those of a dead coordinator go too.
+- Every coordinator takes out a request that has been first for far longer than its timeout, so those of a dead coordinator go too.
 
-**What that broke.** A tester from outside found that a large `DELETE` never committed beside one `INSERT` every 4 s. Its timeout is cut to 5 s, and it was taken out while it worked, so the next rival did not wait at all. A request whose timeout was cut is now taken out after 60 s. Each rival still waits 5 s for it, from its own arrival.
+**What that broke.** A tester from outside found that a large `DELETE` never committed beside one `INSERT` every 4 s. Its timeout is cut to 5 s, and it was taken out while it worked, so the next rival did not wait at all. With etcd 0.2 s away, small commits were taken out in the same way, and the queue was unfair and half as fast. A request is now taken out after twelve timeouts, which is 6 to 60 s. Each rival still waits one timeout for it, from its own arrival.
 
 | Weighed | Outcome |
 |---|---|

@@ -20,8 +20,9 @@ use crate::{Change, LockRequest, Snapshot, WaiterId};
 
 const TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
-/// A request whose timeout was cut to that may need far longer. A rival waits no more for it, but it stays in the queue for this long.
-const SWEPT_IF_CUT_AFTER: Duration = Duration::from_secs(60);
+/// A live waiter may need far longer than its timeout, which has a cap and counts nothing for the catalog. So it is taken out only
+/// after so many of them. A rival waits for just one.
+const TIMEOUTS_BEFORE_SWEEP: u32 = 12;
 
 /// One contender's view of the queue.
 #[derive(Debug, Clone)]
@@ -79,8 +80,7 @@ impl Overdue {
             if !tables.iter().any(|table| wanted.contains(table)) {
                 let since = known.iter().find(|(id, _)| id == waiter_id).map_or(now, |(_, since)| *since);
                 self.0.push((*waiter_id, since));
-                let time = if *timeout == TIMEOUT_MAX { SWEPT_IF_CUT_AFTER } else { *timeout };
-                overdue.extend((now >= since + time).then_some(*waiter_id));
+                overdue.extend((now >= since + *timeout * TIMEOUTS_BEFORE_SWEEP).then_some(*waiter_id));
             }
             wanted.extend(tables.iter().copied());
         }
