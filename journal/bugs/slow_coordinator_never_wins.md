@@ -8,7 +8,7 @@
 
 **Fix.** After six losses in a row, or 150 ms of them, a coordinator asks for a turn: `catalog/src/log/turns.rs`. The others see that in the reply to their next append, and wait until it has won, or for four times its last try.
 
-**What that broke.** A tester from outside put one coordinator a second away from etcd. Its turns stopped all others' commits for 6 s at a time, half of the time. So those who wait now keep a budget for each asker: an eighth of their time, with 2 s of credit for a burst. A wait ends after 2 s, and a turn that has outlasted it gets its asker no other for 16 s.
+**What that broke.** A tester from outside put one coordinator a second away from etcd. Its turns stopped all others' commits for 6 s at a time, half of the time. So those who wait now keep a budget for each asker: an eighth of their time, with 1.5 s of credit for a burst. A wait ends after 1.5 s, and a turn that has outlasted it gets its asker no other for 12 s.
 
 | Weighed | Outcome |
 |---|---|
@@ -18,6 +18,6 @@
 | One budget for all askers | A slow coordinator would use up that of one with a large entry |
 | The lock queue | To join it is an append too |
 
-**Test.** `tests/test_commit_bursts.py` has the large entries. The far coordinator was run by hand. `log/turns/tests.rs` has the budget.
+**Test.** `tests/test_commit_bursts.py` has the large entries. The far coordinator was run by hand. `log/turns/tests.rs` has the budget, and `faults/test_far_coordinator.py` what stays open.
 
-**Cost.** Each append reads one more range of keys. The other coordinators' commits pause during a turn, for 2 s at most. A coordinator whose turn needs longer, as with 0.4 s or more to etcd, still starves beside a busy one. Turns begin with feature version 9, since earlier releases would not wait.
+**Cost.** Each append reads one more range of keys. The other coordinators' commits pause during a turn, for 1.5 s at most. A coordinator whose turn needs longer, as with 0.3 s or more to etcd, still starves beside a busy one. Turns begin with feature version 9, since earlier releases would not wait.

@@ -18,7 +18,7 @@ use crate::store::{Read, Transaction, Write, only};
 
 const TURNS_MAX: usize = 64;
 /// For all turns together, before one append.
-const WAIT_MAX: Duration = Duration::from_secs(2);
+const WAIT_MAX: Duration = Duration::from_millis(1500);
 /// In the long run, one coordinator is waited for during one part in so many of the time.
 const SHARE: u32 = 8;
 /// How far a budget may be spent ahead, for a burst of turns.
