@@ -115,6 +115,7 @@ def test_files_that_a_shell_has_put_out_of_order_are_refused(load, db, tmp_path)
     [
         {"PGTZ": "Asia/Tokyo"},
         {"PGOPTIONS": "-c TimeZone=Asia/Tokyo"},
+        {"PGOPTIONS": "-c work_mem=1GB --timezone=Asia/Tokyo -c search_path=elsewhere"},
         {"PGOPTIONS": "-c TimeZone=Europe/Oslo", "PGTZ": "Asia/Tokyo"},
     ],
     ids=" ".join,
@@ -124,6 +125,12 @@ def test_times_are_read_in_the_zone_that_psql_would_use(cluster, db, tmp_path, v
     path = text(tmp_path / "a.csv", "at\n2027-01-05 09:00\n")
     berth("load", "--url", cluster.url, "--table", "times", path, env=os.environ | variables)
     assert ask(db, "TABLE times") == [(datetime.datetime(2027, 1, 5, tzinfo=datetime.UTC),)]
+
+
+def test_an_operators_command_takes_no_settings_from_the_variables_of_psql(cluster):
+    variables = {"PGOPTIONS": "-c work_mem=1GB", "PGTZ": "Atlantis/Harbour"}
+    done = berth("status", "--url", cluster.url, env=os.environ | variables, check=False)
+    assert (done.returncode, done.stderr) == (0, "")
 
 
 def test_a_feed_makes_its_table_without_its_operation(cluster, db, tmp_path):

@@ -54,7 +54,7 @@ impl Args {
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let inputs = sources::list(&args.files, args.destination(false).upserts()).await?;
-    let session = Session::open(&args.target.url).await?;
+    let session = Session::open_in_users_zone(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
     let (rows, made) = match stage(&session, &args, &inputs, false, &progress).await {

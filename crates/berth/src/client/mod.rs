@@ -96,14 +96,25 @@ pub struct Session {
 
 impl Session {
     pub async fn open(url: &str) -> Result<Session> {
+        Session::connect(url, false).await
+    }
+
+    /// For the user's own files and statements, whose times must mean what they do in psql.
+    async fn open_in_users_zone(url: &str) -> Result<Session> {
+        Session::connect(url, true).await
+    }
+
+    async fn connect(url: &str, takes_zone: bool) -> Result<Session> {
         let (url, connector) = berth_sslmode::configure(url)?;
         let mut config: Config = url.parse().map_err(readable).context("cannot read the URL")?;
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
         config.application_name("berth");
-        let settings = settings(config.get_options());
-        config.options(settings);
+        if takes_zone && let Some(zone) = users_zone(config.get_options().is_some()) {
+            let options = format!("{} -c TimeZone={zone}", config.get_options().unwrap_or_default());
+            config.options(options);
+        }
         let (client, mut connection) = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(connector))
             .await
             .context("the coordinator did not answer")?
@@ -174,11 +185,17 @@ impl Session {
     }
 }
 
-/// Those that psql would start its session with, if the URL has these `options`.
-fn settings(options: Option<&str>) -> String {
-    let options = options.map_or_else(|| std::env::var("PGOPTIONS").unwrap_or_default(), str::to_owned);
-    let zone = std::env::var("PGTZ").ok().filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case("default"));
-    options + &zone.map_or(String::new(), |zone| format!(" -c TimeZone={}", zone.replace(' ', "\\ ")))
+/// The one that psql would start its session in, escaped as an option. The rest of `PGOPTIONS` may be meant for PostgreSQL.
+fn users_zone(url_has_options: bool) -> Option<String> {
+    let own = std::env::var("PGTZ").ok().filter(|it| !it.is_empty() && !it.eq_ignore_ascii_case("default"));
+    own.map(|zone| zone.replace(' ', "\\ ")).or_else(|| {
+        let options = std::env::var("PGOPTIONS").ok().filter(|_| !url_has_options)?;
+        let mut settings = options.split_whitespace().filter_map(|it| it.split_once('='));
+        let is_zone = |name: &str| {
+            name.trim_start_matches("-c").trim_start_matches("--").eq_ignore_ascii_case("TimeZone")
+        };
+        settings.rfind(|(name, _)| is_zone(name)).map(|(_, zone)| zone.to_owned())
+    })
 }
 
 /// An error of the coordinator.

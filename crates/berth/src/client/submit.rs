@@ -45,7 +45,7 @@ pub async fn run(args: Args) -> Result<()> {
         (false, false) => "",
     };
     let statement = format!("{prefix}SUBMIT {}", quote_literal(&plan));
-    let session = Session::open(&args.target.url).await?;
+    let session = Session::open_in_users_zone(&args.target.url).await?;
     // Nothing is printed until the answer is whole, so that an error never follows part of one.
     let rows = session.query(&statement).await?;
     let text = match args.format {
