@@ -244,13 +244,13 @@ def test_a_cast_that_is_narrower_than_the_copy_must_keep_each_deleted_key(db, ol
     assert (refusal or ask(db, "TABLE t")) == answer
 
 
-def test_a_cast_rounds_the_versions_of_deletes_as_it_does_those_of_rows(db):
-    definition = VERSIONED.replace("at INT", "at TIMESTAMP")
+def test_a_cast_of_the_version_leaves_those_of_deletes_exact(db):
+    definition, second = VERSIONED.replace("at INT", "at TIMESTAMP"), "2027-01-05 10:00:00"
     db.execute(f"CREATE TABLE old {definition}")
-    copy(db, "old", "MODE delete", [(1, "2027-01-05 10:00:00.25")])
+    copy(db, "old", "MODE delete", [(1, f"{second}.4"), (2, f"{second}.6")])
     db.execute(f"CREATE TABLE t {definition}; INSERT INTO t SELECT k, at::timestamp(0) FROM old")
-    copy(db, "t", "MODE upsert", [(1, "2027-01-05 10:00:00")])
-    assert ask(db, "SELECT k FROM t") == [(1,)]
+    copy(db, "t", "MODE upsert", [(1, f"{second}.2"), (2, f"{second}.8")])
+    assert ask(db, "SELECT k FROM t") == [(2,)]
 
 
 @pytest.mark.parametrize("source", ["SNAPSHOT fed", "'{}'"])

@@ -222,11 +222,13 @@ fn arranged(
     }
     for &(at, source) in &original.columns {
         let (old, new, values) = (&from.columns[source], &copy.columns[at], markers.column(source));
-        all[at].1 = match original.casts.iter().find(|(cast_at, _)| *cast_at == at) {
+        // A version passes its cast by: the feed's later changes, which are compared with it, are not rounded either.
+        let is_key = copy.version_by != Some(at);
+        all[at].1 = match original.casts.iter().find(|(cast_at, _)| is_key && *cast_at == at) {
             Some((_, cast)) => converted(&converted(values, [old, cast], zone)?, [cast, new], zone)?,
             None => converted(values, [old, new], zone)?,
         };
-        if copy.version_by != Some(at) && converted(&all[at].1, [new, old], zone)? != values.clone() {
+        if is_key && converted(&all[at].1, [new, old], zone)? != values.clone() {
             return None;
         }
     }
