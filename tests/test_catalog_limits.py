@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import Cluster, ask, comes_true, memory_limit, settings, wait_until
+from test_snapshots import as_of, take_automatic
 
 TOO_LARGE = "54001"
 
@@ -122,6 +123,29 @@ def test_automatic_snapshots_give_way_to_a_role_that_refills_its_tables(start_cl
             wait_until(lambda before=before: snapshots() > before, "another snapshot")
     [coordinator] = cluster.coordinators
     wait_until(lambda: "snapshots are short of room" in coordinator.log.read_text(), "snapshots to give way")
+
+
+@pytest.mark.parametrize("owner", ["eve", "admin"])
+def test_refills_leave_a_truncated_table_its_automatic_snapshot(start_cluster, owner):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE USER eve PASSWORD 'p'; CREATE SCHEMA AUTHORIZATION eve")
+    columns, tables = ", ".join(f"c{n} INT" for n in range(400)), [f"eve.t{n}" for n in range(40)]
+    login = {"user": "eve", "password": "p"} if owner == "eve" else {}
+    with cluster.connect() as admin, cluster.connect(**login) as db:
+        for table in tables:
+            db.execute(f"CREATE TABLE {table} ({columns}) WITH (buckets = 1)")
+        # It takes more room than all stale copies of any one of those, and is older than they.
+        db.execute("CREATE TABLE eve.large (id INT) WITH (buckets = 32768); INSERT INTO eve.large VALUES (1)")
+        first = take_automatic(admin)
+        db.execute("TRUNCATE eve.large")
+        for run in range(8):
+            take_automatic(admin)
+            db.execute("; ".join(f"TRUNCATE {table}; INSERT INTO {table} (c0) VALUES ({run})" for table in tables))
+        [coordinator] = cluster.coordinators
+        gave_way = comes_true(lambda: "short of room" in coordinator.log.read_text(), 60 if login else 3)
+        assert as_of(admin, first, "TABLE eve.large") == [(1,)]
+        # Admins have more room than that.
+        assert gave_way == bool(login)
 
 
 def test_a_refused_truncate_takes_no_room(cluster):

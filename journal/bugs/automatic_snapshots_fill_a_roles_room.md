@@ -6,9 +6,10 @@
 
 **Cause.** A truncated table's earlier id stays while a snapshot has its rows, and counted for its owner. The snapshots' own limit counted only the images, which are far smaller, so they never gave way.
 
-**Fix.** A table that only automatic snapshots keep counts against their 64 MiB, and against no other limit (`catalog/src/room.rs`, `controller/src/snapshots.rs`).
-Leaving it out of both would have left the catalog without a bound.
+**Fix.** A table that only automatic snapshots keep refuses nobody's DDL. It has the room that other tables leave of the three limits, and gives way past that (`crowded_out` in `catalog/src/room.rs`): stale copies of a name first, oldest first. So it goes only where DDL would have been refused.
 
-**Test.** `test_automatic_snapshots_give_way_to_a_role_that_refills_its_tables`, in `tests/test_catalog_limits.py`.
+**What else was tried.** The first fix counted such tables against the snapshots' own 64 MiB, largest first. A tester of that fix found that refills kept this room full, so that a large table that was truncated by mistake lost its snapshot within seconds. With no limit, the catalog would have no bound.
 
-**Cost.** Snapshots give up such tables at 64 MiB in all, where admins' could reach 256 MiB before all DDL failed.
+**Test.** `test_automatic_snapshots_give_way_to_a_role_that_refills_its_tables` and the next, in `tests/test_catalog_limits.py`.
+
+**Cost.** A role near its limit keeps few truncated tables in automatic snapshots.

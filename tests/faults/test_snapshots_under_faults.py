@@ -195,3 +195,25 @@ def test_an_automatic_snapshot_does_not_give_way_to_a_restore_from_itself(tmp_pa
         assert not comes_true(lambda: cluster.sql(erased) != before, 25)
         db.execute("ROLLBACK")
         assert as_of(db, name, "SELECT count(*) FROM large") == [(60_000,)]
+
+
+@pytest.mark.root
+def test_the_other_tables_of_a_snapshot_give_way_to_a_restore_from_it(tmp_path):
+    dice, flags = random.Random(1), settings(coordinator="seal-after=1s")
+    with on_small_disks(tmp_path / "cluster", "256m", 1, workers=1, flags=flags) as cluster:
+        [worker], db = cluster.workers, cluster.connect()
+        db.execute("CREATE TABLE staging (id int, body text) WITH (buckets = 8); CREATE TABLE t AS SELECT 1 AS id")
+        load(db, "staging", 60_000, dice)
+        db.execute("VACUUM staging")
+        name = take_automatic(db)
+        db.execute("TRUNCATE staging, t")
+        kept = f"SELECT bytes FROM system.snapshots WHERE name = '{name}' AND bytes > 25e6"
+        wait_until(lambda: ask(db, kept), "only the snapshot to have the rows")
+        [(size,)] = ask(db, kept)
+        db.execute(f"BEGIN; RESTORE TABLE t FROM SNAPSHOT {name}")
+        spare = shutil.disk_usage(worker.data_dir).free - worker.metric("berth_disk_reserve_bytes")
+        (tmp_path / "cluster/data/w0/filler").write_bytes(bytes(int(spare - 0.5 * size)))
+        with cluster.connect() as other:
+            wait_until(lambda: as_of(other, name, "SELECT count(*) FROM staging") == "72000", "it to give way", 40)
+        db.execute("COMMIT")
+        assert ask(db, "TABLE t") == [(1,)]

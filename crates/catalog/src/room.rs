@@ -6,7 +6,8 @@
 //! It is asked before an append and never in a replay, and only of what grows. So a catalog that is over a limit already
 //! still opens, and its tables can be dropped.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use berth_types::{Code, Result, Table, TableId};
@@ -165,17 +166,7 @@ impl Snapshot {
         if growth.is_empty() {
             return Ok(());
         }
-        let is_by_role = growth.iter().any(|(role, _)| role.is_some());
-        let charged = |id| is_by_role.then(|| self.charged_for_id(id)).flatten();
-        let own = self.retained.iter().filter(|(id, _)| self.room_given_to_snapshots(**id).is_none());
-        let mut taken = Vec::from_iter(own.map(|(&id, it)| (charged(id), self.room_of(it.bulk))));
-        taken.extend(self.schemas.iter().map(|(name, schema)| {
-            let owner = self.unless_admin(self.access.schema(name).owner.as_deref());
-            (owner, schema_bytes(name) + schema.comment.as_ref().map_or(0, String::len))
-        }));
-        let fine =
-            self.access.tables.iter().filter(|(_, it)| it.row_security.is_some() || !it.columns.is_empty());
-        taken.extend(fine.map(|(&id, acl)| (charged(id), encoded_bytes(&(&acl.columns, &acl.row_security)))));
+        let mut taken = self.room_by_role(growth.iter().any(|(role, _)| role.is_some()));
         taken.extend(growth);
         let require = |counts: &dyn Fn(Option<&str>) -> bool, most: usize, whose: &str| {
             let bytes: usize = taken.iter().filter(|(role, _)| counts(*role)).map(|(_, bytes)| bytes).sum();
@@ -195,10 +186,58 @@ impl Snapshot {
         require(&|_| true, OF_ALL_MAX, "a cluster")
     }
 
-    /// The room of a table that only automatic snapshots keep. It is theirs, since they give way and its owner cannot.
-    pub fn room_given_to_snapshots(&self, id: TableId) -> Option<usize> {
+    /// All but what [is left to snapshots](Self::is_left_to_snapshots). Unless `is_by_role`, tables count for the admins.
+    fn room_by_role(&self, is_by_role: bool) -> Vec<(Option<&str>, usize)> {
+        let charged = |id| is_by_role.then(|| self.charged_for_id(id)).flatten();
+        let own = self.retained.iter().filter(|(id, _)| !self.is_left_to_snapshots(**id));
+        let mut taken = Vec::from_iter(own.map(|(&id, it)| (charged(id), self.room_of(it.bulk))));
+        taken.extend(self.schemas.iter().map(|(name, schema)| {
+            let owner = self.unless_admin(self.access.schema(name).owner.as_deref());
+            (owner, schema_bytes(name) + schema.comment.as_ref().map_or(0, String::len))
+        }));
+        let fine =
+            self.access.tables.iter().filter(|(_, it)| it.row_security.is_some() || !it.columns.is_empty());
+        taken.extend(fine.map(|(&id, acl)| (charged(id), encoded_bytes(&(&acl.columns, &acl.row_security)))));
+        taken
+    }
+
+    /// Whether only automatic snapshots keep the table. Its owner cannot free it, so it keeps nothing else out.
+    fn is_left_to_snapshots(&self, id: TableId) -> bool {
         let is_named = || self.images_of(id).iter().any(|image| image.has_rows() && self.is_named(image));
-        (self.is_only_saved(id) && !is_named()).then(|| self.room_of(self.retained[&id].bulk))
+        self.is_only_saved(id) && !is_named()
+    }
+
+    /// The tables that are left to snapshots and do not fit in what the others leave of the limits.
+    /// Room goes first to the newest of each name, so that routine refills push out only their own stale copies.
+    pub fn crowded_out(&self, is_spared: impl Fn(TableId) -> bool) -> Vec<TableId> {
+        let left = self.retained.keys().filter(|id| self.is_left_to_snapshots(**id) && !is_spared(**id));
+        let mut left = Vec::from_iter(left.filter_map(|id| self.images_of(*id).last()));
+        if left.is_empty() {
+            return Vec::new();
+        }
+        left.sort_by_key(|image| Reverse(image.numbers.end));
+        let mut names = BTreeSet::new();
+        let (newest, stale): (Vec<_>, Vec<_>) =
+            left.into_iter().map(|image| &image.state.table).partition(|&table| names.insert(&table.name));
+        let mut taken = BTreeMap::<_, usize>::new();
+        for (role, bytes) in self.room_by_role(true) {
+            *taken.entry(role).or_default() += bytes;
+        }
+        let mut of_all: usize = taken.values().sum();
+        let mut crowded_out = Vec::new();
+        for table in newest.into_iter().chain(stale) {
+            let (role, bytes) = (self.charged_for(table), self.room_of(self.retained[&table.id].bulk));
+            let of_roles = of_all - taken.get(&None).unwrap_or(&0);
+            let of_role = taken.entry(role).or_default();
+            let fits_role = *of_role + bytes <= OF_ONE_ROLE_MAX && of_roles + bytes <= OF_ALL_ROLES_MAX;
+            if of_all + bytes <= OF_ALL_MAX && (role.is_none() || fits_role) {
+                *of_role += bytes;
+                of_all += bytes;
+            } else {
+                crowded_out.push(table.id);
+            }
+        }
+        crowded_out
     }
 
     /// Its owner, or before it has one its creator. None stands for the admins.

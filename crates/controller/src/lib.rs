@@ -129,7 +129,7 @@ impl Controller {
         });
         let controller = self.clone();
         router.on(move |call: NoteRestores| {
-            controller.restores.note(&call.snapshots);
+            controller.restores.note(&call.restores);
             std::future::ready(())
         });
         let controller = self.clone();

@@ -1,4 +1,5 @@
-//! The snapshots that are being restored from, anywhere in the cluster. Those neither give way nor expire.
+//! The tables that are being restored from snapshots, anywhere in the cluster. Those do not give way, and their
+//! snapshots do not expire. The snapshots' other tables do give way, since a restore may need their room.
 //!
 //! A restore's own rows take the room that its snapshot may have. If it then failed, both copies would be gone.
 
@@ -6,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_protocol::snapshots::NoteRestores;
+use berth_protocol::snapshots::{NoteRestores, Restore};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -19,19 +20,18 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const SPARED_FOR: Duration = Duration::from_secs(120);
 const TOLD_SINCE_FEATURE_VERSION: u32 = 9;
 
-/// By the snapshots' numbers.
 #[derive(Default)]
 pub(crate) struct Restores {
-    own: Mutex<Vec<Arc<u64>>>,
-    heard_at: Mutex<BTreeMap<u64, Instant>>,
+    own: Mutex<Vec<Arc<Restore>>>,
+    heard_at: Mutex<BTreeMap<Restore, Instant>>,
 }
 
 impl Restores {
-    pub fn note(&self, snapshots: &[u64]) {
-        self.heard_at.lock().extend(snapshots.iter().map(|number| (*number, Instant::now())));
+    pub fn note(&self, restores: &[Restore]) {
+        self.heard_at.lock().extend(restores.iter().map(|restore| (*restore, Instant::now())));
     }
 
-    pub fn spared(&self) -> Vec<u64> {
+    pub fn spared(&self) -> Vec<Restore> {
         let mut heard_at = self.heard_at.lock();
         heard_at.retain(|_, at| at.elapsed() < SPARED_FOR);
         heard_at.keys().copied().collect()
@@ -40,10 +40,10 @@ impl Restores {
 
 impl Controller {
     /// The restore counts as open until the result is dropped.
-    pub fn begin_restore(&self, snapshot: u64) -> Arc<u64> {
-        let open = Arc::new(snapshot);
+    pub fn begin_restore(&self, restore: Restore) -> Arc<Restore> {
+        let open = Arc::new(restore);
         self.restores.own.lock().push(open.clone());
-        self.restores.note(&[snapshot]);
+        self.restores.note(&[restore]);
         open
     }
 
@@ -51,13 +51,13 @@ impl Controller {
     pub(crate) async fn tell_of_restores(&self) {
         loop {
             sleep(TELL_EVERY).await;
-            let mut call = NoteRestores { snapshots: Vec::new() };
+            let mut call = NoteRestores { restores: Vec::new() };
             self.restores.own.lock().retain(|open| {
-                call.snapshots.push(**open);
+                call.restores.push(**open);
                 Arc::strong_count(open) > 1
             });
-            self.restores.note(&call.snapshots);
-            if !call.snapshots.is_empty()
+            self.restores.note(&call.restores);
+            if !call.restores.is_empty()
                 && self.catalog.cached().feature_version >= TOLD_SINCE_FEATURE_VERSION
             {
                 let others =

@@ -3,7 +3,7 @@
 //! Room is made table by table, so that one large change leaves the other tables their way back.
 //!
 //! Invariant: nothing here takes anything from a named snapshot. What those keep counts as the tables' own rows do.
-//! Only a purge takes anything from one that is [being restored from](crate::restores).
+//! Only a purge takes a table that is [being restored](crate::restores).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use berth_catalog::{Cause, Change, Image, SavedChange, Snapshot};
 use berth_protocol::data::Addressee;
-use berth_protocol::snapshots::{MeasureSnapshots, Room, SnapshotRoom, Taken};
+use berth_protocol::snapshots::{MeasureSnapshots, Restore, Room, SnapshotRoom, Taken};
 use berth_types::{Code, Result, TableId};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -121,7 +121,8 @@ impl Controller {
             };
             let old = automatic.filter(|saved| least_age(saved.unix_us) > self.config.keep_snapshots);
             let spared = self.restores.spared();
-            let old = old.map(|saved| saved.number).filter(|number| !spared.contains(number));
+            let old =
+                old.map(|saved| saved.number).filter(|number| spared.iter().all(|it| it.snapshot != *number));
             unless_empty(old.collect(), SavedChange::Drop)
         })
         .await?;
@@ -139,17 +140,12 @@ impl Controller {
         let rooms = self.measure_snapshots(true).await.into_iter().flat_map(|it| [it.disk, it.memory]);
         for room in rooms.chain([room_in_catalog(&self.catalog.cached())]).filter(Room::is_exceeded) {
             let snapshot = self.catalog.cached();
-            let images = giving_way(&snapshot, &room, &self.restores.spared());
-            let Some(change) =
-                unless_empty(images.iter().copied().map(Image::name).collect(), SavedChange::Erase)
-            else {
-                continue;
-            };
-            self.catalog.change(|_| Ok(Some(change.clone()))).await?;
-            let mut tables = Vec::from_iter(images.iter().map(|image| &image.state.table.name));
-            tables.dedup();
-            tracing::warn!(?tables, "snapshots are short of room, and have given up old rows");
+            self.give_way(giving_way(&snapshot, &room, &self.restores.spared())).await?;
         }
+        let (snapshot, spared) = (self.catalog.cached(), self.restores.spared());
+        let crowded_out = snapshot.crowded_out(|id| spared.iter().any(|it| it.table == id));
+        let images = crowded_out.into_iter().flat_map(|id| snapshot.images_of(id));
+        self.give_way(images.filter(|image| image.has_rows()).collect()).await?;
         // Even an erased image has its definition.
         self.change_if_due(|snapshot| {
             let erased_bytes: u64 = snapshot.images().filter(|it| it.is_erased()).map(|it| it.bytes).sum();
@@ -157,6 +153,18 @@ impl Controller {
             (erased_bytes > CATALOG_BYTES_MAX).then(|| Change::Saved(SavedChange::Drop(vec![oldest.number])))
         })
         .await
+    }
+
+    async fn give_way(&self, images: Vec<&Image>) -> Result<()> {
+        if let Some(change) =
+            unless_empty(images.iter().copied().map(Image::name).collect(), SavedChange::Erase)
+        {
+            self.catalog.change(|_| Ok(Some(change.clone()))).await?;
+            let mut tables = Vec::from_iter(images.iter().map(|image| &image.state.table.name));
+            tables.dedup();
+            tracing::warn!(?tables, "snapshots are short of room, and have given up old rows");
+        }
+        Ok(())
     }
 }
 
@@ -173,43 +181,36 @@ fn is_named(snapshot: &Snapshot, taken: &Taken) -> bool {
 }
 
 fn room_in_catalog(snapshot: &Snapshot) -> Room {
-    let taken = |it: &Image| {
-        let table = it.state.table.id;
-        // The table goes with the last of its images.
-        let is_last =
-            snapshot.images_of(table).iter().rfind(|it| it.has_rows()).map(Image::name) == Some(it.name());
-        let table_bytes = is_last.then(|| snapshot.room_given_to_snapshots(table)).flatten().unwrap_or(0);
-        Taken { table, numbers: it.numbers.clone(), bytes: it.bytes + table_bytes as u64 }
-    };
+    let taken = |it: &Image| Taken { table: it.state.table.id, numbers: it.numbers.clone(), bytes: it.bytes };
     let whole = snapshot.images().filter(|image| !image.is_erased());
     Room { taken: whole.map(taken).collect(), allowed_bytes: CATALOG_BYTES_MAX }
 }
 
 /// The images to erase: those of the table that takes most, and the oldest first.
 /// A worker may still count what has just been erased.
-fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room, spared: &[u64]) -> Vec<&'a Image> {
+fn giving_way<'a>(snapshot: &'a Snapshot, room: &Room, spared: &[Restore]) -> Vec<&'a Image> {
     let bytes = |(taken, images): &(Vec<&Taken>, Vec<&Image>)| -> u64 {
         taken.iter().filter(|it| images.iter().any(|image| keeps(image, it))).map(|it| it.bytes).sum()
     };
     let mut tables = BTreeMap::<TableId, (Vec<&Taken>, Vec<&Image>)>::new();
-    let is_spared = |taken: &Taken| spared.iter().any(|number| taken.numbers.contains(number));
+    let is_spared = |taken: &Taken| {
+        spared.iter().any(|it| it.table == taken.table && taken.numbers.contains(&it.snapshot))
+    };
     for taken in room.taken.iter().filter(|taken| !is_named(snapshot, taken) && !is_spared(taken)) {
         tables.entry(taken.table).or_default().0.push(taken);
     }
-    // By name, since a table has had another id before each TRUNCATE.
-    let (mut candidates, mut bytes_by_name) = (Vec::new(), BTreeMap::<&str, u64>::new());
+    let mut candidates = Vec::new();
     for (&id, own) in &mut tables {
         own.1 = snapshot
             .images_of(id)
             .iter()
             .filter(|image| own.0.iter().any(|taken| keeps(image, taken)))
             .collect();
-        let Some(name) = own.1.last().map(|&image| image.state.table.name.as_str()) else { continue };
-        *bytes_by_name.entry(name).or_default() += bytes(own);
-        candidates.extend(own.1.iter().map(|&image| (name, image)));
+        let own_bytes = bytes(own);
+        candidates.extend(own.1.iter().map(|&image| (own_bytes, image)));
     }
     let mut total_bytes: u64 = tables.values().map(bytes).sum();
-    candidates.sort_by_key(|(name, _)| Reverse(bytes_by_name[name]));
+    candidates.sort_by_key(|&(bytes, _)| Reverse(bytes));
     let mut chosen = Vec::new();
     for (_, image) in candidates {
         if total_bytes <= room.allowed_bytes {

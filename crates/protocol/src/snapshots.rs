@@ -26,10 +26,17 @@ pub struct MeasureSnapshots {
 }
 call!(171, Bulk, MeasureSnapshots => Result<SnapshotRoom>);
 
-/// Tells a coordinator the numbers of the snapshots that the sender's transactions restore from.
+/// A table that is being restored, by its id in the snapshot of that number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Restore {
+    pub snapshot: u64,
+    pub table: TableId,
+}
+
+/// Tells a coordinator what the sender's transactions restore.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct NoteRestores {
-    pub snapshots: Vec<u64>,
+    pub restores: Vec<Restore>,
 }
 call!(172, Control, NoteRestores => ());
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use berth_catalog::{AccessEdit, Cause, Edit, Object, Pinned, Snapshot};
 use berth_coordinator::{AsOf, lost_the_rest};
+use berth_protocol::snapshots::Restore;
 use berth_sql::values::fitted;
 use berth_types::{Code, Column, ColumnStats, Modifier, Name, RelationKind, Result, Table};
 use tokio_util::sync::CancellationToken;
@@ -38,7 +39,8 @@ impl Session {
         let own = committed.present_of(then.id).map(|table| self.writes().own_id(table.id));
         let now = own.and_then(|id| Some(&present.visible_table(id)?.table)).or(present.present_of(then.id));
         let found = as_of.find(&committed, self.settings.time_zone())?;
-        self.transaction.restores.push(self.frontend.coordinator.controller().begin_restore(found.number));
+        let restore = Restore { snapshot: found.number, table: then.id };
+        self.transaction.restores.push(self.frontend.coordinator.controller().begin_restore(restore));
         let ranges = saved.visible_table(then.id).filter(|it| it.rows > 0).map_or(&[][..], |it| &it.columns);
         let into = match now.filter(|now| new_name.is_none() && now.name == then.name) {
             Some(now) => self.empty_in_place((&then, ranges), now.clone()).await?,

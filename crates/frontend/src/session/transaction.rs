@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_coordinator::Charge;
+use berth_protocol::snapshots::Restore;
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Name, Result, Table};
 use tokio::sync::Mutex;
@@ -79,8 +80,8 @@ pub struct Transaction {
     /// The change of layout whose switch is among those, or has just conflicted.
     pub relayout: Option<Box<berth_writer::Relayout>>,
     pub listed_writes: Writes,
-    /// The numbers of the snapshots that it restores from, which keep their rows while these are held.
-    pub restores: Vec<Arc<u64>>,
+    /// What it restores from snapshots, which keep those rows while these are held.
+    pub restores: Vec<Arc<Restore>>,
     /// For the edits among those.
     pub edits_charge: Option<Charge>,
     /// For its first rows and its savepoints.
