@@ -28,3 +28,22 @@ def test_a_worker_is_not_healthy_while_a_slow_page_is_on_its_way(tmp_path):
         worker.start(wait=False)
         worker.wait_healthy()
         assert worker.metric("berth_replicas_lagging") == 0
+
+
+@pytest.mark.root
+def test_a_worker_that_lacks_many_replicas_of_a_silent_peer_becomes_healthy(tmp_path):
+    with machines.own_network(), Cluster(tmp_path / "cluster", workers=3, flags=settings("threads=1")) as cluster:
+        cluster.sql("CREATE TABLE t (id int) WITH (buckets = 12600, replicas = 2)")
+        cluster.sql("INSERT INTO t SELECT generate_series(1, 100000)")
+        empty, silent, other = cluster.workers
+        empty.kill()
+        empty.wipe()
+        silent.kill()
+        # While that one's machine still refuses connections, it fetches all that the third has.
+        empty.start(wait=False)
+        empty.wait_healthy()
+        empty.kill()
+        with machines.cut([silent], [empty, other, *cluster.coordinators]):
+            empty.start(wait=False)
+            empty.wait_healthy(90)
+            assert empty.metric("berth_replicas_lagging") > 4000

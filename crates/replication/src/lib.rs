@@ -49,6 +49,7 @@ mod rounds;
 mod sealing;
 mod snapshots;
 mod stalls;
+mod survey;
 mod survivors;
 mod sweeping;
 mod transfer;

@@ -75,13 +75,21 @@ impl Replicas {
             }
             let is_fruitless = self.counters.pulled_bytes.load(Relaxed) == pulled_bytes;
             fruitless_passes = if is_fruitless { fruitless_passes + 1 } else { 0 };
-            if state == whole_at || fruitless_passes >= FRUITLESS_PASSES_MAX && self.has_asked_in_vain() {
+            let is_stuck = fruitless_passes >= FRUITLESS_PASSES_MAX;
+            if state != whole_at
+                && is_stuck
+                && !self.has_caught_up.load(Relaxed)
+                && let Err(error) = self.survey().await
+            {
+                tracing::debug!(%error, "cannot ask the peers what they have");
+            }
+            if state == whole_at || is_stuck && self.has_asked_in_vain() {
                 self.has_caught_up.store(true, Relaxed);
             }
         }
     }
 
-    /// Whether pulls have ended with nothing for each replica that it lacks. A pass that fetches no byte shows less: its
+    /// Whether pulls or surveys have ended with nothing for each replica that it lacks. A pass that fetches no byte shows less: its
     /// pull may be waiting for its turn, for a slow peer, or for delete bitmaps.
     fn has_asked_in_vain(&self) -> bool {
         let lagging = self.lagging.lock().clone();
