@@ -30,8 +30,9 @@ const TRIES_IF_DECIDED_MAX: u32 = 8;
 /// For a caller to begin deciding. It gets another turn in the next batch.
 const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
 const YIELD_MAX: Duration = Duration::from_millis(50);
-/// Coordinators that are alike let each other in sooner.
+/// Coordinators that are alike let each other in sooner, or, if the store is slow for all, after fewer entries.
 const STARVED_AFTER: Duration = Duration::from_millis(150);
+const STARVED_AFTER_ENTRIES: u64 = 6;
 const STARVED_AFTER_LOSSES: u32 = TRIES_IF_DECIDED_MAX - 2;
 /// A turn has a read and an append, and is so many times as long as the append that was lost.
 const TURN_FACTOR: u32 = 4;
@@ -74,6 +75,8 @@ struct Losses {
     /// How long they took in all, and the last.
     time: Duration,
     last: Duration,
+    /// Those that other coordinators have appended meanwhile.
+    entries: u64,
     has_turn: bool,
 }
 
@@ -82,15 +85,27 @@ enum Ended {
     /// Or there was nothing to append.
     #[default]
     Won,
-    LostAfter(Duration),
+    Lost {
+        took: Duration,
+        entries: u64,
+    },
     Failed,
 }
 
 impl Losses {
+    fn is_starved(&self) -> bool {
+        self.time >= STARVED_AFTER && self.entries >= STARVED_AFTER_ENTRIES
+            || self.count >= STARVED_AFTER_LOSSES
+    }
+
+    fn add(&mut self, took: Duration, entries: u64) {
+        (self.count, self.time, self.last) = (self.count + 1, self.time + took, took);
+        self.entries += entries;
+    }
+
     /// Before an append.
     async fn await_turn(&mut self, log: &Log, publisher: &Publisher) -> Result<()> {
-        let is_starved = self.time >= STARVED_AFTER || self.count >= STARVED_AFTER_LOSSES;
-        if !is_starved || log.cached().check_feature_version(TURNS_SINCE_FEATURE_VERSION).is_err() {
+        if !self.is_starved() || log.cached().check_feature_version(TURNS_SINCE_FEATURE_VERSION).is_err() {
             return log.give_way().await;
         }
         self.has_turn = true;
@@ -99,8 +114,8 @@ impl Losses {
     }
 
     async fn note(&mut self, ended: Ended, log: &Log) {
-        if let Ended::LostAfter(took) = ended {
-            (self.count, self.time, self.last) = (self.count + 1, self.time + took, took);
+        if let Ended::Lost { took, entries } = ended {
+            self.add(took, entries);
         } else if std::mem::take(self).has_turn
             && let Err(error) = log.end_turn().await
         {
@@ -239,7 +254,7 @@ async fn append_some(
         }
         return (waiting, Ended::Won);
     };
-    let began = Instant::now();
+    let (began, followed) = (Instant::now(), base.snapshot.version);
     let outcome = publisher.append(base, &change, next).await;
     for (request, added) in decided.into_iter().rev() {
         match (&outcome, added) {
@@ -256,7 +271,34 @@ async fn append_some(
     }
     match outcome {
         Ok(CasOutcome::Won(_)) => (waiting, Ended::Won),
-        Ok(CasOutcome::Lost) => (waiting, Ended::LostAfter(began.elapsed())),
+        Ok(CasOutcome::Lost) => {
+            let entries = log.cached().version.0.saturating_sub(followed.0);
+            (waiting, Ended::Lost { took: began.elapsed(), entries })
+        }
         Err(_) => (waiting, Ended::Failed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If each takes so long, and so many entries of others come first.
+    fn losses_before_a_turn(millis: u64, entries: u64) -> u32 {
+        let mut losses = Losses::default();
+        while !losses.is_starved() {
+            losses.add(Duration::from_millis(millis), entries);
+        }
+        losses.count
+    }
+
+    #[test]
+    fn a_store_that_is_slow_for_all_brings_no_turn_sooner() {
+        assert_eq!(losses_before_a_turn(200, 1), losses_before_a_turn(2, 1));
+    }
+
+    #[test]
+    fn one_slow_loss_to_a_quick_coordinator_brings_a_turn() {
+        assert_eq!(losses_before_a_turn(200, 40), 1);
     }
 }
