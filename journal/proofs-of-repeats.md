@@ -13,7 +13,7 @@
 | Refuse every label from before feature version 8 that a restore concerns or brings | It would delete a few hundred lines. But the replay must work in an unfinished upgrade, and a 0.2.1 backup's loads must be skipped in a new cluster |
 | `ALLOW LABELS` in place of mending a list with NULLs | That step is in 0.3.0's manual and errors. Both work |
 
-**The aim of less code was missed.** The labels' files had 2,550 lines and have about 3,050, tests included. `RESUME`'s exception for deletes, its second check of unlisted parts, and the commit's own checks of labels went.
+**The aim of less code was missed.** The labels' files had 2,550 lines and have about 3,100, tests included. `RESUME`'s exception for deletes and the commit's own checks of labels went.
 What came is the comparison of loads, and what keeps 0.2.1 right after a rollback. All that serves feature version 7 can go with the upgrade from 0.2.1.
 
 **Where an old build decides.** Coordinators of 0.2.1 and 0.3.0 judge by their own rules. Their checkpoints drop what this build derives from the log: later names, the overflow of labels, and since when all writes are noted.
@@ -28,6 +28,8 @@ The order of rows counts in neither, since workers read files side by side. The 
 **An outside trial of this rule** found five holes within minutes, all mended. The worst was new: one restore of a table vouched for a later one of its list, so `RESUME` doubled files that 0.3.0 refused.
 A part that a restored list has not taken now always counts, until a later run or the owner has seen to it. The others: the exact digest called a repeat another load after a change of columns, a later snapshot passed for holding a load that its table never took,
 a staged load from 0.2.1 got `40001` for ever, and a pipeline's first `COPY` of files was left out of the digest. The model had found none of them.
+It then found that `RESUME`'s second check of unlisted parts, which I had taken for redundant, kept a file from being doubled after `ALLOW LABELS` or a swap. That check is back.
+Two holes before feature version 8 stay open, with no fix tried: a backup lacks the overflow of labels, and a mended list still vouches for a table that is swapped in.
 
 **The model** (`tests/repeats.py`) runs on real clusters, since half of these bugs lay in the writer and the frontend. It knows only rows, and which of them SQL alone has taken.
 On 0.3.0, 29 of its first 36 histories fail, most on another load that passes for a repeat, and others on `RESUME`'s lists, a load that was renamed into place, and a layout.

@@ -166,3 +166,19 @@ def test_no_word_has_a_file_loaded_again_that_an_unlisted_part_has_brought_back(
     t.load(1), t.save("snapshot", "a"), db.execute("TRUNCATE t; DELETE FROM done"), t.load(1)
     t.restore("snapshot", "a"), db.execute("ALTER TABLE t ALLOW LABELS")
     assert (t.load(1), t.rows()) == ("42710", [1])
+
+
+def test_nor_does_a_run_vouch_for_a_table_that_is_swapped_in_later(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a"), db.execute("TRUNCATE t; DELETE FROM done"), t.load(1)
+    db.execute(aside(t, "snapshot", "a", "old")), db.execute("ALTER TABLE t ALLOW LABELS")
+    assert t.load(2) is None
+    db.execute("DROP TABLE t; ALTER TABLE old RENAME TO t")
+    assert (t.load(2), t.rows()) == ("42710", [1])
+
+
+def test_the_owners_word_does_not_cover_a_later_refill(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(1), t.save("snapshot", "a"), t.load(2), db.execute(aside(t, "snapshot", "a", "old"))
+    db.execute("ALTER TABLE t ALLOW LABELS"), db.execute("DELETE FROM t; INSERT INTO t TABLE old")
+    assert (t.load(2), t.rows()) == ("42710", [1])

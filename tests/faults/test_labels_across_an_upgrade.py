@@ -175,3 +175,32 @@ def test_a_staged_load_of_the_release_is_refused_for_good_after_a_restore(cluste
     with cluster.connect() as t.db:
         t.restore("snapshot", "a")
         assert job() == "42710"
+
+
+@known_bug("a backup leaves out the labels that 0.2.1's queue had no room for")
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_a_backup_has_all_labels_from_before_the_upgrade_ended(cluster, start_cluster, tmp_path):
+    def feed(number):
+        with cluster.connect() as db:
+            assert not any(load(db, f"{number} {n}", []) for n in range(1260))
+
+    roll(cluster, BERTH)
+    with cluster.connect() as db, ThreadPoolExecutor(8) as pool:
+        db.execute("CREATE TABLE t (k INT) WITH (buckets = 1)"), load(db, "early", [1])
+        list(pool.map(feed, range(8))), finish(cluster), db.execute(f"BACKUP TO '{tmp_path}/a'")
+    with start_cluster(workers=1).connect() as db:
+        db.execute(f"RESTORE FROM '{tmp_path}/a'"), load(db, "early", [1])
+        expect(rows(db) == [1])
+
+
+@known_bug("beside 0.2.1, a run cannot date the rows of a mended list")
+@pytest.mark.parametrize("release", [V0_2_1])
+def test_a_mended_list_does_not_vouch_for_a_table_that_is_swapped_in(cluster, tmp_path):
+    roll(cluster, BERTH)
+    with cluster.connect() as db:
+        t = Loads(db, tmp_path, "resume")
+        t.load(1), t.save("snapshot", "a"), db.execute("RESTORE TABLE t AS old FROM SNAPSHOT public_a"), t.load(2)
+        db.execute("UPDATE done SET loaded_at = NULL")
+        assert t.load(2) is None
+        db.execute("DROP TABLE t; ALTER TABLE old RENAME TO t")
+        expect((t.load(2), t.rows()) in [(None, [1, 2]), ("42710", [1])])

@@ -187,8 +187,9 @@ mod tests {
         add(&mut snapshot, "newest", OF_ONE_ROLE_MAX);
         assert_eq!(snapshot.labels().len(), OF_ALL_ROLES_MAX);
         assert!(has(&snapshot, "etl", 0) && has(&snapshot, "newest", 0));
-        let is_queued = |it: &Label| it.matches(label("0", 0));
-        assert!(has(&snapshot, "0", 0) && !snapshot.labels().iter().any(is_queued));
+        let is_queued = |role| snapshot.labels().iter().any(|it| it.matches(label(role, 0)));
+        assert_eq!(["etl", "newest", "0"].map(is_queued), [true, true, false]);
+        assert!(has(&snapshot, "0", 0));
     }
 
     #[test]
