@@ -6,7 +6,7 @@
 
 **Cause.** Automatic snapshots may take as much as is free, and the restore's staged rows took that away.
 
-**Fix.** A coordinator tells all others twice a second which tables its transactions restore, and from which snapshots. Those tables do not give way, nor those snapshots expire, until two minutes after the last word, which outlasts the staged rows of a failed restore or a dead coordinator. A purge still erases them.
+**Fix.** A coordinator tells all others, before a restore writes and then twice a second, which tables its transactions restore, and from which snapshots. Those tables do not give way, nor those snapshots expire, until two minutes after the last word, which outlasts the staged rows of a failed restore or a dead coordinator. A purge still erases them.
 Leaving staged rows out of the measure would have kept every snapshot from giving way to a large load.
 The first fix spared all tables of the snapshot. A tester found that a restore which needed the room of another then got `53100` at every try.
 

@@ -40,33 +40,34 @@ impl Restores {
 
 impl Controller {
     /// The restore counts as open until the result is dropped.
-    pub fn begin_restore(&self, restore: Restore) -> Arc<Restore> {
+    pub async fn begin_restore(&self, restore: Restore) -> Arc<Restore> {
         let open = Arc::new(restore);
         self.restores.own.lock().push(open.clone());
-        self.restores.note(&[restore]);
+        // Before its first row, since it may fill a disk sooner than the next round comes.
+        self.tell_once().await;
         open
     }
 
-    /// Tells every coordinator, since any may come to lead.
     pub(crate) async fn tell_of_restores(&self) {
         loop {
             sleep(TELL_EVERY).await;
-            let mut call = NoteRestores { restores: Vec::new() };
-            self.restores.own.lock().retain(|open| {
-                call.restores.push(**open);
-                Arc::strong_count(open) > 1
-            });
-            self.restores.note(&call.restores);
-            if !call.restores.is_empty()
-                && self.catalog.cached().feature_version >= TOLD_SINCE_FEATURE_VERSION
-            {
-                let others =
-                    self.catalog.coordinators().into_iter().filter(|it| it.incarnation != self.incarnation);
-                join_all(
-                    others.map(|it| timeout(TIMEOUT, self.network.peer(it.address).call(&call, TIMEOUT))),
-                )
+            self.tell_once().await;
+        }
+    }
+
+    /// Tells every coordinator, since any may come to lead.
+    async fn tell_once(&self) {
+        let mut call = NoteRestores { restores: Vec::new() };
+        self.restores.own.lock().retain(|open| {
+            call.restores.push(**open);
+            Arc::strong_count(open) > 1
+        });
+        self.restores.note(&call.restores);
+        if !call.restores.is_empty() && self.catalog.cached().feature_version >= TOLD_SINCE_FEATURE_VERSION {
+            let others =
+                self.catalog.coordinators().into_iter().filter(|it| it.incarnation != self.incarnation);
+            join_all(others.map(|it| timeout(TIMEOUT, self.network.peer(it.address).call(&call, TIMEOUT))))
                 .await;
-            }
         }
     }
 }

@@ -40,7 +40,7 @@ impl Session {
         let now = own.and_then(|id| Some(&present.visible_table(id)?.table)).or(present.present_of(then.id));
         let found = as_of.find(&committed, self.settings.time_zone())?;
         let restore = Restore { snapshot: found.number, table: then.id };
-        self.transaction.restores.push(self.frontend.coordinator.controller().begin_restore(restore));
+        self.transaction.restores.push(self.frontend.coordinator.controller().begin_restore(restore).await);
         let ranges = saved.visible_table(then.id).filter(|it| it.rows > 0).map_or(&[][..], |it| &it.columns);
         let into = match now.filter(|now| new_name.is_none() && now.name == then.name) {
             Some(now) => self.empty_in_place((&then, ranges), now.clone()).await?,
