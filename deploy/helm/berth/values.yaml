@@ -1,4 +1,4 @@
-# The image that `scripts/package` builds, as you pushed it: registry.example.com/berth:0.3.0
+# The image that `scripts/package` builds, as you pushed it: registry.example.com/berth:0.3.1
 image: ""
 imagePullSecrets: []
 
