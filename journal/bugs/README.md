@@ -762,3 +762,68 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - z22, z23, z28: [Aggregates passed over `DISTINCT`, and approximate ones failed on infinities](z22_distinct_and_approximate_aggregates.md)
 - [`VACUUM` and `DISCARD ALL` ran inside a pipeline's transaction](vacuum_runs_in_a_pipeline.md)
 - [A pull waits on a paused peer, and commits fail](a_pull_waits_on_a_paused_peer.md)
+
+## Found after 0.3.0
+
+- [An error of a borrowed join quoted a value of a hidden row](a_borrowed_join_quoted_a_hidden_row.md)
+- [A query began to fail once one like it had come with LIKE](a_like_spoilt_the_shape_of_a_shared_view.md)
+- [A submitted plan answered by where it was placed](a_submitted_plan_answered_by_its_placement.md)
+- [A subquery got the plan of an earlier one](a_subquery_got_the_plan_of_a_freed_one.md)
+- [Automatic snapshots filled a role's room in the catalog](automatic_snapshots_fill_a_roles_room.md)
+- [A worker deleted a backup in its own folder](backup_in_a_nodes_own_folder.md)
+- [A batch of updates got a false `23505` in the hour that the clocks skip](batch_takes_two_local_times_for_two_rows.md)
+- [A binary array of another type was stored as its bits](binary_array_of_another_type.md)
+- [A borrowed column went on joining rows that were deleted](borrowed_column_keeps_deleted_rows.md)
+- [A deleted key came back through a copy that rounded it](cast_rounds_a_deleted_key.md)
+- [`pg_get_indexdef` gave NULL for an index that another coordinator had just made](catalog_functions_miss_the_last_commit.md)
+- [Cheap answers switched the gate off](cheap_answers_switch_the_gate_off.md)
+- [A checkpoint that did not fit filled etcd for good](checkpoint_that_does_not_fit.md)
+- [Copies of a subquery outran the planner's budget](copies_of_a_subquery_outran_the_planners_budget.md)
+- [A burst was shed while it drained](draining_burst_is_shed.md)
+- [Durations lost their units, and money its cents](durations_lost_their_units.md)
+- [The step for a dead keeper could lose a commit, and did not say so](empty_keeper_may_lose_a_commit.md)
+- [A first load of no rows was reported as a repeat](empty_load_is_called_a_repeat.md)
+- [EXPLAIN, and the layout of a new table, told of hidden values](estimates_told_of_hidden_rows.md)
+- [An export hid below an object](export_hid_below_an_object.md)
+- [A moment without file descriptors failed every later backup](failures_kept_for_good.md)
+- [`berth load` stored what a feed's files did not say](feeds_in_files_changed_other_rows.md)
+- [The gate refused loads, and let wide ranges pass](gate_mistakes_loads_and_ranges.md)
+- [A graceful stop broke a reply that was finished](graceful_stop_breaks_a_finished_reply.md)
+- [A sum overflowed in rows that its join drops, and went on doing so](huge_floats_that_the_planner_had_not_seen.md)
+- [An Iceberg partition's value inside a struct was NULL](iceberg_partition_in_a_struct_was_null.md)
+- [A label made a repeat of another load](label_passes_for_another_load.md)
+- [Labels were forgotten within their promise](labels_are_pushed_out.md)
+- [A large DELETE could never commit](large_delete_never_commits.md)
+- [A late cancel in Flight SQL may have committed](late_cancel_in_flight_sql.md)
+- [A cancel that arrived late stopped another statement](late_cancel_stops_another_statement.md)
+- [A late first heartbeat undid a finished drain](late_heartbeat_undid_a_drain.md)
+- [A late request put a finished export's marker back](late_marker_spoiled_an_export.md)
+- [A change of layout inside a transaction made every replay fail](layout_in_a_transaction_stops_a_replay.md)
+- [A query of the catalog with `= ANY (?::text[])` found no table](list_of_names_as_text_finds_no_table.md)
+- [Listing a snapshot's tables panicked once one was purged](listing_a_snapshots_tables_panicked.md)
+- [A restore did not concern a load that had been renamed into place](load_renamed_into_place_is_skipped.md)
+- [With no fault, a commit that had lost its race got 40003](lost_race_called_unknown.md)
+- [A prune left the half-written files of a killed worker](prune_left_half_written_files.md)
+- [A repeat was skipped after a refill had undone its deletes](refill_undoes_a_feeds_delete.md)
+- [A refilling worker said that it was healthy](refilling_worker_said_it_was_healthy.md)
+- [A load was stored again beside rows that SQL had just put back](reload_misses_a_refill.md)
+- [A restore erased the snapshot that it read](restore_erased_its_own_snapshot.md)
+- [A restored table's old rows expired at once](restored_rows_expired_at_once.md)
+- [RESUME doubled or skipped files when its list and its table disagreed](resume_trusts_a_list_that_lacks_parts.md)
+- [The recovery pages' `INSERT` was refused on a fed table](rows_could_not_be_copied_back_to_a_fed_table.md)
+- [Rows could be made so that a false key was believed](rows_made_to_keep_a_fingerprint.md)
+- [After a restart, a bucket's skew splits lost some rows and counted others twice](skew_splits_disagree_after_a_restart.md)
+- [A coordinator that was far from etcd, or had a large entry, never won beside a busy one](slow_coordinator_never_wins.md)
+- [Under `berth.as_of`, the query history was of neither the snapshot's time nor the present](snapshot_shows_a_replaced_history.md)
+- [Sound files and requests failed](sound_files_and_requests_failed.md)
+- [A leader that had been cut off spoiled the catalog's log for good](stale_leader_spoils_the_log.md)
+- [`day IN ('2024-05-01 09:00', (SELECT min(at) ...))` dropped the literal's time](subquery_in_a_list_has_no_say_in_its_type.md)
+- [A subquery changed which row `DO NOTHING` kept, and the order of `RETURNING`](subquery_reorders_an_inserts_rows.md)
+- [A `timestamp` and a `timestamptz` of the same digits were taken for one constant](timestamp_is_taken_for_an_instant.md)
+- [Two prunes at once left no backup](two_prunes_left_no_backup.md)
+- [A log that might not be listed counted as absent](unlisted_log_counted_as_absent.md)
+- [An undone load was skipped across an upgrade or its rollback](upgrade_skips_an_undone_load.md)
+- [Commits that gave up stayed in the lock queue, and thousands of waiters starved each other](waiters_stay_in_the_lock_queue.md)
+- [A filter lost rows by Parquet's wrong bounds](wrong_bounds_of_row_groups.md)
+- [A zone's name before its offset, or seven digits, moved a time](zone_names_and_seven_digits_moved_times.md)
+- [Before 1970, Oslo had Berlin's clocks](zones_share_a_history_before_1970.md)
