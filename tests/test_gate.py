@@ -131,7 +131,12 @@ def test_a_wide_range_does_not_pass_as_a_lookup(cluster, shed_pages):
 
         def is_range_shed():
             sql = "SELECT count(*) FROM keyed WHERE id BETWEEN 1 AND {}"
-            return not is_shed(db, sql.format(1)) and is_shed(db, sql.format(1_000_000))
+            db.execute("RESET berth.page")
+            if is_shed(db, sql.format(1)):
+                return False
+            # The gate lets most new pages in, but no more of one that it has refused.
+            db.execute(f"SET berth.page = '{shed_pages[-1]}'")
+            return is_shed(db, sql.format(1_000_000))
 
         wait_until(is_range_shed, "the gate to refuse a range")
 
