@@ -780,7 +780,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A checkpoint that did not fit filled etcd for good](checkpoint_that_does_not_fit.md)
 - [Copies of a subquery outran the planner's budget](copies_of_a_subquery_outran_the_planners_budget.md)
 - [A burst was shed while it drained](draining_burst_is_shed.md)
-- [Durations lost their units, and money its cents](durations_lost_their_units.md)
+- [Durations lost their units](durations_lost_their_units.md)
 - [The step for a dead keeper could lose a commit, and did not say so](empty_keeper_may_lose_a_commit.md)
 - [A first load of no rows was reported as a repeat](empty_load_is_called_a_repeat.md)
 - [EXPLAIN, and the layout of a new table, told of hidden values](estimates_told_of_hidden_rows.md)
