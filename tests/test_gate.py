@@ -127,18 +127,15 @@ def test_the_queries_that_a_load_needs_pass(cluster, resumed_load, shed_pages, q
 
 
 def test_a_wide_range_does_not_pass_as_a_lookup(cluster, shed_pages):
-    with cluster.connect() as db:
+    """The gate refuses only a few of the queries that name no page, so many clients try, each with a text of its own."""
 
-        def is_range_shed():
-            sql = "SELECT count(*) FROM keyed WHERE id BETWEEN 1 AND {}"
-            db.execute("RESET berth.page")
-            if is_shed(db, sql.format(1)):
-                return False
-            # The gate lets most new pages in, but no more of one that it has refused.
-            db.execute(f"SET berth.page = '{shed_pages[-1]}'")
-            return is_shed(db, sql.format(1_000_000))
+    def is_range_shed(number):
+        sql = f"SELECT count(*) AS n{number} FROM keyed WHERE id BETWEEN 1 AND {{}}"
+        with cluster.connect() as db:
+            return not is_shed(db, sql.format(1)) and is_shed(db, sql.format(1_000_000))
 
-        wait_until(is_range_shed, "the gate to refuse a range")
+    with ThreadPoolExecutor(CLIENTS) as pool:
+        wait_until(lambda: any(list(pool.map(is_range_shed, range(CLIENTS)))), "the gate to refuse a range")
 
 
 def test_anybody_may_name_a_page(cluster):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import ask
+from known_bugs import expect, known_bug
 from test_ddl_layout import connect, db  # noqa: F401
 from test_loads_and_restores import aside, check_repeats
 from test_repeated_loads import Loads
@@ -113,6 +114,18 @@ def test_its_owner_accepts_a_list_from_which_archived_files_have_gone(db, tmp_pa
     assert t.load(1) == "42710"
     db.execute("ALTER TABLE t ALLOW LABELS")
     assert (t.load(1), t.rows()) == (None, [1, 2])
+
+
+@known_bug("the owner's word is not taken for such a list once a restore has undone one of its files")
+def test_and_has_an_undone_file_of_that_list_loaded_again(db, tmp_path):
+    t = Loads(db, tmp_path, "resume")
+    t.load(2), (tmp_path / "in/2.csv").unlink(), db.execute("DELETE FROM done")
+    t.save("snapshot", "a"), t.load(1), t.restore("snapshot", "a")
+    assert t.load(1) == "42710"
+    db.execute("ALTER TABLE t ALLOW LABELS")
+    outcome = t.load(1), t.rows()
+    assert outcome in [(None, [1, 2]), ("42710", [2])]
+    expect(outcome[0] is None)
 
 
 def test_a_list_has_a_file_under_one_name_whatever_link_led_to_its_folder(db, tmp_path):
