@@ -132,7 +132,8 @@ def test_a_wide_range_does_not_pass_as_a_lookup(cluster, shed_pages):
     def is_range_shed(number):
         sql = f"SELECT count(*) AS n{number} FROM keyed WHERE id BETWEEN 1 AND {{}}"
         with cluster.connect() as db:
-            return not is_shed(db, sql.format(1)) and is_shed(db, sql.format(1_000_000))
+            # Only an answer shows that the text has been taken for a lookup.
+            return ask(db, sql.format(1)) == [(1,)] and is_shed(db, sql.format(1_000_000))
 
     with ThreadPoolExecutor(CLIENTS) as pool:
         wait_until(lambda: any(list(pool.map(is_range_shed, range(CLIENTS)))), "the gate to refuse a range")
