@@ -92,18 +92,16 @@ class BorrowingHunt(random_summaries.Hunt):
     def round(self):
         self.snapshots.append(f"s{self.seed}_{len(self.snapshots)}")
         self.run(f"CREATE SNAPSHOT {self.snapshots[-1]}")
-        before = self.borrowed_rows()
         super().round()
         for sql, settings in self.dashboards:
             text = sql.format(window=self.window(), **self.names)
             for view in [{"berth.as_of": self.rng.choice(self.snapshots)}, {"role": self.reader}]:
                 with self.cluster.connect() as db:
                     self.compare(db, text, settings, view)
-        self.counts += self.borrowed_rows() - before
 
-    def borrowed_rows(self):
-        """Of all seeds, in workers that nothing restarts during a round."""
-        all = [worker.metrics() for worker in self.cluster.workers]
+    @staticmethod
+    def workers_counts(cluster):
+        all = [worker.metrics() for worker in cluster.workers]
         return Counter(
             {how: sum(own[f"berth_borrowed_{how}_rows"] for own in all) for how in ("read", "made", "joined")}
         )
