@@ -7,7 +7,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from cluster import wait_until
+from cluster import settings, wait_until
 from test_summary_store import ORDERS, Mart
 
 LINES = 2 * ORDERS
@@ -130,3 +130,24 @@ def test_columns_outlast_a_restart_but_no_purge_and_give_no_rights(mart):
     mart.db.execute("DELETE FROM orders WHERE id = 50001")
     mart.db.execute("VACUUM orders")
     wait_until(lambda: not mart.has_on_disk("a secret"), "the value to be erased")
+
+
+def test_one_long_text_is_left_to_the_join(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(worker="memory=256MiB cache=16MiB threads=1"))
+    layout = "bucket_by = 'account', buckets = 8, colocate_with = 'sales'"
+    query = "SELECT left(remark, 2), count(*) FROM items JOIN heads USING (account, id) GROUP BY 1 ORDER BY 1"
+    with cluster.connect() as db:
+        db.execute(f"""
+            CREATE TABLE heads (account INT, id BIGINT, remark TEXT, PRIMARY KEY (account, id)) WITH ({layout});
+            CREATE TABLE items (account INT, id BIGINT, day DATE) WITH ({layout}, partition_by = 'day');
+            INSERT INTO heads SELECT n % 1000, n, 'r' || n % 3 FROM generate_series(1, 800000) n;
+            INSERT INTO items SELECT n % 1000, n, DATE '2021-01-01' + (n / 7 + k) % 1400
+            FROM generate_series(1, 800000) n, generate_series(1, 4) k""")
+        cluster.vacuum("heads, items")
+        db.execute("UPDATE heads SET remark = repeat('r', 30000000) WHERE id = 1")
+        db.execute("SET berth.query_memory = '256MB'; SET berth.query_cache = off; SET berth.borrowed_columns = off")
+        expected = db.execute(query).fetchall()
+        db.execute("RESET berth.borrowed_columns; SET berth.hedging = off")
+        assert db.execute(query).fetchall() == expected
+    assert not cluster.sql("SELECT 1 FROM system.instances WHERE cause <> 'first'")
+    assert all(cluster.workers[0].metric(f"berth_borrowed_{how}_rows") for how in ("read", "joined"))

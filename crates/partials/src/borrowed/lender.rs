@@ -78,7 +78,7 @@ struct Borrowed {
     /// None if the hull had too many rows to be looked at.
     digest: Option<Digest>,
     written_s: u64,
-    /// Which rows have a partner, and their values. None if any has several.
+    /// Which rows have a partner, and their values. None if any has several, or the values are too long.
     joined: Option<(PackedMask, Option<PackedColumn>)>,
 }
 
@@ -208,13 +208,13 @@ impl Lender {
         let Some((.., table)) = &self.last_table else { return Ok(none()) };
         let partners = table.partners(&fact_keys);
         for (column, digest) in stale {
-            let joined = partners.as_deref().map(|partners| {
+            let joined = partners.as_deref().and_then(|partners| {
                 assert_eq!(partners.len(), group.rows(), "each stored row has been looked up");
-                let of_kind = |kind| table.column(column, kind == ColumnType::Text, partners);
-                (
-                    PackedMask::new(Some(bits::test(partners, |row| row != 0).into())),
-                    self.columns[column].kind.map(of_kind),
-                )
+                let values = match self.columns[column].kind {
+                    Some(kind) => Some(table.column(column, kind == ColumnType::Text, partners)?),
+                    None => None,
+                };
+                Some((PackedMask::new(Some(bits::test(partners, |row| row != 0).into())), values))
             });
             let written_s = found[column].as_ref().map_or(0, |old| old.written_s);
             let new = Borrowed { hull: hull.clone(), digest, written_s, joined };

@@ -19,6 +19,9 @@ const ROW_BYTES: usize = 38;
 const CELL_BYTES: usize = 9;
 /// Codes into no more take four bits, so nothing is gained by leaving out those that a row group lacks.
 const SHARED_TEXTS_MAX: usize = 16;
+/// Of a column's texts: in any case, and more for each row. A scan holds those of many row groups at once.
+const TEXT_BYTES_ALWAYS: usize = 4096;
+const TEXT_BYTES_A_ROW_MAX: usize = 64;
 
 /// Row zero stands for no partner: no slot names it, and its values are NULL.
 pub struct Table {
@@ -165,9 +168,9 @@ impl Table {
         (self.repeated.is_empty() || !rows.iter().any(is_repeated)).then_some(rows)
     }
 
-    /// Of the value with this number.
-    pub fn column(&self, value: usize, is_text: bool, partners: &[u32]) -> PackedColumn {
-        let Values { cells: values, are_valid, dictionary: Dictionary { texts: all, .. } } =
+    /// Of the value with this number. `None` if its texts are too long.
+    pub fn column(&self, value: usize, is_text: bool, partners: &[u32]) -> Option<PackedColumn> {
+        let Values { cells: values, are_valid, dictionary: Dictionary { texts: all, bytes, .. } } =
             &self.values[value];
         let mut cells = Vec::from_iter(partners.iter().map(|row| values[*row as usize]));
         let valid = match are_valid.is_empty() {
@@ -175,7 +178,7 @@ impl Table {
             false => bits::test(partners, |row| are_valid[row as usize]),
         };
         let mut texts = Vec::new();
-        if all.len() > SHARED_TEXTS_MAX {
+        if all.len() > SHARED_TEXTS_MAX || *bytes > TEXT_BYTES_ALWAYS {
             let mut codes = vec![-1; all.len()];
             for cell in &mut cells {
                 let code = &mut codes[*cell as usize];
@@ -188,7 +191,9 @@ impl Table {
         } else if is_text {
             texts.extend(all.iter().cloned().chain(all.is_empty().then(Default::default)));
         }
-        PackedColumn::new(&cells, Some(valid.into()), texts)
+        let fits = texts.iter().map(|text| text.len()).sum::<usize>()
+            <= TEXT_BYTES_ALWAYS + TEXT_BYTES_A_ROW_MAX * partners.len();
+        fits.then(|| PackedColumn::new(&cells, Some(valid.into()), texts))
     }
 
     fn first_slots(&self, words: &[Vec<i64>]) -> Vec<u32> {
