@@ -15,13 +15,14 @@ use berth_scheduler::admission::Estimate;
 use berth_scheduler::placement::Width;
 use berth_types::{DEFAULT_GROUP, Error, Result, Share, Table, TableId, TableState};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::execution::QueryExecution;
 use crate::plans::Planned;
-use crate::proofs::{Decision, Proofs, Query, Record};
+use crate::proofs::{Decision, Ledger, Query};
 use crate::records::Sender;
 use crate::{Coordinator, Request, Settings, Source, explain};
 
@@ -32,12 +33,14 @@ const QUERY_US: u64 = 1000;
 /// A query that has been planned so often makes no claims.
 const PLANS_MAX: usize = 3;
 
-/// One claim's proof at one version. Its work counts against the role whose query has begun it.
+/// One claim's proof at one version. Its work counts against the share whose query has begun it.
 struct Proof {
     coordinator: Arc<Coordinator>,
     version: Arc<Pinned>,
     state: Arc<TableState>,
     user: String,
+    group: String,
+    share: Share,
     /// It may have rows that a purge has since erased from all summaries.
     is_of_snapshot: bool,
     cpu_us: AtomicU64,
@@ -91,15 +94,29 @@ impl Coordinator {
         version: &Arc<Pinned>,
         state: &Arc<TableState>,
     ) -> bool {
-        let record = self.proofs.record(claim, state.rows);
+        let shared = self.proofs.ledger(claim, state.rows);
+        let access = self.catalog.cached().access.clone();
+        let (group, share) = self
+            .group_for(&access, request)
+            .unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
         // A seal makes another state of the same rows.
         let heads =
             xxh3_128(&Vec::from_iter(state.buckets.iter().map(|it| it.head.0.to_le_bytes())).concat());
         let is_forced = request.settings.planner.keys == KeyUse::Always;
+        let mut first_proof = None;
         let (decision, patience) = {
-            let mut ledger = record.ledger.lock();
+            let mut ledger = shared.lock();
+            let is_quick = ledger.has_held() && self.proofs.has_ranges(claim);
+            let has_room = || {
+                // The query keeps its own place while it waits, so the proof needs another.
+                let (running, waiting) = self.admission.running_and_waiting(share.id);
+                first_proof =
+                    (!is_quick).then(|| self.proofs.first_proofs.clone().try_acquire_owned().ok()).flatten();
+                share.limits.concurrency.is_none_or(|places| running + waiting < places as usize)
+                    && (is_quick || is_forced || first_proof.is_some())
+            };
             (
-                ledger.decide(heads, *saved_us, is_forced),
+                ledger.decide(heads, *saved_us, is_forced, has_room),
                 ledger.patience(*saved_us, version.snapshot().workers.len()),
             )
         };
@@ -113,11 +130,14 @@ impl Coordinator {
                     version: version.clone(),
                     state: state.clone(),
                     user: request.user.clone(),
+                    group: group.to_owned(),
+                    share,
                     is_of_snapshot: request.settings.as_of.is_some(),
                     cpu_us: AtomicU64::new(0),
                 };
                 tokio::spawn(async move {
-                    if let Some(holds) = proof.run(&claim, &record).await {
+                    let _first_proof = first_proof;
+                    if let Some(holds) = proof.run(&claim, &shared).await {
                         sender.send_replace(Some(holds));
                     }
                 });
@@ -140,21 +160,16 @@ fn may_know(request: &Request, claim: &Claim, table: &Table, read: &Snapshot) ->
 
 impl Proof {
     /// Whether the claim holds. `None` if a query has failed.
-    async fn run(self, claim: &Claim, record: &Record) -> Option<bool> {
-        let Proofs { made, tested_rows, .. } = &self.coordinator.proofs;
-        let outcome = record
-            .ranges
-            .lock()
-            .await
-            .prove(claim, &self.state, |sql, query| self.ask(sql, query), tested_rows)
-            .await;
-        made.inc();
-        record.ledger.lock().end(outcome == Ok(true), self.cpu_us.load(Relaxed));
+    async fn run(self, claim: &Claim, ledger: &Mutex<Ledger>) -> Option<bool> {
+        let outcome =
+            self.coordinator.proofs.prove(claim, &self.state, |sql, query| self.ask(sql, query)).await;
+        ledger.lock().end(outcome == Ok(true), self.cpu_us.load(Relaxed));
         outcome.inspect_err(|error| tracing::debug!(%error, "a key could not be tested")).ok()
     }
 
     /// It reads all rows, whoever the user is. So it is listed only for admins, and only while it runs.
     async fn ask(&self, sql: String, query: Query) -> Result<Vec<RecordBatch>> {
+        self.share.limits.check_cpu_time(self.cpu_us.load(Relaxed))?;
         let mut settings = Settings::default();
         let options = &mut settings.planner;
         (options.keys, options.view_rewrite, options.query_cache) =
@@ -180,8 +195,7 @@ impl Proof {
             }
             // The queries that wait for it have been admitted, so it must not wait for them.
             let estimate = Estimate { least_us: 0, likely_us: 0, scans: false, writes: false };
-            let (share, wait) =
-                ((DEFAULT_GROUP, Share::of_role(&self.user)), coordinator.limits.admission.wait_max);
+            let (share, wait) = ((self.group.as_str(), self.share), coordinator.limits.admission.wait_max);
             let permit = coordinator
                 .admission
                 .enter(

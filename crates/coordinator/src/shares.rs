@@ -133,7 +133,11 @@ impl Coordinator {
         access.group_shares().chain(of_settings).map(row).collect()
     }
 
-    fn group_for<'a>(&'a self, access: &'a Access, request: &'a Request) -> Option<(&'a str, Share)> {
+    pub(crate) fn group_for<'a>(
+        &'a self,
+        access: &'a Access,
+        request: &'a Request,
+    ) -> Option<(&'a str, Share)> {
         let name =
             request.settings.resource_group.as_deref().or_else(|| self.group_name(access, &request.user))?;
         Some((name, self.group_share(access, name).ok()?))

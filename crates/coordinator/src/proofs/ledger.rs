@@ -62,7 +62,14 @@ impl Ledger {
     }
 
     /// For a query that would save so much, if the claim holds of the rows whose `heads` have this digest.
-    pub fn decide(&mut self, heads: u128, saved_us: u64, is_forced: bool) -> Decision {
+    /// `has_room` is asked only about a proof that is worth making.
+    pub fn decide(
+        &mut self,
+        heads: u128,
+        saved_us: u64,
+        is_forced: bool,
+        has_room: impl FnOnce() -> bool,
+    ) -> Decision {
         let is_pending = |verdict: &Verdict| verdict.borrow().is_none();
         self.versions
             .retain(|it| !it.verdict.as_ref().is_some_and(|it| it.has_changed().is_err() && is_pending(it)));
@@ -84,7 +91,7 @@ impl Ledger {
             wanted.saved_us.max(self.missed_us / MISSED_OVER_COUNTED)
         };
         let pays = counted_us.saturating_add(saved_us) >= self.price_us && (pending == 0 || self.has_held);
-        if pending >= PENDING_MAX || !pays && !is_forced {
+        if pending >= PENDING_MAX || !pays && !is_forced || !has_room() {
             wanted.saved_us = wanted.saved_us.saturating_add(saved_us);
             self.missed_us = self.missed_us.saturating_add(saved_us);
             return Decision::Doubt;
@@ -92,6 +99,10 @@ impl Ledger {
         let (sender, verdict) = watch::channel(None);
         (wanted.verdict, self.missed_us) = (Some(verdict), 0);
         Decision::Prove(sender)
+    }
+
+    pub fn has_held(&self) -> bool {
+        self.has_held
     }
 
     /// How long a query waits for a verdict, if it would save so much on so many workers.
@@ -121,7 +132,7 @@ mod tests {
     fn proofs(rows: u64, queries: usize, holds: bool, cpu_us: u64) -> usize {
         let (mut ledger, mut proofs) = (Ledger::new(rows), 0);
         for heads in (0..1000).flat_map(|heads| vec![heads; queries]) {
-            if let Decision::Prove(verdict) = ledger.decide(heads, 1000, false) {
+            if let Decision::Prove(verdict) = ledger.decide(heads, 1000, false, || true) {
                 ledger.end(holds, cpu_us);
                 verdict.send_replace(Some(holds));
                 proofs += 1;
@@ -143,21 +154,25 @@ mod tests {
     fn one_costly_proof_does_not_put_off_the_next() {
         let mut ledger = Ledger::new(0);
         for (heads, cpu_us) in (0..).zip([900_000, 500, 900_000, 500, 900_000, 900_000]) {
-            assert!(matches!(ledger.decide(heads, 1000, false), Decision::Prove(_)), "{heads}");
+            assert!(matches!(ledger.decide(heads, 1000, false, || true), Decision::Prove(_)), "{heads}");
             ledger.end(true, cpu_us);
         }
-        assert!(matches!(ledger.decide(9, 1000, false), Decision::Doubt));
+        assert!(matches!(ledger.decide(9, 1000, false, || true), Decision::Doubt));
     }
 
     #[test]
     fn a_proof_that_failed_to_run_is_tried_again() {
         let mut ledger = Ledger::new(0);
-        let first = ledger.decide(7, 0, false);
-        assert!(matches!(ledger.decide(7, 0, false), Decision::Await(_)));
+        let first = ledger.decide(7, 0, false, || true);
+        assert!(matches!(ledger.decide(7, 0, false, || true), Decision::Await(_)));
         drop(first);
-        let Decision::Prove(second) = ledger.decide(7, 0, false) else { panic!("it is not tried again") };
+        let Decision::Prove(second) = ledger.decide(7, 0, false, || true) else {
+            panic!("it is not tried again")
+        };
         second.send_replace(Some(false));
         drop(second);
-        assert!(matches!(ledger.decide(7, 0, false), Decision::Await(it) if *it.borrow() == Some(false)));
+        assert!(
+            matches!(ledger.decide(7, 0, false, || true), Decision::Await(it) if *it.borrow() == Some(false))
+        );
     }
 }

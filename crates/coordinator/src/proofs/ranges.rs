@@ -45,6 +45,9 @@ const LARGE_TEST_ROWS: i128 = 1 << 22;
 const GROUP_ROWS: f64 = (1 << 18) as f64;
 /// Each has a scan of its own.
 const SPANS_MAX: usize = 8;
+/// Of a claim and the root of its map, and of an entry in a map whose nodes are partly full.
+const OWN_BYTES: usize = 1024;
+const ENTRY_BYTES: usize = 80;
 /// Secret, since a sum of known hashes is linear, and a little algebra finds rows that leave it as it is.
 static SEEDS: LazyLock<[i64; 2]> =
     LazyLock::new(|| [0, 1].map(|it| RandomState::new().hash_one(it).cast_signed()));
@@ -85,6 +88,11 @@ struct Sql {
 }
 
 impl Ranges {
+    pub fn bytes(&self) -> usize {
+        let each = self.tested.values().map(|(own, _)| ENTRY_BYTES + size_of_val(&own[..]));
+        OWN_BYTES + each.sum::<usize>()
+    }
+
     /// Whether the claim holds of `state`, which is what `ask` reads.
     pub async fn prove<F: Future<Output = Result<Vec<RecordBatch>>>>(
         &mut self,
