@@ -2,6 +2,7 @@
 
 use berth_types::BucketSet;
 
+use crate::Options;
 use crate::tree::{Distribution, Node, Op, Route, Scan, Space};
 
 /// One more instance: its messages, and setting up its operators.
@@ -10,6 +11,13 @@ const INSTANCE_NS: f64 = 150_000.0;
 const SEND_ROW_NS: f64 = 30.0;
 const SEND_BYTE_NS: f64 = 1.5;
 const BUILD_ROW_NS: f64 = 25.0;
+/// In a table that is too large for a worker to hold at ease. At best its memory is new and misses every cache, and at
+/// worst it spills.
+const LARGE_BUILD_ROW_NS: f64 = 120.0;
+/// What a worker holds at ease, unless a query's memory is known. It then is half of that.
+const HELD_BYTES_MAX: u64 = 32 << 20;
+/// A row's entry in a hash table weighs about as much as a few columns.
+pub const ENTRY_BYTES: f64 = 24.0;
 const PROBE_ROW_NS: f64 = 8.0;
 /// A row of a replicated table, for each worker. A third of them run, and test it against the keys of their own rows.
 const REPLICATED_ROW_NS: f64 = 1.5;
@@ -34,9 +42,15 @@ pub struct Volume<'a> {
 #[derive(Debug, Clone, Copy)]
 pub struct Costs {
     pub workers: f64,
+    pub held_bytes_max: f64,
 }
 
 impl Costs {
+    pub fn new(options: &Options) -> Costs {
+        let held_bytes_max = options.memory_bytes.map_or(HELD_BYTES_MAX, |bytes| bytes / 2) as f64;
+        Costs { workers: options.workers.max(1) as f64, held_bytes_max }
+    }
+
     /// How many times a fragment's plan runs.
     pub fn runs(&self, distribution: &Distribution) -> f64 {
         self.width(distribution, self.most_runs())
@@ -80,7 +94,9 @@ impl Costs {
     /// The cost of bringing `volume` by `route`, or leaving it where it is, for an operator that runs as `reader`.
     pub fn bring(&self, volume: Volume, route: Option<&Route>, reader: &Distribution) -> f64 {
         let once = volume.rows * (SEND_ROW_NS + volume.row_bytes * SEND_BYTE_NS);
-        let rebuilt = (self.tables(reader) - 1.0) * volume.rows * BUILD_ROW_NS;
+        let is_large = volume.rows * (ENTRY_BYTES + volume.row_bytes) > self.held_bytes_max;
+        let row_ns = if is_large { LARGE_BUILD_ROW_NS } else { BUILD_ROW_NS };
+        let rebuilt = (self.tables(reader) - 1.0) * volume.rows * row_ns;
         let fragment = self.instances(volume.distribution) * INSTANCE_NS;
         match route {
             None if *volume.distribution == Distribution::Replicated => {

@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::cost::Volume;
+use super::cost::{ENTRY_BYTES, Volume};
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
 use crate::tree::conditions::comparison;
@@ -301,9 +301,8 @@ fn in_narrower_window(join: &Join, sides: [&Tree; 2]) -> Option<usize> {
         .then_some(first)
 }
 
-/// A row's entry in the hash table weighs about as much as a few columns.
 fn weight(side: &Tree) -> f64 {
-    side.rows() * (24.0 + side.row_bytes())
+    side.rows() * (ENTRY_BYTES + side.row_bytes())
 }
 
 pub(super) fn smaller_first(join: &Join, left: &Tree, right: &Tree) -> Tree {

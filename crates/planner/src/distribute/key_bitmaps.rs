@@ -32,8 +32,6 @@ const SENT_ROWS_MIN: f64 = 600_000.0;
 const KEYS_FOR_EACH_BITMAP_MIN: f64 = 16.0;
 /// Fewer are looked up in a hash table, and do not filter the scan of the facts.
 const KEYS_FOR_EACH_BLOCK_MIN: f64 = 256.0;
-/// What a worker may have to hold of them, unless a query's memory is known. It then may take half of that.
-const BYTES_MAX: u64 = 32 << 20;
 /// Of a bitmap's row in the join's table.
 const ROW_BYTES: f64 = 100.0;
 /// To put a key in its bitmap, beyond what any join spends on it: without labels, and with some.
@@ -93,7 +91,7 @@ impl Distributor<'_> {
             let pays = own_cost < ratio * usual.cost
                 && keys >= ROWS_MIN.min(SENT_ROWS_MIN / tables)
                 && keys >= (KEYS_FOR_EACH_BITMAP_MIN * rows).max(KEYS_FOR_EACH_BLOCK_MIN * blocks)
-                && held <= options.memory_bytes.map_or(BYTES_MAX, |bytes| bytes / 2) as f64;
+                && held <= self.costs.held_bytes_max;
             (pays || is_forced).then_some((side, labels, own_cost))
         };
         let (side, labels, _) = (0..2).filter_map(offer).min_by(|a, b| a.2.total_cmp(&b.2))?;

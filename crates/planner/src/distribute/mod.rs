@@ -88,7 +88,7 @@ pub fn distribute(
     columns: &mut Columns,
     options: &Options,
 ) -> (Placed, Assembly, Vec<Assumed>) {
-    let costs = Costs { workers: options.workers.max(1) as f64 };
+    let costs = Costs::new(options);
     let result = result.iter().copied().collect();
     let mut assumptions = Assumptions::new(options);
     let mut checks = Checks::default();
@@ -132,7 +132,7 @@ impl Checks {
 /// The tree for one run that is given all its inputs, which needs no more exchanges than it has.
 pub fn in_place(tree: &Tree, result: &[Col], columns: &mut Columns) -> Tree {
     let options = &Options { join_filters: Some(false), keys: KeyUse::Never, ..Options::default() };
-    let costs = Costs { workers: 1.0 };
+    let costs = Costs::new(options);
     let mut distributor = Distributor {
         columns,
         options,

@@ -29,7 +29,7 @@ pub fn of(root: &Tree, distribution: &Distribution, options: &Options) -> Option
     if !is_wide || options.join.is_some() || options.for_export {
         return None;
     }
-    let costs = Costs { workers: options.workers.max(1) as f64 };
+    let costs = Costs::new(options);
     std::iter::successors(Some(root), |node| partitioned_input(node).map(|side| &node.inputs[side])).find_map(
         |node| {
             let (Op::Join(join), large) = (&node.op, partitioned_input(node)?) else { return None };

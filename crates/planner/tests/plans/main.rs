@@ -29,6 +29,16 @@ async fn rules() {
     check("rules", include_str!("cases/rules.sql").split("\n\n").map(String::from).collect()).await;
 }
 
+#[tokio::test]
+async fn a_table_that_workers_cannot_hold_at_ease_is_not_broadcast() {
+    let sql = "SELECT c.paid, k.filed_on FROM charges c JOIN claims k ON k.claim_id = c.shipment_id";
+    for (memory_bytes, expected) in [(None, "broadcast inner"), (Some(16 << 20), "bucket shuffle inner")] {
+        let options = Options { workers: 24, memory_bytes, ..Options::default() };
+        let graph = berth_planner::plan(sql, &[], &catalog::tables(), &options).await.unwrap().graph;
+        assert!(graph.fragments.iter().any(|fragment| fragment.outline.contains(expected)), "{expected}");
+    }
+}
+
 async fn check(name: &str, queries: Vec<String>) {
     let (tables, options) = (catalog::tables(), Options { workers: 600, ..Options::default() });
     let mut text = String::new();
