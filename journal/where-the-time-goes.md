@@ -135,3 +135,10 @@ Not run: faults, a refill, jobs and analysts.
 
 **Loads.** In commits of a million rows, which are staged, the same 12 streams loaded 0.5 million rows a second, and a `COPY` took 4 to 13 s. In commits of 120,000 and 24 streams they loaded 1.2 million on those hosts, and the first cluster's 12 streams 1.7.
 A coordinator was two thirds idle in the slow case, so it is the wait for each flush, as was suspected, and not CPU. A stream whose coordinator's machine was replaced waited for good: the driver sets no TCP keepalive.
+
+## The question for 0.3.1
+
+Three things above have no known cause. In which step of a commit is the time lost, and is it lost with `berth.read_replicas` off too? What are the 500 MB of a page, and which tiles send them?
+Where do the first four minutes go? And once those are mended, do the feed and the pages hold, also while workers and a coordinator fail?
+
+The feed does not fall behind with 12 or 33 workers on one host, and an exchange's bytes and messages grow with the number of workers. So it takes the same 600 cores: one run to measure, and one after the fixes.
