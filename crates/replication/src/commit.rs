@@ -75,12 +75,17 @@ impl Replicas {
             let (this, check) = (this.clone(), this.checks.begin(commit));
             async move {
                 let mut refused = this.unless_disk_fails(written?).await?;
+                let (written, buckets) = (began.elapsed(), links.len());
                 if lists_staged {
                     refused.extend(this.verify_staged(&check, &links).await?);
                 }
+                let verified = began.elapsed();
                 let linked = this.link_checked(&check, &links, refused).await?;
+                let checked = began.elapsed();
                 let linked = this.link_again(cluster, &check, links, linked).await?;
+                let caught_up = began.elapsed();
                 this.sync().await?;
+                tracing::debug!(buckets, ?written, ?verified, ?checked, ?caught_up, synced = ?began.elapsed(), "linked");
                 this.store.check_no_write_lost_since(began)?;
                 Ok(linked)
             }
@@ -100,10 +105,13 @@ impl Replicas {
     fn keep_staged(self: &Arc<Self>, stage: Stage) -> impl Future<Output = Result<()>> + use<> {
         let checked = self.check_addressee(stage.to);
         let written = checked.map(|()| self.write(size(&stage), |store| store.stage(arrivals(stage))));
-        let this = self.clone();
+        let (this, began) = (self.clone(), Instant::now());
         async move {
             this.unless_disk_fails(written?).await?;
-            this.sync().await
+            let written = began.elapsed();
+            this.sync().await?;
+            tracing::debug!(?written, synced = ?began.elapsed(), "staged");
+            Ok(())
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::calls::counted;
 use crate::connection::{Connection, Dialler};
 use crate::frame::{self, Encoding, Kind};
 use crate::{Call, Channel, Parties, Security, Symptom, Unreachable};
@@ -63,7 +64,7 @@ impl Peer {
         let id = connection.next_id();
         let reply = connection.call(
             id,
-            frame::encode(Kind::Call, self.encoding::<C>(), C::NUMBER, id, call),
+            counted::<C>(frame::encode(Kind::Call, self.encoding::<C>(), C::NUMBER, id, call)),
             timeout,
         );
         let peer = self.address;
@@ -99,7 +100,7 @@ impl Peer {
     }
 
     fn notice<C: Call>(&self, call: &C) -> Vec<u8> {
-        frame::encode(Kind::Notice, self.encoding::<C>(), C::NUMBER, 0, call)
+        counted::<C>(frame::encode(Kind::Notice, self.encoding::<C>(), C::NUMBER, 0, call))
     }
 
     /// How long the control channel has waited for any sign of life. Zero for a peer that is only busy, or

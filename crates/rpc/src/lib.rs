@@ -8,6 +8,7 @@
 //! is refused. Between nodes of one build, every call is sent in the short form.
 
 mod backlog;
+mod calls;
 mod client;
 mod connection;
 mod frame;
@@ -20,6 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use backlog::{Backlog, Unsent};
+pub use calls::bytes_by_call;
 pub use client::{Network, Peer};
 pub use connection::unacknowledged_bytes;
 pub use frame::{FRAME_BYTES_MAX, Traffic};

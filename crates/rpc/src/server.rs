@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::calls::counted;
 use crate::frame::{self, Encoding, Frame, Kind, Outgoing};
 use crate::stream::Greeted;
 use crate::{Backlog, Call, Parties, Pending, Security, Unauthenticated, Unsent};
@@ -54,7 +55,7 @@ impl Router {
         let handler: Handler = Box::new(move |call, backlog| {
             let (id, encoding) = (call.id, call.encoding);
             let framed = move |(reply, _unsent)| Outgoing {
-                frame: frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply),
+                frame: counted::<C>(frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply)),
                 _unsent,
             };
             Ok(handler(call.decode()?, backlog).map(framed).boxed())

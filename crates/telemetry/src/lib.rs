@@ -9,6 +9,7 @@ use berth_rpc::Traffic;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -32,6 +33,7 @@ pub fn registry() -> Registry {
     add("berth_certificate_expiry_seconds", "When this node's certificate expires, since 1970", || {
         CERTIFICATE_EXPIRY_S.load(Relaxed) as f64
     });
+    registry.register_collector(Box::new(CallBytes));
     registry
 }
 
@@ -82,6 +84,19 @@ fn status_bytes(field: &str) -> f64 {
     let kibibytes =
         status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok());
     kibibytes.unwrap_or(0.0) * 1024.0
+}
+
+#[derive(Debug)]
+struct CallBytes;
+
+impl Collector for CallBytes {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let help = "Bytes sent to other nodes, by the call that they make or answer";
+        let mut family = encoder.encode_descriptor("berth_call_bytes", help, None, MetricType::Counter)?;
+        berth_rpc::bytes_by_call().into_iter().try_for_each(|(call, bytes)| {
+            ConstCounter::new(bytes).encode(family.encode_family(&[("call", call)])?)
+        })
+    }
 }
 
 struct Reading<F> {

@@ -38,6 +38,7 @@ mod savepoints;
 mod segments;
 mod sizing;
 mod staging;
+mod steps;
 mod successor;
 mod transaction;
 mod view;

@@ -12,7 +12,7 @@ use berth_types::{CommitId, Error, Result, Version, WorkerId};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -24,6 +24,7 @@ use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::segments::Encoded;
 use crate::sizing::notice_of_load;
+use crate::steps::{Step, Steps};
 
 const ASK_CHECKS_EVERY: Duration = Duration::from_secs(15);
 
@@ -62,14 +63,17 @@ pub(crate) async fn commit(
     contents: impl Future<Output = Result<Contents>>,
     interrupt: impl Future<Output = Error>,
 ) -> Result<Committed> {
+    let mut steps = Steps::begin();
     let prepare = async {
         let Contents { open, mut staged, rest, mut encoded, terms } = contents.await?;
+        steps.end(Step::Stage);
         let open = match open {
             Some(open) => open,
             None => Arc::new(context.ids.open().await?),
         };
         encoded.extend(context.small_encoder.encode(rest).await?);
         let unstaged = staged.enter(u32::MAX, encoded);
+        steps.end(Step::Encode);
         // The pin keeps the parents from being compacted away, and finds out that the catalog is unreachable before any
         // outcome can be in doubt.
         let pinned = context.catalog.pin().await?;
@@ -95,7 +99,9 @@ pub(crate) async fn commit(
         error = &mut interrupt => return Err(error),
         prepared = prepare => prepared?,
     };
-    let version = drive(context, &mut machine, interrupt).await?;
+    steps.end(Step::Pin);
+    let version = drive(context, &mut machine, interrupt, &mut steps).await?;
+    steps.log(version, &context.catalog.cached());
     Ok(Committed { version, is_repeat: machine.is_repeat, notices })
 }
 
@@ -123,9 +129,8 @@ pub(crate) async fn link_privately(
         return Ok(());
     }
     let commit = Arc::new(Commit { id, lowest_open: 0, tables: Vec::new(), edits: Vec::new(), label: None });
-    drive(context, &mut CommitMachine::new(Proposal { commit, writes }, base), pin!(pending()))
-        .await
-        .map(drop)
+    let mut machine = CommitMachine::new(Proposal { commit, writes }, base);
+    drive(context, &mut machine, pin!(pending()), &mut Steps::begin()).await.map(drop)
 }
 
 /// The workers that were asked to check a commit's keys or verify its segments, which for a large load takes long. Dropping this stops them.
@@ -159,6 +164,7 @@ async fn drive(
     context: &Context,
     machine: &mut CommitMachine,
     mut interrupt: Pin<&mut impl Future<Output = Error>>,
+    steps: &mut Steps,
 ) -> Result<Version> {
     let (catalog, began) = (&context.catalog, Instant::now());
     let place = catalog.lock_place(machine.id().into());
@@ -169,7 +175,13 @@ async fn drive(
     let mut event = Event::Tick;
     // Whether the last append goes ahead: the appender takes it, or else an interrupt withdraws it.
     let (mut is_taken, mut put_off) = (Arc::new(OnceLock::new()), None);
+    let mut workers = FxHashMap::default();
     loop {
+        match &event {
+            _ if machine.is_cas_in_flight() => steps.end(Step::Append),
+            Event::Linked(call, _) => steps.end_link(workers.get(call).copied()),
+            _ => steps.end(Step::Link),
+        }
         let actions = machine.handle(began.elapsed(), event);
         // A lost compare-and-swap may be followed by the next at once, so this is the only gap between them.
         if actions.iter().any(|action| matches!(action, Action::Append(..)))
@@ -181,6 +193,8 @@ async fn drive(
             pending.push(match action {
                 Action::Link { call, worker, address, message } => {
                     tracing::trace!(%worker, buckets = message.links.len(), "linking");
+                    workers.insert(call, worker);
+                    steps.calls += 1;
                     if message.lists_staged()
                         || message
                             .links

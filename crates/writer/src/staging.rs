@@ -113,12 +113,13 @@ impl Staging {
         let mut deliveries: FuturesUnordered<_> =
             by_worker.into_iter().map(|(worker, segments)| flush.deliver(worker, segments)).collect();
         let began = Instant::now();
-        let (mut quorum_after, mut stuck_since) = (None, None);
+        let (mut quorum_after, mut stuck_since, mut last) = (None, None, None);
         let mut review = tokio::time::interval(REVIEW_EVERY);
         loop {
             tokio::select! {
                 Some(worker) = deliveries.next(), if !deliveries.is_empty() => {
                     waiting.remove(&worker);
+                    last = Some(worker);
                     self.behind.lock().remove(&worker);
                     if !deliveries.is_empty() {
                         continue;
@@ -151,6 +152,7 @@ impl Staging {
                 stuck_since = None;
             }
         }
+        tracing::debug!(bytes, ?quorum_after, took = ?began.elapsed(), ?last, behind = waiting.len(), "staged");
         self.behind.lock().extend(waiting);
         Ok(())
     }
