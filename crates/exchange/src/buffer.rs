@@ -3,12 +3,17 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use berth_columns::Chunk;
 use berth_types::{Partition, Result};
 
-use crate::Selection;
-use crate::gather::{Stretch, gather};
+use crate::gather::{Pick, gather};
+use crate::rows::{Rows, arrow_bytes, extend, held_bytes};
+use crate::select::Found;
 use crate::spill::{Extent, SpillFile};
+use crate::{Packer, Selection};
+
+/// Blocks of different forms make a plain page. So routed rows count as no less than this part of their bytes as Arrow.
+pub(crate) const NARROWER_MAX: usize = 8;
 
 /// Memory that is given back on drop.
 pub trait Budget: Send + Sync {
@@ -19,6 +24,8 @@ pub trait Budget: Send + Sync {
 pub struct Buffer {
     pub(crate) blocks: Vec<Block>,
     pub(crate) spill: Option<SpillFile>,
+    /// It has the dictionaries of the spilled blocks.
+    pub(crate) packer: Packer,
     pub(crate) rows: u64,
     pub(crate) bytes: u64,
     /// Gives its memory back when the buffer goes.
@@ -29,20 +36,22 @@ pub struct Buffer {
 /// Never empty, and sorted by partition if it is routed.
 pub(crate) struct Block {
     pub partitions: Option<(Partition, Partition)>,
-    /// Where each of those partitions begins, and where the last ends. Empty if they have few rows each.
-    pub starts: Box<[u16]>,
-    /// As Arrow.
+    /// What its reader holds of it. Rows that are not routed may go to one that widens them, so those count as Arrow.
     pub bytes: usize,
+    /// See [`NARROWER_MAX`].
+    pub least_bytes: usize,
     pub location: Location,
 }
 
 pub(crate) enum Location {
-    Memory(RecordBatch),
+    Memory(Rows),
     Disk(Extent),
 }
 
 pub struct Page {
-    pub rows: Option<RecordBatch>,
+    pub rows: Option<Rows>,
+    /// What its reader holds of it.
+    pub bytes: usize,
     /// The next page's cursor, unless this is the last.
     pub next: Option<u32>,
 }
@@ -52,6 +61,7 @@ impl Buffer {
         self.rows
     }
 
+    /// As Arrow.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
@@ -116,7 +126,7 @@ impl Buffer {
         bytes_max: usize,
         mut hold: impl FnMut(usize) -> Result<()>,
     ) -> Result<Page> {
-        let mut found = Vec::new();
+        let (mut sources, mut picks, mut stretches) = (Vec::<Cow<Chunk>>::new(), Vec::new(), Vec::new());
         let (mut bytes, mut loaded_bytes) = (0, 0);
         let mut next = None;
         for (index, block) in self.blocks.iter().enumerate().skip(cursor as usize) {
@@ -131,33 +141,63 @@ impl Buffer {
                 break;
             }
             let own_bytes = if let Location::Disk(_) = block.location { block.bytes } else { 0 };
-            // As it was written, and as Arrow.
+            // As it was written, and as it is held.
             hold(loaded_bytes + 2 * own_bytes)?;
-            let (batch, before) = (self.load(block)?, found.len());
-            match selection.zip(block.partitions) {
-                Some((selection, partitions)) => {
-                    selection.apply(batch, partitions, &block.starts, &mut found)?
+            let (rows, source, before) = (self.load(block)?, sources.len(), picks.len());
+            let (mut splits, mut picked_bytes, mut picked_rows) = (Vec::new(), 0, 0);
+            match selection {
+                Some(selection) => selection.apply(&rows, |found| {
+                    let (source, chunk, picked) = match found {
+                        Found::Slice(picked, own) => {
+                            own.iter().fold(picked.start, |start, stretch| {
+                                extend(&mut stretches, stretch.partition, stretch.end as usize - start);
+                                stretch.end as usize
+                            });
+                            (source, &rows.chunk, picked)
+                        }
+                        Found::Split(chunk, partition) => {
+                            let picked = 0..chunk.rows;
+                            extend(&mut stretches, partition, chunk.rows);
+                            splits.push(chunk);
+                            (source + splits.len(), &splits[splits.len() - 1], picked)
+                        }
+                    };
+                    picked_bytes += held_bytes(chunk, picked.clone());
+                    picked_rows += picked.len();
+                    match picks.last_mut() {
+                        Some(Pick { source: last, rows }) if *last == source && rows.end == picked.start => {
+                            rows.end = picked.end
+                        }
+                        _ => picks.push(Pick { source, rows: picked }),
+                    }
+                })?,
+                None => {
+                    rows.ranges().for_each(|(partition, own)| extend(&mut stretches, partition, own.len()));
+                    picks.push(Pick { source, rows: 0..rows.chunk.rows });
+                    picked_bytes = block.bytes;
                 }
-                None => found.push(Stretch { rows: 0..batch.num_rows(), batch }),
             }
-            if found.len() > before {
-                bytes += if selection.is_some() {
-                    found[before..].iter().map(Stretch::bytes).sum()
-                } else {
-                    block.bytes
-                };
+            if picks.len() > before {
+                bytes += picked_bytes.max(block.least_bytes * picked_rows / rows.chunk.rows);
                 loaded_bytes += own_bytes;
+                sources.push(match rows {
+                    Cow::Borrowed(rows) => Cow::Borrowed(&rows.chunk),
+                    Cow::Owned(rows) => Cow::Owned(rows.chunk),
+                });
+                sources.extend(splits.into_iter().map(Cow::Owned));
             }
         }
         hold(loaded_bytes)?;
-        let rows = if found.is_empty() { None } else { Some(gather(&found)?) };
-        Ok(Page { rows, next })
+        if picks.is_empty() {
+            return Ok(Page { rows: None, bytes: 0, next });
+        }
+        let chunk = gather(&Vec::from_iter(sources.iter().map(AsRef::as_ref)), &picks)?;
+        let bytes =
+            if stretches.is_empty() { arrow_bytes(&chunk) } else { held_bytes(&chunk, 0..chunk.rows) };
+        Ok(Page { bytes: bytes + size_of_val(&stretches[..]), rows: Some(Rows { chunk, stretches }), next })
     }
 
-    pub fn read(
-        self: Arc<Self>,
-        selection: Option<Selection>,
-    ) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+    pub fn read(self: Arc<Self>, selection: Option<Selection>) -> impl Iterator<Item = Result<Chunk>> + Send {
         self.read_within(selection, |_| Ok(()))
     }
 
@@ -166,24 +206,26 @@ impl Buffer {
         self: Arc<Self>,
         selection: Option<Selection>,
         mut hold: impl FnMut(usize) -> Result<()> + Send,
-    ) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+    ) -> impl Iterator<Item = Result<Chunk>> + Send {
         const BATCH_BYTES: usize = 64 << 10;
         let mut cursor = Some(0);
         std::iter::from_fn(move || {
             let page = self.page_within(selection.as_ref(), cursor.take()?, BATCH_BYTES, &mut hold);
             page.map(|page| {
                 cursor = page.next;
-                page.rows
+                page.rows.map(|rows| rows.chunk)
             })
             .transpose()
         })
     }
 
-    fn load<'a>(&self, block: &'a Block) -> Result<Cow<'a, RecordBatch>> {
+    fn load<'a>(&self, block: &'a Block) -> Result<Cow<'a, Rows>> {
         match &block.location {
-            Location::Memory(batch) => Ok(Cow::Borrowed(batch)),
+            Location::Memory(rows) => Ok(Cow::Borrowed(rows)),
             Location::Disk(extent) => {
-                self.spill.as_ref().expect("a spilled block has a file").read(*extent).map(Cow::Owned)
+                let mut rows = self.spill.as_ref().expect("a spilled block has a file").read(*extent)?;
+                self.packer.with_entries(&mut rows.chunk);
+                Ok(Cow::Owned(rows))
             }
         }
     }

@@ -1,27 +1,28 @@
-//! Fills a buffer: gathers batches into runs, sorts each run by partition, and keeps or spills its blocks.
+//! Fills a buffer: gathers chunks into runs, sorts each run by partition, and keeps or spills its blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use berth_columns::simd;
-use berth_types::{Compaction, Partition, Result, batch_bytes};
+use berth_columns::{Chunk, Column};
+use berth_types::{Compaction, Partition, Result};
 
-use crate::buffer::{Block, Location};
+use crate::buffer::{Block, Location, NARROWER_MAX};
+use crate::gather::{Pick, gather};
+use crate::rows::{self, Routed, Rows, Stretch, arrow_bytes, held_bytes};
 use crate::spill::{SpillDisk, SpillFile};
-use crate::{Budget, Buffer, rows};
+use crate::{Budget, Buffer, Packer, sorting};
 
 /// A longer run gives each reader fewer and larger slices, but is memory that no budget has granted yet.
 const RUN_BYTES: usize = 2 << 20;
-/// Beyond this, batches are copied as they come. The few rows of a top N each keep a whole page of text alive.
+/// So that the column which is being sorted stays in a core's cache.
+const RUN_ROWS: usize = 96 << 10;
+/// Beyond this, chunks are copied as they come. The few rows of a top N each keep a whole page of text alive.
 const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
-/// A larger batch is taken in halves, since a run is copied to be kept, to be spilled and to be sent.
-const BATCH_BYTES_MAX: usize = 2 * RUN_BYTES;
+/// A larger chunk is taken in halves, since a run is copied to be kept, to be spilled and to be sent.
+const CHUNK_BYTES_MAX: usize = 2 * RUN_BYTES;
+/// A run's text is made plain if its dictionary has no room. So rows count as no less than this part of their bytes as Arrow.
+const RUN_NARROWER_MAX: usize = 3;
 const BLOCK_ROWS: usize = 8192;
-/// With so many rows for each partition, a list of where those begin is small beside a block.
-const INDEXED_ROWS_MIN: usize = 4;
-/// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
-const SORTED_STRETCHES_MAX: usize = 4;
 /// The more runs are spilled together, the fewer partitions share a block. But a spill holds up its thread.
 const MERGED_BYTES_MAX: usize = 32 << 20;
 /// Every block costs a read, a header and an entry in memory.
@@ -37,34 +38,41 @@ pub struct Storage {
     pub disk: Arc<SpillDisk>,
 }
 
-/// Rows are routed if their last column says which partition each goes to.
 pub struct Builder {
-    is_routed: bool,
     /// None if the caller has bounded the rows already.
     storage: Option<Storage>,
-    run: Vec<RecordBatch>,
-    run_bytes: usize,
-    run_keeps_alive_bytes: usize,
+    run: Run,
     /// The runs that are not blocks yet, since they may still be spilled, each with its size.
-    latest: VecDeque<(RecordBatch, usize)>,
+    latest: VecDeque<(Rows, usize)>,
     latest_bytes: usize,
     /// What the budget has granted for the latest runs.
     granted_bytes: usize,
+    /// Those that are in memory for good. They become blocks once the dictionaries are complete.
+    settled: Vec<Rows>,
     heavy: BTreeMap<Partition, u64>,
     buffer: Buffer,
 }
 
+/// One that is being gathered. Routed rows have partitions if they come from a plan, and stretches if from pages.
+#[derive(Default)]
+struct Run {
+    chunks: Vec<Chunk>,
+    partitions: Vec<Partition>,
+    stretches: Vec<Stretch>,
+    rows: usize,
+    bytes: usize,
+    keeps_alive_bytes: usize,
+}
+
 impl Builder {
-    pub fn new(is_routed: bool, storage: Option<Storage>) -> Builder {
+    pub fn new(storage: Option<Storage>) -> Builder {
         Builder {
-            is_routed,
             storage,
-            run: Vec::new(),
-            run_bytes: 0,
-            run_keeps_alive_bytes: 0,
+            run: Run::default(),
             latest: VecDeque::new(),
             latest_bytes: 0,
             granted_bytes: 0,
+            settled: Vec::new(),
             heavy: BTreeMap::new(),
             buffer: Buffer::default(),
         }
@@ -72,46 +80,71 @@ impl Builder {
 
     /// What it holds that its budget has not granted.
     pub fn unbudgeted_bytes(&self) -> usize {
-        self.run_bytes + self.run_keeps_alive_bytes.min(RUN_KEEPS_ALIVE_BYTES_MAX)
+        self.run.bytes + self.run.keeps_alive_bytes.min(RUN_KEEPS_ALIVE_BYTES_MAX)
     }
 
-    /// The most of that while it takes in a batch, which is copied to be kept and again to be spilled.
-    pub fn unbudgeted_bytes_with(&self, batch_bytes: usize) -> usize {
-        self.unbudgeted_bytes() + 2 * batch_bytes
+    /// The most of that while it takes in a chunk, which is copied to be kept and again to be spilled.
+    pub fn unbudgeted_bytes_with(&self, chunk_bytes: usize) -> usize {
+        self.unbudgeted_bytes() + 2 * chunk_bytes
     }
 
-    /// `batch` comes from a [`Router`](crate::Router), or from another buffer.
-    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        if self.is_routed && batch.num_rows() >= BLOCK_ROWS {
-            let stretches = rows::partitions(&batch).chunk_by(|a, b| a <= b).map(<[Partition]>::len);
-            let stretches: Vec<usize> = stretches.take(SORTED_STRETCHES_MAX).collect();
-            if stretches.iter().sum::<usize>() == batch.num_rows() {
-                let keep = |start, rows| self.keep(&batch.slice(start, rows)).map(|()| start + rows);
-                return stretches.into_iter().try_fold(0, keep).map(drop);
+    /// A builder takes either these or pages.
+    pub fn push(&mut self, Routed { chunk, partitions }: Routed) -> Result<()> {
+        let mut partitions = partitions.as_deref().unwrap_or_default();
+        self.take_in(Packer::admit(chunk).into(), &mut partitions)
+    }
+
+    /// Of another buffer.
+    pub fn push_page(&mut self, page: Rows) -> Result<()> {
+        self.take_in(page, &mut &[][..])
+    }
+
+    /// Takes the rows' `partitions` from the front, if there are any.
+    fn take_in(&mut self, mut rows: Rows, partitions: &mut &[Partition]) -> Result<()> {
+        let (count, wide_bytes) = (rows.chunk.rows, arrow_bytes(&rows.chunk));
+        let bytes = held_bytes(&rows.chunk, 0..count).max(wide_bytes / RUN_NARROWER_MAX);
+        if count > 1 && bytes > CHUNK_BYTES_MAX {
+            self.take_in(rows.slice(0..count / 2), partitions)?;
+            return self.take_in(rows.slice(count / 2..count), partitions);
+        }
+        if count == 0 {
+            return Ok(());
+        }
+        let (run, partitions) = (&mut self.run, partitions.split_off(..count).unwrap_or_default());
+        run.partitions.extend_from_slice(partitions);
+        rows.ranges().for_each(|(partition, own)| rows::extend(&mut run.stretches, partition, own.len()));
+        run.rows += count;
+        // Rows without columns take no room, but the list of their chunks does.
+        run.bytes += bytes + size_of_val(partitions) + size_of_val(&rows.stretches[..]) + size_of::<Chunk>();
+        run.keeps_alive_bytes += rows::text_kept_alive_bytes(&rows.chunk, run.chunks.last());
+        self.buffer.rows += count as u64;
+        self.buffer.bytes += wide_bytes as u64;
+        let is_full = run.bytes >= RUN_BYTES || run.rows >= RUN_ROWS;
+        // A run that ends is copied anyway.
+        if run.keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX && !is_full {
+            for column in rows.chunk.columns.iter_mut().filter(|column| !matches!(column, Column::Numbers(_)))
+            {
+                *column = Column::Plain(Compaction::ToSend.column(&column.to_arrow()));
             }
+            run.bytes += held_bytes(&rows.chunk, 0..count).saturating_sub(bytes);
         }
-        let (count, bytes) = (batch.num_rows(), batch_bytes(&batch));
-        if count > 1 && bytes > BATCH_BYTES_MAX {
-            self.push(batch.slice(0, count / 2))?;
-            return self.push(batch.slice(count / 2, count - count / 2));
-        }
-        if count > 0 {
-            // Rows without columns take no room, but the list of their batches does.
-            self.run_bytes += bytes + size_of::<RecordBatch>();
-            self.run_keeps_alive_bytes += rows::text_kept_alive_bytes(&batch);
-            // A run that ends is copied anyway.
-            let must_copy =
-                self.run_keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX && self.run_bytes < RUN_BYTES;
-            self.run.push(if must_copy { Compaction::ToSend.batch(&batch) } else { batch });
-        }
-        if self.run_bytes >= RUN_BYTES { self.end_run() } else { Ok(()) }
+        run.chunks.push(rows.chunk);
+        if is_full { self.end_run() } else { Ok(()) }
     }
 
     pub fn finish(mut self) -> Result<Buffer> {
         self.end_run()?;
-        while !self.latest.is_empty() {
-            self.settle_oldest();
-        }
+        self.buffer.packer.finish();
+        let spilled = std::mem::take(&mut self.buffer.blocks);
+        let keep = |buffer: &mut Buffer, mut run: Rows| {
+            buffer.packer.renew(&mut run.chunk);
+            for rows in blocks_of(run) {
+                buffer.blocks.push(describe(&rows)(Location::Memory(rows)));
+            }
+        };
+        self.settled.into_iter().for_each(|run| keep(&mut self.buffer, run));
+        self.buffer.blocks.extend(spilled);
+        self.latest.into_iter().for_each(|(run, _)| keep(&mut self.buffer, run));
         let mut heavy: Vec<_> = self.heavy.into_iter().collect();
         heavy.sort_by_key(|(_, rows)| std::cmp::Reverse(*rows));
         heavy.truncate(HEAVY_PARTITIONS_MAX);
@@ -120,23 +153,27 @@ impl Builder {
 
     /// Leaves it with no unbudgeted bytes.
     pub fn end_run(&mut self) -> Result<()> {
-        if self.run.is_empty() {
+        let Run { chunks, partitions, stretches, .. } = std::mem::take(&mut self.run);
+        if chunks.is_empty() {
             return Ok(());
         }
-        let run = rows::concat(&std::mem::take(&mut self.run))?;
-        (self.run_bytes, self.run_keeps_alive_bytes) = (0, 0);
-        self.keep(&if self.is_routed { sort_by_partition(run)? } else { run })
+        let dictionaries_bytes = self.buffer.packer.bytes();
+        let run = match partitions.is_empty() {
+            true => self.buffer.packer.pack(chunks, sorting::of_stretches(stretches))?,
+            false => self.buffer.packer.pack_by(chunks, &partitions)?,
+        };
+        // Until the end, a run keeps the entries as they were when it was made.
+        let has_grown = self.buffer.packer.bytes() > dictionaries_bytes;
+        self.keep(run, if has_grown { self.buffer.packer.bytes() } else { 0 })
     }
 
-    /// `run` is sorted by partition, if it is routed.
-    fn keep(&mut self, run: &RecordBatch) -> Result<()> {
-        if self.is_routed {
-            self.note_heavy(rows::partitions(run));
+    fn keep(&mut self, run: Rows, dictionaries_bytes: usize) -> Result<()> {
+        let least_rows = HEAVY_ROWS_MIN.max(run.chunk.rows / HEAVY_ONE_IN);
+        for (partition, rows) in run.ranges().filter(|(_, rows)| rows.len() >= least_rows) {
+            *self.heavy.entry(partition).or_default() += rows.len() as u64;
         }
-        let run = Compaction::ToSend.batch(run);
-        let bytes = batch_bytes(&run);
-        self.buffer.rows += run.num_rows() as u64;
-        self.buffer.bytes += bytes as u64;
+        let bytes =
+            held_bytes(&run.chunk, 0..run.chunk.rows) + size_of_val(&run.stretches[..]) + dictionaries_bytes;
         self.latest.push_back((run, bytes));
         self.latest_bytes += bytes;
         let wanted_bytes = self.latest_bytes.saturating_sub(self.granted_bytes);
@@ -148,153 +185,104 @@ impl Builder {
         self.granted_bytes += wanted_bytes;
         // A buffer that has spilled once will again, and needs its memory for merging.
         while self.buffer.spill.is_none() && self.latest_bytes > MERGED_BYTES_MAX {
-            self.settle_oldest();
+            let (run, bytes) = self.latest.pop_front().expect("there is a run");
+            self.latest_bytes -= bytes;
+            self.granted_bytes -= bytes;
+            self.settled.push(run);
         }
         if self.latest_bytes > MERGED_BYTES_MAX { self.spill() } else { Ok(()) }
-    }
-
-    /// Leaves the oldest of the latest runs in memory for good.
-    fn settle_oldest(&mut self) {
-        let (run, bytes) = self.latest.pop_front().expect("there is a run");
-        self.latest_bytes -= bytes;
-        self.granted_bytes -= bytes;
-        for batch in blocks_of(&run) {
-            self.add_block(&batch, Location::Memory(batch.clone()));
-        }
     }
 
     /// Writes the latest runs out, and keeps their memory for the next ones.
     ///
     /// A reader loads whole blocks, and may want one partition at a time. A run has only a few rows of each, so
-    /// routed runs are merged, a stripe of partitions at a time, and cut where a partition ends.
+    /// routed runs are merged, and cut where a partition ends.
     fn spill(&mut self) -> Result<()> {
-        let mut runs: Vec<RecordBatch> = self.latest.drain(..).map(|(run, _)| run).collect();
+        let mut runs: Vec<Rows> = self.latest.drain(..).map(|(run, _)| run).collect();
         let bytes = std::mem::take(&mut self.latest_bytes);
-        if !self.is_routed {
-            return self.write(&runs);
+        if runs[0].stretches.is_empty() {
+            return self.write(runs.into_iter().flat_map(blocks_of).map(Ok));
         }
-        let count: usize = runs.iter().map(RecordBatch::num_rows).sum();
-        let rows_in = |some_bytes: usize| (count * some_bytes / bytes.max(1)).max(1);
-        while !runs.is_empty() {
-            let from_each = rows_in(RUN_BYTES).div_ceil(runs.len());
-            let reach = |run: &RecordBatch| rows::partitions(run).get(from_each).copied();
-            let last = runs.iter().filter_map(reach).min().unwrap_or(Partition::MAX);
-            let mut stripe = Vec::new();
-            for run in &mut runs {
-                // A hot partition takes several stripes.
-                let end =
-                    rows::partitions(run).partition_point(|partition| *partition <= last).min(2 * from_each);
-                stripe.push(run.slice(0, end));
-                *run = run.slice(end, run.num_rows() - end);
+        runs.iter_mut().for_each(|run| self.buffer.packer.renew(&mut run.chunk));
+        let count: usize = runs.iter().map(|run| run.chunk.rows).sum();
+        let rows_in = |some_bytes: usize| (count * some_bytes / bytes.max(1)).clamp(1, BLOCK_ROWS);
+        let (rows_min, rows_max) = (rows_in(SPILLED_BLOCK_BYTES_MIN), rows_in(RUN_BYTES));
+        let sources = Vec::from_iter(runs.iter().map(|run| &run.chunk));
+        let each = runs.iter().enumerate().flat_map(|(source, run)| {
+            run.ranges().map(move |(partition, rows)| (partition, Pick { source, rows }))
+        });
+        let (partitions, all): (Vec<_>, Vec<_>) = each.unzip();
+        let (order, _) = sorting::of_rows(&partitions);
+        let mut rest =
+            order.into_iter().map(|at| (partitions[at as usize], all[at as usize].clone())).peekable();
+        let blocks = std::iter::from_fn(|| {
+            let (mut picks, mut stretches, mut count) = (Vec::new(), Vec::<Stretch>::new(), 0);
+            while let Some((partition, pick)) = rest.peek_mut()
+                && count < rows_max
+                && (count < rows_min || stretches.last().is_some_and(|last| last.partition == *partition))
+            {
+                let rows = pick.rows.start..pick.rows.end.min(pick.rows.start + rows_max - count);
+                (pick.rows.start, count) = (rows.end, count + rows.len());
+                rows::extend(&mut stretches, *partition, rows.len());
+                picks.push(Pick { source: pick.source, rows });
+                rest.next_if(|(_, pick)| pick.rows.is_empty());
             }
-            runs.retain(|run| run.num_rows() > 0);
-            let stripe = sort_by_partition(rows::concat(&stripe)?)?;
-            let (mut start, mut end, mut pieces) = (0, 0, Vec::new());
-            for same in rows::partitions(&stripe).chunk_by(|a, b| a == b) {
-                end += same.len();
-                if end - start >= rows_in(SPILLED_BLOCK_BYTES_MIN) || end == stripe.num_rows() {
-                    pieces.push(stripe.slice(start, end - start));
-                    start = end;
-                }
-            }
-            self.write(&pieces)?;
-        }
-        Ok(())
+            (count > 0).then(|| Ok(Rows { chunk: gather(&sources, &picks)?, stretches }))
+        });
+        self.write(blocks)
     }
 
-    /// No block has rows of two of the `pieces`.
-    fn write(&mut self, pieces: &[RecordBatch]) -> Result<()> {
-        let blocks = Vec::from_iter(pieces.iter().flat_map(blocks_of));
+    fn write(&mut self, blocks: impl Iterator<Item = Result<Rows>>) -> Result<()> {
         let disk = &self.storage.as_ref().expect("only a buffer with storage spills").disk;
         let file = match &mut self.buffer.spill {
             Some(file) => file,
             none => none.insert(SpillFile::create(disk.clone())?),
         };
-        for (block, extent) in blocks.iter().zip(file.append_all(blocks.iter().cloned().map(Ok))?) {
-            self.add_block(block, Location::Disk(extent));
-        }
+        let mut described = Vec::new();
+        let extents = file.append_all(blocks.map(|rows| {
+            let rows = rows?;
+            described.push(describe(&rows));
+            Ok(Rows { chunk: Packer::without_entries(rows.chunk), ..rows })
+        }))?;
+        self.buffer
+            .blocks
+            .extend(described.into_iter().zip(extents).map(|(at, extent)| at(Location::Disk(extent))));
         Ok(())
     }
-
-    fn add_block(&mut self, rows: &RecordBatch, location: Location) {
-        let partitions = self.is_routed.then(|| rows::partitions(rows));
-        let partitions = partitions.map(|partitions| (partitions[0], partitions[partitions.len() - 1]));
-        let is_indexed = |(first, last): &(Partition, Partition)| {
-            matches!(location, Location::Memory(_))
-                && (last - first) as usize * INDEXED_ROWS_MIN <= rows.num_rows()
-        };
-        let starts = partitions.filter(is_indexed).map_or_else(Box::default, |(first, last)| {
-            let mut starts = vec![0u16; (last - first) as usize + 2];
-            for (row, partition) in rows::partitions(rows).iter().enumerate() {
-                starts[partition.wrapping_sub(first) as usize + 1] = (row as u16).wrapping_add(1);
-            }
-            (1..starts.len()).for_each(|at| starts[at] = starts[at].max(starts[at - 1]));
-            starts.into()
-        });
-        self.buffer.blocks.push(Block { partitions, starts, bytes: batch_bytes(rows), location });
-    }
-
-    fn note_heavy(&mut self, sorted: &[Partition]) {
-        let least = HEAVY_ROWS_MIN.max(sorted.len() / HEAVY_ONE_IN);
-        // A heavy partition has one of every `least` rows, so the others need no look.
-        let mut candidates = Vec::from_iter(sorted.iter().copied().skip(least - 1).step_by(least));
-        candidates.dedup();
-        for partition in candidates {
-            let count =
-                sorted.partition_point(|it| *it <= partition) - sorted.partition_point(|it| *it < partition);
-            if count >= least {
-                *self.heavy.entry(partition).or_default() += count as u64;
-            }
-        }
-    }
 }
 
-fn blocks_of(rows: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    (0..rows.num_rows())
-        .step_by(BLOCK_ROWS)
-        .map(|start| rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start)))
+fn blocks_of(run: Rows) -> impl Iterator<Item = Rows> {
+    let (count, mut run) = (run.chunk.rows, Some(run));
+    (0..count).step_by(BLOCK_ROWS).filter_map(move |start| match count <= BLOCK_ROWS {
+        true => run.take(),
+        false => Some(run.as_ref()?.slice(start..count.min(start + BLOCK_ROWS))),
+    })
 }
 
-fn sort_by_partition(run: RecordBatch) -> Result<RecordBatch> {
-    let partitions = rows::partitions(&run);
-    if partitions.is_sorted() {
-        return Ok(run);
-    }
-    let highest = simd!(partitions.iter().fold(0, |highest, partition| highest.max(*partition))) as usize;
-    let mut order: Vec<u32> = (0..partitions.len() as u32).collect();
-    if partitions.len() < highest / 8 {
-        order.sort_unstable_by_key(|row| partitions[*row as usize]);
-        return rows::take(&run, order);
-    }
-    // A counting sort, once there are enough rows to pay for its table.
-    let mut starts = vec![0u32; highest + 1];
-    let (starts, places) = (&mut starts[..], &mut order[..]);
-    for partition in partitions {
-        starts[*partition as usize] = starts[*partition as usize].wrapping_add(1);
-    }
-    starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    for (row, partition) in partitions.iter().enumerate() {
-        let place = starts[*partition as usize];
-        (places[place as usize], starts[*partition as usize]) = (row as u32, place.wrapping_add(1));
-    }
-    rows::take(&run, order)
+/// Makes the block of these rows, once it is known where they lie.
+fn describe(Rows { chunk, stretches }: &Rows) -> impl FnOnce(Location) -> Block + use<> {
+    let partitions =
+        stretches.first().zip(stretches.last()).map(|(first, last)| (first.partition, last.partition));
+    let least_bytes = arrow_bytes(chunk) / if partitions.is_some() { NARROWER_MAX } else { 1 };
+    let bytes = least_bytes.max(held_bytes(chunk, 0..chunk.rows) + size_of_val(&stretches[..]));
+    move |location| Block { partitions, bytes, least_bytes, location }
 }
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, StringViewArray};
+    use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 
     use super::*;
 
     #[test]
     fn a_few_rows_of_many_large_batches_do_not_keep_them_all_alive() {
-        let mut builder = Builder::new(false, None);
+        let mut builder = Builder::new(None);
         for _ in 0..64 {
             let text = StringViewArray::from_iter_values(std::iter::repeat_n("x".repeat(1000), 1000));
             let batch = RecordBatch::try_from_iter([("text", Arc::new(text) as ArrayRef)]).unwrap();
-            builder.push(batch.slice(0, 1)).unwrap();
+            builder.push_page(batch.slice(0, 1).into()).unwrap();
         }
-        let alive_bytes: usize = builder.run.iter().map(RecordBatch::get_array_memory_size).sum();
+        let alive_bytes: usize = builder.run.chunks.iter().map(|chunk| chunk.columns[0].bytes()).sum();
         assert!(alive_bytes < 2 * RUN_KEEPS_ALIVE_BYTES_MAX, "{alive_bytes}");
         assert_eq!(builder.finish().unwrap().rows(), 64);
     }

@@ -6,10 +6,10 @@ use arrow::array::{ArrayRef, AsArray, Int32Array, RecordBatch, UInt32Array};
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use arrow::row::{RowConverter, Rows, SortField};
-use berth_columns::{Numbers, bits, simd};
+use berth_columns::{Chunk, Column, Numbers, bits, simd};
 use berth_types::{Error, HASH_PARTITIONS, Output, Partition, Result, SortColumn, hash};
 
-use crate::rows;
+use crate::rows::{self, Routed};
 
 const WORD_BYTES: usize = size_of::<u64>();
 
@@ -58,8 +58,8 @@ impl Router {
     }
 
     /// The first key decides, unless it ties with a bound's.
-    fn ranges(&self, order: &[SortColumn], batch: &RecordBatch) -> Result<Vec<Partition>> {
-        let keys = Vec::from_iter(order.iter().map(|key| batch.column(key.column).clone()));
+    fn ranges(&self, order: &[SortColumn], chunk: &Chunk) -> Result<Vec<Partition>> {
+        let keys = Vec::from_iter(order.iter().map(|key| chunk.columns[key.column].to_arrow()));
         let exactly = |keys: &[ArrayRef]| -> Result<Vec<Partition>> {
             Ok(comparable(order, keys.iter())?.iter().map(|key| self.bounds.range_of(key.data())).collect())
         };
@@ -85,25 +85,35 @@ impl Router {
         Ok(ranges)
     }
 
-    /// Makes a fragment plan's batch ready for its exchange.
-    pub fn route(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let mut columns = batch.columns().to_vec();
-        let partitions: Option<Vec<Partition>> = match &self.output {
-            Output::Hash { by } => Some(rows::hashes(batch, by)?.into_iter().map(hash::partition).collect()),
-            Output::BucketsOf { buckets, by, .. } => {
-                Some(rows::hashes(batch, by)?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())
+    /// Makes some of a fragment plan's output ready for its exchange.
+    pub fn route(&self, mut chunk: Chunk) -> Result<Routed> {
+        let partitions = match &self.output {
+            Output::Hash { by } => Some(each(&rows::hashes(&chunk, by)?, hash::partition)),
+            &Output::BucketsOf { buckets, ref by, .. } => {
+                Some(each(&rows::hashes(&chunk, by)?, move |hash| hash::bucket(hash, buckets)))
             }
             Output::Ranges { order, number } => {
-                let ranges = self.ranges(order, batch)?;
-                columns[*number] =
-                    Arc::new(Int32Array::from_iter_values(ranges.iter().map(|range| *range as i32)));
+                let ranges = self.ranges(order, &chunk)?;
+                let numbers = Int32Array::from_iter_values(ranges.iter().map(|range| *range as i32));
+                chunk.columns[*number] = Column::Plain(Arc::new(numbers));
                 Some(ranges)
             }
             Output::Gather | Output::Broadcast | Output::Result => None,
         };
-        columns.extend(partitions.map(|partitions| Arc::new(UInt32Array::from(partitions)) as ArrayRef));
-        rows::nameless(columns, batch.num_rows())
+        Ok(Routed { chunk, partitions })
     }
+}
+
+#[inline(always)]
+fn each(hashes: &[u64], partition: impl Fn(u64) -> Partition + Copy) -> Vec<Partition> {
+    let mut partitions = vec![0; hashes.len()];
+    simd!({
+        let partition = { partition };
+        for (own, hash) in partitions.iter_mut().zip(hashes) {
+            *own = partition(*hash);
+        }
+    });
+    partitions
 }
 
 impl Bounds {
@@ -215,9 +225,9 @@ mod tests {
             let order = vec![key(0), key(1)];
             let output = Output::Ranges { order: order.clone(), number: 0 };
             let mut router = Router::new(&output, [Ok(batch(0))].into_iter()).unwrap();
-            let quick = router.ranges(&order, &batch(2)).unwrap();
+            let quick = router.ranges(&order, &batch(2).into()).unwrap();
             assert!(!std::mem::take(&mut router.first_keys).is_empty());
-            assert_eq!(quick, router.ranges(&order, &batch(2)).unwrap(), "seed {seed}");
+            assert_eq!(quick, router.ranges(&order, &batch(2).into()).unwrap(), "seed {seed}");
         }
     }
 }

@@ -1,19 +1,14 @@
 //! Which rows belong to an assignment.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
-use berth_columns::{bits, simd};
+use berth_columns::{Chunk, bits, simd};
 use berth_types::{Assignment, Error, Partition, Result, SkewSplit, SplitBy, hash};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::gather::Stretch;
-use crate::rows;
-
-/// Shorter stretches of one block are picked row by row.
-const STRETCH_ROWS_MIN: usize = 64;
+use crate::rows::{self, Rows, Stretch};
 
 /// The rows of one input that one reader wants.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -60,78 +55,58 @@ impl Selection {
         met.map(move |span| span.start.max(first)..span.end.min(last + 1))
     }
 
-    /// Adds its rows of a block to `found`. The other arguments are as in [`Block`](crate::buffer::Block).
-    pub(crate) fn apply<'a>(
-        &self,
-        block: Cow<'a, RecordBatch>,
-        (first, last): (Partition, Partition),
-        starts: &[u16],
-        found: &mut Vec<Stretch<'a>>,
-    ) -> Result<()> {
-        let (mut spans, mut picked) = (self.between(first, last).peekable(), Vec::<u32>::new());
-        while let Some(span) = spans.next() {
-            let [start, end] = if starts.is_empty() {
-                let partitions = rows::partitions(&block);
-                let start = first_row_from(partitions, span.start);
-                [start, start + count_while(&partitions[start..], |other| other < span.end)]
-            } else {
-                [span.start, span.end].map(|partition| starts[(partition - first) as usize].into())
-            };
+    /// Calls `found` with its rows of a block that is sorted by partition, in that order.
+    pub(crate) fn apply(&self, block: &Rows, mut found: impl FnMut(Found)) -> Result<()> {
+        let (all, mut first) = (&block.stretches[..], 0);
+        for span in self.between(all[0].partition, all[all.len() - 1].partition) {
+            first += count_before(&all[first..], span.start);
+            let stretches = &all[first..][..count_before(&all[first..], span.end)];
+            let Some(last) = stretches.last() else { continue };
+            let rows = first.checked_sub(1).map_or(0, |before| all[before].end as usize)..last.end as usize;
             let mut skew_splits =
                 self.skew_splits.iter().filter(|skew_split| skew_split.partition == span.start).peekable();
-            if start == end || skew_splits.peek().is_none() {
-                if picked.is_empty()
-                    && start < end
-                    && (end - start >= STRETCH_ROWS_MIN || spans.peek().is_none())
-                {
-                    found.push(Stretch { batch: block.clone(), rows: start..end });
-                } else {
-                    picked.extend(start as u32..end as u32);
-                }
+            if skew_splits.peek().is_none() {
+                found(Found::Slice(rows, stretches));
                 continue;
             }
             let hashes = if self.is_by_rows { rows::hashes_of_bits } else { rows::hashes };
-            let hashes = hashes(&block.slice(start, end - start), &self.by)?;
+            let partition = block.chunk.slice(rows.start, rows.len());
+            let hashes = hashes(&partition, &self.by)?;
             let mut are_mine = vec![false; hashes.len()];
             for &SkewSplit { index, of, .. } in skew_splits {
                 simd!(for (is_mine, hash) in are_mine.iter_mut().zip(&hashes) {
                     *is_mine |= hash::skew_split(*hash, of) == index;
                 });
             }
-            let mine = bits::positions(&bits::test(&are_mine, |is_mine| is_mine));
-            picked.extend(mine.into_iter().map(|row| row.wrapping_add(start as u32)));
-        }
-        if !picked.is_empty() {
-            found.push(Stretch { rows: 0..picked.len(), batch: Cow::Owned(rows::take(&block, picked)?) });
+            let mine =
+                partition.filter(&bits::test(&are_mine, |is_mine| is_mine)).map_err(Error::internal)?;
+            mine.into_iter().for_each(|chunk| found(Found::Split(chunk, span.start)));
         }
         Ok(())
     }
 }
 
-/// Looks first where the row would be if partitions were alike, since a relay's blocks are in no cache of the processor.
-/// `wanted` lies between the first and the last.
-fn first_row_from(partitions: &[Partition], wanted: Partition) -> usize {
-    let (first, last) = (partitions[0], partitions[partitions.len() - 1]);
-    let (mut guess, mut step) =
-        (partitions.len() * (wanted - first) as usize / (last + 1 - first) as usize, 16);
-    while guess > 0 && partitions[guess] >= wanted {
-        (guess, step) = (guess.saturating_sub(step), 4 * step);
-    }
-    guess + count_while(&partitions[guess..], |other| other < wanted)
+/// Some rows of a block, which are never none.
+pub(crate) enum Found<'a> {
+    /// With the block's stretches that they are.
+    Slice(Range<usize>, &'a [Stretch]),
+    /// A copy of some rows of one partition.
+    Split(Chunk, Partition),
 }
 
-/// As `partition_point`, for a point that is likely near the start.
-fn count_while(partitions: &[Partition], holds: impl Fn(Partition) -> bool) -> usize {
-    let mut reach = 1;
-    while partitions.get(reach).is_some_and(|partition| holds(*partition)) {
-        reach *= 4;
+/// How many are of a lesser partition. Each has another than the last, so those are among the first few.
+fn count_before(stretches: &[Stretch], wanted: Partition) -> usize {
+    let first = stretches.first().map_or(wanted, |first| first.partition);
+    let near = &stretches[..stretches.len().min(wanted.saturating_sub(first) as usize)];
+    match near.last() {
+        Some(last) if last.partition < wanted => near.len(),
+        _ => near.partition_point(|stretch| stretch.partition < wanted),
     }
-    partitions[..reach.min(partitions.len())].partition_point(|partition| holds(*partition))
 }
 
 /// The rows of `batch`, which all lie in the skew split's partition, that are the skew split's.
 pub fn keep_skew_split(batch: &RecordBatch, by: &[usize], skew_split: SkewSplit) -> Result<RecordBatch> {
-    let hashes = rows::hashes(batch, by)?;
+    let hashes = rows::hashes(&batch.clone().into(), by)?;
     // Without a branch, which would be taken at random. Every skew split does this for every row of the partition.
     let (mut mine, mut count) = (vec![0; hashes.len()], 0);
     for (row, hash) in (0..).zip(hashes) {

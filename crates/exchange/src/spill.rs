@@ -8,11 +8,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, mpsc};
 
-use arrow::array::RecordBatch;
 use berth_types::{Code, Result};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use crate::disk_calls::DiskCalls;
+use crate::rows::Rows;
 use crate::wire;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
@@ -129,19 +129,16 @@ impl SpillFile {
         Ok(SpillFile { open, read_bytes: AtomicU64::new(0) })
     }
 
-    pub fn append(&mut self, batch: &RecordBatch) -> Result<Extent> {
-        Ok(self.append_all([Ok(batch.clone())])?[0])
+    pub fn append(&mut self, rows: Rows) -> Result<Extent> {
+        Ok(self.append_all([Ok(rows)])?[0])
     }
 
     /// Each is a block of its own. Small ones share a write, which takes two switches between threads.
-    pub fn append_all(
-        &mut self,
-        batches: impl IntoIterator<Item = Result<RecordBatch>>,
-    ) -> Result<Vec<Extent>> {
+    pub fn append_all(&mut self, blocks: impl IntoIterator<Item = Result<Rows>>) -> Result<Vec<Extent>> {
         let (mut extents, mut bytes) = (Vec::new(), Vec::new());
-        for batch in batches {
+        for rows in blocks {
             let start = bytes.len();
-            bytes = wire::encode_onto(&batch?, bytes)?;
+            bytes = wire::encode_onto(&rows?, bytes)?;
             let (offset, block) = (self.open().length + start as u64, &bytes[start..]);
             extents.push(Extent { offset, length: block.len(), checksum: crc32fast::hash(block) });
             if bytes.len() >= WRITE_BYTES {
@@ -174,7 +171,7 @@ impl SpillFile {
         (self.open().length, self.read_bytes.load(Relaxed))
     }
 
-    pub fn read(&self, extent: Extent) -> Result<RecordBatch> {
+    pub fn read(&self, extent: Extent) -> Result<Rows> {
         self.read_bytes.fetch_add(extent.length as u64, Relaxed);
         let mut bytes = vec![0; extent.length];
         let (file, calls) = (self.open().file.clone(), &self.open().disk.calls);
@@ -186,7 +183,7 @@ impl SpillFile {
             false => calls.make(move || file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes)),
         };
         match read {
-            Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => wire::decode(bytes.into()),
+            Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => wire::decode_rows(bytes.into()),
             Ok(_) => Err(Code::Unavailable.error("spilled rows were damaged on disk")),
             Err(error) => Err(Code::Unavailable.error(format!("cannot read spilled rows: {error}"))),
         }

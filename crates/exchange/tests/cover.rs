@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray};
 use arrow::datatypes::{Int64Type, Schema};
-use berth_exchange::{Budget, Buffer, Builder, Router, Selection, Storage, decode, encode};
+use berth_exchange::{
+    Budget, Buffer, Builder, Routed, Router, Rows, Selection, Storage, decode, encode_rows,
+};
 use berth_types::{Assignment, GroupId, Output, Result, SkewSplit, SplitBy, hash};
 use proptest::prelude::*;
 
@@ -16,8 +18,8 @@ impl Budget for Bytes {
     }
 }
 
-fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
-    Router::new(output, std::iter::empty())?.route(batch)
+fn route(batch: &RecordBatch, output: &Output) -> Result<Routed> {
+    Router::new(output, std::iter::empty())?.route(batch.clone().into())
 }
 
 /// Row `id` has the key `id % keys`.
@@ -26,7 +28,7 @@ fn fill(rows: i64, keys: i64, output: &Output, memory_bytes: usize) -> Arc<Buffe
         budget: Box::new(Bytes(memory_bytes)),
         disk: berth_exchange::SpillDisk::new(std::env::temp_dir(), u64::MAX, || u64::MAX),
     };
-    let mut builder = Builder::new(output.partitions().is_some(), Some(storage));
+    let mut builder = Builder::new(Some(storage));
     for start in (0..rows).step_by(5000) {
         let ids = start..rows.min(start + 5000);
         let keys = StringViewArray::from_iter_values(
@@ -40,7 +42,10 @@ fn fill(rows: i64, keys: i64, output: &Output, memory_bytes: usize) -> Arc<Buffe
 }
 
 fn ids(buffer: &Arc<Buffer>, selection: Option<Selection>) -> Vec<i64> {
-    let sent = buffer.clone().read(selection).map(|batch| decode(encode(&batch.unwrap()).unwrap()).unwrap());
+    let sent = buffer
+        .clone()
+        .read(selection)
+        .map(|batch| decode(encode_rows(&Rows::from(batch.unwrap())).unwrap()).unwrap());
     sent.flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).collect()
 }
 
@@ -49,7 +54,7 @@ proptest! {
     #[test]
     fn assignments_read_each_row_once(
         rows in prop_oneof![0..50i64, 0..120_000i64],
-        keys in 1..500i64,
+        keys in prop_oneof![1..500i64, Just(100_000)],
         buckets in prop_oneof![1..20u32, Just(8192)],
         readers in 1..6u32,
         memory_bytes in 0..6_000_000usize,
@@ -81,24 +86,22 @@ fn a_page_is_likely_to_fit_if_it_is_a_small_part_of_rows_in_memory() {
 
 #[test]
 fn a_result_keeps_its_order_through_a_spill() {
-    assert!(ids(&fill(150_000, 7, &Output::Result, 3 << 20), None).into_iter().eq(0..150_000));
+    assert!(ids(&fill(150_000, 70_000, &Output::Result, 3 << 20), None).into_iter().eq(0..150_000));
 }
 
 #[test]
 fn a_spilled_shuffle_is_read_back_about_once_even_a_partition_at_a_time() {
-    let sender = fill(2_400_000, 1000, &Output::Hash { by: vec![0] }, 8 << 20);
+    let sender = fill(2_400_000, 100_000, &Output::Hash { by: vec![0] }, 8 << 20);
     let storage = Storage {
         budget: Box::new(Bytes(16 << 20)),
         disk: berth_exchange::SpillDisk::new(std::env::temp_dir(), u64::MAX, || u64::MAX),
     };
     let (mut reader, part) =
-        (Builder::new(true, Some(storage)), |range| Selection::new(&Assignment::of(range), &SplitBy::Repeat));
-    for quarter in 0..4 {
-        for rows in
-            sender.clone().read(Some(part(600 * quarter..600 * (quarter + 1)))).filter(|_| quarter == 0)
-        {
-            reader.push(rows.unwrap()).unwrap();
-        }
+        (Builder::new(Some(storage)), |range| Selection::new(&Assignment::of(range), &SplitBy::Repeat));
+    let mut cursor = Some(0);
+    while let Some(page) = cursor.map(|at| sender.page(Some(&part(0..600)), at, 64 << 10).unwrap()) {
+        reader.push_page(page.rows.unwrap()).unwrap();
+        cursor = page.next;
     }
     let reader = Arc::new(reader.finish().unwrap());
     let rows: usize =
@@ -112,7 +115,7 @@ fn a_spilled_shuffle_is_read_back_about_once_even_a_partition_at_a_time() {
 
 #[test]
 fn the_cursors_are_those_that_paging_finds() {
-    let buffer = fill(150_000, 7, &Output::Result, 3 << 20);
+    let buffer = fill(150_000, 70_000, &Output::Result, 3 << 20);
     let paged = std::iter::successors(Some(0), |cursor| buffer.page(None, *cursor, 500_000).unwrap().next);
     assert_eq!(buffer.cursors(500_000), paged.collect::<Vec<_>>());
 }
@@ -128,22 +131,23 @@ fn a_hot_key_is_reported() {
 fn rows_without_columns_are_still_counted() {
     let options = RecordBatchOptions::new().with_row_count(Some(9000));
     let batch = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), vec![], &options).unwrap();
-    let mut builder = Builder::new(false, None);
+    let mut builder = Builder::new(None);
     for _ in 0..2 {
         builder.push(route(&batch, &Output::Gather).unwrap()).unwrap();
     }
-    let sent =
-        Arc::new(builder.finish().unwrap()).read(None).map(|batch| decode(encode(&batch.unwrap()).unwrap()));
+    let sent = Arc::new(builder.finish().unwrap())
+        .read(None)
+        .map(|batch| decode(encode_rows(&Rows::from(batch.unwrap())).unwrap()));
     assert_eq!(sent.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 18_000);
 }
 
 #[test]
 fn a_reader_selects_again_from_the_pages_that_it_was_sent() {
     let (sender, mut reader) =
-        (fill(150_000, 150_000, &Output::Hash { by: vec![0] }, usize::MAX), Builder::new(true, None));
+        (fill(150_000, 150_000, &Output::Hash { by: vec![0] }, usize::MAX), Builder::new(None));
     let mut cursor = Some(0);
     while let Some(page) = cursor.map(|cursor| sender.page(None, cursor, 1 << 20).unwrap()) {
-        reader.push(page.rows.unwrap()).unwrap();
+        reader.push_page(page.rows.unwrap()).unwrap();
         cursor = page.next;
     }
     let reader = Arc::new(reader.finish().unwrap());

@@ -24,7 +24,11 @@ fn ranges(sample: &[Key], rows: &[Key]) -> Vec<i32> {
     let key = |column| SortColumn { column, is_descending: column == 1, has_nulls_first: true };
     let output = Output::Ranges { order: vec![key(0), key(1)], number: 2 };
     let router = Router::new(&output, [Ok(keys(sample).project(&[0, 1]).unwrap())].into_iter()).unwrap();
-    router.route(&keys(rows)).unwrap().column(2).as_primitive::<Int32Type>().values().to_vec()
+    router.route(keys(rows).into()).unwrap().chunk.columns[2]
+        .to_arrow()
+        .as_primitive::<Int32Type>()
+        .values()
+        .to_vec()
 }
 
 fn any_keys(most: usize) -> impl Strategy<Value = Vec<Key>> {

@@ -10,7 +10,7 @@ fn file_of(mib: usize, disk: Arc<SpillDisk>) -> Result<SpillFile> {
     let noise = (0..(mib << 17) as i64).map(|n| n.wrapping_mul(0x5851_f42d_4c95_7f2d));
     let values: ArrayRef = Arc::new(Int64Array::from_iter_values(noise));
     let mut file = SpillFile::create(disk)?;
-    file.append(&RecordBatch::try_from_iter([("n", values)]).unwrap()).map(|_| file)
+    file.append(RecordBatch::try_from_iter([("n", values)]).unwrap().into()).map(|_| file)
 }
 
 #[test]

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::datatypes::Int64Type;
-use berth_exchange::{Router, decode, encode};
-use berth_types::{Output, batch_bytes};
+use berth_exchange::{Rows, decode, encode};
+use berth_types::batch_bytes;
 use proptest::prelude::*;
 
 fn batch(columns: Vec<ArrayRef>) -> RecordBatch {
     let named = RecordBatch::try_from_iter(columns.into_iter().map(|column| ("c", column))).unwrap();
-    Router::new(&Output::Gather, std::iter::empty()).unwrap().route(&named).unwrap()
+    Rows::from(named).to_batch().unwrap()
 }
 
 /// Around any value, and over a range of any number of bits, so that every width and both ends of a type occur.

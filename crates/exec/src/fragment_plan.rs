@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 
-use berth_columns::Chunk;
+use berth_columns::{Chunk, Grain};
 use berth_sql::bounds::meter::{self, Meter, cancelled};
 use berth_sql::error;
 use berth_types::{Error, Result};
@@ -15,9 +15,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::bounds::expansion::portions;
 use crate::encoding::{DECODED_PARTS, FUNCTIONS, MESSAGES_SEEN};
-use crate::operators::{self, BatchStream, Operator};
+use crate::operators::{self, Operator};
 use crate::quantum::Quantum;
-use crate::run::{Batches, Partitions, Request, Run, StateSource};
+use crate::rows::Rows;
+use crate::run::{Batches, Chunks, Partitions, Request, Run, StateSource};
 use crate::shared::Shared;
 use crate::steps::Step;
 use crate::waiting::Waiting;
@@ -27,6 +28,8 @@ use crate::{Profile, QueryMemory};
 const PART_BYTES: usize = 256;
 /// And what each protobuf message takes at the peak of decoding. An item of a list is two or three.
 const MESSAGE_BYTES: usize = 512;
+
+type Output<R> = BoxStream<'static, datafusion::error::Result<R>>;
 
 #[derive(Debug, Clone)]
 pub struct RunContext {
@@ -101,19 +104,46 @@ impl FragmentPlan {
     }
 
     /// Like [`FragmentPlan::run`], over batches or chunks. Decomposable aggregates ask `states` before they read rows.
-    pub fn run_with<Rows: Into<Chunk> + 'static>(
+    pub fn run_with<In: Into<Chunk> + 'static>(
         &self,
-        open: impl Fn(Request) -> BoxStream<'static, Result<Rows>> + Send + Sync + 'static,
+        open: impl Fn(Request) -> BoxStream<'static, Result<In>> + Send + Sync + 'static,
         partitions: Option<Partitions>,
         context: &RunContext,
         profile: Option<&Profile>,
         states: Option<Arc<StateSource>>,
     ) -> Result<Batches> {
+        self.start(open, partitions, context, (profile, states), |run| {
+            self.root.clone().start(run, Vec::new())
+        })
+    }
+
+    /// Like [`FragmentPlan::run_with`], for a reader that keeps the columns' forms.
+    pub fn run_for_chunks<In: Into<Chunk> + 'static>(
+        &self,
+        open: impl Fn(Request) -> BoxStream<'static, Result<In>> + Send + Sync + 'static,
+        partitions: Option<Partitions>,
+        context: &RunContext,
+        profile: Option<&Profile>,
+        states: Option<Arc<StateSource>>,
+    ) -> Result<Chunks> {
+        let grains = vec![Grain::Exact; self.root.schema().fields().len()];
+        let start = |run: &Run| self.root.clone().start_chunks(run, Vec::new(), grains);
+        self.start(open, partitions, context, (profile, states), start)
+    }
+
+    fn start<In: Into<Chunk> + 'static, Out: Rows>(
+        &self,
+        open: impl Fn(Request) -> BoxStream<'static, Result<In>> + Send + Sync + 'static,
+        partitions: Option<Partitions>,
+        context: &RunContext,
+        (profile, states): (Option<&Profile>, Option<Arc<StateSource>>),
+        start: impl FnOnce(&Run) -> Output<Out>,
+    ) -> Result<BoxStream<'static, Result<Out>>> {
         if context.cancel.is_cancelled() {
             return Err(cancelled());
         }
         let run = Run {
-            open: Arc::new(move |request| open(request).map_ok(Rows::into).boxed()),
+            open: Arc::new(move |request| open(request).map_ok(In::into).boxed()),
             partitions: partitions.map(Arc::new),
             divided_by: None,
             states,
@@ -125,12 +155,16 @@ impl FragmentPlan {
             line: profile.map(Profile::first_line),
             work_tables: Vec::new(),
         };
-        let start = || Ok(self.root.clone().start(&run, Vec::new()));
+        let start = || Ok(start(&run));
         Ok(supervised(contain(|| meter::folding(start))?, run.waiting, context))
     }
 }
 
-fn supervised(output: BatchStream, waiting: Waiting, context: &RunContext) -> Batches {
+fn supervised<R: Rows>(
+    output: Output<R>,
+    waiting: Waiting,
+    context: &RunContext,
+) -> BoxStream<'static, Result<R>> {
     let mut output = Some(portions(output));
     let mut meter = Some(Meter::new(context.memory.reserve(), context.cancel.clone()));
     let mut transit = context.memory.transit();

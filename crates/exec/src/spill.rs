@@ -5,11 +5,11 @@
 use std::sync::Arc;
 use std::vec::IntoIter;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use berth_exchange::Extent;
+use berth_columns::Chunk;
+use berth_exchange::{Extent, arrow_bytes};
 use berth_sql::error::wrap;
-use berth_types::batch_bytes;
 use datafusion::error::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -32,7 +32,7 @@ pub(crate) struct Spilled {
     file: Arc<SpillFile>,
     blocks: Vec<Extent>,
     pub rows: usize,
-    /// These two are as the rows were in memory.
+    /// These two are as the rows would be in Arrow's form.
     pub bytes: usize,
     pub largest_block_bytes: usize,
 }
@@ -53,11 +53,9 @@ impl SpillFile {
         Ok(transit)
     }
 
-    fn read(&self, extent: Extent) -> Result<RecordBatch> {
+    fn read(&self, extent: Extent) -> Result<Chunk> {
         self.line.iter().for_each(|line| line.count(|counts| counts.stats.read_back_bytes += extent.bytes()));
-        let (_, columns, rows) = self.file.lock().read(extent).map_err(wrap)?.into_parts();
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?)
+        Ok(self.file.lock().read(extent).map_err(wrap)?.chunk)
     }
 }
 
@@ -67,30 +65,26 @@ impl Spilled {
     }
 
     pub fn push(&mut self, block: &RecordBatch) -> Result<()> {
-        Spilled::push_each(vec![self], [Ok(block.clone())])
+        Spilled::push_each(vec![self], [block.clone().into()])
     }
 
-    /// Gives each of `all`, which share a file, one of `blocks`.
-    pub fn push_each(
-        mut all: Vec<&mut Spilled>,
-        blocks: impl IntoIterator<Item = Result<RecordBatch>>,
-    ) -> Result<()> {
+    /// Gives each of `all`, which share a file, one of `blocks`, whose columns are plain or [packed](berth_exchange::Packer).
+    pub fn push_each(mut all: Vec<&mut Spilled>, blocks: impl IntoIterator<Item = Chunk>) -> Result<()> {
         let Some(file) = all.first().map(|first| first.file.clone()) else { return Ok(()) };
         let mut encoded = None;
         let counted = all.iter_mut().zip(blocks).map(|(own, block)| {
-            let block = block?;
-            let bytes = batch_bytes(&block);
+            let bytes = arrow_bytes(&block);
             drop(encoded.take());
             encoded = Some(file.room_for(1, bytes)?);
-            own.rows += block.num_rows();
+            own.rows += block.rows;
             own.bytes += bytes;
             own.largest_block_bytes = own.largest_block_bytes.max(bytes);
-            Ok(block)
+            Ok(block.into())
         });
         let extents = file
             .file
             .lock()
-            .append_all(counted.map(|block| block.map_err(berth_sql::error)))
+            .append_all(counted.map(|block: Result<_>| block.map_err(berth_sql::error)))
             .map_err(wrap)?;
         for (own, extent) in all.into_iter().zip(extents) {
             file.line
@@ -102,6 +96,12 @@ impl Spilled {
     }
 
     pub fn read(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        let schema = self.file.schema.clone();
+        self.read_chunks().map(move |rows| Ok(rows?.to_batch(&schema)?)).boxed()
+    }
+
+    /// In the forms in which they were written.
+    pub fn read_chunks(&self) -> BoxStream<'static, Result<Chunk>> {
         let read = async |(file, mut blocks, last): (Arc<SpillFile>, IntoIter<Extent>, Option<Transit>)| {
             drop(last);
             let Some(extent) = blocks.next() else { return Ok(None) };
@@ -109,7 +109,7 @@ impl Spilled {
             let mut transit = file.room_for(2, extent.bytes() as usize)?;
             let rows = file.read(extent)?;
             // An operator has planned for the blocks that it has cut to size, which a single row cannot be.
-            transit.shrink_to(if rows.num_rows() == 1 { extent.bytes() as usize } else { 0 });
+            transit.shrink_to(if rows.rows == 1 { extent.bytes() as usize } else { 0 });
             Ok(Some((rows, (file, blocks, Some(transit)))))
         };
         stream::try_unfold((self.file.clone(), self.blocks.clone().into_iter(), None), read).boxed()

@@ -9,16 +9,16 @@ mod narrow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringViewArray,
+    Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, PrimitiveArray,
     downcast_primitive, downcast_primitive_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use arrow::datatypes::{ArrowPrimitiveType, BinaryViewType, ByteViewType, DataType, StringViewType};
 use berth_types::{Error, Result};
 
 use crate::narrow::{little_endian, take};
 
-/// `column` has numbers of 2 to 16 bytes, booleans or views of text.
+/// `column` has numbers of 2 to 16 bytes, booleans, or views of text or bytes.
 pub fn write(column: &dyn Array, into: &mut Vec<u8>) {
     let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
     into.push(nulls.is_some().into());
@@ -28,7 +28,8 @@ pub fn write(column: &dyn Array, into: &mut Vec<u8>) {
     downcast_primitive_array!(
         column => write_numbers(column.values().inner(), column.data_type(), into),
         DataType::Boolean => write_bits(column.as_boolean().values(), into),
-        _ => write_text(column.as_string_view(), into),
+        DataType::BinaryView => write_views(column.as_binary_view(), into),
+        _ => write_views(column.as_string_view(), into),
     )
 }
 
@@ -47,7 +48,8 @@ pub fn read(from: &mut &[u8], kind: DataType, rows: usize) -> Result<ArrayRef> {
     Ok(downcast_primitive! {
         kind => (numbers),
         DataType::Boolean => Arc::new(BooleanArray::new(read_bits(from, rows)?, nulls)),
-        _ => Arc::new(read_text(from, rows, nulls)?),
+        DataType::BinaryView => Arc::new(read_views::<BinaryViewType>(from, rows, nulls)?),
+        _ => Arc::new(read_views::<StringViewType>(from, rows, nulls)?),
     })
 }
 
@@ -70,7 +72,7 @@ fn read_numbers(from: &mut &[u8], kind: &DataType, rows: usize) -> Result<Buffer
     })
 }
 
-fn write_text(strings: &StringViewArray, into: &mut Vec<u8>) {
+fn write_views<T: ByteViewType>(strings: &GenericByteViewArray<T>, into: &mut Vec<u8>) {
     let mut lengths = Vec::from_iter(strings.lengths().map(|length| length as i32));
     if let Some(nulls) = strings.nulls() {
         (!nulls.inner()).set_indices().for_each(|row| lengths[row] = 0);
@@ -83,13 +85,17 @@ fn write_text(strings: &StringViewArray, into: &mut Vec<u8>) {
             into.extend_from_slice(&(view >> u32::BITS).to_le_bytes());
             into.truncate(end);
         } else {
-            into.extend_from_slice(strings.value(row).as_bytes());
+            into.extend_from_slice(strings.value(row).as_ref());
         }
     }
 }
 
 #[expect(unsafe_code)]
-fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result<StringViewArray> {
+fn read_views<T: ByteViewType>(
+    from: &mut &[u8],
+    rows: usize,
+    nulls: Option<NullBuffer>,
+) -> Result<GenericByteViewArray<T>> {
     let lengths = narrow::read::<i32>(from, rows)?;
     let lengths = || lengths.iter().map(|length| *length as u32 as usize);
     let bytes = u32::try_from(lengths().sum::<usize>()).map_err(Error::internal)?;
@@ -111,7 +117,8 @@ fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result
     let has_long = lengths().any(|length| length > MAX_INLINE_VIEW_LEN as usize);
     let buffers = Vec::from_iter(has_long.then(|| Buffer::from(text)));
     // To check each value by itself takes longer than all the rest.
-    let is_valid = text.is_ascii()
+    let is_valid = !T::IS_UTF8
+        || text.is_ascii()
         || str::from_utf8(text).is_ok_and(|text| {
             lengths()
                 .try_fold(0, |start, length| text.is_char_boundary(start).then_some(start + length))
@@ -120,9 +127,9 @@ fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result
     if !is_valid {
         return Err(Error::internal("a packed column's text is not UTF-8"));
     }
-    // SAFETY: there are `rows` views and as many bits of `nulls`. The views divide `text`, which is UTF-8, between characters.
+    // SAFETY: there are `rows` views and as many bits of `nulls`. The views divide `text`, which is UTF-8 if it must be, between characters.
     // A short one is padded with zeros, and a long one has its first four bytes and its place in the only buffer.
-    Ok(unsafe { StringViewArray::new_unchecked(views, buffers, nulls) })
+    Ok(unsafe { GenericByteViewArray::new_unchecked(views, buffers, nulls) })
 }
 
 fn write_bits(bits: &BooleanBuffer, into: &mut Vec<u8>) {
@@ -135,6 +142,8 @@ fn read_bits(from: &mut &[u8], rows: usize) -> Result<BooleanBuffer> {
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::StringViewArray;
+
     use super::*;
 
     #[test]

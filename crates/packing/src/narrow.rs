@@ -38,6 +38,7 @@ pub(crate) fn write<T: Integer>(values: &[T], into: &mut Vec<u8>) {
         1 => write_as::<1, T>(values, least, offsets),
         2 => write_as::<2, T>(values, least, offsets),
         4 => write_as::<4, T>(values, least, offsets),
+        8 => write_as::<8, T>(values, least, offsets),
         _ => {
             for (row, &value) in values.iter().enumerate() {
                 let offset = value.into().wrapping_sub(least) as u64;
@@ -70,18 +71,18 @@ fn ends<T: Integer>(values: &[T]) -> [i128; 2] {
 /// Vectorised, for the widths that the processor knows.
 fn write_as<const WIDTH: usize, T: Integer>(values: &[T], least: i128, into: &mut [u8]) {
     simd!({
-        let least = least as u32;
+        let least = least as u64;
         for (bytes, &value) in into.as_chunks_mut::<WIDTH>().0.iter_mut().zip(values) {
-            bytes.copy_from_slice(&(value.into() as u32).wrapping_sub(least).to_le_bytes()[..WIDTH]);
+            bytes.copy_from_slice(&(value.into() as u64).wrapping_sub(least).to_le_bytes()[..WIDTH]);
         }
     })
 }
 
 fn read_as<const WIDTH: usize, T: Integer>(offsets: &[u8], least: i128) -> Vec<T> {
     let value = |bytes: &[u8; WIDTH]| {
-        let mut word = [0; 4];
+        let mut word = [0; WORD_BYTES];
         word[..WIDTH].copy_from_slice(bytes);
-        T::wrap(least.wrapping_add(u32::from_le_bytes(word).into()))
+        T::wrap(least.wrapping_add(u64::from_le_bytes(word).into()))
     };
     offsets.as_chunks().0.iter().map(value).collect()
 }
@@ -108,6 +109,7 @@ pub(crate) fn read<T: Integer>(from: &mut &[u8], rows: usize) -> Result<Vec<T>> 
         1 => read_as::<1, T>(offsets, least),
         2 => read_as::<2, T>(offsets, least),
         4 => read_as::<4, T>(offsets, least),
+        8 => read_as::<8, T>(offsets, least),
         _ => (0..rows).map(value).collect(),
     })
 }

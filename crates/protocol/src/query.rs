@@ -248,7 +248,7 @@ call!(6, Bulk, ProxyFetch => Option<Page>);
 pub struct Page {
     /// The next page's cursor, unless this is the last.
     pub next: Option<u32>,
-    /// As Arrow. If the reader has no room for that, the rows are left out and the next cursor is this page's own.
+    /// As its reader holds them. If the reader has no room for that, the rows are left out and the next cursor is this page's own.
     pub bytes: u32,
     /// Last, so that a frame need not grow again after them.
     pub rows: Option<Bytes>,

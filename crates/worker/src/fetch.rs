@@ -17,7 +17,7 @@ use berth_exchange::{Buffer, Builder, Selection};
 use berth_exec::{QueryMemory, Transit, Turn};
 use berth_protocol::query::{Failure, Fetch, Page, ProxyFetch, Source};
 use berth_rpc::{Backlog, Unsent};
-use berth_types::{QueryId, Result, batch_bytes};
+use berth_types::{QueryId, Result};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -36,7 +36,7 @@ const LIKELY_ROOM_BYTES_MAX: usize = 3 << 20;
 const ROOM_STEP_BYTES: usize = 256 << 10;
 /// With many sources, or on a node with nothing to spare. It does for a small query.
 const UNRESERVED_ROOM_BYTES: usize = 32 << 10;
-/// A page that is served is held in two forms at once: as Arrow, encoded, or in a frame.
+/// A page that is served is held in two forms at once: as it is held, encoded, or in a frame.
 const PAGE_COPIES: usize = 2;
 /// The I/O thread makes a page of this size in about the time that it takes to wake another thread and be woken by it.
 const SERVED_AT_ONCE_BYTES_MAX: usize = 256 << 10;
@@ -113,7 +113,7 @@ impl Intake {
 
     pub async fn push(&mut self, encoded: Bytes) -> Result<()> {
         self.held.wait_for(self.builder.unbudgeted_bytes_with(encoded.len())).await?;
-        self.builder.push(berth_exchange::decode(encoded)?)?;
+        self.builder.push_page(berth_exchange::decode_rows(encoded)?)?;
         // The next page may be long in coming, and its producer may need this memory to serve it.
         if !self.held.resize_if_spare(self.builder.unbudgeted_bytes()) {
             self.builder.end_run()?;
@@ -256,10 +256,14 @@ fn page(
     mut hold: impl FnMut(usize) -> Result<()>,
 ) -> Result<Page> {
     let page = buffer.page_within(selection, fetch.cursor, PAGE_BYTES, &mut hold)?;
-    let bytes = page.rows.as_ref().map_or(0, batch_bytes) as u32;
+    let bytes = page.bytes as u32;
     if bytes > fetch.room_bytes {
         return Ok(Page { next: Some(fetch.cursor), bytes, rows: None });
     }
     hold(PAGE_COPIES * bytes as usize)?;
-    Ok(Page { next: page.next, bytes, rows: page.rows.as_ref().map(berth_exchange::encode).transpose()? })
+    Ok(Page {
+        next: page.next,
+        bytes,
+        rows: page.rows.as_ref().map(berth_exchange::encode_rows).transpose()?,
+    })
 }

@@ -47,9 +47,9 @@ impl Forwarder {
             return Ok(Vec::new());
         }
         let selection = selection();
-        let merged = self.merge(sources, selection.is_some())?;
+        let merged = self.merge(sources)?;
         let encode = |selection| -> Result<Vec<Bytes>> {
-            merged.rows.page(selection, 0, usize::MAX)?.rows.iter().map(berth_exchange::encode).collect()
+            merged.rows.page(selection, 0, usize::MAX)?.rows.iter().map(berth_exchange::encode_rows).collect()
         };
         match (&selection, &merged.whole) {
             (Some(selection), _) => encode(Some(selection)),
@@ -73,20 +73,20 @@ impl Forwarder {
         sources.inline.iter().map(|attempt| self.output(*attempt)).collect()
     }
 
-    fn merge(&mut self, sources: &Arc<Sources>, is_routed: bool) -> Result<&mut Merged> {
+    fn merge(&mut self, sources: &Arc<Sources>) -> Result<&mut Merged> {
         if let Some(index) = self.merged.iter().position(|merged| Arc::ptr_eq(&merged.sources, sources)) {
             return Ok(&mut self.merged[index]);
         }
-        let rows = Arc::new(decode_all(self.unmerged(sources), is_routed)?);
+        let rows = Arc::new(decode_all(self.unmerged(sources))?);
         self.merged.push(Merged { sources: sources.clone(), rows, whole: None });
         Ok(self.merged.last_mut().expect("just pushed"))
     }
 }
 
-pub fn decode_all(outputs: Vec<Bytes>, is_routed: bool) -> Result<Buffer> {
-    let mut builder = Builder::new(is_routed, None);
+pub fn decode_all(outputs: Vec<Bytes>) -> Result<Buffer> {
+    let mut builder = Builder::new(None);
     for output in outputs {
-        builder.push(berth_exchange::decode(output)?)?;
+        builder.push_page(berth_exchange::decode_rows(output)?)?;
     }
     builder.finish()
 }

@@ -98,7 +98,7 @@ impl QueryExecution {
         let charge =
             move |used_us| limits.check_cpu_time(workers_us + merge_us.fetch_add(used_us, Relaxed) + used_us);
         let merging = async move {
-            let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
+            let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs).map(Arc::new));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
             let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
             let mut merged = plan.run_with(open, None, &context, profile.as_ref(), None)?;

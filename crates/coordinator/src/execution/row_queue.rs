@@ -55,7 +55,7 @@ impl RowQueue {
     /// Rows that were spooled have lost their columns' names.
     pub fn pop(&mut self) -> Result<Option<RecordBatch>> {
         let rows = match self.spool.as_ref().zip(self.spooled.pop_front()) {
-            Some((spool, extent)) => Some(on_disk(|| spool.read(extent))?),
+            Some((spool, extent)) => Some(on_disk(|| spool.read(extent))?.to_batch()?),
             None => self.in_memory.pop_front().inspect(|rows| self.memory_bytes -= size_bytes(rows)),
         };
         self.popped += usize::from(rows.is_some());
@@ -91,7 +91,7 @@ impl RowQueue {
             none => none.insert(SpillFile::create(disk)?),
         };
         while let Some(rows) = self.in_memory.front() {
-            self.spooled.push_back(spool.append(rows)?);
+            self.spooled.push_back(spool.append(rows.clone().into())?);
             self.memory_bytes -= size_bytes(rows);
             self.in_memory.pop_front();
         }

@@ -4,15 +4,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, take_arrays};
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use berth_columns::{Chunk, Column, simd};
+use berth_exchange::{Packer, arrow_bytes, text_kept_alive_bytes};
 use berth_sql::error::wrap;
-use berth_types::hash;
+use berth_types::{Compaction, Partition, hash};
 use datafusion::error::Result;
 
-use super::groups::rows_by_group;
-use super::{batch, buffered_bytes, compacted};
 use crate::memory::Share;
 use crate::quantum::pause;
 use crate::run::Run;
@@ -29,7 +28,10 @@ pub(super) struct Partitioner {
     spreads_nulls: bool,
     schema: SchemaRef,
     partitions: Vec<Spilled>,
-    buffer: Vec<RecordBatch>,
+    packer: Packer,
+    buffer: Vec<Chunk>,
+    /// For each row of the buffer.
+    numbers: Vec<Partition>,
     buffer_bytes: usize,
     share: Share,
 }
@@ -43,7 +45,9 @@ impl Partitioner {
             spreads_nulls: false,
             schema: Arc::clone(schema),
             partitions: (0..PARTITIONS).map(|_| Spilled::new(&file)).collect(),
+            packer: Packer::default(),
             buffer: Vec::new(),
+            numbers: Vec::new(),
             buffer_bytes: 0,
             share: run.share(),
         })
@@ -55,10 +59,23 @@ impl Partitioner {
     }
 
     pub async fn push(&mut self, rows: &RecordBatch) -> Result<()> {
-        self.buffer.push(compacted(rows)?);
-        self.buffer_bytes += buffered_bytes(rows);
+        self.push_chunk(rows.clone().into()).await
+    }
+
+    pub async fn push_chunk(&mut self, rows: Chunk) -> Result<()> {
+        let mut rows = Packer::admit(rows);
+        for column in &mut rows.columns {
+            if let Column::Plain(values) = column {
+                *values = Compaction::ToKeep.column(values);
+            }
+        }
+        self.route(&rows)?;
+        let alive_bytes = text_kept_alive_bytes(&rows, self.buffer.last());
+        self.buffer_bytes += arrow_bytes(&rows).max(alive_bytes / 2).max(rows.rows * size_of::<Partition>());
+        self.buffer.extend((rows.rows > 0).then_some(rows));
         // They are copied once before they are written.
-        if self.buffer_bytes >= BUFFER_BYTES_MAX || !self.share.fits(2 * self.buffer_bytes).unwrap_or(false) {
+        let bytes = 2 * self.buffer_bytes + self.packer.bytes();
+        if self.buffer_bytes >= BUFFER_BYTES_MAX || !self.share.fits(bytes).unwrap_or(false) {
             self.flush()?;
         }
         pause().await;
@@ -71,7 +88,10 @@ impl Partitioner {
 
     /// Writes what it holds, for when no more rows come soon.
     pub fn free(&mut self) -> Result<()> {
-        self.flush().map(|()| self.share.free())
+        self.flush()?;
+        self.packer = Packer::default();
+        self.share.free();
+        Ok(())
     }
 
     /// In each partition, rows are in the order in which they were pushed.
@@ -81,27 +101,36 @@ impl Partitioner {
     }
 
     fn flush(&mut self) -> Result<()> {
-        let rows = concat_batches(&self.schema, &std::mem::take(&mut self.buffer))?;
-        let keys: Vec<_> = self.keys.iter().map(|key| rows.column(*key).clone()).collect();
-        // Exchanges have divided the rows by the same hashes, so those are mixed again.
-        let salt = hash::mix(self.level + 1);
-        let hashes = hash::rows(&keys, rows.num_rows()).map_err(wrap)?;
-        let mut numbers: Vec<_> =
-            hashes.into_iter().map(|key| hash::mix(key ^ salt) as usize % PARTITIONS).collect();
-        for nulls in keys.iter().filter(|_| self.spreads_nulls).filter_map(|key| key.logical_nulls()) {
-            (!nulls.inner()).set_indices().for_each(|row| numbers[row] = row % PARTITIONS);
+        if self.buffer.is_empty() {
+            return Ok(());
         }
-        let (positions, sizes) = rows_by_group(&numbers, PARTITIONS);
-        let (positions, mut start) = (UInt32Array::from(positions), 0);
-        let (filled, sizes): (Vec<_>, Vec<_>) =
-            self.partitions.iter_mut().zip(sizes).filter(|(_, size)| *size > 0).unzip();
-        let block = |size: usize| {
-            let columns = take_arrays(rows.columns(), &positions.slice(start, size), None)?;
-            start += size;
-            batch(&self.schema, columns, size)
-        };
-        Spilled::push_each(filled, sizes.into_iter().map(block))?;
+        let (buffer, numbers) = (std::mem::take(&mut self.buffer), std::mem::take(&mut self.numbers));
+        let run = self.packer.pack_by(buffer, &numbers).map_err(wrap)?;
+        let mut rows = vec![0..0; PARTITIONS];
+        run.ranges().for_each(|(partition, own)| rows[partition as usize] = own);
+        let (filled, rows): (Vec<_>, Vec<_>) =
+            self.partitions.iter_mut().zip(rows).filter(|(_, rows)| !rows.is_empty()).unzip();
+        Spilled::push_each(filled, rows.into_iter().map(|rows| run.chunk.slice(rows.start, rows.len())))?;
         self.buffer_bytes = 0;
+        Ok(())
+    }
+
+    /// Notes the partition of each row.
+    fn route(&mut self, rows: &Chunk) -> Result<()> {
+        let keys: Vec<_> = self.keys.iter().map(|key| rows.columns[*key].to_arrow()).collect();
+        let (hashes, start) = (hash::rows(&keys, rows.rows).map_err(wrap)?, self.numbers.len());
+        self.numbers.resize(start + rows.rows, 0);
+        // Exchanges have divided the rows by the same hashes, so those are mixed again.
+        let (numbers, salt) = (&mut self.numbers[start..], hash::mix(self.level + 1));
+        simd!({
+            let salt = { salt };
+            for (number, key) in numbers.iter_mut().zip(&hashes) {
+                *number = hash::mix(*key ^ salt) as u32 % PARTITIONS as u32;
+            }
+        });
+        for nulls in keys.iter().filter(|_| self.spreads_nulls).filter_map(|key| key.logical_nulls()) {
+            (!nulls.inner()).set_indices().for_each(|row| numbers[row] = ((start + row) % PARTITIONS) as u32);
+        }
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{cast, concat_batches, take};
-use arrow::datatypes::{DataType, Decimal128Type, UInt32Type};
+use arrow::datatypes::{DataType, Decimal128Type};
 use berth_exchange::Router;
 use berth_exec::{FragmentPlan, Partitions, Request, RunContext};
 use berth_types::{
@@ -159,9 +159,8 @@ fn routed(batch: RecordBatch, output: &Output, inputs: &[Rows]) -> Result<Rows> 
         return Ok(Rows { batch, partitions: None });
     }
     let sample = inputs.last().map(|sample| Ok(sample.batch.clone()));
-    let mut columns = Router::new(output, sample.into_iter())?.route(&batch)?.columns().to_vec();
-    let partitions = columns.pop().unwrap().as_primitive::<UInt32Type>().values().to_vec();
-    Ok(Rows { batch: RecordBatch::try_new(batch.schema(), columns).unwrap(), partitions: Some(partitions) })
+    let routed = Router::new(output, sample.into_iter())?.route(batch.clone().into())?;
+    Ok(Rows { batch: routed.chunk.to_batch(&batch.schema()).unwrap(), partitions: routed.partitions })
 }
 
 fn hashes(batch: &RecordBatch, columns: &[usize]) -> Vec<u64> {

@@ -19,17 +19,17 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use berth_columns::Chunk;
-use berth_exchange::{Buffer, Builder, Router, Selection};
+use berth_exchange::{Buffer, Builder, Packer, Router, Rows, Selection, arrow_bytes};
 use berth_exec::{
     Borrowing, Chunks, MEMORY_WAIT_MAX, Partitions, Pass, Request, RunContext, Transit, chunk_bytes,
 };
 use berth_protocol::query::Division;
 use berth_storage::{Contents, Scanner};
 use berth_types::{
-    Assignment, Bucket, Code, ColumnRange, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy,
-    batch_bytes,
+    Assignment, Bucket, Code, ColumnRange, Input, Output, Result, RuntimeFilter, Scan, SkewSplit, SplitBy,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
@@ -84,6 +84,7 @@ pub(super) async fn run(
         (attempt.run.assignment.whole.len() as u64 * FIRST_MORSEL_BYTES / partitioned_bytes).max(1) as usize;
     let sample =
         inputs.last().into_iter().filter_map(LocalInput::rows).flat_map(|rows| rows.clone().read(None));
+    let sample = sample.map(|chunk| Rows::from(chunk?).to_batch());
     let router = Arc::new(Router::new(&program.output, sample)?);
     let runs_often = assignments.len() > 1
         || attempt.run.assignment.whole.len() > partitions_in_first_morsel
@@ -105,10 +106,7 @@ pub(super) async fn run(
             partitions_in_first_morsel,
             router: router.clone(),
             output_rows: AtomicU64::new(0),
-            output: Mutex::new(Some((
-                attempt.builder(program.output.partitions().is_some()),
-                attempt.memory.transit(),
-            ))),
+            output: Mutex::new(Some((attempt.builder(), attempt.memory.transit()))),
             _beside_others,
         })
     };
@@ -190,29 +188,53 @@ impl Drivers {
             rows.inspect_ok(count).boxed()
         };
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
-        let mut batches = plan.run_with(open, partitions, &context, self.attempt.profile.as_ref(), states)?;
-        let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
-            Some(error) => Poll::Ready(Some(Err(error))),
-            None => batches.poll_next_unpin(context),
-        });
+        let profile = self.attempt.profile.as_ref();
         if let Some((sink, assignment)) = sink {
+            let batches =
+                self.watched(plan.run_with(open, partitions, &context, profile, states)?, &read_bytes);
             return Box::pin(sink.drain(batches, &assignment, &|batch| self.write(batch))).await;
         }
         if let Some((orders, assignment)) = export {
+            let batches =
+                self.watched(plan.run_with(open, partitions, &context, profile, states)?, &read_bytes);
             return self.write(&Box::pin(self.attempt.write_files(orders, &assignment, batches)).await?);
         }
+        let chunks = match program.output {
+            Output::Result => {
+                plan.run_with(open, partitions, &context, profile, states)?.map_ok(Chunk::from).boxed()
+            }
+            _ => plan.run_for_chunks(open, partitions, &context, profile, states)?,
+        };
+        let mut chunks = self.watched(chunks, &read_bytes);
         let rows_max = self.attempt.run.limits.rows_max.unwrap_or(u64::MAX);
         while self.output_rows.load(Relaxed) < rows_max
-            && let Some(batch) = batches.try_next().await?
+            && let Some(chunk) = chunks.try_next().await?
         {
-            self.write(&batch)?;
+            self.write_chunk(chunk)?;
         }
         Ok(())
     }
 
+    /// They end in an error if the driver has outgrown the worker.
+    fn watched<R>(
+        &self,
+        mut rows: BoxStream<'static, Result<R>>,
+        read_bytes: &AtomicU64,
+    ) -> impl Stream<Item = Result<R>> {
+        stream::poll_fn(move |context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
+            Some(error) => Poll::Ready(Some(Err(error))),
+            None => rows.poll_next_unpin(context),
+        })
+    }
+
     fn write(&self, batch: &RecordBatch) -> Result<()> {
+        self.write_chunk(batch.clone().into())
+    }
+
+    fn write_chunk(&self, chunk: Chunk) -> Result<()> {
+        let chunk = Packer::admit(chunk);
         // A plan gives so much at once only in a single row.
-        let bytes = batch_bytes(batch);
+        let bytes = arrow_bytes(&chunk);
         if bytes > ROW_BYTES_MAX {
             return Err(Code::OutOfMemory.error(format!(
                 "a row of {} MiB is more than the {} MiB that can pass between nodes: select fewer columns",
@@ -220,8 +242,8 @@ impl Drivers {
                 ROW_BYTES_MAX >> 20
             )));
         }
-        let routed = self.router.route(batch)?;
-        self.output_rows.fetch_add(batch.num_rows() as u64, Relaxed);
+        self.output_rows.fetch_add(chunk.rows as u64, Relaxed);
+        let routed = self.router.route(chunk)?;
         let mut output = self.output.lock();
         let (builder, held) = output.as_mut().expect("drivers end before the output is taken");
         held.resize(builder.unbudgeted_bytes_with(bytes))?;
@@ -307,12 +329,10 @@ impl Drivers {
                     false => &SplitBy::Repeat,
                 };
                 let selection = (!is_everything).then(|| Selection::new(assignment, split_by));
-                stream::iter(rows.clone().read_within(selection, self.attempt.hold()))
-                    .map_ok(|batch| berth_exchange::without_partitions(batch).into())
-                    .boxed()
+                stream::iter(rows.clone().read_within(selection, self.attempt.hold())).boxed()
             }
             (LocalInput::Rows(rows), _) => {
-                stream::iter(rows.clone().read_within(None, self.attempt.hold())).map_ok(Chunk::from).boxed()
+                stream::iter(rows.clone().read_within(None, self.attempt.hold())).boxed()
             }
             (LocalInput::Files(files), Input::Files(scan)) => {
                 self.attempt.read_files(scan, files.only(assignment))

@@ -146,7 +146,12 @@ impl Attempt {
         let output = match is_materialized {
             true => AttemptOutput::Materialized(buffer),
             false => AttemptOutput::Inline(
-                buffer.page(None, 0, usize::MAX)?.rows.as_ref().map(berth_exchange::encode).transpose()?,
+                buffer
+                    .page(None, 0, usize::MAX)?
+                    .rows
+                    .as_ref()
+                    .map(berth_exchange::encode_rows)
+                    .transpose()?,
             ),
         };
         Ok(Finished { output_stats, output, drivers, is_result })
@@ -267,7 +272,7 @@ impl Attempt {
         let InputSource::Rows { inline, materialized } = input_source else {
             return Err(Error::internal("buckets for an exchange").into());
         };
-        let mut intake = fetch::Intake::new(self.builder(split_by.is_some()), &self.memory);
+        let mut intake = fetch::Intake::new(self.builder(), &self.memory);
         for rows in inline {
             intake.push(rows.clone()).await?;
         }
@@ -343,13 +348,13 @@ impl Attempt {
         })
     }
 
-    fn builder(&self, is_routed: bool) -> Builder {
+    fn builder(&self) -> Builder {
         // Operators that cannot spill need the memory more than a buffer does.
         let budget = Box::new(Allowance {
             reservation: self.memory.reserve(),
             bytes_left: self.memory_bytes_max as usize / 8,
         });
-        Builder::new(is_routed, Some(Storage { budget, disk: self.worker.spill_disk.clone() }))
+        Builder::new(Some(Storage { budget, disk: self.worker.spill_disk.clone() }))
     }
 
     fn drivers_at_once(&self) -> usize {

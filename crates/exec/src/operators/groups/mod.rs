@@ -158,20 +158,6 @@ fn masked(key: &ArrayRef) -> ArrayRef {
     )
 }
 
-/// The positions of the rows that have these `numbers`, group after group, and how many each group has.
-pub(super) fn rows_by_group(numbers: &[usize], groups: usize) -> (Vec<u32>, Vec<usize>) {
-    let mut sizes = vec![0; groups];
-    numbers.iter().for_each(|group| sizes[*group] += 1);
-    let mut next: Vec<usize> =
-        sizes.iter().scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
-    let mut rows = vec![0; numbers.len()];
-    for (row, group) in (0..).zip(numbers) {
-        rows[next[*group]] = row;
-        next[*group] += 1;
-    }
-    (rows, sizes)
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::HashMap;

@@ -11,19 +11,18 @@
 //!  probe   █████ 7
 //! ```
 
-use berth_columns::Chunk;
+use berth_columns::{Chunk, Grain};
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
-use futures::{StreamExt, TryStreamExt};
 
 use super::Join;
 use super::columns::{BUILD, PROBE};
 use super::held::Held;
 use super::probe::Prober;
 use crate::memory::Share;
+use crate::operators::Run;
 use crate::operators::partitioner::Partitioner;
 use crate::operators::streams::{Output, Reader};
-use crate::operators::{BatchStream, ChunkStream, Run};
 use crate::spill::Spilled;
 
 /// Partitions of the join's first and second input that have the same keys.
@@ -43,21 +42,23 @@ impl Join {
         output: &Output<Chunk>,
     ) -> Result<()> {
         let build = self.partition(BUILD, (first, &mut rest), 0, run, &mut share).await?;
-        let mut probe = Reader::new(chunks(self.sides[PROBE].input.clone().start(run, runtime_filters)));
+        let input = self.sides[PROBE].input.clone();
+        let grains = vec![Grain::Exact; input.schema().fields().len()];
+        let mut probe = Reader::new(input.start_chunks(run, runtime_filters, grains));
         let probe = self.partition(PROBE, (Held::default(), &mut probe), 0, run, &mut share).await?;
         let (mut pending, swapped) = (pairs([build, probe], 1), self.swapped());
         while let Some(Pair { sides, level, is_hot }) = pending.pop() {
             let is_swapped = self.bitmaps.is_none() && weight(&sides[PROBE]) < weight(&sides[BUILD]);
             let (join, [build, probe]) =
                 if is_swapped { (&swapped, [&sides[1], &sides[0]]) } else { (self, sides.each_ref()) };
-            let (mut rest, mut marks) = (Reader::new(chunks(build.read())), Vec::new());
+            let (mut rest, mut marks) = (Reader::new(build.read_chunks()), Vec::new());
             let mut part = join.buffer(&mut rest, &mut share, None).await?;
             if rest.has_more().await? && !is_hot {
                 let build = join.partition(BUILD, (part, &mut rest), level, run, &mut share).await?;
                 let probe = join
                     .partition(
                         PROBE,
-                        (Held::default(), &mut Reader::new(chunks(probe.read()))),
+                        (Held::default(), &mut Reader::new(probe.read_chunks())),
                         level,
                         run,
                         &mut share,
@@ -74,7 +75,7 @@ impl Join {
                 };
                 if let Some(built) = built {
                     let mut prober = Prober::new(join, built.into(), run.share()).await?;
-                    prober.probe_all(chunks(probe.read()), Some((&mut marks, is_last)), output).await?;
+                    prober.probe_all(probe.read_chunks(), Some((&mut marks, is_last)), output).await?;
                 }
                 if is_last {
                     break;
@@ -97,18 +98,14 @@ impl Join {
         let mut partitioner = Partitioner::new(run, side.input.schema(), side.keys.clone(), level)?
             .spreading_nulls(!self.nulls_match);
         for rows in first.chunks {
-            partitioner.push(&rows.to_batch(side.input.schema())?).await?;
+            partitioner.push_chunk(rows).await?;
         }
         share.free();
         while let Some(rows) = rest.next().await? {
-            partitioner.push(&rows.to_batch(side.input.schema())?).await?;
+            partitioner.push_chunk(rows).await?;
         }
         partitioner.finish()
     }
-}
-
-fn chunks(batches: BatchStream) -> ChunkStream {
-    batches.map_ok(Chunk::from).boxed()
 }
 
 fn pairs(sides: [Vec<Spilled>; 2], level: usize) -> Vec<Pair> {
