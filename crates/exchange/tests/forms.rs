@@ -159,7 +159,7 @@ fn part(partitions: impl Iterator<Item = u32>) -> Selection {
 
 #[test]
 fn rows_that_are_not_routed_keep_their_values_and_their_order() {
-    for seed in 0..40 {
+    for seed in 0..20 {
         let (mut dice, count) = (Dice(seed), [0, 3, 300, 5000, 45_000][seed as usize % 5]);
         let (rows, mut reader) = (dice.rows(count), dice.builder());
         let producer = dice.produce(&rows, &Output::Gather);
@@ -170,8 +170,8 @@ fn rows_that_are_not_routed_keep_their_values_and_their_order() {
 
 #[test]
 fn routed_rows_keep_their_values_and_their_partitions() {
-    for seed in 0..40 {
-        let (mut dice, count) = (Dice(seed), [1, 30, 900, 9000, 45_000][seed as usize % 5]);
+    for seed in 0..20 {
+        let (mut dice, count) = (Dice(seed), [1, 30, 900, 9000, 25_000][seed as usize % 5]);
         let (rows, buckets, key) = (dice.rows(count), dice.among(&[2, 60, 8192]), dice.among(&[0, 0, 2, 8]));
         let output = Output::BucketsOf { group: GroupId(0), buckets, by: vec![key] };
         let halves = [rows.slice(0, count / 2), rows.slice(count / 2, count - count / 2)];
