@@ -2,8 +2,12 @@
 //!
 //! ```text
 //! scan ─► in the kernel's cache? ── yes ─► the bytes, at once
-//!                 └─ no ─► queue, earliest deadline first ─► reading threads ─► the scan is woken
+//!            └─ no ─► has the disk room? ── yes ─► the kernel fetches them, and the scan comes back for them
+//!                         └─ no ─► queue, earliest deadline first ─► reading threads ─► the scan is woken
 //! ```
+//!
+//! To hand a read to a thread costs several times what the read does. So one that the kernel has *begun* goes to the
+//! queue only if its scan has nothing else to do (journal/disk-queue.md).
 //!
 //! A read's deadline is when it was asked for, postponed by how much its query has read from the disk already. So a
 //! dashboard passes a long scan, and yet nothing starves. Upkeep is postponed as far as any scan. A [share](Share) that has
@@ -14,16 +18,19 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
+use std::num::NonZero;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use berth_types::{FairQueue, Fairness, Share, ShareId};
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::fs::fstatfs;
+use rustix::fs::{Advice, fadvise, fstatfs};
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
 
 use crate::log::{LastOpened, Place};
@@ -42,9 +49,26 @@ const POSTPONED_MAX: Duration = Duration::from_millis(200);
 const FAIRNESS: Fairness = Fairness { tolerance: SHORT_QUERY_BYTES, credit_max: 4 * SHORT_QUERY_BYTES };
 /// A small read takes a disk about as long as this.
 const CHARGED_BYTES_MIN: u64 = 32 << 10;
+/// So that fewer reads are begun than a device takes without making the caller wait.
+const BEGUN_BYTES_MIN: u64 = 8 << 10;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
-pub(crate) type Reply = oneshot::Receiver<io::Result<Vec<u8>>>;
+type Receiver = oneshot::Receiver<io::Result<Vec<u8>>>;
+
+/// The promise of some bytes.
+pub(crate) enum Reply {
+    Begun(Asked),
+    Queued(Receiver),
+}
+
+#[derive(Clone)]
+pub(crate) struct Asked {
+    place: Place,
+    range: Range<u64>,
+    at: Instant,
+    /// [`Disk::begun_bytes`], with this read.
+    mark: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -52,9 +76,12 @@ pub(crate) struct Disk {
     has_work: Condvar,
     has_read: Condvar,
     is_in_memory: OnceLock<bool>,
-    /// These two are copies, for those who would not take the lock.
-    queued_bytes: AtomicU64,
+    /// Of the queue and its threads, for those who would not take the lock.
     outstanding_bytes: AtomicU64,
+    /// All that the kernel was ever told to fetch.
+    begun_bytes: AtomicU64,
+    /// The highest mark of a read that has arrived. Those before it are taken to have too, since nobody may come back for them.
+    arrived_bytes: AtomicU64,
     pub read_bytes: AtomicU64,
     waited_bytes: AtomicU64,
     waited_us: AtomicU64,
@@ -73,20 +100,18 @@ struct Queue {
 }
 
 struct Request {
-    place: Place,
-    range: Range<u64>,
-    asked_at: Instant,
+    asked: Asked,
     reply: oneshot::Sender<io::Result<Vec<u8>>>,
 }
 
 /// How busy the disk is. All but the first count from start-up.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct DiskLoad {
-    /// Asked for, and not yet read.
+    /// Asked for, and not yet read. Zero while nobody waits.
     pub outstanding_bytes: u64,
     /// Whether from the kernel's cache or not.
     pub read_bytes: u64,
-    /// The reads that went through the queue, their bytes, and the time from asking to having them.
+    /// The reads that the kernel's cache lacked, their bytes, and the time from asking to having them.
     pub waited_reads: u64,
     pub waited_bytes: u64,
     pub waited_us: u64,
@@ -127,8 +152,9 @@ impl DiskAccount {
 
 impl Disk {
     pub fn load(&self) -> DiskLoad {
+        let is_awaited = self.outstanding_bytes.load(Relaxed) > 0;
         DiskLoad {
-            outstanding_bytes: self.outstanding_bytes.load(Relaxed),
+            outstanding_bytes: if is_awaited { self.bytes_to_come() } else { 0 },
             read_bytes: self.read_bytes.load(Relaxed),
             waited_reads: self.waited_reads.load(Relaxed),
             waited_bytes: self.waited_bytes.load(Relaxed),
@@ -136,29 +162,95 @@ impl Disk {
         }
     }
 
-    /// The bytes, if the kernel has them all. Asking makes it fetch them out of turn, so a reader that is postponed
-    /// does not ask while there is a queue. Any error is left for [`Disk::submit`] to meet. `bytes` is a buffer to reuse.
-    pub fn read_if_cached(
-        &self,
-        place: &Place,
-        last: &mut LastOpened,
-        range: &Range<u64>,
+    fn bytes_to_come(&self) -> u64 {
+        let begun = self.begun_bytes.load(Relaxed).saturating_sub(self.arrived_bytes.load(Relaxed));
+        begun + self.outstanding_bytes.load(Relaxed)
+    }
+
+    /// Fills `bytes` if the kernel has them all. Asking may make it fetch them out of turn, so a reader that is postponed
+    /// does not ask while the disk is busy. Any error is left for the queue to meet.
+    pub fn read(
+        self: &Arc<Self>,
+        (place, last): (&Place, &mut LastOpened),
+        range: Range<u64>,
         account: &DiskAccount,
-        mut bytes: Vec<u8>,
-    ) -> Option<Vec<u8>> {
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Reply> {
+        let has_room = self.bytes_to_come() < IN_FLIGHT_BYTES_MAX;
+        let asks = has_room || account.postponement().is_zero() || matches!(place, Place::Memory(_));
+        match asks.then(|| self.read_if_cached((place, last), &range, bytes)) {
+            Some(Ok(())) => Ok(()),
+            Some(Err(Errno::AGAIN)) if has_room && fetch((place, last), &range).is_ok() => {
+                account.waited_bytes.fetch_add(length(&range), Relaxed);
+                let charged = length(&range).max(BEGUN_BYTES_MIN);
+                let mark = self.begun_bytes.fetch_add(charged, Relaxed) + charged;
+                Err(Reply::Begun(Asked { place: place.clone(), range, at: Instant::now(), mark }))
+            }
+            _ => Err(Reply::Queued(self.submit(place.clone(), range, account))),
+        }
+    }
+
+    /// Fills `bytes` once they have come. Only with a `context` does anybody wait for them.
+    pub fn poll(
+        self: &Arc<Self>,
+        (reply, last): (&mut Reply, &mut LastOpened),
+        account: &DiskAccount,
+        bytes: &mut Vec<u8>,
+        context: Option<&mut Context>,
+    ) -> Poll<io::Result<()>> {
+        if let Reply::Begun(asked) = reply {
+            if self.read_if_cached((&asked.place, last), &asked.range, bytes).is_ok() {
+                self.count_arrival(asked);
+                return Poll::Ready(Ok(()));
+            }
+            if context.is_some() {
+                // It has had its turn.
+                *reply = Reply::Queued(self.enqueue(asked.clone(), account.share, Duration::ZERO));
+            }
+        }
+        let Reply::Queued(receiver) = reply else { return Poll::Pending };
+        let received = match context {
+            Some(context) => receiver.poll_unpin(context),
+            None => receiver.try_recv().transpose().map_or(Poll::Pending, Poll::Ready),
+        };
+        received.map(|read| read.map_err(io::Error::other).flatten().map(|read| *bytes = read))
+    }
+
+    /// The same for a reader that has nothing else to do.
+    pub async fn read_and_wait(
+        self: &Arc<Self>,
+        place: &Place,
+        range: Range<u64>,
+        account: &DiskAccount,
+    ) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let read = self.read((place, &mut LastOpened::default()), range, account, &mut bytes);
+        if let Err(mut reply) = read {
+            let poll = |context: &mut Context| {
+                self.poll((&mut reply, &mut LastOpened::default()), account, &mut bytes, Some(context))
+            };
+            std::future::poll_fn(poll).await?;
+        }
+        Ok(bytes)
+    }
+
+    /// `AGAIN` if the kernel lacks some.
+    fn read_if_cached(
+        &self,
+        (place, last): (&Place, &mut LastOpened),
+        range: &Range<u64>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Errno> {
         if let Place::Memory(_) = place {
-            return place.read(range.start, length(range) as usize).ok();
+            return place
+                .read(range.start, length(range) as usize)
+                .map(|read| *bytes = read)
+                .or(Err(Errno::IO));
         }
-        if self.queued_bytes.load(Relaxed) > 0 && !account.postponement().is_zero() {
-            return None;
-        }
-        let (file, offset) = place.file(last).ok()?;
-        if bytes.capacity() < length(range) as usize {
-            bytes = Vec::new();
-        }
+        let (file, offset) = place.file(last).or(Err(Errno::IO))?;
         bytes.resize(length(range) as usize, 0);
-        (self.read_without_waiting(file, &mut bytes, offset + range.start).ok()? == bytes.len())
-            .then_some(bytes)
+        let read = self.read_without_waiting(file, bytes, offset + range.start)?;
+        if read == bytes.len() { Ok(()) } else { Err(Errno::AGAIN) }
     }
 
     fn read_without_waiting(&self, file: &File, bytes: &mut [u8], offset: u64) -> Result<usize, Errno> {
@@ -171,16 +263,20 @@ impl Disk {
     }
 
     /// Dropping the reply calls the read off.
-    pub fn submit(self: &Arc<Self>, place: Place, range: Range<u64>, account: &DiskAccount) -> Reply {
-        let ((reply, receiver), asked_at, bytes) = (oneshot::channel(), Instant::now(), length(&range));
-        let deadline = asked_at + account.postponement();
-        account.waited_bytes.fetch_add(bytes, Relaxed);
+    fn submit(self: &Arc<Self>, place: Place, range: Range<u64>, account: &DiskAccount) -> Receiver {
+        let postponement = account.postponement();
+        account.waited_bytes.fetch_add(length(&range), Relaxed);
+        let asked = Asked { place, range, at: Instant::now(), mark: self.begun_bytes.load(Relaxed) };
+        self.enqueue(asked, account.share, postponement)
+    }
+
+    fn enqueue(self: &Arc<Self>, asked: Asked, share: Share, postponement: Duration) -> Receiver {
+        let (reply, receiver) = oneshot::channel();
         let mut queue = self.queue.lock();
         queue.last_number += 1;
-        let key = (deadline, queue.last_number);
-        queue.requests.push(account.share, key, Request { place, range, asked_at, reply });
-        self.queued_bytes.fetch_add(bytes, Relaxed);
-        self.outstanding_bytes.fetch_add(bytes, Relaxed);
+        let key = (asked.at + postponement, queue.last_number);
+        self.outstanding_bytes.fetch_add(length(&asked.range), Relaxed);
+        queue.requests.push(share, key, Request { asked, reply });
         self.call_a_thread(&mut queue);
         receiver
     }
@@ -193,9 +289,14 @@ impl Disk {
             (DiskAccount::new(true), range.clone().step_by(PIECE_BYTES as usize).map(piece));
         let (mut bytes, mut replies) = (Vec::new(), Vec::new());
         while let Some(piece) = pieces.next() {
-            let at_once = match self.outstanding_bytes.load(Relaxed) {
+            let mut some = Vec::new();
+            let at_once = match self.load().outstanding_bytes {
                 0 => Some(place.read(piece.start, length(&piece) as usize)?),
-                _ => self.read_if_cached(place, &mut LastOpened::default(), &piece, &account, Vec::new()),
+                1..IN_FLIGHT_BYTES_MAX => {
+                    let read = self.read_if_cached((place, &mut LastOpened::default()), &piece, &mut some);
+                    read.is_ok().then_some(some)
+                }
+                _ => None,
             };
             match at_once {
                 Some(all) if piece == range => return Ok(all),
@@ -243,8 +344,7 @@ impl Disk {
                 }
             }
             let (_, request) = queue.next().expect("one may begin");
-            let bytes = length(&request.range);
-            self.queued_bytes.fetch_sub(bytes, Relaxed);
+            let bytes = length(&request.asked.range);
             (queue.in_flight_bytes, queue.idle_threads) =
                 (queue.in_flight_bytes + bytes, queue.idle_threads - 1);
             self.call_a_thread(&mut queue);
@@ -259,15 +359,28 @@ impl Disk {
         }
     }
 
-    fn answer(&self, Request { place, range, asked_at, reply }: Request) {
-        let bytes = (!reply.is_canceled()).then(|| place.read(range.start, length(&range) as usize));
-        self.outstanding_bytes.fetch_sub(length(&range), Relaxed);
+    fn answer(&self, Request { asked, reply }: Request) {
+        let Asked { place, range, .. } = &asked;
+        let bytes = (!reply.is_canceled()).then(|| place.read(range.start, length(range) as usize));
+        self.outstanding_bytes.fetch_sub(length(range), Relaxed);
         if let Some(bytes) = bytes {
-            self.waited_reads.fetch_add(1, Relaxed);
-            self.waited_bytes.fetch_add(length(&range), Relaxed);
-            self.waited_us.fetch_add(asked_at.elapsed().as_micros() as u64, Relaxed);
+            self.count_arrival(&asked);
             _ = reply.send(bytes);
         }
+    }
+
+    fn count_arrival(&self, asked: &Asked) {
+        self.arrived_bytes.fetch_max(asked.mark, Relaxed);
+        self.waited_reads.fetch_add(1, Relaxed);
+        self.waited_bytes.fetch_add(length(&asked.range), Relaxed);
+        self.waited_us.fetch_add(asked.at.elapsed().as_micros() as u64, Relaxed);
+    }
+}
+
+impl Reply {
+    /// The room that [`Disk::poll`] needs for it.
+    pub fn buffer_bytes(&self) -> usize {
+        if let Reply::Begun(asked) = self { length(&asked.range) as usize } else { 0 }
     }
 }
 
@@ -287,13 +400,19 @@ impl Default for Queue {
 impl Queue {
     fn next(&mut self) -> Option<(ShareId, Request)> {
         let (share, request) = self.requests.pop()?;
-        self.requests.charge(share, length(&request.range).max(CHARGED_BYTES_MIN));
+        self.requests.charge(share, length(&request.asked.range).max(CHARGED_BYTES_MIN));
         Some((share, request))
     }
 
     fn may_begin(&self) -> bool {
         !self.requests.is_empty() && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX
     }
+}
+
+/// Some kernels begin by themselves when a read may not wait, and others do not.
+fn fetch((place, last): (&Place, &mut LastOpened), range: &Range<u64>) -> io::Result<()> {
+    let (file, offset) = place.file(last)?;
+    Ok(fadvise(file, offset + range.start, NonZero::new(length(range)), Advice::WillNeed)?)
 }
 
 fn length(range: &Range<u64>) -> u64 {
@@ -318,6 +437,26 @@ mod tests {
         assert_eq!(position, Some(5));
     }
 
+    /// The file is empty, so the kernel never has the bytes.
+    #[test]
+    fn few_reads_are_begun_at_once_and_those_that_are_abandoned_keep_no_room() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (disk, place) = (Arc::<Disk>::default(), Place::File(Arc::new(OwnFile::at(file.path().into()))));
+        disk.is_in_memory.set(true).unwrap();
+        let (account, last) = (DiskAccount::default(), &mut LastOpened::default());
+        let mut read = || disk.read((&place, last), 0..100, &account, &mut Vec::new()).unwrap_err();
+        for _ in 0..IN_FLIGHT_BYTES_MAX / BEGUN_BYTES_MIN {
+            assert!(matches!(read(), Reply::Begun(_)));
+        }
+        assert_eq!(disk.queue.lock().threads, 0);
+
+        let Reply::Queued(reply) = read() else { panic!("the disk has no room") };
+        assert!(block_on(reply).unwrap().is_err());
+        assert!(matches!(read(), Reply::Begun(_)));
+        let failure = block_on(disk.read_and_wait(&place, 0..100, &account)).unwrap_err();
+        assert_eq!(failure.kind(), io::ErrorKind::UnexpectedEof);
+    }
+
     #[test]
     fn a_dashboard_passes_a_long_scan_which_passes_upkeep() {
         let (disk, place) = (Arc::<Disk>::default(), Place::File(Arc::new(OwnFile::at("nothing".into()))));
@@ -330,7 +469,7 @@ mod tests {
         }
         let queue = disk.queue.lock();
         let delay = |((deadline, _), request): (&(Instant, u64), &Request)| {
-            (request.range.start, (*deadline - request.asked_at).as_millis())
+            (request.asked.range.start, (*deadline - request.asked.at).as_millis())
         };
         let mut delays = Vec::from_iter(queue.requests.iter().map(delay));
         delays.sort_unstable();

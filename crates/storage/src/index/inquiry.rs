@@ -9,7 +9,6 @@ use futures::{FutureExt, StreamExt, stream};
 
 use super::run::{Question, Run};
 use crate::disk::DiskAccount;
-use crate::log::LastOpened;
 
 /// Of each run.
 const READS_AT_ONCE: usize = 16;
@@ -55,12 +54,5 @@ async fn stripes_with(hashes: Arc<[u64]>, run: Arc<Run>, account: Arc<DiskAccoun
 async fn read(run: &Run, question: Question, account: &DiskAccount) -> (Question, io::Result<Vec<u8>>) {
     let (disk, range) = (&run.disk, question.bytes());
     disk.read_bytes.fetch_add(range.end - range.start, Relaxed);
-    let cached = disk.read_if_cached(&run.place, &mut LastOpened::default(), &range, account, Vec::new());
-    match cached {
-        Some(bytes) => (question, Ok(bytes)),
-        None => (
-            question,
-            disk.submit(run.place.clone(), range, account).await.map_err(io::Error::other).flatten(),
-        ),
-    }
+    (question, disk.read_and_wait(&run.place, range, account).await)
 }

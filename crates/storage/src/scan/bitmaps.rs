@@ -28,7 +28,7 @@ impl Reading {
                     Some(begun) => &mut reads[begun],
                     None => reads.push_mut(Listing::new(file.clone())),
                 };
-                let held = read.poll_with(reader, context, |file, read| {
+                let held = read.poll_with(reader, (!is_pending).then_some(context), |file, read| {
                     store.bitmap_cache.hold(file, &rows, &mut filter.bitmaps, read)
                 });
                 match held {

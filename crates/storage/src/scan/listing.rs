@@ -1,14 +1,12 @@
 //! Reads a sealed file's list of row groups without waiting for the disk. The first scan of the file does that.
 
 use std::cell::Cell;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use berth_types::Result;
 use bytes::Bytes;
-use futures::FutureExt;
 
 use super::miss::Reader;
 use crate::disk::Reply;
@@ -25,7 +23,8 @@ impl Listing {
         Listing { segment, fetched: Vec::new(), reply: None }
     }
 
-    pub fn poll(&mut self, reader: &mut Reader, context: &mut Context) -> Poll<Result<()>> {
+    /// It waits only with a `context`.
+    pub fn poll(&mut self, reader: &mut Reader, context: Option<&mut Context>) -> Poll<Result<()>> {
         self.poll_with(reader, context, |segment, read| match segment.is_listed() {
             true => Ok(()),
             false => segment.list_with(read).map(drop),
@@ -36,12 +35,12 @@ impl Listing {
     pub fn poll_with(
         &mut self,
         reader: &mut Reader,
-        context: &mut Context,
+        mut context: Option<&mut Context>,
         mut parse: impl FnMut(&Segment, &dyn Fn(Range<u64>) -> Option<Bytes>) -> Result<()>,
     ) -> Poll<Result<()>> {
         loop {
             if let Some((range, reply)) = &mut self.reply {
-                let bytes = ready!(reply.poll_unpin(context)).map_err(io::Error::other).flatten();
+                let bytes = ready!(reader.poll(reply, context.as_deref_mut()));
                 let bytes = bytes.map_err(|error| self.segment.unread(range.clone(), error))?;
                 self.fetched.push((range.clone(), bytes.into()));
                 self.reply = None;

@@ -19,8 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use berth_types::{Error, Result};
-use futures::FutureExt;
+use berth_types::Result;
 use smallvec::SmallVec;
 
 use super::filter::{Filter, Visit};
@@ -127,14 +126,43 @@ impl Reader {
     /// The bytes, or else the promise of them.
     pub fn read(&mut self, place: &Place, range: Range<u64>) -> Result<Vec<u8>, Reply> {
         self.read_bytes += range.end - range.start;
-        let (disk, length) = (&self.cache.disk, (range.end - range.start) as usize);
+        let mut bytes = self.buffer((range.end - range.start) as usize);
+        match self.cache.disk.read((place, &mut self.last_opened), range, &self.account, &mut bytes) {
+            Ok(()) => Ok(bytes),
+            Err(reply) => {
+                self.keep([bytes]);
+                Err(reply)
+            }
+        }
+    }
+
+    /// As [`Disk::poll`](crate::disk::Disk::poll).
+    pub fn poll(&mut self, reply: &mut Reply, context: Option<&mut Context>) -> Poll<io::Result<Vec<u8>>> {
+        let mut bytes = self.buffer(reply.buffer_bytes());
+        match self.cache.disk.poll((reply, &mut self.last_opened), &self.account, &mut bytes, context) {
+            Poll::Ready(read) => Poll::Ready(read.map(|()| bytes)),
+            Poll::Pending => {
+                self.keep([bytes]);
+                Poll::Pending
+            }
+        }
+    }
+
+    fn buffer(&mut self, length: usize) -> Vec<u8> {
         let fitting =
             self.spare_buffers.iter().position(|spare| (length..=2 * length).contains(&spare.capacity()));
         // The same column of the next row group may be a little longer.
         let new = || Vec::with_capacity(length + length.min(SPARE_BYTES_MAX) / 4);
-        let buffer = fitting.map_or_else(new, |at| self.spare_buffers.swap_remove(at));
-        disk.read_if_cached(place, &mut self.last_opened, &range, &self.account, buffer)
-            .ok_or_else(|| disk.submit(place.clone(), range, &self.account))
+        fitting.map_or_else(new, |at| self.spare_buffers.swap_remove(at))
+    }
+
+    fn keep(&mut self, buffers: impl IntoIterator<Item = Vec<u8>>) {
+        self.spare_buffers.splice(..0, buffers.into_iter().filter(|buffer| buffer.capacity() > 0));
+        let mut bytes = 0;
+        self.spare_buffers.retain(|spare| {
+            bytes += spare.capacity().max(SPARE_BYTES_MAX / 32);
+            bytes <= SPARE_BYTES_MAX
+        });
     }
 }
 
@@ -143,10 +171,15 @@ impl Miss {
         Miss { group, indexed_rows, ..Miss::default() }
     }
 
-    /// Takes in what the disk has answered, and is ready once that is all.
-    pub fn poll_replies(&mut self, segment: &Arc<Segment>, context: &mut Context) -> Poll<Result<()>> {
+    /// Takes in what the disk has answered, and is ready once that is all. It waits only with a `context`.
+    pub fn poll_replies(
+        &mut self,
+        segment: &Arc<Segment>,
+        reader: &mut Reader,
+        mut context: Option<&mut Context>,
+    ) -> Poll<Result<()>> {
         while let Some((_, reply)) = self.replies.last_mut() {
-            let bytes: io::Result<_> = ready!(reply.poll_unpin(context)).map_err(Error::internal)?;
+            let bytes = ready!(reader.poll(reply, context.as_deref_mut()));
             let (run, _) = self.replies.pop().expect("it was just polled");
             match (run, &segment.group(self.group).directory) {
                 (None, Located::At(extent)) => {
@@ -232,7 +265,7 @@ impl Miss {
             return Poll::Pending;
         };
 
-        let Reader { cache, spare_columns, spare_buffers, .. } = reader;
+        let Reader { cache, spare_columns, .. } = reader;
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
         let wants_bloom = || !is_admitted || !cache.has_room(visit.selected.columns.own_bytes());
         let bloom = lacked_keys.filter(|_| wants_bloom()).and_then(|column| new_bloom(&visit, column));
@@ -248,12 +281,7 @@ impl Miss {
         }
         decoded.clear();
         *spare_columns = decoded;
-        spare_buffers.splice(..0, take(&mut self.pages).into_buffers());
-        let mut bytes = 0;
-        spare_buffers.retain(|spare| {
-            bytes += spare.capacity().max(SPARE_BYTES_MAX / 32);
-            bytes <= SPARE_BYTES_MAX
-        });
+        reader.keep(take(&mut self.pages).into_buffers());
         Poll::Ready(Ok(()))
     }
 }

@@ -281,6 +281,8 @@ impl Reading {
                 let groups = ready!(self.poll_widener(context))?;
                 let window = groups.iter().map(|group| (&group.part, group.index)).collect();
                 rows_decoded += self.read_window(store, window, rows_enough)?;
+            } else if let Some(rows) = self.resume(store, None)? {
+                rows_decoded += rows;
             } else if may_begin && let Some((part, group)) = self.deferred.pop_front() {
                 self.begin(store, &part, group)?;
                 rows_decoded += (part.rows / part.groups) as usize;
@@ -303,9 +305,8 @@ impl Reading {
             } else if self.waiting.is_empty() {
                 break;
             } else {
-                let Some((part, miss)) = self.answered(store, context)? else { return Poll::Pending };
-                self.run(store, &part, miss)?;
-                rows_decoded += (part.rows / part.groups) as usize;
+                let Some(rows) = self.resume(store, Some(context))? else { return Poll::Pending };
+                rows_decoded += rows;
             }
         }
         Poll::Ready(Ok(()))
@@ -371,7 +372,7 @@ impl Reading {
 
     fn poll_listings(&mut self, store: &Store, context: &mut Context) -> Poll<Result<()>> {
         for mut listing in std::mem::take(&mut self.listings) {
-            match listing.poll(&mut self.reader, context) {
+            match listing.poll(&mut self.reader, self.listings.is_empty().then_some(context)) {
                 Poll::Ready(outcome) => {
                     outcome.inspect_err(|error| store.quarantine(&listing.segment, error))?
                 }
@@ -416,15 +417,16 @@ impl Reading {
         self.reader.tally.set(self.batches.bytes() + waiting_bytes + beside_bytes + self.reader.spare_bytes())
     }
 
-    /// The oldest miss that has all that it asked the disk for.
-    fn answered(&mut self, store: &Store, context: &mut Context) -> Result<Option<(Part, Miss)>> {
-        for (index, (part, miss, _)) in self.waiting.iter_mut().enumerate() {
-            if let Poll::Ready(outcome) = miss.poll_replies(&part.segment, context) {
-                outcome.inspect_err(|error| store.quarantine(&part.segment, error))?;
-                return Ok(self.waiting.remove(index).map(|(part, miss, _)| (part, miss)));
-            }
-        }
-        Ok(None)
+    /// Goes on with the oldest miss, if it has all that it asked the disk for. Returns about how many rows it has.
+    fn resume(&mut self, store: &Store, context: Option<&mut Context>) -> Result<Option<usize>> {
+        let Some((part, miss, _)) = self.waiting.front_mut() else { return Ok(None) };
+        let Poll::Ready(outcome) = miss.poll_replies(&part.segment, &mut self.reader, context) else {
+            return Ok(None);
+        };
+        outcome.inspect_err(|error| store.quarantine(&part.segment, error))?;
+        let (part, miss, _) = self.waiting.pop_front().expect("it was just polled");
+        self.run(store, &part, miss)?;
+        Ok(Some((part.rows / part.groups) as usize))
     }
 }
 

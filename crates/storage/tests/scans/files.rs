@@ -1,5 +1,6 @@
 //! A segment as a file: other readers open it, damage to it is found, and a scan reads no more of it than it needs.
 
+use berth_storage::DiskAccount;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 
 use super::*;
@@ -177,6 +178,56 @@ fn a_cold_scan_asks_for_many_row_groups_before_it_waits() {
     assert_eq!(found, 8 * 40_000);
     let load = store.disk_load();
     assert!(load.waited_reads > 0 && load.outstanding_bytes == 0, "{load:?}");
+}
+
+#[test]
+fn scans_that_take_turns_are_right_whenever_the_kernel_forgets_the_files() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (store, (table, rows)) = (Store::open(directory.path(), 1 << 20).unwrap(), counted_rows(60_000));
+    let heads = Vec::from_iter((0..6).map(|bucket| store_whole(&store, &table, bucket, &rows)));
+    store.sync().unwrap();
+    let random = &mut SmallRng::seed_from_u64(3);
+    let begin = |random: &mut SmallRng| {
+        let (column, first) = (random.random_range(0..2), random.random_range(0..60_000));
+        let wanted = first..=random.random_range(first..60_000);
+        let bound = |row: &i64| Bound::Included(Value::Number(i128::from(*row) * [1, 3][column]));
+        let range = ColumnRange { column, low: bound(wanted.start()), high: bound(wanted.end()) };
+        let scan =
+            store.scan(store.read(table.id, &heads).unwrap(), &scan_of(&table, vec![2, 3], vec![range]));
+        let sum = wanted.fold(0u64, |sum, row| sum.wrapping_add(hash::mix(row as u64)));
+        (scan.charged_to(Arc::new(DiskAccount::new(random.random()))), sum.wrapping_mul(6))
+    };
+    let (mut scans, mut ended) = (Vec::from_iter((0..4).map(|_| begin(random))), 0);
+    while ended < 30 {
+        let (scan, sum_left) = &mut scans[random.random_range(0..4)];
+        match scan.poll_next(&mut std::task::Context::from_waker(std::task::Waker::noop())) {
+            std::task::Poll::Pending => std::thread::yield_now(),
+            std::task::Poll::Ready(Some(batch)) => {
+                let batch = batch.unwrap();
+                let numbers = batch.column(0).as_primitive::<arrow::datatypes::Int64Type>().values();
+                *sum_left = numbers.iter().fold(*sum_left, |left, own| left.wrapping_sub(*own as u64));
+                match random.random_range(0..60) {
+                    0 => (*scan, *sum_left) = begin(random),
+                    1..4 => forget(directory.path()),
+                    _ => {}
+                }
+            }
+            std::task::Poll::Ready(None) => {
+                assert_eq!(*sum_left, 0);
+                ((*scan, *sum_left), ended) = (begin(random), ended + 1);
+            }
+        }
+    }
+}
+
+fn forget(path: &std::path::Path) {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.for_each(|entry| forget(&entry.unwrap().path())),
+        Err(_) => {
+            let file = std::fs::File::open(path).unwrap();
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap()
+        }
+    }
 }
 
 #[test]
