@@ -16,6 +16,8 @@ const THREAD_BYTES_MAX: usize = 256 << 10;
 const CHECK_EVERY_BYTES: usize = 16 << 20;
 /// For what no limit counts: the program's own state, and rows on their way.
 const SLACK_BYTES_MIN: usize = 96 << 20;
+/// With less room for freed pages, purges follow each other and most blocks are faulted in anew.
+const FREED_BYTES_MIN: usize = 48 << 20;
 /// Of a worker's limits, for each of its threads.
 const HUGE_PAGES_BYTES_MIN: usize = 256 << 20;
 /// Pages of rows. For anything larger, jemalloc has a common arena of its own.
@@ -31,6 +33,7 @@ thread_local! {
 static ALLOCATOR: Thrifty = Thrifty {
     limit_bytes: AtomicUsize::new(usize::MAX),
     unchecked_bytes: AtomicUsize::new(0),
+    kept_bytes_max: AtomicUsize::new(0),
     is_overgrown: AtomicBool::new(false),
     is_pooling: AtomicBool::new(false),
     purging: Mutex::new(()),
@@ -83,7 +86,21 @@ pub fn is_overgrown() -> bool {
     ALLOCATOR.is_overgrown.load(Relaxed) && ALLOCATOR.check(0)
 }
 
+/// By how much purges since the last call have left too little room for freed pages. `None` if there was no purge.
+pub fn take_excess_bytes() -> Option<usize> {
+    let (kept_bytes, limit_bytes) =
+        (ALLOCATOR.kept_bytes_max.swap(0, Relaxed), ALLOCATOR.limit_bytes.load(Relaxed));
+    (kept_bytes > 0).then(|| (kept_bytes + FREED_BYTES_MIN).saturating_sub(purges_from_bytes(limit_bytes)))
+}
+
+/// A small worker's own state alone takes it past the limit, and it would fault every freed page in again.
+fn purges_from_bytes(limit_bytes: usize) -> usize {
+    limit_bytes.saturating_add(SLACK_BYTES_MIN - CHECK_EVERY_BYTES)
+}
+
 struct Thrifty {
+    /// The most that a purge has left.
+    kept_bytes_max: AtomicUsize,
     is_overgrown: AtomicBool,
     is_pooling: AtomicBool,
     limit_bytes: AtomicUsize,
@@ -125,14 +142,15 @@ impl Thrifty {
         let limit_bytes = self.limit_bytes.load(Relaxed);
         let resident_bytes = || anonymous_bytes().unwrap_or(0);
         let slack_bytes = SLACK_BYTES_MIN.max(limit_bytes / 8);
-        // A small worker's own state alone takes it past the limit, and it would fault every freed page in again.
-        let purges_from_bytes = limit_bytes.saturating_add(SLACK_BYTES_MIN - CHECK_EVERY_BYTES);
-        let is_overgrown = resident_bytes().saturating_add(coming_bytes) > purges_from_bytes && {
-            let purging = self.purging.lock();
-            purge();
-            drop(purging);
-            resident_bytes().saturating_sub(limit_bytes) > slack_bytes
-        };
+        let is_overgrown = resident_bytes().saturating_add(coming_bytes) > purges_from_bytes(limit_bytes)
+            && {
+                let purging = self.purging.lock();
+                purge();
+                drop(purging);
+                let kept_bytes = resident_bytes();
+                self.kept_bytes_max.fetch_max(kept_bytes, Relaxed);
+                kept_bytes.saturating_sub(limit_bytes) > slack_bytes
+            };
         self.is_overgrown.store(is_overgrown, Relaxed);
         is_overgrown
     }

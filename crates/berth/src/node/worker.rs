@@ -89,6 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
     let has_huge_pages = allocator::allow_huge_pages(limit_bytes / config.threads);
     let worker = Worker::start(config, server, network).await?;
     tokio::spawn(allow_for_replicas(worker.clone(), limit_bytes));
+    tokio::spawn(shrink_cache_under_pressure(worker.clone()));
     if has_huge_pages {
         let worker = worker.clone();
         tokio::spawn(huge_code::map_once_busy(move || worker.instances_started()));
@@ -109,5 +110,25 @@ async fn allow_for_replicas(worker: Arc<Worker>, limit_bytes: usize) {
             allocator::keep_within(limit_bytes + bytes);
         }
         tokio::time::sleep(EVERY).await;
+    }
+}
+
+/// The worker's own state grows with its files and with the versions that queries pin, and no limit counts it. The cache
+/// pays for that. If queries did, those that pin the versions could not finish.
+async fn shrink_cache_under_pressure(worker: Arc<Worker>) {
+    const EVERY: Duration = Duration::from_millis(500);
+    const GROWS_BACK_ONE_IN: usize = 16;
+    let mut given_bytes = 0;
+    loop {
+        tokio::time::sleep(EVERY).await;
+        let wanted_bytes = match allocator::take_excess_bytes() {
+            Some(excess_bytes) => given_bytes + excess_bytes,
+            None => given_bytes - given_bytes.div_ceil(GROWS_BACK_ONE_IN),
+        };
+        if wanted_bytes != given_bytes {
+            let worker = worker.clone();
+            given_bytes =
+                tokio::task::spawn_blocking(move || worker.shrink_cache(wanted_bytes)).await.unwrap_or(0);
+        }
     }
 }

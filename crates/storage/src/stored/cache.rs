@@ -30,6 +30,8 @@ pub(crate) struct Cache {
     pub used_bytes: AtomicUsize,
     /// The part of that which replicas themselves take.
     pub replicas_bytes: AtomicUsize,
+    /// And that which the worker's other state does.
+    pub state_bytes: AtomicUsize,
     pub misses: AtomicU64,
     /// The most that upkeep may take to read one row.
     pub row_bytes_max: AtomicU64,
@@ -76,11 +78,12 @@ impl Drop for Loan {
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
-        let (used_bytes, replicas_bytes, misses, disk, readers, ring) = Default::default();
+        let (used_bytes, replicas_bytes, state_bytes, misses, disk, readers, ring) = Default::default();
         Cache {
             capacity_bytes,
             used_bytes,
             replicas_bytes,
+            state_bytes,
             misses,
             row_bytes_max: u64::MAX.into(),
             disk,
