@@ -58,7 +58,7 @@ impl Cluster for Workers {
         Ok(solution)
     }
 
-    fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
-        !self.settings.never_hedge && self.coordinator.fleet.tracker().try_hedge(why, cost_us)
+    fn may_hedge(&mut self, why: HedgeReason, of: WorkerId, cost_us: u64) -> bool {
+        !self.settings.never_hedge && self.coordinator.fleet.tracker().try_hedge(why, of, cost_us)
     }
 }

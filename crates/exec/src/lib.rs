@@ -29,7 +29,9 @@ pub use berth_sql::bounds::meter::on_long_poll;
 pub use berth_sql::functions::aggregate::key_bitmaps;
 pub use fragment_plan::{FragmentPlan, RunContext};
 pub use local::run_locally;
-pub use memory::{FirstInLine, MEMORY_WAIT_MAX, Memory, QueryMemory, Reservation, Transit, Turn};
+pub use memory::{
+    BufferRoom, FirstInLine, MEMORY_WAIT_MAX, Memory, QueryMemory, Reservation, Shortage, Transit, Turn,
+};
 pub use operators::has_forms;
 pub use plan::{Aggregation, JoinOn, Plan};
 pub use profile::Profile;

@@ -12,6 +12,9 @@ pub const FIXED_COST_US: f32 = 500.0;
 /// A query that has had this much of each of a worker's threads goes on in the background there (journal/priorities.md).
 pub const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
 
+/// How long a worker lets an attempt wait for memory that other queries have.
+pub const MEMORY_WAIT_MAX: Duration = Duration::from_secs(20);
+
 /// journal/shares.md
 pub mod shares {
     use berth_types::Fairness;

@@ -142,8 +142,8 @@ impl Cluster for Workers<'_> {
     }
 
     /// Other queries may empty the budget at any time, so nothing may depend on a yes.
-    fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
+    fn may_hedge(&mut self, why: HedgeReason, of: WorkerId, cost_us: u64) -> bool {
         (why == HedgeReason::Forced || self.network.random.random_bool(0.3))
-            && self.fleet.tracker.try_hedge(why, cost_us)
+            && self.fleet.tracker.try_hedge(why, of, cost_us)
     }
 }

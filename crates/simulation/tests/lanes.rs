@@ -64,7 +64,7 @@ impl Cluster for Fleet {
         )
     }
 
-    fn may_hedge(&mut self, _: HedgeReason, _: u64) -> bool {
+    fn may_hedge(&mut self, _: HedgeReason, _: WorkerId, _: u64) -> bool {
         false
     }
 }

@@ -59,7 +59,7 @@ impl Cluster for TwoWorkers {
         Ok(Solution { instances: vec![instance], reason: Reason::Once })
     }
 
-    fn may_hedge(&mut self, _: HedgeReason, _: u64) -> bool {
+    fn may_hedge(&mut self, _: HedgeReason, _: WorkerId, _: u64) -> bool {
         false
     }
 }

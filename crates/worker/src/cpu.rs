@@ -182,11 +182,14 @@ impl Cpu {
         account.tier_at(self.used_us(account))
     }
 
-    /// By the end of its attempt, if the estimate is right. A wild guess sends no dashboard's query there.
-    pub fn will_be_batch(&self, account: &CpuAccount) -> bool {
-        self.tier(account) == Tier::Batch
-            || account.is_batch_if_long
-                && account.tier_at(account.expected_us / self.threads as u64) == Tier::Batch
+    /// By the end of its attempt, if the estimate is right. A wild guess makes no dashboard's query batch work.
+    pub fn expected_tier(&self, account: &CpuAccount) -> Tier {
+        let expected = account.tier_at(account.expected_us / self.threads as u64);
+        self.tier(account).max(if account.is_batch_if_long {
+            expected
+        } else {
+            expected.min(Tier::Background)
+        })
     }
 
     /// Postponed by what its query is expected to use.

@@ -55,7 +55,7 @@ pub struct Priority {
 }
 
 /// Where a quantum waits.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
     Foreground,
     Background,

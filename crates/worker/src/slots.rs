@@ -2,14 +2,18 @@
 //!
 //! Attempts that take turns on the cores all hold memory. Past some number they spill, which makes each of them longer, so
 //! that still more are under way. So an attempt first takes a **slot**, and holds next to nothing while it waits for one.
+//! Each tier has slots of its own, so that no attempt waits for one that it would pass on the cores.
 //!
-//! Invariant: a slot is taken back after its tenure, so no attempt keeps the others waiting for longer.
+//! Invariant: a slot is taken back after its tenure, so no attempt keeps the others waiting for ever. The time for which
+//! other work keeps it from the cores does not count, since to begin another then would only take more memory.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use berth_scheduler::tuning::shares::of_cores;
 use berth_types::{FairQueue, Share};
+use futures::FutureExt;
+use futures::future::{BoxFuture, select};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -17,29 +21,33 @@ use crate::cpu::{Cpu, CpuAccount};
 
 /// A shorter attempt needs no slot: it has no time to fill any memory.
 const COST_US_MIN: u64 = 4_000;
-const BYTES_FOR_A_SLOT: usize = 40 << 20;
-const BYTES_FOR_A_BATCH_SLOT: usize = 128 << 20;
-/// One runs while another waits for the disk.
-const FOR_EACH_THREAD_MIN: usize = 2;
-const TENURE: Duration = Duration::from_secs(3);
-const BATCH_TENURE: Duration = Duration::from_secs(10);
+/// These three are by tier.
+const BYTES_FOR_A_SLOT: [usize; 3] = [40 << 20, 64 << 20, 128 << 20];
+/// With two, one runs while the other waits for the disk.
+const FOR_EACH_THREAD_MIN: [usize; 3] = [2, 2, 1];
+const TENURE: [Duration; 3] = [Duration::from_secs(3), Duration::from_secs(3), Duration::from_secs(10)];
+/// Even batch work has a quantum within this long, unless it waits for something else.
+const LOOK_EVERY: Duration = Duration::from_millis(600);
 
-/// A worker's. Batch work has its own, since it keeps them through a peak.
-pub struct AllSlots {
-    usual: Arc<Slots>,
-    batch: Arc<Slots>,
-}
+/// A worker's, by tier.
+pub struct AllSlots([Arc<Slots>; 3]);
 
 struct Slots {
-    tenure: Duration,
     state: Mutex<State>,
 }
 
 struct State {
     free: usize,
-    /// By deadline and arrival, each with its cost.
-    waiting: FairQueue<(i64, u64), (u64, oneshot::Sender<Slot>)>,
+    /// By deadline and arrival.
+    waiting: FairQueue<(i64, u64), Waiter>,
     arrivals: u64,
+}
+
+struct Waiter {
+    cost_us: u64,
+    /// It begins when it is first polled.
+    tenure: BoxFuture<'static, ()>,
+    taker: oneshot::Sender<Slot>,
 }
 
 /// It is given up on drop.
@@ -49,35 +57,63 @@ pub struct Slot {
 
 impl AllSlots {
     pub fn new(memory_bytes: usize, threads: usize) -> AllSlots {
-        let usual = (memory_bytes / BYTES_FOR_A_SLOT).max(FOR_EACH_THREAD_MIN * threads);
-        AllSlots {
-            usual: Slots::new(usual, threads, TENURE),
-            batch: Slots::new((memory_bytes / BYTES_FOR_A_BATCH_SLOT).max(threads), threads, BATCH_TENURE),
-        }
+        AllSlots(std::array::from_fn(|tier| {
+            let count = (memory_bytes / BYTES_FOR_A_SLOT[tier]).max(FOR_EACH_THREAD_MIN[tier] * threads);
+            Slots::new(count, threads)
+        }))
     }
 
     /// For an attempt of `cost_us`.
-    pub async fn take(&self, cpu: &Cpu, account: &CpuAccount, cost_us: u64) -> Option<Slot> {
+    pub async fn take(&self, cpu: &Arc<Cpu>, account: &Arc<CpuAccount>, cost_us: u64) -> Option<Slot> {
         if cost_us < COST_US_MIN {
             return None;
         }
-        let slots = if cpu.will_be_batch(account) { &self.batch } else { &self.usual };
-        Some(slots.take(account.share, cpu.expected_deadline_us(account), cost_us).await)
+        let tier = cpu.expected_tier(account) as usize;
+        let (cost_us, tenure) = (
+            cost_us.min(TENURE[tier].as_micros() as u64),
+            tenure(cpu.clone(), account.clone(), TENURE[tier]),
+        );
+        Some(
+            self.0[tier]
+                .take(account.share, cpu.expected_deadline_us(account), cost_us, tenure.boxed())
+                .await,
+        )
     }
 }
 
+/// Ends when the attempt has had this long, without the time for which other work kept it from the cores.
+pub async fn tenure(cpu: Arc<Cpu>, account: Arc<CpuAccount>, mut left: Duration) {
+    while !left.is_zero() {
+        let (step, before_us) = (left.min(LOOK_EVERY), account.used_us());
+        tokio::time::sleep(step).await;
+        let used = Duration::from_micros(account.used_us() - before_us) / cpu.threads() as u32;
+        left = left.saturating_sub(counted(step, used, cpu.idle_threads()));
+    }
+}
+
+/// Of a `step` in which an attempt has `used` so much of each thread.
+fn counted(step: Duration, used: Duration, idle_threads: usize) -> Duration {
+    if used.is_zero() || idle_threads > 0 { step } else { used }
+}
+
 impl Slots {
-    fn new(count: usize, threads: usize, tenure: Duration) -> Arc<Slots> {
+    fn new(count: usize, threads: usize) -> Arc<Slots> {
         let state = State { free: count, waiting: FairQueue::new(of_cores(threads)), arrivals: 0 };
-        Arc::new(Slots { tenure, state: Mutex::new(state) })
+        Arc::new(Slots { state: Mutex::new(state) })
     }
 
-    async fn take(self: &Arc<Self>, share: Share, deadline_us: i64, cost_us: u64) -> Slot {
-        let (waiter, slot) = oneshot::channel();
+    async fn take(
+        self: &Arc<Self>,
+        share: Share,
+        deadline_us: i64,
+        cost_us: u64,
+        tenure: BoxFuture<'static, ()>,
+    ) -> Slot {
+        let (taker, slot) = oneshot::channel();
         {
             let state = &mut *self.state.lock();
             state.arrivals += 1;
-            state.waiting.push(share, (deadline_us, state.arrivals), (cost_us, waiter));
+            state.waiting.push(share, (deadline_us, state.arrivals), Waiter { cost_us, tenure, taker });
             self.hand_out(state);
         }
         slot.await.expect("a waiter is kept until it has a slot")
@@ -85,14 +121,14 @@ impl Slots {
 
     fn hand_out(self: &Arc<Self>, state: &mut State) {
         while state.free > 0
-            && let Some((share, (cost_us, waiter))) = state.waiting.pop()
+            && let Some((share, Waiter { cost_us, tenure, taker })) = state.waiting.pop()
         {
             let ((_is_held, given_up), slots) = (oneshot::channel(), self.clone());
-            if waiter.send(Slot { _is_held }).is_ok() {
+            if taker.send(Slot { _is_held }).is_ok() {
                 state.free -= 1;
-                state.waiting.charge(share, cost_us.min(self.tenure.as_micros() as u64));
+                state.waiting.charge(share, cost_us);
                 tokio::spawn(async move {
-                    _ = tokio::time::timeout(slots.tenure, given_up).await;
+                    select(given_up, tenure).await;
                     let mut state = slots.state.lock();
                     state.free += 1;
                     slots.hand_out(&mut state);
@@ -106,17 +142,20 @@ impl Slots {
 mod tests {
     use std::pin::pin;
 
+    use berth_protocol::query::Urgency;
     use futures::poll;
 
     use super::*;
 
     #[tokio::test]
     async fn a_free_slot_goes_to_the_earliest_deadline_that_still_waits() {
-        let (slots, share) = (Slots::new(1, 1, Duration::from_secs(3600)), Share::of_role(""));
-        let first = slots.take(share, 0, 0).await;
-        let (mut late, mut early) = (pin!(slots.take(share, 3, 0)), pin!(slots.take(share, 2, 0)));
+        let slots = Slots::new(1, 1);
+        let take =
+            |deadline_us| slots.take(Share::of_role(""), deadline_us, 0, std::future::pending().boxed());
+        let first = take(0).await;
+        let (mut late, mut early) = (pin!(take(3)), pin!(take(2)));
         assert!(poll!(&mut late).is_pending() && poll!(&mut early).is_pending());
-        assert!(poll!(Box::pin(slots.take(share, 1, 0))).is_pending());
+        assert!(poll!(Box::pin(take(1))).is_pending());
         drop(first);
         let second = early.await;
         assert!(poll!(&mut late).is_pending());
@@ -124,10 +163,35 @@ mod tests {
         late.await;
     }
 
+    fn account(cpu: &Cpu, is_background: bool) -> Arc<CpuAccount> {
+        let urgency =
+            Urgency { deadline_in_us: 0, is_background, is_batch_if_long: false, share: Share::of_role("") };
+        cpu.open_account(urgency, Arc::default())
+    }
+
     #[tokio::test]
     async fn an_attempt_that_never_ends_loses_its_slot() {
-        let (slots, share) = (Slots::new(1, 1, Duration::from_millis(1)), Share::of_role(""));
-        let _endless = slots.take(share, 0, 0).await;
-        tokio::time::timeout(Duration::from_secs(60), slots.take(share, 0, 0)).await.unwrap();
+        let (slots, cpu) = (Slots::new(1, 1), Cpu::new(1, || false));
+        let brief = || tenure(cpu.clone(), account(&cpu, false), Duration::from_millis(1)).boxed();
+        let _endless = slots.take(Share::of_role(""), 0, 0, brief()).await;
+        let next = slots.take(Share::of_role(""), 0, 0, brief());
+        tokio::time::timeout(Duration::from_secs(60), next).await.unwrap();
+    }
+
+    #[test]
+    fn one_that_is_only_kept_from_the_cores_keeps_it() {
+        let [step, little] = [600, 24].map(Duration::from_millis);
+        let (starved, stuck, waiting_for_disk) = ((little, 0), (Duration::ZERO, 0), (little, 1));
+        let counts = [starved, stuck, waiting_for_disk].map(|(used, idle)| counted(step, used, idle));
+        assert_eq!(counts, [little, step, step]);
+    }
+
+    #[tokio::test]
+    async fn long_tiles_keep_no_short_one_from_a_slot() {
+        let (slots, cpu) = (AllSlots::new(0, 1), Cpu::new(1, || false));
+        let (long, short) = (account(&cpu, true), account(&cpu, false));
+        let _held = [slots.take(&cpu, &long, COST_US_MIN).await, slots.take(&cpu, &long, COST_US_MIN).await];
+        assert!(poll!(Box::pin(slots.take(&cpu, &long, COST_US_MIN))).is_pending());
+        assert!(poll!(Box::pin(slots.take(&cpu, &short, COST_US_MIN))).is_ready());
     }
 }

@@ -30,7 +30,7 @@ pub fn open(
     memory_bytes: usize,
     registry: &mut Registry,
 ) -> Arc<Store> {
-    let reservation = memory.query(memory_bytes).reserve();
+    let reservation = memory.keeper();
     let store = Arc::new(Store::open(
         data_dir.join(FOLDER),
         build,

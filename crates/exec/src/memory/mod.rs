@@ -1,19 +1,21 @@
 //! Memory limits: one for the process, within it one for each query, and within that a [`Share`] for each operator.
 //! What lies outside the operators is in [transit].
 
+mod buffers;
 mod disk;
 mod tenants;
 mod transit;
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Instant;
 
 use berth_exchange::SpillDisk;
 use berth_sql::error::wrap;
 use berth_types::{Code, Error, Result};
 
+pub use self::buffers::BufferRoom;
 use self::tenants::{Tenant, Tenants};
 pub use self::transit::{FirstInLine, MEMORY_WAIT_MAX, Transit, Turn};
 use crate::profile::Line;
@@ -31,6 +33,8 @@ pub struct Memory {
     budget: Arc<Budget>,
     tenants: Arc<Tenants>,
     transit_bytes: Arc<AtomicUsize>,
+    /// What the node keeps for later queries, within its limit.
+    kept: Arc<OnceLock<Weak<Pool>>>,
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
 }
@@ -73,14 +77,36 @@ struct Pool {
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
     shares: AtomicUsize,
+    buffered_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     /// The query's, and the node's.
     transit_bytes: AtomicUsize,
     all_transit_bytes: Arc<AtomicUsize>,
     /// How many of its attempts are [`FirstInLine`].
     firsts: AtomicUsize,
-    /// The last refusal came from the node's limit, while the query was within its own.
-    is_crowded_out: AtomicBool,
+    kept: Arc<OnceLock<Weak<Pool>>>,
+    /// The last one, if it came from the node while the query was within its own limit.
+    refusal: Mutex<Option<Refusal>>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Refusal {
+    /// What the query's operators would have held. Zero if that is not known.
+    wanted_bytes: usize,
+    /// Other queries held enough to matter.
+    had_rivals: bool,
+}
+
+impl Refusal {
+    const BESIDE_OTHERS: Refusal = Refusal { wanted_bytes: 0, had_rivals: true };
+}
+
+/// Why a query that ran out of memory did.
+pub enum Shortage {
+    /// It would on an idle node too.
+    Own(Error),
+    /// The node is busy. It is no use to try again before there is [room](QueryMemory::has_room_for) for so many bytes.
+    CrowdedOut(Error, usize),
 }
 
 impl Memory {
@@ -108,6 +134,7 @@ impl Memory {
             budget: Arc::new(Budget::new(limit_bytes)),
             tenants: Arc::default(),
             transit_bytes: Arc::default(),
+            kept: Arc::default(),
             disk: None,
             is_overgrown: || false,
         }
@@ -129,6 +156,13 @@ impl Memory {
 
     pub fn query(&self, query_limit_bytes: usize) -> QueryMemory {
         self.pool(query_limit_bytes, None, 0, None)
+    }
+
+    /// For what the node keeps for later queries. No query can wait for that to be given back.
+    pub fn keeper(&self) -> Reservation {
+        let keeper = self.query(self.budget.limit_bytes);
+        self.kept.set(Arc::downgrade(&keeper.pool)).expect("a node has one keeper");
+        keeper.reserve()
     }
 
     /// For a query on a worker, whose memory is divided among [tenants].
@@ -164,11 +198,13 @@ impl Memory {
             disk: self.disk.clone(),
             is_overgrown: self.is_overgrown,
             shares: AtomicUsize::new(0),
+            buffered_bytes: AtomicUsize::new(0),
             peak_bytes: AtomicUsize::new(0),
             transit_bytes: AtomicUsize::new(0),
             all_transit_bytes: self.transit_bytes.clone(),
             firsts: AtomicUsize::new(0),
-            is_crowded_out: AtomicBool::new(false),
+            kept: self.kept.clone(),
+            refusal: Mutex::default(),
         });
         QueryMemory { pool }
     }
@@ -197,15 +233,31 @@ impl QueryMemory {
     /// it holds most of what is reserved.
     pub fn note_stop_beside_others(&self) {
         let holds_most = 2 * self.used_bytes() >= self.pool.worker.used_bytes.load(Relaxed);
-        self.pool.is_crowded_out.store(!holds_most, Relaxed);
+        self.pool.note((!holds_most).then_some(Refusal::BESIDE_OTHERS));
     }
 
     /// A query that ran out of memory only because other queries had it is not at fault: the node is busy.
     pub fn busy_if_crowded_out(&self, error: Error) -> Error {
-        match error.code == Code::OutOfMemory && self.pool.is_crowded_out.swap(false, Relaxed) {
-            true => Code::Busy.error(error.message),
-            false => error,
+        let (Shortage::Own(error) | Shortage::CrowdedOut(error, _)) = self.shortage(error);
+        error
+    }
+
+    /// To be asked once the work that failed has been dropped. If the process is still overgrown then, it was not by that work.
+    pub fn shortage(&self, error: Error) -> Shortage {
+        match (error.code == Code::OutOfMemory).then(|| self.pool.note(None)).flatten() {
+            None => Shortage::Own(error),
+            Some(Refusal { wanted_bytes, had_rivals }) if had_rivals || (self.pool.is_overgrown)() => {
+                Shortage::CrowdedOut(Code::Busy.error(error.message), wanted_bytes)
+            }
+            Some(_) => Shortage::Own(Code::OutOfMemory.error(self.pool.over_node())),
         }
+    }
+
+    /// Whether its operators could hold `bytes` now.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let more = bytes.saturating_sub(self.used_bytes());
+        let has_room = self.pool.take_unnoted(more, 0).is_ok();
+        has_room.then(|| self.pool.give_back(more)).is_some()
     }
 
     pub(crate) fn share(&self, line: Option<Line>) -> Share {
@@ -341,17 +393,38 @@ impl Budget {
 
 impl Pool {
     fn take(&self, bytes: usize, beside_bytes: usize) -> Result<(), String> {
-        if !self.query.take(bytes, beside_bytes) {
-            self.is_crowded_out.store(false, Relaxed);
-            return Err(self.over_limit());
-        }
-        if !self.take_as_tenant(bytes) {
-            self.query.used_bytes.fetch_sub(bytes, Relaxed);
-            self.is_crowded_out.store(true, Relaxed);
-            return Err(self.crowded_out());
+        if let Err(refusal) = self.take_unnoted(bytes, beside_bytes) {
+            self.note(refusal);
+            return Err(if refusal.is_some() { self.crowded_out() } else { self.over_limit() });
         }
         self.peak_bytes.fetch_max(self.query.used_bytes.load(Relaxed), Relaxed);
         Ok(())
+    }
+
+    /// The error is `None` at the query's own limit.
+    fn take_unnoted(&self, bytes: usize, beside_bytes: usize) -> Result<(), Option<Refusal>> {
+        if !self.query.take(bytes, beside_bytes) {
+            return Err(None);
+        }
+        if !self.take_as_tenant(bytes) {
+            let wanted_bytes = self.query.used_bytes.fetch_sub(bytes, Relaxed);
+            let had_rivals = self.user.is_some() || self.rivals_bytes() > wanted_bytes / SMALL_QUERY_PARTS;
+            return Err(Some(Refusal { wanted_bytes, had_rivals }));
+        }
+        Ok(())
+    }
+
+    /// Returns the one before.
+    fn note(&self, refusal: Option<Refusal>) -> Option<Refusal> {
+        std::mem::replace(&mut self.refusal.lock().expect("nothing panics under it"), refusal)
+    }
+
+    /// What other queries hold.
+    fn rivals_bytes(&self) -> usize {
+        let held = |pool: &Pool| pool.query.used_bytes.load(Relaxed) + pool.transit_bytes.load(Relaxed);
+        let kept_bytes = self.kept.get().and_then(Weak::upgrade).map_or(0, |keeper| held(&keeper));
+        (self.worker.used_bytes.load(Relaxed) + self.all_transit_bytes.load(Relaxed))
+            .saturating_sub(held(self) + kept_bytes)
     }
 
     fn take_as_tenant(&self, bytes: usize) -> bool {
@@ -394,6 +467,13 @@ impl Pool {
         }
         let limit = self.worker.limit();
         format!("this query and others have used up a node's {limit}: try again when fewer are running")
+    }
+
+    fn over_node(&self) -> String {
+        format!(
+            "the query needs more than is free of a node's {}: filter earlier, or select fewer columns",
+            self.worker.limit()
+        )
     }
 
     fn over_limit(&self) -> String {
@@ -460,6 +540,21 @@ mod tests {
             query.busy_if_crowded_out(Code::OutOfMemory.error("stopped")).code
         });
         assert_eq!(codes, [Code::Busy, Code::OutOfMemory]);
+    }
+
+    #[test]
+    fn a_query_is_crowded_out_only_by_what_can_be_given_back() {
+        let memory = Memory::without_disk(1000);
+        let (mut kept, query, mut rival) =
+            (memory.keeper(), memory.query(1000), memory.query(1000).reserve());
+        kept.try_grow(100).unwrap();
+        let shortage = |bytes| query.shortage(query.reserve().try_grow(bytes).unwrap_err());
+        assert!(matches!(shortage(950), Shortage::Own(error) if error.code == Code::OutOfMemory));
+        rival.try_grow(500).unwrap();
+        assert!(matches!(shortage(450), Shortage::CrowdedOut(error, 450) if error.code == Code::Busy));
+        assert!(!query.has_room_for(450));
+        drop(rival);
+        assert!(query.has_room_for(450) && memory.used_bytes() == 100);
     }
 
     #[test]

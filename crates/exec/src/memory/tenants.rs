@@ -23,6 +23,8 @@ pub(super) struct Tenants {
 #[derive(Debug, Default)]
 pub(super) struct Tenant {
     pub used_bytes: AtomicUsize,
+    /// The part of that which is in exchange buffers.
+    pub buffered_bytes: AtomicUsize,
     limit_bytes: AtomicUsize,
     worker_bytes: usize,
     weight: AtomicUsize,
@@ -65,6 +67,11 @@ impl Tenant {
             own if own <= self.part_of(self.eighths(1)) => self.eighths(7),
             _ => self.eighths(6),
         }
+    }
+
+    /// The buffers of all tenants together leave over half of the worker to operators.
+    pub fn may_buffer(&self, more: usize) -> bool {
+        self.buffered_bytes.load(Relaxed) + more <= self.part_of(self.eighths(3))
     }
 
     /// Its resource group's, if that has one.

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use berth_types::{Code, Error, Result};
 use tokio::sync::{Mutex, MutexGuard};
 
-use super::{Pool, QueryMemory};
+use super::{Pool, QueryMemory, Refusal};
 
 pub(super) const ALLOWANCE_BYTES: usize = 64 << 20;
 const LARGE_ALLOWANCE_BYTES: usize = ALLOWANCE_BYTES / 2;
@@ -76,10 +76,10 @@ impl Transit {
         if self.try_resize(bytes) {
             return Ok(());
         }
-        let Pool { query, transit_bytes, is_crowded_out, .. } = &*self.pool;
+        let Pool { query, transit_bytes, .. } = &*self.pool;
         let own_bytes = query.used_bytes.load(Relaxed) + transit_bytes.load(Relaxed) - self.bytes + bytes;
         let could_fit = self.could_fit(own_bytes);
-        is_crowded_out.store(could_fit, Relaxed);
+        self.pool.note(could_fit.then_some(Refusal::BESIDE_OTHERS));
         Err(if could_fit { Code::OutOfMemory.error(self.pool.crowded_out()) } else { self.too_large() })
     }
 

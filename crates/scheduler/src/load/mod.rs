@@ -256,20 +256,20 @@ impl LoadTracker {
             || state.lapsed_at.is_some_and(|at| now.saturating_sub(at) < within)
     }
 
-    /// Takes the hedge's cost from the budget, if that allows it.
-    pub fn try_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
-        let only_queues_again = why == HedgeReason::Straggler && self.is_congested_for(cost_us);
-        !only_queues_again && self.hedge_budget.try_spend(why, cost_us, &self.views)
+    /// Takes the hedge's cost from the budget, if that allows it. A straggler on a sound worker is late for its work or
+    /// for its queue, so it is hedged only with cores that nobody wants.
+    pub fn try_hedge(&mut self, why: HedgeReason, of: WorkerId, cost_us: u64) -> bool {
+        let adds_load = why == HedgeReason::Straggler
+            && self.views[of.index()].slowdown < SLOWDOWN_NOTICED
+            && self.is_congested();
+        !adds_load && self.hedge_budget.try_spend(why, cost_us, &self.views)
     }
 
-    /// Whether an attempt of this cost would find a long queue on most workers, though none is slow.
-    fn is_congested_for(&self, cost_us: u64) -> bool {
-        let up = self.views.iter().zip(&self.workers).filter(|(view, _)| view.health == Health::Up);
-        let has_queue = |(view, state): &(&WorkerView, &WorkerState)| {
-            view.backlog_us - state.passed_us(cost_us as f32) > CONGESTED_US * u64::from(view.cores)
-        };
-        2 * up.clone().filter(has_queue).count() > up.clone().count()
-            && up.clone().all(|(view, _)| view.slowdown < SLOWDOWN_NOTICED)
+    /// Whether most workers have a long queue, in whichever tier.
+    fn is_congested(&self) -> bool {
+        let up = self.views.iter().filter(|view| view.health == Health::Up);
+        let has_queue = |view: &&WorkerView| view.backlog_us > CONGESTED_US * u64::from(view.cores);
+        2 * up.clone().filter(has_queue).count() > up.count()
     }
 
     /// The cores that workers really get, which is fewer than they have where they share hosts.
@@ -386,9 +386,23 @@ mod tests {
         }
         let hedges = [0, 1].map(|worker| {
             tracker.reserve(WorkerId(worker), Burden { cost_us: 2_000_000, background_us: 0 }, Cause::First);
-            [HedgeReason::Straggler, HedgeReason::Suspected].map(|why| tracker.try_hedge(why, 1000))
+            [HedgeReason::Straggler, HedgeReason::Suspected]
+                .map(|why| tracker.try_hedge(why, WorkerId(0), 1000))
         });
         assert_eq!(hedges, [[true, true], [false, true]]);
+    }
+
+    #[test]
+    fn beside_jobs_only_a_slow_workers_straggler_is_hedged() {
+        let mut tracker = LoadTracker::default();
+        for worker in (0..3).map(WorkerId) {
+            let membership = Membership { zone: Zone(0), cores: 1, is_removed: false };
+            tracker.set_membership(Duration::ZERO, worker, membership);
+            tracker.reserve(worker, Burden::new(2_000_000, true, 1), Cause::First);
+        }
+        tracker.observe(WorkerId(2), Some(WorkerLoad { slowdown: 5.0, ..tracker.workers[2].observed }));
+        let hedges = [0, 2].map(|worker| tracker.try_hedge(HedgeReason::Straggler, WorkerId(worker), 1000));
+        assert_eq!(hedges, [false, true]);
     }
 
     #[test]

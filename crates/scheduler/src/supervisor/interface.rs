@@ -29,7 +29,7 @@ pub trait Cluster {
     fn restarted_at(&self, worker: WorkerId) -> Option<Version>;
     fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable>;
     /// Takes from a budget that all queries share, so that hedging never becomes a storm.
-    fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool;
+    fn may_hedge(&mut self, why: HedgeReason, of: WorkerId, cost_us: u64) -> bool;
 }
 
 /// Work that is to be placed on workers.

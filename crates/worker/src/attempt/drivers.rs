@@ -21,7 +21,7 @@ use arrow::array::RecordBatch;
 use berth_columns::Chunk;
 use berth_exchange::{Buffer, Builder, Packer, Router, Rows, Selection, arrow_bytes};
 use berth_exec::{
-    Borrowing, Chunks, MEMORY_WAIT_MAX, Partitions, Pass, Request, RunContext, Transit, chunk_bytes,
+    Borrowing, Chunks, MEMORY_WAIT_MAX, Partitions, Pass, Request, RunContext, Shortage, Transit, chunk_bytes,
 };
 use berth_protocol::query::Division;
 use berth_storage::{Contents, Scanner};
@@ -47,6 +47,7 @@ const ROW_BYTES_MAX: usize = berth_rpc::FRAME_BYTES_MAX - (12 << 20);
 /// The attempt at the head of the queue may run for long, so the others try again this often.
 const MEMORY_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
+const _: () = assert!(MEMORY_WAIT_MAX.as_secs() == berth_scheduler::tuning::MEMORY_WAIT_MAX.as_secs());
 
 /// What an attempt's drivers share.
 pub(super) struct Drivers {
@@ -120,7 +121,7 @@ pub(super) async fn run(
 }
 
 /// If other queries have the memory that it needs, it queues for that: attempts that all tried again at once would only
-/// take it from each other.
+/// take it from each other. It waits without working, until there is room for as much as it was refused.
 async fn run_alone<F: Future<Output = Result<Buffer>>>(
     attempt: &Attempt,
     run: impl Fn() -> F,
@@ -128,17 +129,25 @@ async fn run_alone<F: Future<Output = Result<Buffer>>>(
     let _alone = attempt.memory_lock.write().await;
     let (began, mut first_in_queue) = (Instant::now(), None);
     loop {
-        match run().await.map_err(|error| (error.code, attempt.memory.busy_if_crowded_out(error))) {
-            Err((Code::OutOfMemory, error))
-                if error.code == Code::Busy && began.elapsed() <= MEMORY_WAIT_MAX => {}
-            output => return output.map_err(|(_, error)| error),
-        }
-        match first_in_queue {
-            None => {
-                let turn = timeout(MEMORY_QUEUE_TIMEOUT, attempt.worker.memory_queue.lock()).await;
-                first_in_queue = turn.ok().map(|turn| (attempt.memory.first_in_line(), turn));
+        let (busy, wanted_bytes) = match run().await.map_err(|error| attempt.memory.shortage(error)) {
+            Ok(output) => return Ok(output),
+            Err(Shortage::Own(error)) => return Err(error),
+            Err(Shortage::CrowdedOut(busy, wanted_bytes)) => (busy, wanted_bytes),
+        };
+        loop {
+            if began.elapsed() > MEMORY_WAIT_MAX {
+                return Err(busy);
             }
-            Some(_) => sleep(MEMORY_RETRY_PAUSE.max(began.elapsed() / 8)).await,
+            match first_in_queue {
+                None => {
+                    let turn = timeout(MEMORY_QUEUE_TIMEOUT, attempt.worker.memory_queue.lock()).await;
+                    first_in_queue = turn.ok().map(|turn| (attempt.memory.first_in_line(), turn));
+                }
+                Some(_) => sleep(MEMORY_RETRY_PAUSE.max(began.elapsed() / 8)).await,
+            }
+            if attempt.memory.has_room_for(wanted_bytes) {
+                break;
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use berth_columns::Chunk;
 use berth_exchange::{Budget, Buffer, Builder, Selection, Storage};
-use berth_exec::{Profile, QueryMemory, Reservation, Transit, chunk_bytes};
+use berth_exec::{BufferRoom, Profile, QueryMemory, Transit, chunk_bytes};
 use berth_partials::Teams;
 use berth_protocol::query::{Division, Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
@@ -27,6 +27,7 @@ use berth_types::{
     Result, Scan, SplitBy, batch_bytes,
 };
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -39,6 +40,7 @@ use crate::fetch;
 use crate::listing::Listed;
 use crate::plan_cache::{PlanCache, Prepared};
 use crate::resources::Resources;
+use crate::slots::tenure;
 
 /// Beyond this a driver's hash table gains nothing, and misses the processor's caches more.
 const DRIVER_BYTES_MAX: u64 = 64 << 20;
@@ -183,9 +185,11 @@ impl Attempt {
         let program = &prepared.program;
         let take_slot = || self.worker.slots.take(&self.worker.cpu, &self.account, self.run.cost_us);
         let (slot, mut gathering) = (take_slot().await, std::pin::pin!(self.gather(program)));
-        let (mut inputs, _slot) = match tokio::time::timeout(GATHERS_IN_SLOT_MAX, &mut gathering).await {
-            Ok(inputs) => (inputs?, slot),
-            Err(_) => {
+        let patience =
+            std::pin::pin!(tenure(self.worker.cpu.clone(), self.account.clone(), GATHERS_IN_SLOT_MAX));
+        let (mut inputs, _slot) = match select(&mut gathering, patience).await {
+            Either::Left((inputs, _)) => (inputs?, slot),
+            Either::Right(_) => {
                 drop(slot);
                 (gathering.await?, take_slot().await)
             }
@@ -351,7 +355,7 @@ impl Attempt {
     fn builder(&self) -> Builder {
         // Operators that cannot spill need the memory more than a buffer does.
         let budget = Box::new(Allowance {
-            reservation: self.memory.reserve(),
+            room: self.memory.buffer_room(),
             bytes_left: self.memory_bytes_max as usize / 8,
         });
         Builder::new(Some(Storage { budget, disk: self.worker.spill_disk.clone() }))
@@ -448,13 +452,13 @@ async fn timed<F: Future>(work: F) -> (F::Output, u64) {
 }
 
 struct Allowance {
-    reservation: Reservation,
+    room: BufferRoom,
     bytes_left: usize,
 }
 
 impl Budget for Allowance {
     fn try_grow(&mut self, bytes: usize) -> bool {
-        let fits = bytes <= self.bytes_left && self.reservation.grow_if_spare(bytes);
+        let fits = bytes <= self.bytes_left && self.room.try_grow(bytes);
         if fits {
             self.bytes_left -= bytes;
         }

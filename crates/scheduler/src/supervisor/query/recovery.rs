@@ -31,6 +31,7 @@ use crate::supervisor::attempts::{Attempt, State};
 use crate::supervisor::{
     Cause, Cluster, HedgeReason, InputSources, PlacementRequest, Role, Supervisor, Task, cost,
 };
+use crate::tuning::MEMORY_WAIT_MAX;
 use crate::tuning::hedging::HEDGES_OF_ONE_ATTEMPT_MAX;
 use crate::tuning::recovery::{
     ATTEMPTS_MAX, FAILING_FOR_MAX, FAILURE_FREE_MIN, FULL_DISKS_MAX, RETRY_PAUSE, TRIES_MAX,
@@ -161,6 +162,9 @@ impl Supervisor {
             Failure::Worker(error) if error.code == Code::DiskFull && self.keeps_filling_disks(id) => {
                 Err(error)
             }
+            Failure::Worker(error) if error.code == Code::Busy && self.has_waited_for_memory(id) => {
+                if self.retire(id) { Err(error) } else { Ok(()) }
+            }
             _ if failing_for > FAILING_FOR_MAX => {
                 Err(self.stop_trying(self.attempts[id].task.fragment, "its attempts keep failing"))
             }
@@ -183,6 +187,11 @@ impl Supervisor {
             Failure::OtherSeal if self.hedges_a_sound_attempt(id, cluster) => self.replace(id, cluster),
             Failure::OtherSeal => self.split_by_values(self.attempts[id].task.stage, cluster),
         }
+    }
+
+    /// Then its query has been kept out for as long as any is, and another try would only add to the load.
+    fn has_waited_for_memory(&self, id: AttemptId) -> bool {
+        self.now - self.attempts[id].started >= MEMORY_WAIT_MAX
     }
 
     /// Whether its worker has had this assignment before, as happens once all the others have.
@@ -302,7 +311,8 @@ impl Supervisor {
 
     pub(super) fn hedge(&mut self, id: AttemptId, why: HedgeReason, cluster: &mut dyn Cluster) {
         let Some(input_sources) = self.current_input_sources(id) else { return };
-        if !self.has_tries_left(id) || !cluster.may_hedge(why, self.attempts[id].task.cost_us) {
+        let Attempt { worker, task, .. } = &self.attempts[id];
+        if !self.has_tries_left(id) || !cluster.may_hedge(why, *worker, task.cost_us) {
             return;
         }
         self.attempts[id].times_hedged += 1;

@@ -1,11 +1,10 @@
-"""Work that is still repeated in vain, or that passes its group's limits."""
+"""A query that lacks memory is told why, once, and its work is not repeated in vain."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from cluster import ask, settings, wait_until
-from known_bugs import expect, known_bug
 
 pytestmark = pytest.mark.without_history
 
@@ -28,7 +27,6 @@ def first_try(cluster, db, query):
     return outcome.result()
 
 
-@known_bug("a query that is alone on a worker is tried again, as if others had the memory that summaries have")
 def test_summaries_do_not_crowd_a_query_out(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(worker="memory=128MiB cache=128MiB threads=1"))
     with cluster.connect() as db:
@@ -43,22 +41,18 @@ def test_summaries_do_not_crowd_a_query_out(start_cluster):
             ).fetchall()
         db.execute("SET berth.query_memory = '128MB'")
         outcome = first_try(cluster, db, REMEMBERING.format(600_000, 3))
-    expect(outcome not in ("57014", "53000"), outcome)
     assert outcome in ("53200", [(1_800_000,)])
 
 
-@known_bug("a query that overgrows a worker by itself is tried again, as if others had the memory")
 def test_a_query_is_not_crowded_out_by_itself(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(worker="memory=256MiB cache=16MiB threads=1"))
     with cluster.connect() as db:
         db.execute("CREATE TABLE ids WITH (buckets = 6) AS SELECT generate_series(1::bigint, 1500000) AS id")
         query = "SELECT cardinality(mode() WITHIN GROUP (ORDER BY ARRAY[repeat(md5(id::text), 10)])) FROM ids"
         outcome = first_try(cluster, db, query)
-    expect(outcome not in ("57014", "53000"), outcome)
     assert outcome in ("53200", [(1,)])
 
 
-@known_bug("a query that others keep out of a worker's memory waits its 20 s twelve times")
 def test_a_query_that_is_kept_out_is_refused_in_time(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(worker="memory=256MiB threads=2"))
     cluster.sql(NOTES.format(300_000))
@@ -76,5 +70,4 @@ def test_a_query_that_is_kept_out_is_refused_in_time(start_cluster):
             assert not held.done()
         finally:
             holder.cancel()
-    expect(outcome != "57014")
     assert outcome in ("53000", [(120_000,)])
