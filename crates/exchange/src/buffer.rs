@@ -115,15 +115,16 @@ impl Buffer {
     /// From cursor zero on, pages give each selected row once; unrouted rows come in the order given.
     /// A page ends with the block that takes it past `bytes_max`.
     pub fn page(&self, selection: Option<&Selection>, cursor: u32, bytes_max: usize) -> Result<Page> {
-        self.page_within(selection, cursor, bytes_max, |_| Ok(()))
+        self.page_within(selection, cursor, (bytes_max, usize::MAX), |_| Ok(()))
     }
 
-    /// Tells `hold` how much the page is about to hold in all, beside the buffer's own memory.
+    /// Tells `hold` how much the page is about to hold in all, beside the buffer's own memory. A page of more than
+    /// `room_bytes` has only its size, and its own cursor as the next.
     pub fn page_within(
         &self,
         selection: Option<&Selection>,
         cursor: u32,
-        bytes_max: usize,
+        (bytes_max, room_bytes): (usize, usize),
         mut hold: impl FnMut(usize) -> Result<()>,
     ) -> Result<Page> {
         let (mut sources, mut picks, mut stretches) = (Vec::<Cow<Chunk>>::new(), Vec::new(), Vec::new());
@@ -191,10 +192,17 @@ impl Buffer {
         if picks.is_empty() {
             return Ok(Page { rows: None, bytes: 0, next });
         }
+        let refusal = |bytes: usize| Page { rows: None, bytes, next: Some(cursor) };
+        if bytes > room_bytes {
+            return Ok(refusal(bytes));
+        }
         let chunk = gather(&Vec::from_iter(sources.iter().map(AsRef::as_ref)), &picks)?;
         let bytes =
             if stretches.is_empty() { arrow_bytes(&chunk) } else { held_bytes(&chunk, 0..chunk.rows) };
-        Ok(Page { bytes: bytes + size_of_val(&stretches[..]), rows: Some(Rows { chunk, stretches }), next })
+        match bytes + size_of_val(&stretches[..]) {
+            bytes if bytes > room_bytes => Ok(refusal(bytes)),
+            bytes => Ok(Page { bytes, rows: Some(Rows { chunk, stretches }), next }),
+        }
     }
 
     pub fn read(self: Arc<Self>, selection: Option<Selection>) -> impl Iterator<Item = Result<Chunk>> + Send {
@@ -210,7 +218,8 @@ impl Buffer {
         const BATCH_BYTES: usize = 64 << 10;
         let mut cursor = Some(0);
         std::iter::from_fn(move || {
-            let page = self.page_within(selection.as_ref(), cursor.take()?, BATCH_BYTES, &mut hold);
+            let page =
+                self.page_within(selection.as_ref(), cursor.take()?, (BATCH_BYTES, usize::MAX), &mut hold);
             page.map(|page| {
                 cursor = page.next;
                 page.rows.map(|rows| rows.chunk)

@@ -22,6 +22,7 @@ const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
 const CHUNK_BYTES_MAX: usize = 2 * RUN_BYTES;
 /// A run's text is made plain if its dictionary has no room. So rows count as no less than this part of their bytes as Arrow.
 const RUN_NARROWER_MAX: usize = 3;
+const PAGE_RUN_BYTES_MIN: usize = 256 << 10;
 const BLOCK_ROWS: usize = 8192;
 /// The more runs are spilled together, the fewer partitions share a block. But a spill holds up its thread.
 const MERGED_BYTES_MAX: usize = 32 << 20;
@@ -96,7 +97,14 @@ impl Builder {
 
     /// Of another buffer.
     pub fn push_page(&mut self, page: Rows) -> Result<()> {
-        self.take_in(page, &mut &[][..])
+        // To join a large one with others would only copy it.
+        let is_a_run =
+            page.stretches.is_empty() && held_bytes(&page.chunk, 0..page.chunk.rows) >= PAGE_RUN_BYTES_MIN;
+        if is_a_run {
+            self.end_run()?;
+        }
+        self.take_in(page, &mut &[][..])?;
+        if is_a_run { self.end_run() } else { Ok(()) }
     }
 
     /// Takes the rows' `partitions` from the front, if there are any.

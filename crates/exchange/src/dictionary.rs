@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder};
-use berth_columns::{Coded, Column, Offsets, Width, bits, each_width};
+use berth_columns::{Coded, Column, Offsets, Width, bits, each_width, lanes};
 use berth_types::hash;
 use hashbrown::HashTable;
+
+use crate::planes;
 
 /// So that the table stays in a core's cache, and a column of other texts is soon found out.
 pub(crate) const ENTRIES_MAX: usize = 4096;
@@ -13,6 +15,8 @@ pub(crate) const ENTRIES_MAX: usize = 4096;
 const ENTRY_BYTES_MAX: usize = 128;
 /// What an entry takes beside its text: its place in the table and the lists, and in the array.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
+/// So many are translated in vectors, and again one by one if any has a new entry.
+const PIECE_ROWS: usize = 1024;
 const UNKNOWN: u16 = u16::MAX;
 
 #[derive(Default)]
@@ -32,7 +36,7 @@ pub(crate) struct Dictionary {
 
 impl Dictionary {
     /// The codes of all `parts`, one after another, in which a NULL has any. From the first text for which there is no
-    /// room, it is always `None`. New entries are taken from `room_bytes`.
+    /// room, it is always `None`. New entries are taken from `room_bytes`. A coded part has [`ENTRIES_MAX`] at most.
     pub fn codes(&mut self, parts: &[&Column], room_bytes: &mut usize) -> Option<Offsets> {
         if self.is_closed {
             return None;
@@ -72,13 +76,21 @@ impl Dictionary {
         let (entries, mut ours) =
             known.unwrap_or_else(|| (coded.entries.clone(), vec![UNKNOWN; coded.entries.len()]));
         let texts = entries.as_string_view();
-        each_width!(&coded.codes, theirs => for (code, theirs) in codes.iter_mut().zip(theirs) {
-            let at = theirs.wide() as usize;
-            if ours[at] == UNKNOWN {
-                ours[at] = if texts.is_null(at) { 0 } else { self.code(texts, at, room_bytes)? };
+        for (piece, codes) in codes.chunks_mut(PIECE_ROWS).enumerate() {
+            let theirs = coded.codes.slice(piece * PIECE_ROWS, codes.len());
+            theirs.update(codes, |_, code| code as u16);
+            lanes::look_up(codes, &ours);
+            if planes::ends(codes)[1] < UNKNOWN {
+                continue;
             }
-            *code = ours[at];
-        });
+            each_width!(&theirs, theirs => for (code, theirs) in codes.iter_mut().zip(theirs) {
+                let at = theirs.wide() as usize;
+                if ours[at] == UNKNOWN {
+                    ours[at] = if texts.is_null(at) { 0 } else { self.code(texts, at, room_bytes)? };
+                }
+                *code = ours[at];
+            });
+        }
         self.translation = Some((entries, ours));
         Some(())
     }

@@ -149,8 +149,8 @@ fn plain(sources: &[&ArrayRef], picks: &[Pick]) -> Result<ArrayRef> {
     }
     downcast_primitive! {
         sources[0].data_type() => (of_type),
-        // This lists each source's text once, however many picks it has.
-        DataType::Utf8View | DataType::BinaryView | DataType::Boolean if picks.len() > sources.len() => {
+        // This makes no array for a pick, and lists each source's text once.
+        DataType::Utf8View | DataType::BinaryView | DataType::Boolean | DataType::List(_) if picks.len() > sources.len() => {
             let sources = Vec::from_iter(sources.iter().map(|source| source.to_data()));
             let mut copy = MutableArrayData::new(sources.iter().collect(), false, count(picks));
             for Pick { source, rows } in picks {

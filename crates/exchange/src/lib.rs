@@ -22,6 +22,7 @@ mod buffer;
 mod builder;
 mod dictionary;
 mod disk_calls;
+mod floats;
 mod gather;
 mod packer;
 mod planes;

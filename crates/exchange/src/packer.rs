@@ -2,8 +2,10 @@
 //!
 //! Invariant: a run has plain columns, numbers, and text that is coded by the packer's own dictionary for that column.
 
-use arrow::array::{Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::compute::interleave;
 use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
 use berth_columns::{Chunk, Coded, Column, Numbers};
 use berth_types::{Compaction, Error, Partition, Result};
 
@@ -68,18 +70,18 @@ impl Packer {
         let (rows, order) = (chunks.iter().map(|chunk| chunk.rows).sum(), order.map(UInt32Array::from));
         self.rows += rows;
         let column = |at: usize| {
-            let joined = self.join(at, &Vec::from_iter(chunks.iter().map(|chunk| &chunk.columns[at])))?;
-            Ok(
-                match order
-                    .as_ref()
-                    .map(|order| joined.take(order))
-                    .unwrap_or(Ok(joined))
-                    .map_err(Error::internal)?
-                {
-                    Column::Plain(values) => Column::Plain(Compaction::ToSend.column(&values)),
-                    narrow => narrow,
-                },
-            )
+            let parts = Vec::from_iter(chunks.iter().map(|chunk| &chunk.columns[at]));
+            let column = match &order {
+                Some(order) if let Some(values) = interleaved(&parts, order.values()) => {
+                    values.map(Column::Plain)
+                }
+                Some(order) => self.join(at, &parts)?.take(order),
+                None => Ok(self.join(at, &parts)?),
+            };
+            Ok(match column.map_err(Error::internal)? {
+                Column::Plain(values) => Column::Plain(Compaction::ToSend.column(&values)),
+                narrow => narrow,
+            })
         };
         let columns = (0..chunks[0].columns.len()).map(column).collect::<Result<_>>()?;
         Ok(Rows { chunk: Chunk { columns, rows }, stretches })
@@ -167,4 +169,18 @@ impl Packer {
             gather::column(&Vec::from_iter(&parts), &picks)
         }
     }
+}
+
+/// Values that lie in their arrays whole, and may be long, are copied once and not twice. `None` for others.
+fn interleaved(parts: &[&Column], order: &[u32]) -> Option<Result<ArrayRef, ArrowError>> {
+    let whole = parts.iter().map(|part| match part {
+        Column::Plain(values) if matches!(values.data_type(), DataType::Binary | DataType::LargeBinary) => {
+            Some(&**values)
+        }
+        _ => None,
+    });
+    let parts = whole.collect::<Option<Vec<&dyn Array>>>().filter(|parts| parts.len() > 1)?;
+    let places =
+        Vec::from_iter((0..parts.len()).flat_map(|part| (0..parts[part].len()).map(move |row| (part, row))));
+    Some(interleave(&parts, &Vec::from_iter(order.iter().map(|row| places[*row as usize]))))
 }

@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Float64Array, RecordBatch, UInt32Array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use arrow::datatypes::{DataType, Float64Type};
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
@@ -18,6 +18,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::floats;
 use crate::planes::{self, take};
 use crate::rows::{self, Rows, Stretch, held_bytes};
 
@@ -44,6 +45,15 @@ enum Form {
     },
     Coded {
         entries: usize,
+        has_nulls: bool,
+    },
+    /// [Floats](floats) in planes, and then the least of their words.
+    Digits {
+        decimals: u8,
+        has_nulls: bool,
+    },
+    /// Lengths in planes, the least of them, and the values.
+    Binary {
         has_nulls: bool,
     },
     Other,
@@ -106,13 +116,12 @@ pub fn decode_rows(bytes: Bytes) -> Result<Rows> {
         *last = Stretch { partition: last.partition.wrapping_add_signed(step), end: last.end + rows };
         Some(*last)
     });
-    let columns: Vec<_> = (0..columns).map(|_| read_column(&mut rest, rows)).collect::<Result<_>>()?;
+    let columns: Vec<_> =
+        (0..columns).map(|_| read_column(&mut rest, &bytes, rows)).collect::<Result<_>>()?;
     let mut others = Vec::new().into_iter();
     if columns.iter().any(Option::is_none) {
         let start = (bytes.len() - rest.len()).next_multiple_of(IPC_ALIGNMENT).min(bytes.len());
-        // Its arrays keep alive all that they lie in.
-        let mut ipc =
-            if start < bytes.len() / 8 { bytes.slice(start..).into() } else { Buffer::from(&bytes[start..]) };
+        let mut ipc = shared(&bytes[start..], &bytes);
         let batch = StreamDecoder::new().decode(&mut ipc).map_err(Error::internal)?;
         others = batch.map_or_else(Vec::new, |batch| batch.into_parts().1).into_iter();
     }
@@ -144,6 +153,19 @@ fn write_narrow(column: &Column, into: &mut Vec<u8>) -> Option<()> {
             put(&first, into);
             berth_packing::write(&entries, into);
         }
+        Column::Plain(values) if let Some(values) = values.as_primitive_opt::<Float64Type>() => {
+            let ((decimals, words), nulls) = (floats::to_digits(values.values())?, column.nulls());
+            put(&Form::Digits { decimals, has_nulls: nulls.is_some() }, into);
+            write_nulls(nulls, into);
+            put(&planes::write(&words, into)[0], into);
+        }
+        Column::Plain(values) if let Some(values) = values.as_binary_opt::<i32>() => {
+            let (ends, nulls) = (values.offsets(), column.nulls());
+            put(&Form::Binary { has_nulls: nulls.is_some() }, into);
+            write_nulls(nulls, into);
+            put(&planes::write(&Vec::from_iter(ends.lengths().map(|length| length as u32)), into)[0], into);
+            into.extend_from_slice(&values.value_data()[ends[0] as usize..ends[values.len()] as usize]);
+        }
         _ => return None,
     }
     Some(())
@@ -168,7 +190,7 @@ fn used_entries(Coded { codes, entries, .. }: &Coded) -> Option<(ArrayRef, Offse
 }
 
 /// `None` for one of another type.
-fn read_column(from: &mut &[u8], rows: usize) -> Result<Option<Column>> {
+fn read_column(from: &mut &[u8], all: &Bytes, rows: usize) -> Result<Option<Column>> {
     Ok(Some(match get(from)? {
         Form::Plain(kind) => Column::Plain(berth_packing::read(from, kind.arrow(), rows)?),
         Form::Numbers { kind, has_nulls } => {
@@ -181,17 +203,37 @@ fn read_column(from: &mut &[u8], rows: usize) -> Result<Option<Column>> {
         Form::Coded { entries, has_nulls } => {
             let (nulls, codes) = (read_nulls(from, rows, has_nulls)?, planes::read(from, rows)?);
             let first: usize = get(from)?;
-            let all = berth_packing::read(from, DataType::Utf8View, entries)?;
+            let texts = berth_packing::read(from, DataType::Utf8View, entries)?;
             if first.saturating_add(each_width!(&codes, all => planes::ends(all)[1].wide()) as usize)
                 >= entries
             {
                 return Err(Error::internal("an exchange's code has no entry"));
             }
-            let entries = Arc::new(all.as_string_view().slice(first, entries - first));
+            let entries = Arc::new(texts.as_string_view().slice(first, entries - first));
             Column::Coded(Coded { codes, entries, nulls })
+        }
+        Form::Digits { decimals, has_nulls } => {
+            let (nulls, offsets) = (read_nulls(from, rows, has_nulls)?, planes::read(from, rows)?);
+            let values = floats::from_digits(decimals, get(from)?, &offsets);
+            let values =
+                values.ok_or_else(|| Error::internal("an exchange's floats have too many decimals"))?;
+            Column::Plain(Arc::new(Float64Array::new(values.into(), nulls)))
+        }
+        Form::Binary { has_nulls } => {
+            let (nulls, lengths) = (read_nulls(from, rows, has_nulls)?, planes::read(from, rows)?);
+            let least: u64 = get(from)?;
+            let lengths = lengths.map(move |length| least.wrapping_add(length) as u32 as usize);
+            let values = shared(take(from, lengths.iter().sum())?, all);
+            let values = BinaryArray::try_new(OffsetBuffer::from_lengths(lengths), values, nulls);
+            Column::Plain(Arc::new(values.map_err(Error::internal)?))
         }
         Form::Other => return Ok(None),
     }))
+}
+
+/// It keeps alive all that it lies in. So it is copied, unless it is nearly all of that.
+fn shared(part: &[u8], all: &Bytes) -> Buffer {
+    if part.len() > all.len() / 8 * 7 { all.slice_ref(part).into() } else { part.into() }
 }
 
 fn write_nulls(nulls: Option<NullBuffer>, into: &mut Vec<u8>) {

@@ -69,6 +69,11 @@ impl Dice {
             column!(TimestampMicrosecondArray, |n| n),
             column!(Decimal128Array, |n| i128::from(n) - 5),
             column!(Float64Array, |n| n as f64 / 100.0),
+            column!(Float64Array, |n| [-0.0, f64::NAN, f64::INFINITY, 0.1 + 0.2]
+                .get(n as usize % 4000)
+                .copied()
+                .unwrap_or(n as f64 / 8.0)),
+            column!(BinaryArray, |n| n.to_le_bytes().repeat(n.rem_euclid(4) as usize)),
             column!(StringViewArray, |n| format!("é{n}")),
             column!(StringViewArray, |n| "x"
                 .repeat(n.rem_euclid(if n % 9000 == 8999 { 300 } else { 30 }) as usize)),
@@ -172,7 +177,7 @@ fn rows_that_are_not_routed_keep_their_values_and_their_order() {
 fn routed_rows_keep_their_values_and_their_partitions() {
     for seed in 0..20 {
         let (mut dice, count) = (Dice(seed), [1, 30, 900, 9000, 25_000][seed as usize % 5]);
-        let (rows, buckets, key) = (dice.rows(count), dice.among(&[2, 60, 8192]), dice.among(&[0, 0, 2, 8]));
+        let (rows, buckets, key) = (dice.rows(count), dice.among(&[2, 60, 8192]), dice.among(&[0, 0, 2, 10]));
         let output = Output::BucketsOf { group: GroupId(0), buckets, by: vec![key] };
         let halves = [rows.slice(0, count / 2), rows.slice(count / 2, count - count / 2)];
         let producers = halves.map(|half| dice.produce(&half, &output));
@@ -205,19 +210,20 @@ fn routed_rows_keep_their_values_and_their_partitions() {
 fn a_row_takes_only_the_bits_that_it_needs_in_memory_and_on_the_wire() {
     const ROWS: u64 = 200_000;
     let names = ["by air", "by a ship that calls at every port", "by rail"];
-    let columns: [(_, ArrayRef); 3] = [
+    let columns: [(_, ArrayRef); 4] = [
         ("id", Arc::new(Int64Array::from_iter_values((0..ROWS).map(|row| (hash::mix(row) >> 44) as i64)))),
         ("cents", Arc::new(Decimal128Array::from_iter_values((0..ROWS).map(|row| (row % 4000).into())))),
+        ("kg", Arc::new(Float64Array::from_iter_values((0..ROWS).map(|row| (row % 60_000) as f64 / 100.0)))),
         ("mode", Arc::new(StringViewArray::from_iter_values((0..ROWS).map(|row| names[row as usize % 3])))),
     ];
     let (rows, disk) =
         (RecordBatch::try_from_iter(columns).unwrap(), SpillDisk::new(std::env::temp_dir(), 0, || 0));
-    // Four bytes, two and one. The disk has no room.
-    let mut builder = Builder::new(Some(Storage { budget: Box::new(Bytes(ROWS as usize * 8)), disk }));
+    // Four bytes, two, eight and one. The disk has no room.
+    let mut builder = Builder::new(Some(Storage { budget: Box::new(Bytes(ROWS as usize * 16)), disk }));
     let router = Router::new(&Output::Hash { by: vec![0] }, std::iter::empty()).unwrap();
     builder.push(router.route(rows.clone().into()).unwrap()).unwrap();
     let buffer = builder.finish().unwrap();
     assert_eq!(buffer.bytes(), batch_bytes(&rows) as u64);
     let sent_bytes = send(&buffer, Some(&part(0..2400)), 512 << 10, &mut Builder::new(None));
-    assert!(8 * sent_bytes < ROWS as usize * (20 + 12 + 2 + 2), "{sent_bytes}");
+    assert!(8 * sent_bytes < ROWS as usize * (20 + 12 + 16 + 2 + 2), "{sent_bytes}");
 }

@@ -78,16 +78,20 @@ fn write_views<T: ByteViewType>(strings: &GenericByteViewArray<T>, into: &mut Ve
         (!nulls.inner()).set_indices().for_each(|row| lengths[row] = 0);
     }
     narrow::write(&lengths, into);
+    let (start, bytes) = (into.len(), lengths.iter().map(|length| *length as u32 as usize).sum::<usize>());
+    into.resize(start + bytes + size_of::<u128>(), 0);
+    let mut rest = &mut into[start..];
     for (row, (view, length)) in strings.views().iter().zip(lengths).enumerate() {
-        if length as u32 <= MAX_INLINE_VIEW_LEN {
-            // A copy of a fixed size calls nothing.
-            let end = into.len() + length as usize;
-            into.extend_from_slice(&(view >> u32::BITS).to_le_bytes());
-            into.truncate(end);
+        let length = length as u32 as usize;
+        if length <= MAX_INLINE_VIEW_LEN as usize {
+            // A copy of a fixed size calls nothing. The next value overwrites what is too much.
+            rest[..size_of::<u128>()].copy_from_slice(&(view >> u32::BITS).to_le_bytes());
         } else {
-            into.extend_from_slice(strings.value(row).as_ref());
+            rest[..length].copy_from_slice(strings.value(row).as_ref());
         }
+        rest = &mut rest[length..];
     }
+    into.truncate(start + bytes);
 }
 
 #[expect(unsafe_code)]

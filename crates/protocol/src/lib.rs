@@ -62,13 +62,14 @@ macro_rules! call {
     ($number:literal, $channel:ident, $call:ty => $reply:ty) => {
         crate::call!($number, $channel, $call => $reply, true);
     };
-    ($number:literal, $channel:ident, $call:ty => $reply:ty, $is_portable:literal) => {
+    ($number:literal, $channel:ident, $call:ty => $reply:ty, $is_portable:literal $(, $payload:item)?) => {
         impl berth_rpc::Call for $call {
             const NUMBER: u16 = $number;
             const CHANNEL: berth_rpc::Channel = berth_rpc::Channel::$channel;
             const IS_PORTABLE: bool = $is_portable;
             const PARTIES: berth_rpc::Parties = crate::parties($number);
             type Reply = $reply;
+            $($payload)?
         }
     };
 }

@@ -14,6 +14,11 @@ use crate::writes::{ExportOrders, WriteOrders};
 
 /// A plan means the same only to one build, so none of these is portable.
 macro_rules! call {
+    ($number:literal, $channel:ident, $call:ty => a page) => {
+        crate::call!($number, $channel, $call => Option<Page>, false, fn payload(page: &mut Option<Page>) -> Option<&mut Bytes> {
+            page.as_mut()?.rows.as_mut()
+        });
+    };
     ($($call:tt)*) => { crate::call!($($call)*, false); };
 }
 
@@ -233,7 +238,7 @@ pub struct Fetch {
     pub room_bytes: u32,
 }
 // No page means that the output is gone, which is never the same as empty.
-call!(2, Bulk, Fetch => Option<Page>);
+call!(2, Bulk, Fetch => a page);
 
 /// Asks the query's coordinator to make a fetch, for a reader that gets no answer from the producer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -242,7 +247,7 @@ pub struct ProxyFetch {
     pub fetch: Fetch,
     pub timeout: Duration,
 }
-call!(6, Bulk, ProxyFetch => Option<Page>);
+call!(6, Bulk, ProxyFetch => a page);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Page {
@@ -250,7 +255,6 @@ pub struct Page {
     pub next: Option<u32>,
     /// As its reader holds them. If the reader has no room for that, the rows are left out and the next cursor is this page's own.
     pub bytes: u32,
-    /// Last, so that a frame need not grow again after them.
     pub rows: Option<Bytes>,
 }
 

@@ -11,13 +11,17 @@ static SENT: [(OnceLock<&str>, AtomicU64); 256] = [const { (OnceLock::new(), Ato
 
 /// Counts a frame that is about to be sent, of a call or of its reply.
 pub(crate) fn counted<C: Call>(frame: Vec<u8>) -> Vec<u8> {
+    count::<C>(frame.len());
+    frame
+}
+
+pub(crate) fn count<C: Call>(sent_bytes: usize) {
     let (name, bytes) = &SENT[C::NUMBER as usize % SENT.len()];
     name.get_or_init(|| {
         let path = std::any::type_name::<C>().split('<').next().unwrap_or_default();
         path.rsplit("::").next().unwrap_or_default()
     });
-    bytes.fetch_add(frame.len() as u64, Relaxed);
-    frame
+    bytes.fetch_add(sent_bytes as u64, Relaxed);
 }
 
 /// The bytes of its calls and replies, by the name of the call.

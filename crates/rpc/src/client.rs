@@ -84,7 +84,7 @@ impl Peer {
                 return Err(unreachable((Symptom::Declined, reply.decode().unwrap_or_else(|error| error))));
             }
             reply
-                .decode()
+                .decode_reply::<C>()
                 .map_err(|error| unreachable((Symptom::Other, format!("a malformed reply: {error}"))))
         }
     }

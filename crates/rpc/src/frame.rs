@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
+use crate::Call;
 use crate::backlog::Unsent;
 
 const LENGTH_BYTES: usize = 4;
@@ -56,6 +57,25 @@ impl Frame {
             Encoding::Tagged => rmp_serde::from_slice(&self.body).map_err(|error| error.to_string()),
         }
     }
+
+    pub fn decode_reply<C: Call>(&self) -> Result<C::Reply, String> {
+        if C::IS_PORTABLE {
+            return self.decode();
+        }
+        let (mut reply, rest) = postcard::take_from_bytes(&self.body).map_err(|error| error.to_string())?;
+        if let Some(payload) = C::payload(&mut reply) {
+            *payload = self.body.slice_ref(rest);
+        }
+        Ok(reply)
+    }
+}
+
+/// The start of its frame, and the [payload](Call::payload) that ends it.
+pub fn encode_reply<C: Call>(encoding: Encoding, id: u64, mut reply: C::Reply) -> (Vec<u8>, Bytes) {
+    let payload = C::payload(&mut reply).filter(|_| !C::IS_PORTABLE).map(std::mem::take).unwrap_or_default();
+    let mut frame = encode(Kind::Reply, encoding, C::NUMBER, id, &reply);
+    set_length(&mut frame, payload.len());
+    (frame, payload)
 }
 
 pub fn encode(kind: Kind, encoding: Encoding, number: u16, id: u64, body: &impl Serialize) -> Vec<u8> {
@@ -69,9 +89,13 @@ pub fn encode(kind: Kind, encoding: Encoding, number: u16, id: u64, body: &impl 
         Encoding::Tagged => rmp_serde::encode::write_named(&mut frame, body).is_ok(),
     };
     assert!(is_written, "messages are plain data");
-    let length = u32::try_from(frame.len() - LENGTH_BYTES).unwrap_or(u32::MAX);
-    frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    set_length(&mut frame, 0);
     frame
+}
+
+fn set_length(frame: &mut [u8], payload_bytes: usize) {
+    let length = u32::try_from(frame.len() - LENGTH_BYTES + payload_bytes).unwrap_or(u32::MAX);
+    frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
 pub fn probe() -> Vec<u8> {
@@ -154,12 +178,26 @@ impl Traffic {
 /// A frame that waits to be written.
 pub struct Outgoing {
     pub frame: Vec<u8>,
+    /// The rest of the frame.
+    pub payload: Bytes,
     pub _unsent: Option<Unsent>,
 }
 
 impl From<Vec<u8>> for Outgoing {
     fn from(frame: Vec<u8>) -> Outgoing {
-        Outgoing { frame, _unsent: None }
+        Outgoing { frame, payload: Bytes::new(), _unsent: None }
+    }
+}
+
+impl Outgoing {
+    fn bytes(&self) -> usize {
+        self.frame.len() + self.payload.len()
+    }
+
+    fn append(&mut self, next: &Outgoing) {
+        for part in [&std::mem::take(&mut self.payload), &next.frame[..], &next.payload] {
+            self.frame.extend_from_slice(part);
+        }
     }
 }
 
@@ -173,25 +211,25 @@ pub async fn write_all(
     while let Some(first) = queue.recv().await {
         let (mut batch, mut large, mut messages): (Outgoing, _, _) = (first.into(), None, 1);
         while large.is_none()
-            && batch.frame.len() < WRITE_BYTES_MAX
+            && batch.bytes() < WRITE_BYTES_MAX
             && let Ok(next) = queue.try_recv().map(Into::<Outgoing>::into)
         {
-            match next.frame.len() < WRITE_BYTES_MAX {
-                true => batch.frame.extend_from_slice(&next.frame),
+            match next.bytes() < WRITE_BYTES_MAX {
+                true => batch.append(&next),
                 false => large = Some(next),
             }
             messages += 1;
         }
         let mut bytes = 0;
         for outgoing in std::iter::once(batch).chain(large) {
-            let mut rest = &outgoing.frame[..];
-            while !rest.is_empty() {
+            let mut rest = Buf::chain(&outgoing.frame[..], &outgoing.payload[..]);
+            while rest.has_remaining() {
                 match sink.write_buf(&mut rest).await? {
                     0 => return Err(io::ErrorKind::WriteZero.into()),
                     piece_bytes => written(piece_bytes),
                 }
             }
-            bytes += outgoing.frame.len();
+            bytes += outgoing.bytes();
         }
         sink.flush().await?;
         MESSAGES_SENT.fetch_add(messages, Relaxed);

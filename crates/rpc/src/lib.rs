@@ -17,6 +17,7 @@ mod server;
 mod stream;
 mod unauthenticated;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -39,6 +40,12 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const IS_PORTABLE: bool;
     const PARTIES: Parties;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The part of a reply that may be large. It follows the rest in its frame, and is not copied into that or out of
+    /// it. A portable call has none.
+    fn payload(_reply: &mut Self::Reply) -> Option<&mut Bytes> {
+        None
+    }
 }
 
 /// Who may make a call, and who may answer it. Over TLS, a worker's certificate says that it is one.

@@ -14,7 +14,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::calls::counted;
+use crate::calls::count;
 use crate::frame::{self, Encoding, Frame, Kind, Outgoing};
 use crate::stream::Greeted;
 use crate::{Backlog, Call, Parties, Pending, Security, Unauthenticated, Unsent};
@@ -54,9 +54,10 @@ impl Router {
     {
         let handler: Handler = Box::new(move |call, backlog| {
             let (id, encoding) = (call.id, call.encoding);
-            let framed = move |(reply, _unsent)| Outgoing {
-                frame: counted::<C>(frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply)),
-                _unsent,
+            let framed = move |(reply, _unsent)| {
+                let (frame, payload) = frame::encode_reply::<C>(encoding, id, reply);
+                count::<C>(frame.len() + payload.len());
+                Outgoing { frame, payload, _unsent }
             };
             Ok(handler(call.decode()?, backlog).map(framed).boxed())
         });

@@ -16,6 +16,11 @@ impl Call for Echo {
     const PARTIES: berth_rpc::Parties = berth_rpc::Parties::Any;
     const IS_PORTABLE: bool = false;
     type Reply = bytes::Bytes;
+
+    /// Replies of both kinds share a connection.
+    fn payload(reply: &mut bytes::Bytes) -> Option<&mut bytes::Bytes> {
+        reply.len().is_multiple_of(2).then_some(reply)
+    }
 }
 
 /// One portable call, as an earlier build has it.

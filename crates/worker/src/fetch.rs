@@ -36,7 +36,7 @@ const LIKELY_ROOM_BYTES_MAX: usize = 3 << 20;
 const ROOM_STEP_BYTES: usize = 256 << 10;
 /// With many sources, or on a node with nothing to spare. It does for a small query.
 const UNRESERVED_ROOM_BYTES: usize = 32 << 10;
-/// A page that is served is held in two forms at once: as it is held, encoded, or in a frame.
+/// A page that is served is held in two forms at once: as its rows, and encoded.
 const PAGE_COPIES: usize = 2;
 /// The I/O thread makes a page of this size in about the time that it takes to wake another thread and be woken by it.
 const SERVED_AT_ONCE_BYTES_MAX: usize = 256 << 10;
@@ -255,15 +255,8 @@ fn page(
     fetch: &Fetch,
     mut hold: impl FnMut(usize) -> Result<()>,
 ) -> Result<Page> {
-    let page = buffer.page_within(selection, fetch.cursor, PAGE_BYTES, &mut hold)?;
-    let bytes = page.bytes as u32;
-    if bytes > fetch.room_bytes {
-        return Ok(Page { next: Some(fetch.cursor), bytes, rows: None });
-    }
-    hold(PAGE_COPIES * bytes as usize)?;
-    Ok(Page {
-        next: page.next,
-        bytes,
-        rows: page.rows.as_ref().map(berth_exchange::encode_rows).transpose()?,
-    })
+    let page =
+        buffer.page_within(selection, fetch.cursor, (PAGE_BYTES, fetch.room_bytes as usize), &mut hold)?;
+    let encode = |rows| hold(PAGE_COPIES * page.bytes).and_then(|()| berth_exchange::encode_rows(rows));
+    Ok(Page { next: page.next, bytes: page.bytes as u32, rows: page.rows.as_ref().map(encode).transpose()? })
 }
