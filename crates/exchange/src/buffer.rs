@@ -7,6 +7,7 @@ use berth_columns::Chunk;
 use berth_types::{Partition, Result};
 
 use crate::gather::{Pick, gather};
+use crate::ranks::Ranks;
 use crate::rows::{Rows, arrow_bytes, extend, held_bytes};
 use crate::select::Found;
 use crate::spill::{Extent, SpillFile};
@@ -44,7 +45,7 @@ pub(crate) struct Block {
 }
 
 pub(crate) enum Location {
-    Memory(Rows),
+    Memory(Rows, Ranks),
     Disk(Extent),
 }
 
@@ -144,49 +145,48 @@ impl Buffer {
             let own_bytes = if let Location::Disk(_) = block.location { block.bytes } else { 0 };
             // As it was written, and as it is held.
             hold(loaded_bytes + 2 * own_bytes)?;
-            let (rows, source, before) = (self.load(block)?, sources.len(), picks.len());
-            let (mut splits, mut picked_bytes, mut picked_rows) = (Vec::new(), 0, 0);
-            match selection {
-                Some(selection) => selection.apply(&rows, |found| {
-                    let (source, chunk, picked) = match found {
-                        Found::Slice(picked, own) => {
-                            own.iter().fold(picked.start, |start, stretch| {
-                                extend(&mut stretches, stretch.partition, stretch.end as usize - start);
-                                stretch.end as usize
-                            });
-                            (source, &rows.chunk, picked)
-                        }
-                        Found::Split(chunk, partition) => {
-                            let picked = 0..chunk.rows;
-                            extend(&mut stretches, partition, chunk.rows);
-                            splits.push(chunk);
-                            (source + splits.len(), &splits[splits.len() - 1], picked)
-                        }
-                    };
-                    picked_bytes += held_bytes(chunk, picked.clone());
-                    picked_rows += picked.len();
-                    match picks.last_mut() {
-                        Some(Pick { source: last, rows }) if *last == source && rows.end == picked.start => {
-                            rows.end = picked.end
-                        }
-                        _ => picks.push(Pick { source, rows: picked }),
-                    }
-                })?,
-                None => {
-                    rows.ranges().for_each(|(partition, own)| extend(&mut stretches, partition, own.len()));
-                    picks.push(Pick { source, rows: 0..rows.chunk.rows });
-                    picked_bytes = block.bytes;
+            let rows = self.load(block)?;
+            let (block_rows, source) = (rows.chunk.rows, sources.len());
+            let found = match (selection, &block.location) {
+                (Some(selection), Location::Memory(_, ranks)) => {
+                    selection.apply(&rows, ranks, &mut stretches)?
                 }
-            }
-            if picks.len() > before {
-                bytes += picked_bytes.max(block.least_bytes * picked_rows / rows.chunk.rows);
-                loaded_bytes += own_bytes;
-                sources.push(match rows {
-                    Cow::Borrowed(rows) => Cow::Borrowed(&rows.chunk),
-                    Cow::Owned(rows) => Cow::Owned(rows.chunk),
-                });
-                sources.extend(splits.into_iter().map(Cow::Owned));
-            }
+                (Some(selection), _) => {
+                    selection.apply(&rows, &Ranks::new(&rows.stretches), &mut stretches)?
+                }
+                (None, _) => {
+                    rows.ranges().for_each(|(partition, own)| extend(&mut stretches, partition, own.len()));
+                    Found::Slices(Vec::from_iter(std::iter::once(0..block_rows as u32)))
+                }
+            };
+            let before = picks.len();
+            let chunk = match found {
+                Found::Slices(slices) if slices.is_empty() => continue,
+                Found::Slices(slices) => {
+                    picks.extend(
+                        slices.iter().map(|it| Pick { source, rows: it.start as usize..it.end as usize }),
+                    );
+                    match rows {
+                        Cow::Borrowed(rows) => Cow::Borrowed(&rows.chunk),
+                        Cow::Owned(rows) => Cow::Owned(rows.chunk),
+                    }
+                }
+                Found::Copy(chunk) => {
+                    picks.push(Pick { source, rows: 0..chunk.rows });
+                    Cow::Owned(chunk)
+                }
+            };
+            let own = || picks[before..].iter().map(|pick| pick.rows.clone());
+            bytes += match selection {
+                Some(_) => {
+                    let least_bytes =
+                        block.least_bytes * own().map(|rows| rows.len()).sum::<usize>() / block_rows;
+                    least_bytes.max(own().map(|rows| held_bytes(&chunk, rows)).sum())
+                }
+                None => block.bytes,
+            };
+            loaded_bytes += own_bytes;
+            sources.push(chunk);
         }
         hold(loaded_bytes)?;
         if picks.is_empty() {
@@ -230,7 +230,7 @@ impl Buffer {
 
     fn load<'a>(&self, block: &'a Block) -> Result<Cow<'a, Rows>> {
         match &block.location {
-            Location::Memory(rows) => Ok(Cow::Borrowed(rows)),
+            Location::Memory(rows, _) => Ok(Cow::Borrowed(rows)),
             Location::Disk(extent) => {
                 let mut rows = self.spill.as_ref().expect("a spilled block has a file").read(*extent)?;
                 self.packer.with_entries(&mut rows.chunk);

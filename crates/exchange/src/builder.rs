@@ -8,6 +8,7 @@ use berth_types::{Compaction, Partition, Result};
 
 use crate::buffer::{Block, Location, NARROWER_MAX};
 use crate::gather::{Pick, gather};
+use crate::ranks::Ranks;
 use crate::rows::{self, Routed, Rows, Stretch, arrow_bytes, held_bytes};
 use crate::spill::{SpillDisk, SpillFile};
 use crate::{Budget, Buffer, Packer, sorting};
@@ -147,7 +148,8 @@ impl Builder {
         let keep = |buffer: &mut Buffer, mut run: Rows| {
             buffer.packer.renew(&mut run.chunk);
             for rows in blocks_of(run) {
-                buffer.blocks.push(describe(&rows)(Location::Memory(rows)));
+                let ranks = Ranks::new(&rows.stretches);
+                buffer.blocks.push(describe(&rows)(Location::Memory(rows, ranks)));
             }
         };
         self.settled.into_iter().for_each(|run| keep(&mut self.buffer, run));

@@ -26,11 +26,13 @@ mod floats;
 mod gather;
 mod packer;
 mod planes;
+mod ranks;
 mod router;
 mod rows;
 mod select;
 mod sorting;
 mod spill;
+mod steps;
 mod wire;
 
 pub use buffer::{Budget, Buffer, Page};

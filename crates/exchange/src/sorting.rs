@@ -1,9 +1,13 @@
 //! Puts rows, or stretches of them, in the order of their partitions. Those of one partition keep their order.
 
+use std::ops::Range;
+
 use berth_columns::simd;
 use berth_types::Partition;
 
 use crate::rows::{Stretch, extend};
+
+const SHORT_ROWS_MAX: usize = 8;
 
 /// The positions of `partitions` in that order, and the stretches that they then make.
 pub(crate) fn of_rows(partitions: &[Partition]) -> (Vec<u32>, Vec<Stretch>) {
@@ -40,11 +44,23 @@ pub(crate) fn of_stretches(all: Vec<Stretch>) -> (Option<Vec<u32>>, Vec<Stretch>
         return (None, all);
     }
     let (sorted, _) = of_rows(&Vec::from_iter(all.iter().map(|stretch| stretch.partition)));
-    let (mut order, mut stretches) = (Vec::with_capacity(all[all.len() - 1].end as usize), Vec::new());
+    let (mut order, mut stretches) =
+        (Vec::with_capacity(all[all.len() - 1].end as usize + SHORT_ROWS_MAX), Vec::new());
     for at in sorted.into_iter().map(|at| at as usize) {
         let rows = at.checked_sub(1).map_or(0, |before| all[before].end)..all[at].end;
         extend(&mut stretches, all[at].partition, rows.len());
-        order.extend(rows);
+        list(rows, &mut order);
     }
     (Some(order), stretches)
+}
+
+/// Adds `rows` to `positions`. Short ranges take no branch by their length, which would be taken at random.
+#[inline]
+pub(crate) fn list(rows: Range<u32>, positions: &mut Vec<u32>) {
+    if rows.len() > SHORT_ROWS_MAX {
+        return positions.extend(rows);
+    }
+    let end = positions.len() + rows.len();
+    positions.extend(std::array::from_fn::<_, SHORT_ROWS_MAX, _>(|at| rows.start.wrapping_add(at as u32)));
+    positions.truncate(end);
 }

@@ -18,9 +18,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::floats;
 use crate::planes::{self, take};
 use crate::rows::{self, Rows, Stretch, held_bytes};
+use crate::{floats, steps};
 
 /// A dictionary goes whole if it has so many rows for each entry. Otherwise only the entries that are used do.
 const ROWS_FOR_EACH_ENTRY: usize = 32;
@@ -38,7 +38,7 @@ struct Header {
 #[derive(Serialize, Deserialize)]
 enum Form {
     Plain(Kind),
-    /// Its planes are followed by its base, its least value and its greatest.
+    /// Its planes are followed by their [step](steps), its base, its least value and its greatest.
     Numbers {
         kind: ColumnType,
         has_nulls: bool,
@@ -138,12 +138,16 @@ fn write_narrow(column: &Column, into: &mut Vec<u8>) -> Option<()> {
             let nulls = column.nulls();
             put(&Form::Numbers { kind: ColumnType::from_arrow(kind)?, has_nulls: nulls.is_some() }, into);
             write_nulls(nulls, into);
-            let [low, high] = each_width!(offsets, all => planes::write(all, into));
+            let divided = steps::divided(offsets);
+            let (first, step, offsets) =
+                divided.as_ref().map_or((0, 1, offsets), |(first, step, all)| (*first, *step, all));
+            let [low, high] =
+                each_width!(offsets, all => planes::write(all, into)).map(|it| first + it * step);
             // A slice has the range of all the rows that it was cut from.
             let base = base.wrapping_add_unsigned(low);
             let own = base.checked_add_unsigned(high - low).map(|end| (base.max(*least), end.min(*greatest)));
             let (least, greatest) = own.filter(|(first, last)| first <= last).unwrap_or((*least, *greatest));
-            put(&(base, least.wrapping_sub(base), greatest.wrapping_sub(least) as u64), into);
+            put(&(step, base, least.wrapping_sub(base), greatest.wrapping_sub(least) as u64), into);
         }
         Column::Coded(coded) if *coded.entries.data_type() == DataType::Utf8View && column.rows() > 0 => {
             let ((entries, codes), nulls) = (used_entries(coded)?, coded.nulls.clone());
@@ -195,7 +199,8 @@ fn read_column(from: &mut &[u8], all: &Bytes, rows: usize) -> Result<Option<Colu
         Form::Plain(kind) => Column::Plain(berth_packing::read(from, kind.arrow(), rows)?),
         Form::Numbers { kind, has_nulls } => {
             let (nulls, offsets) = (read_nulls(from, rows, has_nulls)?, planes::read(from, rows)?);
-            let (base, above_base, span): (i64, i64, u64) = get(from)?;
+            let (step, base, above_base, span): (u64, i64, i64, u64) = get(from)?;
+            let offsets = if step == 1 { offsets } else { steps::multiplied(&offsets, step) };
             let least = base.wrapping_add(above_base);
             let greatest = least.wrapping_add_unsigned(span);
             Column::Numbers(Numbers { kind: kind.arrow(), base, offsets, least, greatest, nulls })

@@ -67,6 +67,10 @@ impl Dice {
             column!(Date32Array, |n| n as i32),
             column!(Int64Array, |n| n),
             column!(TimestampMicrosecondArray, |n| n),
+            column!(TimestampMicrosecondArray, |n| n
+                .wrapping_mul(1_000_000)
+                .wrapping_add((n % 3000 == 7).into())),
+            column!(Int32Array, |n| (n as i32).wrapping_mul(48)),
             column!(Decimal128Array, |n| i128::from(n) - 5),
             column!(Float64Array, |n| n as f64 / 100.0),
             column!(Float64Array, |n| [-0.0, f64::NAN, f64::INFINITY, 0.1 + 0.2]
@@ -140,21 +144,22 @@ fn send(from: &Buffer, selection: Option<&Selection>, page_bytes: usize, to: &mu
     sent_bytes
 }
 
-fn read(buffer: &Arc<Buffer>, selection: Option<Selection>, like: &RecordBatch) -> RecordBatch {
-    let batch = |chunk: Chunk| {
-        for column in &chunk.columns {
-            if let Column::Numbers(numbers) = column {
-                let is_null = |row| numbers.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
-                let (range, values) = (numbers.least..=numbers.greatest, numbers.values());
-                assert!(
-                    !range.is_empty()
-                        && (0..chunk.rows).all(|row| is_null(row) || range.contains(&values[row]))
-                );
-            }
+/// Operators rely on the range that numbers claim.
+fn checked(chunk: Chunk, like: &RecordBatch) -> RecordBatch {
+    for column in &chunk.columns {
+        if let Column::Numbers(numbers) = column {
+            let is_null = |row| numbers.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+            let (range, values) = (numbers.least..=numbers.greatest, numbers.values());
+            assert!(
+                !range.is_empty() && (0..chunk.rows).all(|row| is_null(row) || range.contains(&values[row]))
+            );
         }
-        chunk.to_batch(like.schema_ref()).unwrap()
-    };
-    let batches = Vec::from_iter(buffer.clone().read(selection).map(|chunk| batch(chunk.unwrap())));
+    }
+    chunk.to_batch(like.schema_ref()).unwrap()
+}
+
+fn read(buffer: &Arc<Buffer>, selection: Option<Selection>, like: &RecordBatch) -> RecordBatch {
+    let batches = Vec::from_iter(buffer.clone().read(selection).map(|chunk| checked(chunk.unwrap(), like)));
     concat_batches(like.schema_ref(), &batches).unwrap()
 }
 
@@ -163,8 +168,20 @@ fn part(partitions: impl Iterator<Item = u32>) -> Selection {
 }
 
 #[test]
+fn any_slice_of_any_form_comes_back_from_its_bytes() {
+    for seed in 0..300 {
+        let (mut dice, count) = (Dice(seed), [1, 70, 200, 3000][seed as usize % 4]);
+        let (rows, skip) = (dice.rows(count), dice.below(count.min(9) as u64) as usize);
+        let columns = rows.columns().iter().map(|values| dice.form(values)).collect();
+        let sent = Rows::from(Chunk { columns, rows: count }.slice(skip, count - skip));
+        let back = decode_rows(encode_rows(&sent).unwrap()).unwrap();
+        assert!(checked(back.chunk, &rows) == rows.slice(skip, count - skip), "seed {seed}");
+    }
+}
+
+#[test]
 fn rows_that_are_not_routed_keep_their_values_and_their_order() {
-    for seed in 0..20 {
+    for seed in 0..50 {
         let (mut dice, count) = (Dice(seed), [0, 3, 300, 5000, 45_000][seed as usize % 5]);
         let (rows, mut reader) = (dice.rows(count), dice.builder());
         let producer = dice.produce(&rows, &Output::Gather);
@@ -175,9 +192,9 @@ fn rows_that_are_not_routed_keep_their_values_and_their_order() {
 
 #[test]
 fn routed_rows_keep_their_values_and_their_partitions() {
-    for seed in 0..20 {
+    for seed in 0..50 {
         let (mut dice, count) = (Dice(seed), [1, 30, 900, 9000, 25_000][seed as usize % 5]);
-        let (rows, buckets, key) = (dice.rows(count), dice.among(&[2, 60, 8192]), dice.among(&[0, 0, 2, 10]));
+        let (rows, buckets, key) = (dice.rows(count), dice.among(&[2, 60, 8192]), dice.among(&[0, 0, 2, 12]));
         let output = Output::BucketsOf { group: GroupId(0), buckets, by: vec![key] };
         let halves = [rows.slice(0, count / 2), rows.slice(count / 2, count - count / 2)];
         let producers = halves.map(|half| dice.produce(&half, &output));
@@ -210,20 +227,26 @@ fn routed_rows_keep_their_values_and_their_partitions() {
 fn a_row_takes_only_the_bits_that_it_needs_in_memory_and_on_the_wire() {
     const ROWS: u64 = 200_000;
     let names = ["by air", "by a ship that calls at every port", "by rail"];
-    let columns: [(_, ArrayRef); 4] = [
+    let columns: [(_, ArrayRef); 5] = [
         ("id", Arc::new(Int64Array::from_iter_values((0..ROWS).map(|row| (hash::mix(row) >> 44) as i64)))),
         ("cents", Arc::new(Decimal128Array::from_iter_values((0..ROWS).map(|row| (row % 4000).into())))),
+        (
+            "day",
+            Arc::new(TimestampMicrosecondArray::from_iter_values(
+                (0..ROWS).map(|row| (row % 500) as i64 * 86_400_000_000),
+            )),
+        ),
         ("kg", Arc::new(Float64Array::from_iter_values((0..ROWS).map(|row| (row % 60_000) as f64 / 100.0)))),
         ("mode", Arc::new(StringViewArray::from_iter_values((0..ROWS).map(|row| names[row as usize % 3])))),
     ];
     let (rows, disk) =
         (RecordBatch::try_from_iter(columns).unwrap(), SpillDisk::new(std::env::temp_dir(), 0, || 0));
-    // Four bytes, two, eight and one. The disk has no room.
-    let mut builder = Builder::new(Some(Storage { budget: Box::new(Bytes(ROWS as usize * 16)), disk }));
+    // Four bytes, two, eight, eight and one. The disk has no room.
+    let mut builder = Builder::new(Some(Storage { budget: Box::new(Bytes(ROWS as usize * 24)), disk }));
     let router = Router::new(&Output::Hash { by: vec![0] }, std::iter::empty()).unwrap();
     builder.push(router.route(rows.clone().into()).unwrap()).unwrap();
     let buffer = builder.finish().unwrap();
     assert_eq!(buffer.bytes(), batch_bytes(&rows) as u64);
     let sent_bytes = send(&buffer, Some(&part(0..2400)), 512 << 10, &mut Builder::new(None));
-    assert!(8 * sent_bytes < ROWS as usize * (20 + 12 + 16 + 2 + 2), "{sent_bytes}");
+    assert!(8 * sent_bytes < ROWS as usize * (20 + 12 + 9 + 16 + 2 + 2), "{sent_bytes}");
 }
