@@ -15,6 +15,8 @@ use quick_cache::sync::Cache;
 const FRAGMENTS_MAX: usize = 65_536;
 /// A fragment that the cache did little for is tried whole again once in so many runs.
 const TRIAL_EVERY: u32 = 16;
+/// Of a short window, only a giant bucket may have enough rows for a summary. But that is the bucket which would be split.
+const UNKEPT_FOR_EACH_MAX: u64 = 16;
 /// A week that was not worth a summary says nothing of a window this many times as long.
 const LONGER_WINDOW: f64 = 1.5;
 
@@ -34,7 +36,7 @@ pub struct Repeats(Cache<u64, Memory>);
 struct Memory {
     /// That of its last run.
     window: u64,
-    /// Since the cache last had or admitted most of its rows.
+    /// Since the cache last had or admitted enough of its rows.
     poor_runs: u32,
     /// The planner's guess for the last of those.
     poor_ns_per_row: f64,
@@ -106,7 +108,8 @@ impl Repeats {
         let Some(mut memory) = self.0.peek(&fingerprint.any_window) else { return };
         memory.window = fingerprint.window;
         if matches!(caching, Caching::Sliding | Caching::Repeated) {
-            let is_poor = counts.hit_rows + counts.admitted_rows <= counts.unkept_rows;
+            let is_poor =
+                (counts.hit_rows + counts.admitted_rows) * UNKEPT_FOR_EACH_MAX <= counts.unkept_rows;
             memory.poor_runs = if is_poor { memory.poor_runs.wrapping_add(1) } else { 0 };
             memory.poor_ns_per_row = fingerprint.guessed_ns_per_row;
         }
@@ -128,13 +131,14 @@ mod tests {
             repeats.learn(
                 fingerprint,
                 usage.caching,
-                PartialCounts { hit_rows, unkept_rows: 10, ..Default::default() },
+                PartialCounts { hit_rows, unkept_rows: 700, ..Default::default() },
             );
             (usage.caching, usage.affinity.is_some_and(|affinity| !affinity.may_split))
         };
         assert_eq!(run(1, 0), (Caching::FirstSight, false));
         assert_eq!(run(1, 100), (Caching::Repeated, true));
         assert_eq!(run(2, 100), (Caching::Sliding, true));
+        assert!((0..20).all(|_| run(2, 100).1), "an eighth of the rows may be all of a giant bucket");
         let kept_whole: Vec<u32> = (0..20).filter(|_| run(2, 0).1).collect();
         assert_eq!(kept_whole, [0, 1, 16, 17]);
         let longer =
