@@ -123,6 +123,13 @@ impl Deleted {
         Deleted { spared: Some(rows.into()), ..Deleted::default() }
     }
 
+    /// If it has [all but](Deleted::all_but) some: from the first of those to the last, in the row group that begins at `first_row`.
+    pub fn spared_hull(&self, first_row: u32, rows: usize) -> Option<Range<usize>> {
+        let own = self.spared.as_ref()?.range(first_row..first_row + rows as u32);
+        let mut own = own.map(|row| (row - first_row) as usize);
+        Some(own.next().map_or(0..0, |first| first..own.next_back().unwrap_or(first) + 1))
+    }
+
     /// What [`Deleted::encode`] gave.
     pub fn decode(bytes: &[u8]) -> Result<Deleted> {
         RoaringBitmap::deserialize_from(bytes).map(Deleted::from).map_err(Error::internal)

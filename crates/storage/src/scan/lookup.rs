@@ -175,7 +175,9 @@ pub(super) fn narrowed<'a>(
     Some(Contents::of(parts))
 }
 
-/// The rows of a row group that all of `lookups` leave.
+/// The rows of a row group that all of `lookups` leave, and a choice of [only](Part::only) some.
 pub(super) fn rows_left(lookups: &[United], part: &Part, group: &Group) -> Range<usize> {
-    lookups.iter().filter_map(|united| united.rows_in(part, group)).fold(0..group.rows, overlap)
+    let chosen =
+        part.deleted.as_ref().and_then(|deleted| deleted.spared_hull(group.first_row as u32, group.rows));
+    lookups.iter().filter_map(|united| united.rows_in(part, group)).chain(chosen).fold(0..group.rows, overlap)
 }
