@@ -30,6 +30,9 @@ use crate::units::Unit;
 
 /// A larger rest gains more from its stored forms and the scan's filters than it loses by being read again.
 const HELD_REST_ROWS_MAX: u64 = 16 << 10;
+/// To find that a unit has too many touched rows takes most of a scan of it, and a change to a dimension mostly bears on all
+/// units alike. So once so many more have had too many than have not, the others are not looked at.
+const FAILURES_MAX: usize = 2;
 
 pub struct Corrected {
     pub pages: Vec<Bytes>,
@@ -89,14 +92,22 @@ async fn batches(
     memory: &mut Reservation,
 ) -> Result<Vec<Batch>> {
     let (mut known, mut all, mut keyed) = (Vec::new(), Vec::new(), Vec::new());
+    let mut chances = FAILURES_MAX;
     for (position, (wanted, old)) in stale.iter().enumerate() {
+        if chances == 0 && old.others != wanted.others.name {
+            continue;
+        }
         let Some(past) = others.past(&old.others, &wanted.others, &mut known, memory).await? else {
             continue;
         };
+        let (is_joined, count) = (!past.is_empty(), keyed.len() + all.len());
         if let Some(key) = summary.decomposable.key {
             keyed.extend(ChangedKeys::of(summary, (position, &wanted.unit), key, past, memory).await?);
-        } else if let Some([before, after]) = affected(summary, &wanted.unit, old, &past, memory).await? {
+        } else if let Some([before, after]) = affected(summary, wanted, old, &past, memory).await? {
             all.push((past, Affected { position, before, after }));
+        }
+        if is_joined {
+            chances = if keyed.len() + all.len() > count { chances + 1 } else { chances - 1 };
         }
     }
     for team in Vec::from_iter(keyed.chunk_by(|a, b| Arc::ptr_eq(&a.unit.team, &b.unit.team))) {
@@ -118,17 +129,24 @@ async fn batches(
 /// A unit's rows that are gone or touched, and those that are touched. `None` if they are unknown or too many.
 async fn affected(
     summary: &Arc<Summary>,
-    unit: &Unit,
+    Wanted { unit, basis, .. }: &Wanted,
     old: &Partial,
     changes: &Past,
     memory: &mut Reservation,
 ) -> Result<Option<[Vec<RecordBatch>; 2]>> {
     let (scan, rows_max) = (summary.decomposable.scan, unit.rows / summary.rules.correction_gain_min);
+    // The scan's filters may drop most of them, but only once it has read them.
+    let stored_rows: u64 = unit.files.iter().map(|file| u64::from(file.rows)).sum();
+    if basis.rows_since(&old.basis).is_none_or(|rows| rows * summary.rules.correction_gain_min > stored_rows)
+    {
+        return Ok(None);
+    }
     let Some(since) = Since::of(summary, scan, &unit.files, &old.basis).await? else { return Ok(None) };
-    let gone = summary.scan(scan, &unit.narrowed(since.gone(summary, &unit.files)), Vec::new());
-    let Some(gone) = rows::collect(gone, rows_max, memory, Ok).await? else { return Ok(None) };
     let touched = touched(summary, unit, changes, unit.rows / summary.rules.touched_gain_min, memory).await?;
-    Ok(touched.map(|touched| [[gone, touched.clone()].concat(), touched]))
+    let Some(touched) = touched else { return Ok(None) };
+    let gone = summary.scan(scan, &unit.narrowed(since.gone(summary, &unit.files)), Vec::new());
+    let gone = rows::collect(gone, rows_max, memory, Ok).await?;
+    Ok(gone.map(|gone| [[gone, touched.clone()].concat(), touched]))
 }
 
 /// Those of a keyed unit that have gained or lost a row, or that have a touched one.
