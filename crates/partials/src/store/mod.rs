@@ -40,7 +40,7 @@ const RECORD_BYTES: usize = 192;
 const USUAL_RECORD_BYTES: usize = 4 << 10;
 const RECORD_BYTES_MAX: usize = 4 << 20;
 /// So that one large record cannot flush many dashboards.
-const RECORDS_MIN: usize = 32;
+const RECORDS_MIN: usize = 16;
 /// A record with more for each microsecond that it saves leaves the last of the room for unwritten ones to the others. A first
 /// borrowing makes megabytes in a second, and would otherwise crowd out the partials of that very query.
 const BULKY_BYTES_A_US: usize = 4;
