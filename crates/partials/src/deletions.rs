@@ -12,6 +12,8 @@
 
 use std::sync::Arc;
 
+use arrow::array::BooleanBufferBuilder;
+use berth_storage::Part;
 use berth_types::Result;
 use berth_types::hash::mix;
 use bytes::Bytes;
@@ -106,12 +108,12 @@ impl Since {
     }
 
     /// `files` with those rows.
-    pub fn before(&self, summary: &Summary, files: &[File]) -> Slice {
-        let mut parts = summary.parts(self.0, files);
+    pub fn before(&self, summary: &Summary, files: &[File]) -> Vec<(File, Part)> {
+        let mut parts = Vec::from_iter(files.iter().map(|file| (*file, summary.part(self.0, file))));
         for (at, count, history) in &self.1 {
             parts[*at].1 = parts[*at].1.with_deleted(history.bitmap(0, *count));
         }
-        Slice::of(parts)
+        parts
     }
 }
 
@@ -185,10 +187,15 @@ impl History {
         let ((marks, rows), count) = (self.split(), deleted.len() as u32);
         let (mut among, mut others) = (Vec::with_capacity(count as usize), Vec::new());
         let (mut before_any_other, mut after_all_among) = (0, 0);
-        let (mut new, mut is_known) = (Vec::from_iter(deleted), vec![false; count as usize]);
+        // A busy file comes here after each commit, with all the rows that it has ever lost. So each takes one look.
+        let (mut new, first) = (Vec::from_iter(&deleted), deleted.min().unwrap_or(0));
+        let mut is_new = BooleanBufferBuilder::new(0);
+        is_new.resize(deleted.max().map_or(0, |last| (last - first) as usize + 1));
+        new.iter().for_each(|row| is_new.set_bit((row - first) as usize, true));
         for (end, row) in (1..).zip(self.rows(0, rows.len() as u32)) {
-            if let Ok(at) = new.binary_search(&row) {
-                is_known[at] = true;
+            let at = row.checked_sub(first).map(|at| at as usize);
+            if let Some(at) = at.filter(|at| *at < is_new.len() && is_new.get_bit(*at)) {
+                is_new.set_bit(at, false);
                 among.push(row);
                 before_any_other = if others.is_empty() { end } else { before_any_other };
                 after_all_among = end;
@@ -196,8 +203,7 @@ impl History {
                 others.push(row);
             }
         }
-        let mut is_known = is_known.into_iter();
-        new.retain(|_| is_known.next() == Some(false));
+        new.retain(|row| is_new.get_bit((row - first) as usize));
         let holds = |mark: u32| mark <= before_any_other || new.is_empty() && mark >= after_all_among;
         let mut marks = Vec::from_iter(marks.iter().map(|mark| mark.map(u32::from_le_bytes)));
         marks.retain(|mark| mark[0] != count && holds(mark[0]));

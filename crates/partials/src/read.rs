@@ -79,7 +79,9 @@ fn states(
     let would_spill = counts.hit_rows <= rows
         && others.rows_in_largest_bucket().min(rows) * JOINED_ROW_BYTES > summary.driver.memory_bytes_max();
     if (summary.decomposable.key.is_some() || would_spill) && others.suit_a_run_for_each(&met, rows) {
-        runs.extend(met.iter().zip(&mut slices).map(|(met, slice)| (others.opener_of(met), vec![slice])));
+        let run =
+            |(own, slice): (&Wanted, _)| (others.opener_of((&own.unit, &slice), &own.others), vec![slice]);
+        runs.extend(fills.iter().zip(&mut slices).map(run));
     }
     let slices = Vec::from_iter(slices);
     if !slices.is_empty() {

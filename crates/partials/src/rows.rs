@@ -5,10 +5,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, RecordBatch, RecordBatchOptions, UInt32Array,
+    Array, ArrayData, ArrayRef, AsArray, BooleanArray, Decimal128Array, RecordBatch, RecordBatchOptions,
+    UInt32Array,
 };
+use arrow::buffer::NullBuffer;
 use arrow::compute::{concat_batches, filter_record_batch, take_record_batch};
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::row::{RowConverter, Rows, SortField};
 use berth_columns::{Chunk, Column, Numbers};
 use berth_exec::{Chunks, Reservation, key_bitmaps};
@@ -22,6 +24,8 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 const COPIES: usize = 3;
 /// Reading the rows instead would take more, and for longer.
 const UNSPARED_BYTES_MAX: usize = 1 << 20;
+/// So that their cells stay in the processor's cache.
+const DIGESTED_AT_ONCE: usize = 1024;
 
 /// Of some rows with known types: the sum of each one's, and so the same in whatever order they are.
 pub type Digest = Wrapping<u128>;
@@ -74,11 +78,60 @@ pub fn chunks(batches: Vec<RecordBatch>) -> Chunks {
 
 /// One for each row.
 pub fn digests(batch: &RecordBatch, seed: u64) -> Result<Vec<Digest>> {
-    let digest = |bytes: &[u8]| Wrapping(xxh3_128_with_seed(bytes, seed));
-    Ok(match comparable(batch, seed)? {
-        Some(rows) => rows.iter().map(|row| digest(row.data())).collect(),
-        None => vec![digest(&[]); batch.num_rows()],
-    })
+    let widths = batch.columns().iter().map(|column| 1 + cell_bytes(column));
+    let (width, mut all) = (widths.sum::<usize>().max(1), Vec::with_capacity(batch.num_rows()));
+    for start in (0..batch.num_rows()).step_by(DIGESTED_AT_ONCE) {
+        let some = batch.slice(start, DIGESTED_AT_ONCE.min(batch.num_rows() - start));
+        let (mut rows, mut at) = (vec![0; width * some.num_rows()], 0);
+        for column in some.columns() {
+            let cells = rows.chunks_exact_mut(width).map(|row| &mut row[at..=at + cell_bytes(column)]);
+            write_cells(column, cells, seed)?;
+            at += 1 + cell_bytes(column);
+        }
+        all.extend(rows.chunks_exact(width).map(|row| Wrapping(xxh3_128_with_seed(row, seed))));
+    }
+    Ok(all)
+}
+
+/// A value that has no such width is stood for by its own digest.
+fn cell_bytes(column: &dyn Array) -> usize {
+    column.data_type().primitive_width().filter(|width| [4, 8].contains(width)).unwrap_or(size_of::<u128>())
+}
+
+/// A cell is a one and its value, or stays all zeros for a NULL.
+fn write_cells<'a>(column: &ArrayRef, cells: impl Iterator<Item = &'a mut [u8]>, seed: u64) -> Result<()> {
+    fn write<'a, const N: usize>(
+        cells: impl Iterator<Item = &'a mut [u8]>,
+        nulls: Option<&NullBuffer>,
+        value: impl Fn(usize) -> [u8; N],
+    ) {
+        for (row, cell) in cells.enumerate().filter(|(row, _)| nulls.is_none_or(|it| it.is_valid(*row))) {
+            cell[0] = 1;
+            cell[1..=N].copy_from_slice(&value(row));
+        }
+    }
+    fn stored<const N: usize>(data: &ArrayData) -> impl Fn(usize) -> [u8; N] {
+        let values = &data.buffers()[0].as_chunks().0[data.offset()..];
+        |row| values[row]
+    }
+    let (data, nulls) = (column.to_data(), column.nulls());
+    let digest = |bytes: &[u8]| xxh3_128_with_seed(bytes, seed).to_le_bytes();
+    match (column.data_type().primitive_width(), column.data_type()) {
+        (Some(4), _) => write(cells, nulls, stored::<4>(&data)),
+        (Some(8), _) => write(cells, nulls, stored::<8>(&data)),
+        (Some(16), _) => write(cells, nulls, stored::<16>(&data)),
+        (_, DataType::Utf8View) => {
+            let texts = column.as_string_view();
+            write(cells, nulls, |row| digest(texts.value(row).as_bytes()))
+        }
+        (_, DataType::Binary) => write(cells, nulls, |row| digest(column.as_binary::<i32>().value(row))),
+        (_, kind) => {
+            let converter = RowConverter::new(vec![SortField::new(kind.clone())]).map_err(Error::internal)?;
+            let values = converter.convert_columns(std::slice::from_ref(column)).map_err(Error::internal)?;
+            write(cells, nulls, |row| digest(values.row(row).data()))
+        }
+    }
+    Ok(())
 }
 
 pub fn digest(batches: &[RecordBatch], seed: u64) -> Result<Digest> {
@@ -164,7 +217,9 @@ fn comparable(batch: &RecordBatch, seed: u64) -> Result<Option<Rows>> {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::Float64Array;
+    use arrow::array::{Float64Array, Int64Array};
+    use arrow::compute::cast;
+    use berth_types::hash::mix;
 
     use super::*;
 
@@ -187,5 +242,38 @@ mod tests {
         assert_ne!(key(&[zero]), key(&[Some(-0.0)]));
         let found = differing([&batch(&[zero, one, None]), &batch(&[None, one, one, zero])]).unwrap();
         assert_eq!(found, [batch(&[one])]);
+    }
+
+    #[test]
+    fn rows_of_any_types_have_one_digest_only_if_they_are_equal() {
+        use DataType::*;
+        let kinds = [Int16, Int32, Int64, Float64, Decimal128(30, 2), Boolean, Utf8View, Binary];
+        let mut draws = (0..).map(mix);
+        for (first, second) in kinds.iter().flat_map(|first| kinds.iter().map(move |second| (first, second)))
+        {
+            let mut column = |kind: &DataType| {
+                let values = [None, Some(0), Some(1), Some(256), Some(-1)];
+                let drawn =
+                    Int64Array::from_iter(draws.by_ref().take(1500).map(|at| values[at as usize % 5]));
+                let texts = cast(&drawn, &Utf8).unwrap();
+                (
+                    "",
+                    cast(if *kind == Binary || *kind == Utf8View { &texts } else { &drawn }, kind).unwrap(),
+                    true,
+                )
+            };
+            let all = RecordBatch::try_from_iter_with_nullable([column(first), column(second)]).unwrap();
+            let (mut by_row, mut by_digest) = (FxHashMap::default(), FxHashMap::default());
+            for batch in [all.slice(3, 1400), all] {
+                let rows = comparable(&batch, 0).unwrap().unwrap();
+                for (row, digest) in
+                    rows.iter().map(|row| row.data().to_vec()).zip(digests(&batch, 7).unwrap())
+                {
+                    assert_eq!(*by_row.entry(row.clone()).or_insert(digest), digest);
+                    assert_eq!(*by_digest.entry(digest).or_insert(row.clone()), row);
+                }
+            }
+            assert!(by_row.len() >= 9);
+        }
     }
 }

@@ -64,12 +64,8 @@ impl Summary {
         found.expect("a shelf is of the very contents that the query reads")
     }
 
-    pub fn parts(&self, input: usize, files: &[File]) -> Vec<(Bucket, Part)> {
-        files.iter().map(|file| (file.bucket, self.part(input, file))).collect()
-    }
-
     pub fn slice(&self, input: usize, files: &[File]) -> Slice {
-        Slice::of(self.parts(input, files))
+        Slice::of(files.iter().map(|file| (file.bucket, self.part(input, file))))
     }
 
     fn contents(&self, input: usize, bucket: Bucket) -> Option<&Contents> {

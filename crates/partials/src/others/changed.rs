@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use berth_storage::Part;
 use berth_types::{JoinLink, KeySet};
 
-use crate::driver::Slice;
+use crate::file::File;
 use crate::rows;
 
 pub struct Changed {
@@ -16,7 +17,7 @@ pub struct Changed {
     pub keys: Vec<(usize, Arc<KeySet>)>,
     /// Together, these two are the input as it was.
     pub old_pieces: Vec<RecordBatch>,
-    pub old_files: Slice,
+    pub old_files: Vec<(File, Part)>,
     /// Of a large input: the rows that it had beside those that its firm files still have.
     pub former: Option<RecordBatch>,
 }
@@ -28,7 +29,7 @@ impl Changed {
         links: &[JoinLink],
         rows: Vec<RecordBatch>,
         old_pieces: Vec<RecordBatch>,
-        old_files: Slice,
+        old_files: Vec<(File, Part)>,
     ) -> Option<Changed> {
         let set = |link: &JoinLink| {
             let keys = match link.bitmap {

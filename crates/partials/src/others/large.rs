@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::RecordBatch;
 use berth_columns::{Chunk, Grain};
 use berth_exec::Reservation;
 use berth_storage::Span;
@@ -14,6 +14,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
+use super::by_hull::ByHull;
 use super::changed::Changed;
 use super::narrowing::{main_link, present_integers, span};
 use super::small;
@@ -120,13 +121,11 @@ impl Large {
             return Ok(None);
         };
         let loose = rows::concat(&loose)?;
-        let (each, keys, mut digests) =
-            (rows::digests(&loose, summary.store.seed())?, self.keys(&loose), Vec::new());
-        for (own, unit) in hulls.iter().map(|hull| within(&keys, hull)).zip(units) {
-            let digest: Digest = own.iter().map(|(_, row)| each[*row as usize]).sum();
-            let (name, piece) = (small::name(described, digest), || {
-                rows::take(&loose, own.iter().map(|(_, row)| *row).collect())
-            });
+        let (each, mut digests) = (rows::digests(&loose, summary.store.seed())?, Vec::new());
+        let by_hull = ByHull::new(loose.columns().get(link.column), hulls);
+        for (own, unit) in hulls.iter().map(|hull| by_hull.rows(hull)).zip(units) {
+            let digest: Digest = own.iter().map(|row| each[*row as usize]).sum();
+            let (name, piece) = (small::name(described, digest), || rows::take(&loose, own.to_vec()));
             if own.len() <= WRITTEN_ROWS_MAX {
                 small::keep(summary, self.input, name, piece)?;
             } else if own.len() as u64 * UNIT_OVER_LOOSE_MIN <= unit.rows
@@ -167,8 +166,9 @@ impl Large {
         let Some(since) = Since::of(summary, self.input, firm, &old.firm).await? else { return Ok(None) };
         let gone = summary.scan(self.input, &since.gone(summary, firm), Vec::new());
         let in_hull = |batch: RecordBatch| match self.link {
-            Some(_) => {
-                rows::take(&batch, within(&self.keys(&batch), &name.hull).iter().map(|it| it.1).collect())
+            Some(link) => {
+                let by_hull = ByHull::new(Some(batch.column(link.column)), &[name.hull]);
+                rows::take(&batch, by_hull.rows(&name.hull).to_vec())
             }
             None => Ok(batch),
         };
@@ -227,22 +227,6 @@ impl Large {
             |link: JoinLink| RuntimeFilter { column: link.column, test: Test::Between(hull.integers()) };
         Vec::from_iter(self.link.map(filter))
     }
-
-    /// Those that are not NULL, ascending, each with its row.
-    fn keys(&self, batch: &RecordBatch) -> Vec<(i64, u32)> {
-        let Some(column) = self.link.and_then(|link| batch.columns().get(link.column)) else {
-            return Vec::new();
-        };
-        let all = rows::integers(column).into_iter().zip(0..);
-        let mut keys = Vec::from_iter(all.filter(|(_, row)| column.is_valid(*row as usize)));
-        keys.sort_unstable_by_key(|(key, _)| *key);
-        keys
-    }
-}
-
-fn within<'a>(keys: &'a [(i64, u32)], hull: &Span) -> &'a [(i64, u32)] {
-    let later = &keys[keys.partition_point(|(key, _)| i128::from(*key) < hull.least)..];
-    &later[..later.partition_point(|(key, _)| i128::from(*key) <= hull.greatest)]
 }
 
 fn joined(spans: &[Span]) -> Span {

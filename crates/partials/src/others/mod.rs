@@ -1,6 +1,7 @@
 //! The *other* inputs of a sub-plan: those that its scan is joined with. A partial says which of their rows it met, in
 //! a way that lets a later run find the rows that have changed, and read the inputs as they were.
 
+mod by_hull;
 mod changed;
 mod large;
 mod narrowing;
@@ -210,8 +211,7 @@ impl Others {
             let Some(rows) = small::differing(summary, input, [old, new], &old_pieces, memory).await? else {
                 return Ok(None);
             };
-            let Some(changed) = Changed::new(input, &self.links(input), rows, old_pieces, Slice::default())
-            else {
+            let Some(changed) = Changed::new(input, &self.links(input), rows, old_pieces, Vec::new()) else {
                 return Ok(None);
             };
             past.push(changed.into());
@@ -238,15 +238,15 @@ impl Others {
                 let (past, mut placed) = (past.unwrap_or_default(), None);
                 let changed = past.iter().find(|changed| changed.input == index);
                 let large = others.large.iter().find(|large| large.input == index);
-                let large = large.filter(|_| changed.is_none() && summary.input(index).is_partitioned());
+                let large = large.filter(|_| summary.input(index).is_partitioned());
                 if let Some(slices) = few.filter(|_| pays && others.rows_of(index) >= NARROWED_ROWS_MIN)
                     && let Some(link) = main_link(summary, &others.links(index))
                 {
                     placed = narrow(summary, link, &mut request, &slices, large.is_some()).await?;
                 }
-                match (changed, large.zip(placed)) {
-                    (Some(changed), _) => others.open_as_it_was(request, changed),
-                    (None, Some((large, placed))) => others.open_near(request, large, &placed).await,
+                match (changed, large.zip(placed.as_ref())) {
+                    (Some(changed), _) => others.open_as_it_was(request, changed, placed.as_ref()),
+                    (None, Some((large, placed))) => others.open_near(request, large, placed).await,
                     (None, None) => {
                         let own =
                             &summary.buckets[request.morsel.clone().unwrap_or(0..summary.buckets.len())];
@@ -258,14 +258,18 @@ impl Others {
         })
     }
 
-    /// Opens them for a run over one unit, with little more than the rows that it has `met`.
-    pub fn opener_of(self: &Arc<Self>, met: &Present) -> Arc<Open> {
+    /// Opens them for a run over one unit, with little more than the rows that it has `met`. A unit of late rows meets all
+    /// of history, and has the partners of few, so the keys of its `slice` are found first.
+    pub fn opener_of(self: &Arc<Self>, (unit, slice): (&Unit, &Arc<Open>), met: &Present) -> Arc<Open> {
+        let is_sparse =
+            unit.files.iter().any(|file| file.is_scattered) && self.summary.decomposable.key.is_none();
         let each = self
             .large
             .iter()
             .zip(&met.name.large)
             .map(|(large, name)| (large.input, large.filters(&name.hull)));
-        let (filters, open) = (Vec::from_iter(each), self.opener(None, None));
+        let (filters, open) =
+            (Vec::from_iter(each), self.opener(is_sparse.then_some(std::slice::from_ref(slice)), None));
         Arc::new(move |mut request| {
             let own = filters.iter().find(|(input, _)| *input == request.index);
             request.runtime_filters.splice(..0, own.into_iter().flat_map(|(_, filters)| filters.clone()));
@@ -302,7 +306,7 @@ impl Others {
         &self.small
     }
 
-    fn open_as_it_was(&self, request: Request, changed: &Changed) -> Result<Chunks> {
+    fn open_as_it_was(&self, request: Request, changed: &Changed, keys: Option<&Placed>) -> Result<Chunks> {
         let wanted = |piece: &RecordBatch| {
             let mut flags = vec![true; piece.num_rows()];
             for filter in &request.runtime_filters {
@@ -316,7 +320,9 @@ impl Others {
         };
         let pieces = changed.old_pieces.iter().map(wanted).collect::<Result<Vec<_>>>()?;
         let pieces = rows::chunks(vec![rows::concat(&pieces)?]);
-        Ok(pieces.chain(self.summary.driver.open_slice(request, &changed.old_files)).boxed())
+        let near = changed.old_files.iter().filter(|(file, _)| keys.is_none_or(|keys| keys.may_meet(file)));
+        let near = Slice::of(near.map(|(file, part)| (file.bucket, part.clone())));
+        Ok(pieces.chain(self.summary.driver.open_slice(request, &near)).boxed())
     }
 
     /// Just the files that may have these keys. A row of one bucket meets none of another.

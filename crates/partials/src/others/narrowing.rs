@@ -16,8 +16,8 @@ use crate::summary::Summary;
 
 /// With more, an input is narrowed only to their range.
 const FILTER_KEYS_MAX: usize = 1 << 18;
-/// More are not worth sorting, since they leave out few files.
-const PLACED_KEYS_MAX: usize = 1 << 14;
+/// More are not worth sorting. Late rows are mostly recent, so even these many leave out most files of history.
+const PLACED_KEYS_MAX: usize = 1 << 17;
 
 /// The keys of some rows, ascending, each after its row's bucket.
 pub struct Placed(Vec<(Bucket, i64)>);
