@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, StringViewBuilder};
-use berth_columns::{Coded, Column};
+use arrow::compute::{cast, rank};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use berth_columns::{Coded, Column, Numbers};
 use berth_types::{same_bytes, text_hashes};
 use hashbrown::HashTable;
 
@@ -39,6 +41,26 @@ pub(super) fn few_texts(parts: &[Column]) -> Option<(Vec<u16>, ArrayRef)> {
         }
     }
     Some((all, Arc::new(dictionary.entries.finish())))
+}
+
+/// Numbers that compare as its values do, if those are numbers or few texts. Floats go by their total order.
+pub(super) fn in_order(column: &Column) -> Option<Numbers> {
+    let in_total_order = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
+    match column {
+        Column::Plain(values) if let Some(floats) = values.as_primitive_opt::<Float64Type>() => {
+            Numbers::of(&floats.unary::<_, Int64Type>(in_total_order))
+        }
+        Column::Plain(texts) | Column::Coded(Coded { entries: texts, .. })
+            if *texts.data_type() == DataType::Utf8View =>
+        {
+            let (mut codes, entries) = few_texts(std::slice::from_ref(column))?;
+            let ranks = rank(&cast(&entries, &DataType::Utf8).ok()?, None).ok()?;
+            codes.iter_mut().for_each(|code| *code = ranks[usize::from(*code)] as u16);
+            let (offsets, greatest, nulls) = (codes.into(), ranks.len() as i64, column.nulls());
+            Some(Numbers { kind: DataType::Int64, base: 0, offsets, least: 1, greatest, nulls })
+        }
+        other => other.to_numbers(),
+    }
 }
 
 impl Dictionary {

@@ -24,6 +24,7 @@ mod borrow;
 mod dictionary;
 mod fast_paths;
 mod groups;
+mod holding;
 mod join;
 mod key_table;
 mod leaves;

@@ -91,16 +91,6 @@ impl Operator for Undivided {
 }
 
 /// `None` unless `operator` may run in morsels, and its inputs are too large for one morsel.
-pub(super) fn start(
-    operator: &Arc<impl Operator + 'static>,
-    run: &Run,
-    runtime_filters: &[RuntimeFilter],
-) -> Option<BatchStream> {
-    let (own, runtime_filters) = (operator.clone(), runtime_filters.to_vec());
-    start_each(&**operator, run, SizedBy::Output, move |run| own.clone().start(run, runtime_filters.clone()))
-}
-
-/// The same, for any way to `start` it.
 pub(super) fn start_each<R: Rows>(
     operator: &dyn Operator,
     run: &Run,

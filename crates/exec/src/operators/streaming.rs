@@ -269,6 +269,17 @@ impl Operator for Union {
             stream::iter(self.arms.clone()).flat_map(move |arm| arm.start(&run, runtime_filters.clone()));
         rows.map(move |rows| renamed(&self.schema, rows?)).boxed()
     }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        let run = run.clone();
+        let start = move |arm: Arc<dyn Operator>| arm.start_chunks(&run, filters.clone(), grains.clone());
+        stream::iter(self.arms.clone()).flat_map(start).boxed()
+    }
 }
 
 pub(super) fn limit(skip: usize, fetch: Option<usize>, input: Arc<dyn Operator>) -> Arc<dyn Operator> {

@@ -1,4 +1,4 @@
-//! Filters, projections, joins and aggregates give the same answer, or the same error, whatever forms their columns come in.
+//! Filters, projections, joins, aggregates, sorts and windows give the same answer, or the same error, whatever forms their columns come in.
 //!
 //! `BERTH_SEED` says the first seed.
 
@@ -98,6 +98,38 @@ const PARTS: &[(&str, &str)] = &[
     (
         "bitmaps",
         "SELECT k >> 6 AS j, {divider} AS amount, min(u) AS label, bit_or(1::bigint << {position}) AS bits FROM t {some} GROUP BY 1, 2",
+    ),
+    (
+        "ordered",
+        "SELECT {column}, {column}, {over}, {over} FROM t {where}; SELECT {column}, {over} FROM (TABLE t UNION ALL TABLE t) t; \
+         SELECT s, {column} FROM t ORDER BY 2 {direction}, 1 LIMIT {fetch}; SELECT {column}, d FROM t ORDER BY 2, 1 OFFSET {fetch}",
+    ),
+    (
+        "long_order",
+        "SELECT count(*), sum(r * n), sum(r * h), sum(r * length(s)) FROM \
+         (SELECT n, h, s, {long_over} AS r FROM t, (SELECT h % 9 AS n FROM t ORDER BY 1 LIMIT 70) g) w",
+    ),
+    // No row waits for its peers, which need not fit in memory.
+    (
+        "long_over",
+        "rank() OVER {window}; dense_rank() OVER {window}; (percent_rank() OVER {window} * 999)::int; count(k) OVER (PARTITION BY {column})",
+    ),
+    ("window", "({partition} ORDER BY {column} {direction}, {column} {direction})"),
+    ("over", "{ranking} OVER {window}"),
+    ("ranking", "rank(); rank(); dense_rank(); count(k)"),
+    ("partition", " ; PARTITION BY {column}; PARTITION BY {column}; PARTITION BY {column}, {column}"),
+    ("column", "h; k; v; p; q; abs(f); b; s; s; u; d; ts"),
+    ("direction", " ; DESC; NULLS FIRST"),
+    ("fetch", "1; 70; 900"),
+    (
+        "not_distinct",
+        "SELECT count(*), sum(n), count(h) FROM (SELECT s AS a, k AS c, count(*) AS n FROM t {present} GROUP BY 1, 2) x \
+         {way} JOIN t ON {null_key}",
+    ),
+    ("present", " ; WHERE s IS NOT NULL; WHERE k IS NOT NULL; WHERE s IS NOT NULL AND k IS NOT NULL"),
+    (
+        "null_key",
+        "a IS NOT DISTINCT FROM s; c IS NOT DISTINCT FROM k; (a IS NOT DISTINCT FROM s) AND (c IS NOT DISTINCT FROM k)",
     ),
     ("divider", "k * 0; k % 3; k % 3; k % 40; h % 2"),
     ("position", "k; k; k; h"),
@@ -220,6 +252,22 @@ async fn nor_to_a_join_by_bits() {
     compare("{by_bit}", CASES / 6).await
 }
 
+#[tokio::test]
+async fn nor_to_a_join_whose_nulls_match() {
+    compare("{not_distinct}", CASES / 15).await
+}
+
+#[tokio::test]
+async fn nor_to_sorts_and_windows() {
+    compare("{ordered}", CASES / 8).await
+}
+
+/// Enough rows for several runs, for spills, and for partitions that stream.
+#[tokio::test]
+async fn nor_to_long_sorts_and_windows() {
+    compare_within(3 << 20, "{long_order}", CASES / 50).await
+}
+
 /// Enough rows for a join to rank a dimension's keys, or to change sides and sift those that it holds. It does neither to
 /// rows in Arrow's form.
 #[tokio::test]
@@ -287,6 +335,11 @@ fn planned(sql: &str) -> (FragmentPlan, Vec<Vec<usize>>) {
 }
 
 async fn compare(template: &str, cases: u64) {
+    compare_within(1 << 20, template, cases).await
+}
+
+/// A third of the cases have only `little_bytes` of memory.
+async fn compare_within(little_bytes: usize, template: &str, cases: u64) {
     let first = std::env::var("BERTH_SEED").map_or(0, |seed| seed.parse().unwrap());
     let (mut answered, mut wrong) = (0, Vec::new());
     for seed in first..first + cases {
@@ -328,7 +381,7 @@ async fn compare(template: &str, cases: u64) {
                 .collect()
         };
         let expected = answer(&general_plan, 1 << 30, plain).await;
-        let actual = answer(&plan, draws.pick(&[1 << 30, 1 << 30, 1 << 20]), stored).await;
+        let actual = answer(&plan, draws.pick(&[1 << 30, 1 << 30, little_bytes]), stored).await;
         answered += u64::from(expected.is_ok());
         // The general way also computes some values that no row needs, such as the right side of an AND.
         let is_lazier =

@@ -2,21 +2,25 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, NullBufferBuilder, new_empty_array, new_null_array};
-use arrow::buffer::NullBuffer;
-use arrow::compute::concat;
-use arrow::datatypes::{DataType, Schema};
-use berth_columns::{Chunk, Coded, Column, Numbers, Offsets, Width, bits, each_width};
-use berth_sql::bounds::sizes::SLOT_BYTES;
-use berth_types::{Compaction, KeySet, column_bytes, text_hashes};
+use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
+use arrow::datatypes::DataType;
+use berth_columns::{Chunk, Column, Width, bits, each_width};
+use berth_types::{KeySet, text_hashes};
 use datafusion::error::Result;
 
 use super::by_key::among;
-use super::keys::is_whole;
+use super::columns::BUILD;
+use super::keys::{Keys, is_whole};
 use super::packing::whole;
-use crate::operators::dictionary::few_texts;
-use crate::quantum::pause;
+use super::sorted::Bound;
+use super::table::JoinTable;
+use super::{Join, Side};
+use crate::memory::Share;
+use crate::operators::holding::{Size, compacted};
+use crate::operators::streams::{BATCH_ROWS, Reader};
 
+/// Arrow's offsets and the table's links have 32 bits.
+const BUILD_BYTES_MAX: usize = i32::MAX as usize;
 /// So that the marks stay in a core's cache, and a few rows never pay for many.
 const MARKS_MAX: usize = 512 << 10;
 const MARKS_FOR_EACH_ROW_MAX: usize = 16;
@@ -31,30 +35,79 @@ pub(super) struct Held {
     pub rows: usize,
     /// What they would take as a build side, beside its table.
     pub bytes: usize,
+    /// As in [`Size`].
+    pub own_bytes: usize,
+    passing_bytes: usize,
 }
 
-/// The same rows, keeping alive little that is not theirs, and about what they would take in Arrow's form.
-pub(super) fn compacted(rows: &Chunk) -> (Chunk, usize) {
-    let (mut bytes, slots_bytes) = (0, rows.rows * SLOT_BYTES);
-    let columns = rows.columns.iter().map(|column| {
-        let (column, own_bytes) = match column {
-            Column::Numbers(numbers) => {
-                (column.clone(), rows.rows * numbers.kind.primitive_width().unwrap_or(1))
+impl Join {
+    /// As many chunks of the build side as fit in `share` with their table. That is at least one, unless they are of use
+    /// only `within` so many rows and bytes.
+    pub(super) async fn buffer(
+        &self,
+        input: &mut Reader<Chunk>,
+        share: &mut Share,
+        within: Option<[usize; 2]>,
+    ) -> Result<Held> {
+        self.buffer_up_to(usize::MAX, input, share, within).await
+    }
+
+    /// The same, but it ends with the chunk that makes them `enough` rows.
+    pub(super) async fn buffer_up_to(
+        &self,
+        enough: usize,
+        input: &mut Reader<Chunk>,
+        share: &mut Share,
+        within: Option<[usize; 2]>,
+    ) -> Result<Held> {
+        let (mut held, Side { input: side, keys, .. }) = (Held::default(), &self.sides[BUILD]);
+        let (mut size, mut unpacked_bytes) = (Size::default(), 0);
+        while held.rows < enough
+            && let Some(whole) = input.next().await?
+        {
+            // A hot key's rows may be read back from a spill as one batch.
+            let count = whole.rows.min(BATCH_ROWS);
+            if within.is_some_and(|[rows, bytes]| held.rows + count > rows || held.bytes > bytes) {
+                input.put_back(whole);
+                break;
             }
-            Column::Coded(Coded { entries, .. })
-                if *entries.data_type() == DataType::Utf8View && column.bytes() <= slots_bytes =>
+            let rows = compacted(&whole.slice(0, count));
+            size.add(&rows);
+            unpacked_bytes += Keys::bytes(&rows, side.schema(), keys, self.nulls_match);
+            let key_bytes = if self.will_pack(&size) { size.rows * size_of::<u64>() } else { unpacked_bytes };
+            let bytes = size.bytes() + key_bytes + Bound::bytes(&self.bounds, size.rows, size.arrow_bytes);
+            let total = bytes + JoinTable::bytes(size.rows);
+            let mut fits = |bytes| match self.bitmaps {
+                Some(_) => Ok(share.require(bytes).is_ok()),
+                None => share.fits(bytes),
+            };
+            if held.rows == 0 && within.is_none() {
+                share.require(total)?;
+            } else if total > BUILD_BYTES_MAX
+                || !fits(total).or_else(|cause| within.map(|_| false).ok_or(cause))?
             {
-                (column.clone(), slots_bytes + column_bytes(entries))
+                input.put_back(whole);
+                break;
             }
-            other => {
-                let values = Compaction::ToKeep.column(&other.to_arrow());
-                (Column::Plain(values.clone()), column_bytes(&values))
+            (held.rows, held.bytes) = (size.rows, bytes);
+            (held.own_bytes, held.passing_bytes) = (size.own_bytes, size.passing_bytes);
+            held.chunks.push(rows);
+            if count < whole.rows {
+                input.put_back(whole.slice(count, whole.rows - count));
             }
+        }
+        Ok(held)
+    }
+
+    /// Whether the keys of such build rows surely go into [one word](super::packing).
+    fn will_pack(&self, size: &Size) -> bool {
+        let Side { input, keys, .. } = &self.sides[BUILD];
+        let narrowed = |room: u64, key: &usize| {
+            let span = size.span(*key).filter(|_| is_whole(input.schema().field(*key).data_type()))?;
+            Some(room / span.checked_add(2)?)
         };
-        bytes += own_bytes;
-        column
-    });
-    (Chunk { columns: columns.collect(), rows: rows.rows }, bytes.max(rows.rows))
+        !self.nulls_match && keys.iter().try_fold(u64::MAX, narrowed).is_some_and(|room| room > 0)
+    }
 }
 
 impl Held {
@@ -142,8 +195,8 @@ impl Held {
     pub fn key_set(&self, at: usize, kind: &DataType) -> Option<Arc<KeySet>> {
         let keys = match kind {
             DataType::Utf8View => {
-                let parts = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.columns[at].to_arrow()));
-                KeySet::of_texts(parts.iter().flat_map(|part| text_hashes(part.as_string_view())))
+                let hashes = |part: ArrayRef| Vec::from_iter(text_hashes(part.as_string_view()));
+                KeySet::of_texts(self.chunks.iter().flat_map(|chunk| hashes(chunk.columns[at].to_arrow())))
             }
             _ if is_whole(kind) => self.narrow_key_set(at).or_else(|| KeySet::of(&self.whole_numbers(at)?)),
             _ => None,
@@ -151,79 +204,16 @@ impl Held {
         keys.map(Arc::new)
     }
 
-    /// As one chunk. Columns that came in Arrow's form stay so, unless their reader `wants_forms`.
-    pub async fn joined(self, schema: &Schema, wants_forms: bool) -> Result<Chunk> {
-        let mut chunks = Vec::from_iter(self.chunks.into_iter().map(|chunk| chunk.columns.into_iter()));
-        let mut columns = Vec::new();
-        for field in schema.fields() {
-            let parts = Vec::from_iter(chunks.iter_mut().filter_map(Iterator::next));
-            let narrows = wants_forms || parts.iter().any(|part| !matches!(part, Column::Plain(_)));
-            columns.push(match field.data_type() {
-                kind if parts.is_empty() => Column::Plain(new_empty_array(kind)),
-                kind if narrows
-                    && Numbers::holds(kind)
-                    && let Some(all) = narrowest(&parts) =>
-                {
-                    Column::Numbers(all)
-                }
-                DataType::Utf8View if narrows && let Some((codes, entries)) = few_texts(&parts) => {
-                    Column::Coded(Coded { codes: codes.into(), entries, nulls: nulls_of(&parts) })
-                }
-                _ => {
-                    let parts = Vec::from_iter(parts.iter().map(Column::to_arrow));
-                    Column::Plain(concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?)
-                }
-            });
-            pause().await;
-        }
-        Ok(Chunk { columns, rows: self.rows })
+    /// What they take once they are indexed.
+    pub fn built_bytes(&self) -> usize {
+        self.bytes - self.passing_bytes + JoinTable::bytes(self.rows)
     }
-}
-
-fn nulls_of(parts: &[Column]) -> Option<NullBuffer> {
-    let mut all = NullBufferBuilder::new(0);
-    for part in parts {
-        match part.nulls() {
-            Some(nulls) => all.append_buffer(&nulls),
-            None => all.append_n_non_nulls(part.rows()),
-        }
-    }
-    all.finish()
-}
-
-/// So that more of them stay in the processor's cache.
-fn narrowest(columns: &[Column]) -> Option<Numbers> {
-    fn offsets<T: Width>(parts: &[Numbers], base: i64) -> Offsets {
-        let mut all = vec![T::default(); parts.iter().map(Numbers::rows).sum()];
-        parts.iter().fold(0, |start, part| {
-            let (end, shift) = (start + part.rows(), part.base.wrapping_sub(base) as u64);
-            part.offsets.update(&mut all[start..end], move |_, offset| T::of(offset.wrapping_add(shift)));
-            end
-        });
-        all.into()
-    }
-    let parts: Vec<Numbers> = columns.iter().map(Column::to_numbers).collect::<Option<_>>()?;
-    let least = parts.iter().map(|part| part.least).min()?;
-    let greatest = parts.iter().map(|part| part.greatest).max()?;
-    let offsets = match greatest.abs_diff(least) {
-        ..0x100 => offsets::<u8>(&parts, least),
-        0x100..0x1_0000 => offsets::<u16>(&parts, least),
-        0x1_0000..0x1_0000_0000 => offsets::<u32>(&parts, least),
-        _ => offsets::<u64>(&parts, least),
-    };
-    Some(Numbers {
-        kind: parts[0].kind.clone(),
-        base: least,
-        offsets,
-        least,
-        greatest,
-        nulls: nulls_of(columns),
-    })
 }
 
 #[cfg(test)]
 mod tests {
     use arrow::array::Int64Array;
+    use berth_columns::Numbers;
     use berth_types::hash::mix;
 
     use super::*;
@@ -236,7 +226,11 @@ mod tests {
                 (keys[7], keys[150]) = (least + span, least);
                 let narrow = |keys: &[i64]| Numbers::of(&Int64Array::from(keys.to_vec())).unwrap();
                 let chunk = |keys| Chunk { columns: vec![Column::Numbers(narrow(keys))], rows: 100 };
-                let held = Held { chunks: keys.chunks(100).map(chunk).collect(), rows: keys.len(), bytes: 0 };
+                let held = Held {
+                    chunks: keys.chunks(100).map(chunk).collect(),
+                    rows: keys.len(),
+                    ..Held::default()
+                };
                 let set = held.key_set(0, &DataType::Int64).unwrap();
                 assert!(set.least() == least && set.greatest() >= least + span);
                 keys.sort_unstable();

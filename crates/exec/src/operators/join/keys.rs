@@ -19,7 +19,7 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use arrow::row::{RowConverter, SortField};
-use berth_columns::{Chunk, Column, simd};
+use berth_columns::{Chunk, Column, bits, simd};
 use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_sql::functions::with_one_nan;
 use berth_types::{hash, same_bytes, text_hashes};
@@ -43,11 +43,16 @@ pub(super) struct Keys {
 impl Keys {
     /// At most what the keys of these rows take.
     pub fn bytes(rows: &Chunk, schema: &Schema, keys: &[usize], nulls_match: bool) -> usize {
-        let of_key = |key: &usize| match schema.field(*key).data_type() {
-            kind if (is_whole(kind) || *kind == DataType::Utf8View) && !nulls_match => {
-                rows.rows * size_of::<i64>()
+        let of_key = |key: &usize| {
+            let words_bytes = rows.rows * size_of::<i64>() * if nulls_match { 3 } else { 1 };
+            match schema.field(*key).data_type() {
+                kind if is_whole(kind) => words_bytes,
+                DataType::Utf8View if !nulls_match && matches!(rows.columns[*key], Column::Plain(_)) => {
+                    words_bytes
+                }
+                DataType::Utf8View => words_bytes + rows.rows * SLOT_BYTES,
+                _ => 6 * rows.rows * SLOT_BYTES + 2 * rows.long_bytes(*key),
             }
-            _ => 6 * rows.rows * SLOT_BYTES + 2 * rows.long_bytes(*key),
         };
         rows.rows * size_of::<u64>() + keys.iter().map(of_key).sum::<usize>()
     }
@@ -55,7 +60,7 @@ impl Keys {
     pub fn of(keys: impl IntoIterator<Item = Column>, rows: usize, nulls_match: bool) -> Result<Keys> {
         let (mut columns, mut further, mut texts, mut nulls) = (Vec::new(), Vec::new(), Vec::new(), None);
         for key in keys {
-            let ((mut word, mut high, mut text), key_nulls) = match key {
+            let ((mut word, mut high, text), key_nulls) = match key {
                 Column::Numbers(key) if is_whole(&key.kind) => ((key.values().into(), None, None), key.nulls),
                 other => {
                     let key = other.to_arrow();
@@ -63,16 +68,15 @@ impl Keys {
                 }
             };
             if nulls_match {
-                let is_valid = key_nulls.unwrap_or_else(|| NullBuffer::new_valid(rows));
-                for words in [Some(&mut word), high.as_mut()].into_iter().flatten() {
-                    *words = words
-                        .iter()
-                        .zip(&is_valid)
-                        .map(|(word, is_valid)| word * i64::from(is_valid))
-                        .collect();
+                let mut is_valid = vec![1; rows];
+                if let Some(valid) = key_nulls.as_ref().map(NullBuffer::inner) {
+                    bits::fill_others(&mut is_valid, valid, 0);
+                    for words in [Some(&mut word), high.as_mut()].into_iter().flatten() {
+                        *words =
+                            words.iter().zip(&is_valid).map(|(word, is_valid)| word * is_valid).collect();
+                    }
                 }
-                text = text.map(|text| text.iter().map(|text| Some(text.unwrap_or_default())).collect());
-                further.push(is_valid.iter().map(i64::from).collect());
+                further.push(is_valid.into());
             } else {
                 nulls = NullBuffer::union(nulls.as_ref(), key_nulls.as_ref());
             }
@@ -145,6 +149,8 @@ pub(super) fn whole_numbers(key: &ArrayRef) -> Option<ScalarBuffer<i64>> {
 #[inline]
 pub(super) fn same_text(a: &BinaryViewArray, a_row: usize, b: &BinaryViewArray, b_row: usize) -> bool {
     match a.views()[a_row] {
+        // Another word says whether both are.
+        _ if a.is_null(a_row) => true,
         view if view as u32 <= MAX_INLINE_VIEW_LEN => view == b.views()[b_row],
         _ => same_bytes(a.value(a_row), b.value(b_row)),
     }

@@ -62,7 +62,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Grain};
-use berth_sql::bounds::sizes::{self, SLOT_BYTES};
 use berth_types::{Code, KeySet, RuntimeFilter, Test, column_bytes};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
@@ -72,14 +71,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use self::bitmaps::{Bitmaps, Members, Pages};
 use self::by_key::ByKey;
 use self::columns::{BUILD, BuildRows, Columns, PROBE};
-use self::held::{Held, compacted};
-use self::keys::Keys;
+use self::held::Held;
 use self::probe::Prober;
 use self::sorted::Bound;
 use self::table::JoinTable;
 use super::morsels::SizedBy;
-use super::streams::{BATCH_ROWS, Output, Reader, generate};
-use super::{BatchStream, ChunkStream, Expr, Inputs, Operator, Run, column_of, decode, morsels, push_down};
+use super::streams::{Output, Reader, generate};
+use super::{
+    BatchStream, ChunkStream, Expr, Inputs, Operator, Run, column_of, decode, holding, morsels, push_down,
+};
 use crate::bounds::expansion::{batch_rows, portions};
 use crate::encoding::Functions;
 use crate::memory::Share;
@@ -87,8 +87,6 @@ use crate::slicing::code_of;
 use crate::steps::{self, Preserved};
 use crate::waiting::picked_bytes;
 
-/// Arrow's offsets and the table's links have 32 bits.
-const BUILD_BYTES_MAX: usize = i32::MAX as usize;
 /// A table of fewer rows is built in microseconds.
 const SWAPPED_ROWS_MIN: usize = 2048;
 /// Held rows are first sifted by the table's keys, if they are so many times its rows.
@@ -261,8 +259,14 @@ impl Join {
                 let runtime_filters = self.runtime_filters(&rows, &mut filters_share);
                 if shared.is_none() && rows.rows >= SWAPPED_ROWS_MIN && self.bitmaps.is_none() {
                     let probe = self.read(PROBE, run, [for_probe, runtime_filters].concat(), grains);
-                    return Box::pin(self.on_smaller_side((rows, probe), run, grains.is_some(), output))
-                        .await;
+                    return Box::pin(self.on_smaller_side(
+                        (rows, share),
+                        probe,
+                        run,
+                        grains.is_some(),
+                        output,
+                    ))
+                    .await;
                 }
                 let built = match self.bitmaps {
                     Some(tested) => {
@@ -285,7 +289,12 @@ impl Join {
                             built => built?,
                         }
                     }
-                    None => self.index(rows, grains.is_some(), Some(run)).await?,
+                    None => {
+                        let built_bytes = rows.built_bytes();
+                        let built = self.index(rows, grains.is_some(), Some(run)).await?;
+                        share.require(built_bytes * usize::from(built.is_some()))?;
+                        built
+                    }
                 };
                 let built = built.map(|mut built| {
                     built.shares.extend([share, filters_share]);
@@ -308,30 +317,34 @@ impl Join {
         preserves.is_none() && input.reads_only(&Inputs { allowed: same, built_once: None })
     }
 
-    /// `build` is all of that side, and has been reserved with room for its table.
+    /// `build` is all of that side, in a share that has room for its table.
     async fn on_smaller_side(
         &self,
-        (build, probe): (Held, ChunkStream),
+        build: (Held, Share),
+        probe: ChunkStream,
         run: &Run,
         keeps_forms: bool,
         output: &Output<Chunk>,
     ) -> Result<()> {
         let (swapped, mut rest, mut share) = (self.swapped(), Reader::new(probe), run.share());
         // If one side repeats its keys, the other mostly does not, and is then only looked up.
-        let rows_max =
-            if self.repeats_keys(&build.chunks[0]).await? { build.rows / 2 * 3 } else { build.rows / 4 * 3 };
-        let first = swapped.buffer(&mut rest, &mut share, Some([rows_max, 2 * build.bytes])).await?;
-        let (join, indexed, probing, mut passing_share) = match rest.has_more().await? {
-            true => (self, build, first, Some(share)),
-            false => (&swapped, first, build, None),
+        let Held { chunks, rows, bytes, .. } = &build.0;
+        let rows_max = if self.repeats_keys(&chunks[0]).await? { rows / 2 * 3 } else { rows / 4 * 3 };
+        let first = (swapped.buffer(&mut rest, &mut share, Some([rows_max, 2 * bytes])).await?, share);
+        let (join, (indexed, mut table_share), (probing, mut passing_share)) = match rest.has_more().await? {
+            true => (self, build, first),
+            false => (&swapped, first, build),
         };
+        passing_share.require(probing.own_bytes)?;
+        let built_bytes = indexed.built_bytes();
         let mut sieve_share = run.share();
         let held = match join.sieve(&indexed, probing.rows, &mut sieve_share) {
             Some((column, keys)) => stream::iter(probing.among(column, keys)).boxed(),
             None => stream::iter(probing.chunks).map(Ok).boxed(),
         };
         let Some(built) = join.index(indexed, keeps_forms, Some(run)).await? else { return Ok(()) };
-        let rest = rest.into_stream().inspect(move |_| drop(passing_share.take()));
+        table_share.require(built_bytes)?;
+        let rest = rest.into_stream().inspect(move |_| passing_share.free());
         Prober::new(join, built.into(), run.share())
             .await?
             .probe_all(held.chain(rest).boxed(), None, output)
@@ -407,73 +420,13 @@ impl Join {
         }
     }
 
-    /// As many chunks of the build side as fit in `share` with their table. That is at least one, unless they are of use
-    /// only `within` so many rows and bytes.
-    async fn buffer(
-        &self,
-        input: &mut Reader<Chunk>,
-        share: &mut Share,
-        within: Option<[usize; 2]>,
-    ) -> Result<Held> {
-        self.buffer_up_to(usize::MAX, input, share, within).await
-    }
-
-    /// The same, but it ends with the chunk that makes them `enough` rows.
-    async fn buffer_up_to(
-        &self,
-        enough: usize,
-        input: &mut Reader<Chunk>,
-        share: &mut Share,
-        within: Option<[usize; 2]>,
-    ) -> Result<Held> {
-        let (mut held, Side { input: side, keys, .. }) = (Held::default(), &self.sides[BUILD]);
-        let schema = side.schema();
-        let copies_whole = schema.fields().iter().any(|field| sizes::is_copied_whole(field.data_type()));
-        while held.rows < enough
-            && let Some(whole) = input.next().await?
-        {
-            // A hot key's rows may be read back from a spill as one batch.
-            let count = whole.rows.min(BATCH_ROWS);
-            if within.is_some_and(|[rows, bytes]| held.rows + count > rows || held.bytes > bytes) {
-                input.put_back(whole);
-                break;
-            }
-            let (rows, own) = compacted(&whole.slice(0, count));
-            // Chunks are concatenated, which copies all but the text of views.
-            let copy = if copies_whole { own } else { own.min(count * rows.columns.len() * SLOT_BYTES) };
-            let more = own
-                + copy
-                + Keys::bytes(&rows, schema, keys, self.nulls_match)
-                + Bound::bytes(&self.bounds, count, own);
-            let total = held.bytes + more + JoinTable::bytes(held.rows + count);
-            let mut fits = |bytes| match self.bitmaps {
-                Some(_) => Ok(share.require(bytes).is_ok()),
-                None => share.fits(bytes),
-            };
-            if held.rows == 0 && within.is_none() {
-                share.require(total)?;
-            } else if total > BUILD_BYTES_MAX
-                || !fits(total).or_else(|cause| within.map(|_| false).ok_or(cause))?
-            {
-                input.put_back(whole);
-                break;
-            }
-            (held.rows, held.bytes) = (held.rows + count, held.bytes + more);
-            held.chunks.push(rows);
-            if count < whole.rows {
-                input.put_back(whole.slice(count, whole.rows - count));
-            }
-        }
-        Ok(held)
-    }
-
     /// `None` if the join can give nothing with these build rows. It takes more memory only of a `run` that has it to spare.
     async fn index(&self, rows: Held, keeps_forms: bool, run: Option<&Run>) -> Result<Option<Built>> {
         if rows.rows == 0 && self.needs_match() {
             return Ok(None);
         }
         let Side { input, keys, .. } = &self.sides[BUILD];
-        let rows = rows.joined(input.schema(), keeps_forms).await?;
+        let rows = holding::joined(rows.chunks, input.schema(), keeps_forms).await?;
         let keys = keys.iter().map(|key| rows.columns[*key].clone()).collect();
         let mut shares = Vec::new();
         let mut may_take = |bytes| {
@@ -531,16 +484,14 @@ impl Join {
     fn key_filters(&self, build: &Held, share: &mut Share) -> Vec<RuntimeFilter> {
         let (Side { input, keys, .. }, mut bytes) = (&self.sides[PROBE], 0);
         let runtime_filter = |(column, own): (&usize, &usize)| {
+            let matches_null = |chunk: &Chunk| self.nulls_match && chunk.columns[*own].nulls().is_some();
+            (!build.chunks.iter().any(matches_null)).then_some(())?;
             let keys = build.key_set(*own, input.schema().field(*column).data_type())?;
             share.require(bytes + keys.bytes()).ok()?;
             bytes += keys.bytes();
             Some(RuntimeFilter { column: *column, test: Test::Among(keys) })
         };
-        keys.iter()
-            .zip(&self.sides[BUILD].keys)
-            .filter(|_| !self.nulls_match)
-            .filter_map(runtime_filter)
-            .collect()
+        keys.iter().zip(&self.sides[BUILD].keys).filter_map(runtime_filter).collect()
     }
 
     /// Ranges for the probe side, from inequalities: `probe.x > build.y` needs `probe.x >= min(build.y)`.

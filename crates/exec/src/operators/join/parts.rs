@@ -28,7 +28,6 @@ use crate::memory::Share;
 use crate::operators::profiled::cpu_time;
 use crate::operators::streams::{Output, Reader};
 use crate::operators::{ChunkStream, Run};
-use crate::waiting::chunk_bytes;
 
 const PART_ROWS: usize = 96 << 10;
 /// In order, a chunk spans at most this part of all the keys.
@@ -59,7 +58,7 @@ impl Join {
             Some(BUILD) => {
                 let rest = rest.into_stream();
                 // They will have no table together, and keep the rest until the last of them is in a part.
-                share.require(first.chunks.iter().map(chunk_bytes).sum::<usize>().min(first.bytes))?;
+                share.require(first.own_bytes)?;
                 let first = stream::iter(first.chunks).map(Ok).chain(stream::poll_fn(move |_| {
                     share.free();
                     Poll::Ready(None)
@@ -108,9 +107,10 @@ impl Join {
         grains: Option<&[Grain]>,
         output: &Output<Chunk>,
     ) -> Result<()> {
-        let (mut streamed, mut share) = (Reader::new(streamed), run.share());
+        let mut streamed = Reader::new(streamed);
         let mut credit_ns = SPARE_PARTS * PART_ROWS as u64 * SPILLED_ROW_NS;
         while streamed.has_more().await? {
+            let mut share = run.share();
             let part = self.buffer_up_to(PART_ROWS, &mut streamed, &mut share, None).await?;
             if credit_ns == 0 {
                 return Box::pin(self.spill((part, streamed), (run, filters), share, output)).await;
@@ -119,7 +119,7 @@ impl Join {
             let of_part = [filters.clone(), self.runtime_filters(&part, &mut filters_share)].concat();
             let (other, given) =
                 (spent.counting(self.read(PROBE, run, of_part, grains)), output.given_rows());
-            Box::pin(self.on_smaller_side((part, other), run, grains.is_some(), output)).await?;
+            Box::pin(self.on_smaller_side((part, share), other, run, grains.is_some(), output)).await?;
             let partners = spent.rows.load(Relaxed).min(output.given_rows() - given);
             credit_ns =
                 (credit_ns + (rows + partners) * SPILLED_ROW_NS).saturating_sub(spent.ns.load(Relaxed));

@@ -34,8 +34,10 @@ use super::table::{JoinTable, Pairs, ProbeCursor, ROWS_BETWEEN_PAUSES};
 use crate::operators::{Expr, evaluate};
 use crate::quantum::pause;
 
-/// Testing so few rows of a key one by one costs less than sorting them.
-const UNSORTED_CHAIN_MAX: usize = 8;
+/// Testing so few rows of a key one by one costs less than sorting them. That is for the key of the average row...
+const UNSORTED_CHAIN_MEAN_MAX: usize = 8;
+/// ...and this for any, since all the probe rows may have it.
+const UNSORTED_CHAIN_MAX: usize = 48;
 /// A node of the tree has 8 children, which fill a cache line.
 const FAN_OUT_BITS: usize = 3;
 /// The rank of a row that is of no more use, which is above every limit.
@@ -176,6 +178,13 @@ impl<'a> Scale<'a> {
     }
 }
 
+fn are_short(table: &JoinTable, rows: usize) -> bool {
+    let mut lengths = table.chains().map(|chain| chain.take(UNSORTED_CHAIN_MAX + 1).count());
+    let pairs =
+        lengths.try_fold(0, |sum, length| (length <= UNSORTED_CHAIN_MAX).then_some(sum + length * length));
+    pairs.is_some_and(|pairs| pairs <= UNSORTED_CHAIN_MEAN_MAX * rows)
+}
+
 impl<'a> Sorted<'a> {
     /// `None` where the table's own chains are to be followed.
     pub async fn new(
@@ -184,7 +193,7 @@ impl<'a> Sorted<'a> {
         build: &Chunk,
         table: &JoinTable,
     ) -> Result<Option<Sorted<'a>>> {
-        if bounds.is_empty() || table.chains().all(|mut chain| chain.nth(UNSORTED_CHAIN_MAX).is_none()) {
+        if bounds.is_empty() || table.can_look_up(false) || are_short(table, build.rows) {
             return Ok(None);
         }
         let (mut scales, mut ranks) = (Vec::new(), [Vec::new(), Vec::new()]);

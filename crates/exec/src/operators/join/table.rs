@@ -77,6 +77,8 @@ impl JoinTable {
         nulls_match: bool,
         may_take: impl FnOnce(usize) -> bool,
     ) -> Result<JoinTable> {
+        // Without a NULL here, a probing one has no partner either way.
+        let nulls_match = nulls_match && columns.iter().any(|key| key.nulls().is_some());
         let mut packing = if nulls_match { None } else { Packing::of(&columns) };
         let (usual, wanted) = (slots(rows), packing.as_ref().and_then(Packing::dense_slots));
         let dense_slots = wanted.map(|wanted| wanted.max(usual)).filter(|&wanted| {

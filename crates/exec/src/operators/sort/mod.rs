@@ -1,6 +1,6 @@
 //! The sort, and the top N.
 //!
-//! Rows are sorted in *runs* of a few milliseconds' work, which are put together [by ranges](ranges). When memory is full,
+//! Rows keep their narrow forms. They are sorted in *runs* of a few milliseconds' work, which are put together [by ranges](ranges). When memory is full,
 //! the runs in it are merged into one that is spilled. Its blocks are a 128th of its size, so that one last merge can
 //! read dozens of such runs at once. Only if there are more are some of them merged first, and read twice.
 //!
@@ -21,36 +21,39 @@ mod order;
 mod packed;
 mod ranges;
 
+use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, Scalar};
 use arrow::compute::kernels::cmp::{gt_eq, lt_eq};
-use arrow::compute::{concat_batches, is_null, or_kleene, take_record_batch};
+use arrow::compute::{is_null, or_kleene};
 use arrow::datatypes::SchemaRef;
 use berth_columns::{Chunk, Column, Grain};
 use berth_types::{Cutoff, RuntimeFilter, Test};
 use datafusion::common::utils::normalize_float_zero;
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::merge::Merge;
 use self::order::{Order, key_column};
+use super::holding::{Size, compacted, joined};
 use super::narrow::truths_of;
-use super::streams::{BATCH_ROWS, Output, generate};
-use super::{BatchStream, Inputs, Operator, Run, buffered_bytes, compacted};
+use super::streams::{BATCH_ROWS, Output, generate, slices};
+use super::{BatchStream, ChunkStream, Inputs, Operator, Run, buffered_bytes};
 use crate::bounds::expansion::portions;
 use crate::memory::Share;
 use crate::quantum::pause;
 use crate::spill::Spilled;
 use crate::steps::SortKey;
+use crate::waiting::chunk_bytes;
 
 /// A run is sorted without a pause.
 const RUN_ROWS_MAX: usize = 128 << 10;
 const RUN_BYTES_MAX: usize = 8 << 20;
-/// Rows are held as they came, concatenated, and as keys or sorted.
-const COPIES_WHILE_SORTED: usize = 3;
 /// A block is held as it was read, and as keys.
 const COPIES_WHILE_MERGED: usize = 2;
+/// For a merge, so many rows of each run in memory are in Arrow's form at a time.
+const WIDENED_ROWS: usize = 2048;
 const BLOCKS_IN_RUN: usize = 128;
 const BLOCK_BYTES_MIN: usize = 16 << 10;
 
@@ -61,12 +64,10 @@ struct Sort {
     fetch: usize,
 }
 
-/// Batches, with their rows and bytes.
 #[derive(Default)]
 struct Buffer {
-    batches: Vec<RecordBatch>,
-    rows: usize,
-    bytes: usize,
+    chunks: Vec<Chunk>,
+    size: Size,
 }
 
 pub(super) fn compile(
@@ -91,70 +92,87 @@ impl Operator for Sort {
     }
 
     fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
+        let schema = self.schema().clone();
+        self.start_chunks(run, Vec::new(), Vec::new()).map(move |rows| Ok(rows?.to_batch(&schema)?)).boxed()
+    }
+
+    fn start_chunks(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>, _: Vec<Grain>) -> ChunkStream {
         let run = run.clone();
         portions(generate(async move |output| self.sort(&run, &output).await)).boxed()
     }
 }
 
 impl Sort {
-    async fn sort(&self, run: &Run, output: &Output) -> Result<()> {
+    async fn sort(&self, run: &Run, output: &Output<Chunk>) -> Result<()> {
         let cutoff = self.order.keys.first().filter(|_| self.fetch < usize::MAX);
         let cutoff = cutoff.map(|first| Arc::new(Cutoff::new(first.descending, first.nulls_first)));
         let runtime_filter = cutoff
             .clone()
             .map(|cutoff| RuntimeFilter { column: self.order.keys[0].column, test: Test::Cutoff(cutoff) });
-        // A top N drops most rows before their other columns are widened.
-        let mut input = match runtime_filter {
-            Some(filter) => self.input.clone().start_chunks(
-                run,
-                vec![filter],
-                vec![Grain::Exact; self.schema().fields().len()],
-            ),
-            None => self.input.clone().start(run, Vec::new()).map_ok(Chunk::from).boxed(),
-        };
+        let grains = vec![Grain::Exact; self.schema().fields().len()];
+        let mut input = self.input.clone().start_chunks(run, Vec::from_iter(runtime_filter), grains);
         let mut share = run.share();
         let (mut unsorted, mut runs, mut spilled, mut to_beat) =
             (Buffer::default(), Buffer::default(), Vec::new(), None);
         while let Some(rows) = input.try_next().await? {
             let Some(rows) = self.no_later_than(to_beat.as_ref(), rows)? else { continue };
-            unsorted.push(&rows.to_batch(self.schema())?)?;
-            if let Some(cutoff) = cutoff.as_ref().filter(|_| unsorted.rows / 2 >= self.fetch) {
-                let best = self.sorted(&mut unsorted)?;
-                to_beat = self.last_key(&best, cutoff)?;
-                unsorted.push(&best)?;
+            unsorted.push(&rows);
+            if let Some(cutoff) = cutoff.as_ref().filter(|_| unsorted.size.rows / 2 >= self.fetch) {
+                let best = self.sorted(take(&mut unsorted).chunks).await?;
+                to_beat = self.last_key(&best, cutoff);
+                unsorted.push(&best);
             }
-            let fits = share.fits(runs.bytes + COPIES_WHILE_SORTED * unsorted.bytes)?;
-            if !fits || unsorted.rows >= RUN_ROWS_MAX || unsorted.bytes >= RUN_BYTES_MAX {
-                runs.push(&self.sorted(&mut unsorted)?)?;
+            let fits = share.fits(runs.size.own_bytes + Sort::bytes_to_sort(&unsorted.size))?;
+            if !fits || unsorted.size.rows >= RUN_ROWS_MAX || unsorted.size.arrow_bytes >= RUN_BYTES_MAX {
+                runs.push(&self.sorted(take(&mut unsorted).chunks).await?);
                 pause().await;
             }
             if !fits {
-                spilled.push(Box::pin(self.spill_runs(std::mem::take(&mut runs), run)).await?);
+                spilled.push(Box::pin(self.spill_runs(take(&mut runs), run)).await?);
                 share.free();
             }
         }
         drop(input);
-        let last = self.sorted(&mut unsorted)?;
-        if runs.rows == 0 && spilled.is_empty() {
+        let last = self.sorted(unsorted.chunks).await?;
+        if runs.chunks.is_empty() && spilled.is_empty() {
             output.give(last).await;
             return Ok(());
         }
-        runs.push(&last)?;
+        runs.push(&last);
         drop(last);
         if spilled.is_empty()
-            && self.fetch == usize::MAX
-            && let Some(ranges) = ranges::of(&self.order, &runs.batches)?
-            && let Some(bytes) =
-                ranges.iter().map(|parts| parts.iter().map(buffered_bytes).sum::<usize>()).max()
-            && bytes <= RUN_BYTES_MAX
-            && share.fits(runs.bytes + COPIES_WHILE_SORTED * bytes)?
+            && let Some((ranges, bytes)) = self.ranges(&runs)?
+            && share.fits(runs.size.own_bytes + bytes)?
         {
-            for batches in ranges {
-                output.give(self.sorted(&mut Buffer { batches, ..Buffer::default() })?).await;
+            for chunks in ranges {
+                output.give(self.sorted(chunks).await?).await;
             }
             return Ok(());
         }
         Box::pin(self.merge_all(runs, spilled, run, share, output)).await
+    }
+
+    /// Rows are held as they came, joined, and as keys or sorted.
+    fn bytes_to_sort(size: &Size) -> usize {
+        size.bytes() + size.arrow_bytes
+    }
+
+    /// With what it takes to sort the largest. `None` if the runs had better be merged.
+    fn ranges(&self, runs: &Buffer) -> Result<Option<(Vec<Vec<Chunk>>, usize)>> {
+        if self.fetch < usize::MAX {
+            return Ok(None);
+        }
+        let Some(ranges) = ranges::of(&self.order, &runs.chunks, self.schema())? else { return Ok(None) };
+        let mut bytes = 0;
+        for parts in &ranges {
+            let mut size = Size::default();
+            parts.iter().for_each(|part| size.add(part));
+            if size.arrow_bytes > RUN_BYTES_MAX {
+                return Ok(None);
+            }
+            bytes = bytes.max(Sort::bytes_to_sort(&size));
+        }
+        Ok(Some((ranges, bytes)))
     }
 
     async fn merge_all(
@@ -163,12 +181,12 @@ impl Sort {
         mut spilled: Vec<Spilled>,
         run: &Run,
         mut share: Share,
-        output: &Output,
+        output: &Output<Chunk>,
     ) -> Result<()> {
         let runs = if spilled.is_empty() {
-            runs.into_blocks()
+            runs.into_blocks(self.schema())
         } else {
-            if runs.rows > 0 {
+            if !runs.chunks.is_empty() {
                 spilled.push(self.spill_runs(runs, run).await?);
             }
             self.reduce(&mut spilled, run, &mut share).await?;
@@ -180,7 +198,7 @@ impl Sort {
         {
             let count = rows.num_rows().min(wanted);
             wanted -= count;
-            output.give(rows.slice(0, count)).await;
+            output.give(rows.slice(0, count).into()).await;
         }
         Ok(())
     }
@@ -211,8 +229,25 @@ impl Sort {
     }
 
     async fn spill_runs(&self, runs: Buffer, run: &Run) -> Result<Spilled> {
-        let block_bytes = runs.bytes / BLOCKS_IN_RUN;
-        self.spill(runs.into_blocks(), block_bytes, run).await
+        let block_bytes = runs.size.own_bytes / BLOCKS_IN_RUN;
+        let mut spilled = Spilled::new(&run.spill_file(self.schema())?);
+        let mut write = async |rows: Chunk| {
+            for some in slices(rows, BATCH_ROWS) {
+                append(&mut spilled, some.to_batch(self.schema())?, block_bytes).await?;
+            }
+            Result::<()>::Ok(())
+        };
+        if let [only] = &runs.chunks[..] {
+            write(only.clone()).await?;
+        } else if let Some((ranges, _)) = self.ranges(&runs)? {
+            // A range is sorted in the room that the last run was.
+            for chunks in ranges {
+                write(self.sorted(chunks).await?).await?;
+            }
+        } else {
+            return self.spill(runs.into_blocks(self.schema()), block_bytes, run).await;
+        }
+        Ok(spilled)
     }
 
     async fn spill(&self, runs: Vec<BatchStream>, block_bytes: usize, run: &Run) -> Result<Spilled> {
@@ -221,32 +256,28 @@ impl Sort {
         while spilled.rows < self.fetch
             && let Some(rows) = merge.next().await?
         {
-            for block in blocks(rows, block_bytes) {
-                spilled.push(&block)?;
-                pause().await;
-            }
+            append(&mut spilled, rows, block_bytes).await?;
         }
         Ok(spilled)
     }
 
-    /// The best `fetch` rows of `unsorted`, which is left empty.
-    fn sorted(&self, unsorted: &mut Buffer) -> Result<RecordBatch> {
-        let rows = concat_batches(self.schema(), &std::mem::take(unsorted).batches)?;
-        if rows.num_rows() <= 1 {
-            return Ok(rows);
+    /// The best `fetch` of these rows.
+    async fn sorted(&self, chunks: Vec<Chunk>) -> Result<Chunk> {
+        let all = joined(chunks, self.schema(), false).await?;
+        if all.rows <= 1 {
+            return Ok(all);
         }
-        Ok(take_record_batch(&rows, &self.order.positions(&rows, self.fetch)?)?)
+        let positions = self.order.positions(&all, self.fetch)?;
+        let columns = all.columns.into_iter().map(|column| column.take(&positions));
+        Ok(Chunk { columns: columns.collect::<Result<_, _>>()?, rows: positions.len() })
     }
 
     /// The first key of the last of the `best` rows, if others can be compared with it. It also goes into `cutoff`.
-    fn last_key(&self, best: &RecordBatch, cutoff: &Cutoff) -> Result<Option<Scalar<ArrayRef>>> {
-        let first = &self.order.keys[0];
-        let key = key_column(&best.slice(best.num_rows() - 1, 1), first);
+    fn last_key(&self, best: &Chunk, cutoff: &Cutoff) -> Option<Scalar<ArrayRef>> {
+        let key = key_column(&best.slice(best.rows - 1, 1), &self.order.keys[0]);
         cutoff.narrow_to(&key);
-        if key.is_null(0) || !(key.data_type().is_primitive() || key.data_type().is_string()) {
-            return Ok(None);
-        }
-        Ok(Some(Scalar::new(key)))
+        let is_comparable = key.data_type().is_primitive() || key.data_type().is_string();
+        (key.is_valid(0) && is_comparable).then(|| Scalar::new(key))
     }
 
     fn no_later_than(&self, last: Option<&Scalar<ArrayRef>>, rows: Chunk) -> Result<Option<Chunk>> {
@@ -262,23 +293,32 @@ impl Sort {
 }
 
 impl Buffer {
-    fn push(&mut self, rows: &RecordBatch) -> Result<()> {
-        if rows.num_rows() > 0 {
-            self.batches.push(compacted(rows)?);
-            self.rows += rows.num_rows();
-            self.bytes += buffered_bytes(rows);
+    fn push(&mut self, rows: &Chunk) {
+        if rows.rows > 0 {
+            let rows = compacted(rows);
+            self.size.add(&rows);
+            self.chunks.push(rows);
         }
-        Ok(())
     }
 
-    /// Each of its batches as a run, in blocks whose keys are small beside it.
-    fn into_blocks(self) -> Vec<BatchStream> {
-        let run = |rows: RecordBatch| {
-            let block_bytes = buffered_bytes(&rows) / 32;
-            stream::iter(blocks(rows, block_bytes)).map(Ok).boxed()
+    /// Each of its chunks as a run, in blocks whose keys are small beside it.
+    fn into_blocks(self, schema: &SchemaRef) -> Vec<BatchStream> {
+        let run = |rows: Chunk| {
+            let (schema, block_bytes) = (schema.clone(), chunk_bytes(&rows) / 32);
+            let widened = stream::iter(slices(rows, WIDENED_ROWS)).map(move |some| some.to_batch(&schema));
+            let cut = widened.map_ok(move |some| stream::iter(blocks(some, block_bytes)).map(Ok));
+            cut.map_err(DataFusionError::from).try_flatten().boxed()
         };
-        self.batches.into_iter().map(run).collect()
+        self.chunks.into_iter().map(run).collect()
     }
+}
+
+async fn append(spilled: &mut Spilled, rows: RecordBatch, block_bytes: usize) -> Result<()> {
+    for block in blocks(rows, block_bytes) {
+        spilled.push(&block)?;
+        pause().await;
+    }
+    Ok(())
 }
 
 /// Halves `rows` until each part is within `bytes_max`, or is a single row.

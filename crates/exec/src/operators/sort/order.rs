@@ -1,4 +1,4 @@
-//! Sorts one batch. Its keys are [packed] if they can be.
+//! Sorts one chunk. Its keys are [packed] if they can be.
 //!
 //! Arrow's row format turns a row's keys into bytes that compare as the keys do. Most of those bytes are the same in
 //! all rows: the marks for NULL, the high bytes of numbers, the start of a URL. So the first twelve that differ go
@@ -8,6 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{SortColumn, lexsort_to_indices};
 use arrow::datatypes::Schema;
 use arrow::row::{RowConverter, Rows, SortField};
+use berth_columns::{Chunk, Column};
 use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
 
@@ -34,23 +35,28 @@ impl Order {
     }
 
     pub fn encode(&self, rows: &RecordBatch) -> Result<Rows> {
-        let keys: Vec<ArrayRef> = self.keys.iter().map(|key| key_column(rows, key)).collect();
+        let keys: Vec<ArrayRef> =
+            self.keys.iter().map(|key| normalize_float_zero(rows.column(key.column))).collect();
         Ok(self.converter.convert_columns(&keys)?)
     }
 
     /// The positions of the first `fetch` rows, in order.
-    pub fn positions(&self, rows: &RecordBatch, fetch: usize) -> Result<UInt32Array> {
-        if rows.num_rows() <= FEW_ROWS_MAX || fetch <= rows.num_rows() / 16 {
+    pub fn positions(&self, rows: &Chunk, fetch: usize) -> Result<UInt32Array> {
+        if rows.rows <= FEW_ROWS_MAX || fetch <= rows.rows / 16 {
             let column =
                 |key: &SortKey| SortColumn { values: key_column(rows, key), options: Some(key.options()) };
             return Ok(lexsort_to_indices(&self.keys.iter().map(column).collect::<Vec<_>>(), Some(fetch))?);
         }
-        let columns = Vec::from_iter(self.keys.iter().map(|key| key_column(rows, key)));
+        let in_its_form = |key: &SortKey| match &rows.columns[key.column] {
+            Column::Plain(_) => Column::Plain(key_column(rows, key)),
+            narrow => narrow.clone(),
+        };
+        let columns = Vec::from_iter(self.keys.iter().map(in_its_form));
         if let Some(mut sorted) = packed::positions(&columns, &self.keys) {
             sorted.truncate(fetch);
             return Ok(sorted.into());
         }
-        let keys = self.converter.convert_columns(&columns)?;
+        let keys = self.converter.convert_columns(&Vec::from_iter(columns.iter().map(Column::to_arrow)))?;
         let (places, is_whole) = differing_bytes(&keys);
         let prefix =
             |row: &[u8]| places.iter().fold(0, |prefix, place| prefix << 8 | u128::from(row[*place]));
@@ -67,8 +73,8 @@ impl Order {
 }
 
 /// Arrow would sort -0 before 0, which SQL holds equal.
-pub(super) fn key_column(rows: &RecordBatch, key: &SortKey) -> ArrayRef {
-    normalize_float_zero(rows.column(key.column))
+pub(super) fn key_column(rows: &Chunk, key: &SortKey) -> ArrayRef {
+    normalize_float_zero(&rows.columns[key.column].to_arrow())
 }
 
 /// The first places at which some rows differ, and whether rows that agree there are equal.

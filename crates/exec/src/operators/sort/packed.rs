@@ -3,12 +3,10 @@
 //! Each key takes the bits that its range in the batch needs. As many of those as fit go into one word with the row's
 //! position, and the words are sorted by their digits. Only rows that tie there are compared by their further keys.
 
-use arrow::array::{ArrayRef, AsArray, make_comparator};
-use arrow::compute::{cast, rank};
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::array::make_comparator;
 use berth_columns::{Column, Numbers, simd};
 
-use crate::operators::dictionary::few_texts;
+use crate::operators::dictionary::in_order;
 use crate::steps::SortKey;
 
 /// Its counters, and the ends of its buckets, stay in a core's first caches.
@@ -23,8 +21,8 @@ const COMPARISONS_FOR_EACH_ROW_MAX: u32 = 5;
 type Ranks = (Vec<u64>, u32);
 
 /// In order, and equal rows as they came. `None` if keys of other types have much to decide.
-pub(super) fn positions(columns: &[ArrayRef], keys: &[SortKey]) -> Option<Vec<u32>> {
-    let (rows, mut all) = (columns.first()?.len(), Vec::new());
+pub(super) fn positions(columns: &[Column], keys: &[SortKey]) -> Option<Vec<u32>> {
+    let (rows, mut all) = (columns.first()?.rows(), Vec::new());
     let ranked = columns.iter().zip(keys).map_while(|(column, key)| add_ranks(column, key, &mut all)).count();
     let (position_bits, key_bits) = (bits_for(rows as u64), all.iter().map(|(_, bits)| bits).sum::<u32>());
     if ranked < keys.len() && key_bits + COMPARISONS_FOR_EACH_ROW_MAX < position_bits {
@@ -54,9 +52,9 @@ pub(super) fn positions(columns: &[ArrayRef], keys: &[SortKey]) -> Option<Vec<u3
         if rest.is_empty() && comparisons() > rows * COMPARISONS_FOR_EACH_ROW_MAX as usize {
             return None;
         }
-        let others = columns.iter().zip(keys).skip(ranked);
+        let others = columns.iter().zip(keys).skip(ranked).map(|(column, key)| (column.to_arrow(), key));
         let others: Vec<_> = others
-            .map(|(column, key)| make_comparator(column, column, key.options()).ok())
+            .map(|(column, key)| make_comparator(&column, &column, key.options()).ok())
             .collect::<Option<_>>()?;
         let compare = |a: usize, b: usize| {
             let by_rank = rest.iter().map(|ranks| ranks[a].cmp(&ranks[b]));
@@ -77,19 +75,8 @@ fn bits_for(greatest: u64) -> u32 {
 }
 
 /// A key that has NULLs is two: whether it is one, and then its value.
-fn add_ranks(column: &ArrayRef, key: &SortKey, all: &mut Vec<Ranks>) -> Option<()> {
-    let in_total_order = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
-    let numbers @ Numbers { least, greatest, .. } = match column.as_primitive_opt::<Float64Type>() {
-        Some(floats) => Numbers::of(&floats.unary::<_, Int64Type>(in_total_order))?,
-        None if *column.data_type() == DataType::Utf8View => {
-            let (mut codes, entries) = few_texts(&[Column::Plain(column.clone())])?;
-            let ranks = rank(&cast(&entries, &DataType::Utf8).ok()?, None).ok()?;
-            codes.iter_mut().for_each(|code| *code = ranks[usize::from(*code)] as u16);
-            let (offsets, greatest, nulls) = (codes.into(), ranks.len() as i64, column.nulls().cloned());
-            Numbers { kind: DataType::Int64, base: 0, offsets, least: 1, greatest, nulls }
-        }
-        None => Numbers::of(column)?,
-    };
+fn add_ranks(column: &Column, key: &SortKey, all: &mut Vec<Ranks>) -> Option<()> {
+    let numbers @ Numbers { least, greatest, .. } = in_order(column)?;
     let mut ranks = match key.descending {
         true => numbers.map(move |value| greatest.wrapping_sub(value) as u64),
         false => numbers.map(move |value| value.wrapping_sub(least) as u64),
@@ -133,7 +120,8 @@ fn sort(words: &mut Vec<u64>, key_bits: u32) {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Int64Array, StringViewArray};
+    use arrow::array::{ArrayRef, Int64Array, StringViewArray};
+    use arrow::datatypes::Float64Type;
     use arrow::row::{RowConverter, SortField};
     use berth_types::hash::mix;
 
@@ -155,7 +143,7 @@ mod tests {
         let mut expected = Vec::from_iter(0..3000);
         expected.sort_by_key(|row| keys(*row));
         let order = [0, 1].map(|column| SortKey { column, descending: false, nulls_first: true });
-        assert_eq!(positions(&columns, &order), Some(expected));
+        assert_eq!(positions(&columns.map(Column::Plain), &order), Some(expected));
     }
 
     #[test]
@@ -192,6 +180,7 @@ mod tests {
                 .unwrap();
             let mut expected = Vec::from_iter(0..rows);
             expected.sort_by_key(|row| bytes.row(*row as usize));
+            let columns = Vec::from_iter(columns.into_iter().map(Column::Plain));
             assert_eq!(positions(&columns, &keys), Some(expected), "seed {seed}");
         }
     }

@@ -9,8 +9,10 @@
 //!
 //! Rows with equal keys count as ordered by their run and their place in it, so a common key is cut like any other.
 
-use arrow::array::{RecordBatch, make_comparator};
-use arrow::compute::interleave_record_batch;
+use arrow::array::{UInt32Array, make_comparator};
+use arrow::compute::concat_batches;
+use arrow::datatypes::SchemaRef;
+use berth_columns::Chunk;
 use datafusion::error::Result;
 
 use super::order::{Order, key_column};
@@ -23,15 +25,20 @@ const SAMPLES_FOR_EACH_RANGE: usize = 128;
 const ROWS_FOR_EACH_SAMPLE_MIN: usize = 32;
 
 /// The ranges in order, each as a part of every run. `None` if the runs had better be merged.
-pub(super) fn of(order: &Order, runs: &[RecordBatch]) -> Result<Option<Vec<Vec<RecordBatch>>>> {
-    let step = runs.iter().map(RecordBatch::num_rows).sum::<usize>() / (runs.len() * SAMPLES_FOR_EACH_RUN);
+pub(super) fn of(order: &Order, runs: &[Chunk], schema: &SchemaRef) -> Result<Option<Vec<Vec<Chunk>>>> {
+    let step = runs.iter().map(|run| run.rows).sum::<usize>() / (runs.len() * SAMPLES_FOR_EACH_RUN);
     if runs.len() > RUNS_MAX || step < ROWS_FOR_EACH_SAMPLE_MIN {
         return Ok(None);
     }
-    let sampled =
-        |(run, rows): (usize, &RecordBatch)| (0..rows.num_rows()).step_by(step).map(move |row| (run, row));
+    let sampled = |(run, rows): (usize, &Chunk)| (0..rows.rows).step_by(step).map(move |row| (run, row));
     let places = Vec::from_iter(runs.iter().enumerate().flat_map(sampled));
-    let sample = interleave_record_batch(&Vec::from_iter(runs), &places)?;
+    let sample_of = |run: &Chunk| {
+        let picked = UInt32Array::from_iter_values((0..run.rows as u32).step_by(step));
+        let columns = run.columns.iter().map(|column| column.take(&picked)).collect::<Result<_, _>>()?;
+        Chunk { columns, rows: picked.len() }.to_batch(schema)
+    };
+    let samples = runs.iter().map(sample_of).collect::<Result<Vec<_>, _>>()?;
+    let sample = Chunk::from(concat_batches(schema, &samples)?);
     let sorted = order.positions(&sample, usize::MAX)?;
     let firsts =
         Vec::from_iter(sorted.values().iter().step_by(SAMPLES_FOR_EACH_RANGE).skip(1).map(|at| *at as usize));
@@ -46,7 +53,7 @@ pub(super) fn of(order: &Order, runs: &[RecordBatch]) -> Result<Option<Vec<Vec<R
         };
         let mut start = 0;
         for (at, range) in ranges.iter_mut().enumerate() {
-            let (mut end, mut beyond) = (start, rows.num_rows());
+            let (mut end, mut beyond) = (start, rows.rows);
             while end < beyond {
                 let middle = end.midpoint(beyond);
                 match firsts.get(at).is_none_or(|first| precedes(middle, *first)) {

@@ -17,30 +17,35 @@ mod large;
 mod positions;
 mod running;
 mod small;
+mod stretches;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::{concat, concat_batches, partition};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_columns::{Chunk, Column, Grain};
 use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_types::RuntimeFilter;
-use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use self::call::{Call, Method};
 use self::large::Evaluator;
+use self::stretches::{continues, continuing, ranges};
+use super::holding::{compacted, joined};
+use super::morsels::SizedBy;
+use super::streaming::read;
 use super::streams::{BATCH_ROWS, Output, Reader, generate};
-use super::{BatchStream, Inputs, Operator, Run, batch, buffered_bytes, compacted, morsels};
+use super::{BatchStream, ChunkStream, Inputs, Operator, Run, batch, morsels};
 use crate::bounds::expansion::{Expansion, PORTION_BYTES_MAX, portions};
 use crate::encoding::{Functions, column_of_type};
 use crate::memory::Share;
 use crate::quantum::pause;
 use crate::spill::Spilled;
 use crate::steps;
+use crate::waiting::chunk_bytes;
 
 struct Window {
     input: Arc<dyn Operator>,
@@ -48,6 +53,8 @@ struct Window {
     /// The columns on which peers agree, if any call needs to know peers.
     peers: Option<Vec<usize>>,
     calls: Vec<Call>,
+    /// No call reads a value, so the rows need not be in Arrow's form.
+    only_counts: bool,
     expansion: Arc<Expansion>,
     schema: SchemaRef,
 }
@@ -73,6 +80,7 @@ pub(super) fn compile(
         // A result is held alone, and then in its batch.
         expansion: Arc::new(Expansion { row_bytes: 2 * calls.len() * SLOT_BYTES, ..Expansion::default() }),
         schema: Arc::new(Schema::new(fields)),
+        only_counts: calls.iter().all(|call| matches!(call.method, Method::Position(_))),
         input,
         calls,
     }))
@@ -88,93 +96,108 @@ impl Operator for Window {
     }
 
     fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
+        let schema = self.schema.clone();
+        self.start_chunks(run, Vec::new(), Vec::new()).map(move |rows| Ok(rows?.to_batch(&schema)?)).boxed()
+    }
+
+    fn start_chunks(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>, _: Vec<Grain>) -> ChunkStream {
+        let own = self.clone();
+        let start = move |run: &Run| own.clone().start_chunks(run, Vec::new(), Vec::new());
         if !self.partition.is_empty()
-            && let Some(morsels) = morsels::start(&self, run, &[])
+            && let Some(morsels) = morsels::start_each(&*self, run, SizedBy::Output, start)
         {
             return morsels;
         }
-        let input = self.expansion.clone().portions(self.input.clone().start(run, Vec::new()));
+        let grains = self.only_counts.then(|| vec![Grain::Exact; self.input.schema().fields().len()]);
+        let input = self.expansion.clone().portions(read(&self.input, run, Vec::new(), grains));
         let (input, run) = (Reader::new(input.boxed()), run.clone());
         portions(generate(async move |output| self.compute(input, &run, &output).await)).boxed()
     }
 }
 
 impl Window {
-    async fn compute(&self, mut input: Reader, run: &Run, output: &Output) -> Result<()> {
-        // The start of a partition that may go on in the next batch.
-        let (mut open, mut share) = (None::<RecordBatch>, run.share());
+    async fn compute(&self, mut input: Reader<Chunk>, run: &Run, output: &Output<Chunk>) -> Result<()> {
+        let mut share = run.share();
         while let Some(rows) = input.next().await? {
-            let rows = open
-                .take()
-                .map_or(Ok(rows.clone()), |open| concat_batches(self.input.schema(), [&open, &rows]))?;
             let mut ranges = ranges(&rows, &self.partition)?;
-            if input.has_more().await? {
-                open = ranges.pop().map(|last| compacted(&rows.slice(last.start, last.len()))).transpose()?;
-            }
+            // The start of a partition that may go on in the next chunk.
+            let open = if input.has_more().await? { ranges.pop() } else { None };
             if let Some(last) = ranges.last() {
                 output.give(self.small(&rows.slice(0, last.end), &ranges, &mut share).await?).await;
             }
-            let is_large = |open: &mut RecordBatch| {
-                open.num_rows() >= BATCH_ROWS || self.bytes_for(open) > PORTION_BYTES_MAX / 2
-            };
-            if let Some(first) = open.take_if(is_large) {
-                drop(rows);
+            let Some(open) = open else { continue };
+            let (mut next, mut parts) = (Some(rows.slice(open.start, open.len())), Vec::new());
+            let (mut count, mut bytes, mut is_large) = (0, 0, false);
+            drop(rows);
+            while let Some(part) = next.take().map(|part| compacted(&part)) {
+                count += part.rows;
+                bytes += chunk_bytes(&part) + part.rows * self.calls.len() * SLOT_BYTES;
+                is_large = count >= BATCH_ROWS || bytes > PORTION_BYTES_MAX / 2;
+                if !is_large {
+                    next = self.more_of_partition(&part, &mut input).await?;
+                }
+                parts.push(part);
+            }
+            let first = joined(parts, self.input.schema(), false).await?;
+            if is_large {
                 Box::pin(self.large(first, &mut input, run, &mut share, output)).await?;
+            } else {
+                output.give(self.small(&first, std::slice::from_ref(&(0..count)), &mut share).await?).await;
             }
         }
         Ok(())
     }
 
-    fn bytes_for(&self, rows: &RecordBatch) -> usize {
-        buffered_bytes(rows) + rows.num_rows() * self.calls.len() * SLOT_BYTES
+    /// What the calls read of `rows`.
+    fn arguments(&self, rows: &Chunk) -> Result<RecordBatch> {
+        match self.only_counts {
+            true => batch(&Arc::new(Schema::empty()), Vec::new(), rows.rows),
+            false => Ok(rows.to_batch(self.input.schema())?),
+        }
     }
 
     /// `rows` are whole partitions.
-    async fn small(
-        &self,
-        rows: &RecordBatch,
-        partitions: &[Range<usize>],
-        share: &mut Share,
-    ) -> Result<RecordBatch> {
+    async fn small(&self, rows: &Chunk, partitions: &[Range<usize>], share: &mut Share) -> Result<Chunk> {
         let peers = self.peers.as_ref().map_or(Ok(Vec::new()), |columns| ranges(rows, columns))?;
-        let (mut partitions, mut columns) =
-            (small::Partitions { rows, ranges: partitions, peers, bytes: 0 }, rows.columns().to_vec());
+        let (arguments, mut all) = (self.arguments(rows)?, rows.clone());
+        let mut partitions = small::Partitions { rows: &arguments, ranges: partitions, peers, bytes: 0 };
         for call in &self.calls {
-            columns.push(partitions.compute(call, share).await?);
+            all.columns.push(Column::Plain(partitions.compute(call, share).await?));
             pause().await;
         }
-        batch(&self.schema, columns, rows.num_rows())
+        Ok(all)
     }
 
     /// Computes the partition that begins with `first`, and goes on in `input`.
     async fn large(
         &self,
-        first: RecordBatch,
-        input: &mut Reader,
+        first: Chunk,
+        input: &mut Reader<Chunk>,
         run: &Run,
         share: &mut Share,
-        output: &Output,
+        output: &Output<Chunk>,
     ) -> Result<()> {
         let mut evaluators = self.calls.iter().map(Evaluator::new).collect::<Result<Vec<_>>>()?;
         let (mut next, mut stored, mut stored_share) = (Some(first), None, run.share());
         if evaluators.iter().any(Evaluator::needs_preview) {
             let (mut held, mut held_bytes, mut spilled, mut count) = (Vec::new(), 0, None::<Spilled>, 0);
             while let Some(rows) = next {
-                evaluators.iter_mut().try_for_each(|evaluator| evaluator.preview(&rows))?;
+                let (arguments, kept) = (self.arguments(&rows)?, compacted(&rows));
+                evaluators.iter_mut().try_for_each(|evaluator| evaluator.preview(&arguments))?;
                 share.require(evaluators.iter().map(Evaluator::bytes).sum())?;
-                (held_bytes, count) = (held_bytes + buffered_bytes(&rows), count + rows.num_rows());
+                (held_bytes, count) = (held_bytes + held_bytes_of(&kept), count + rows.rows);
+                if spilled.is_none() && !stored_share.fits(held_bytes)? {
+                    spilled = Some(Spilled::new(&run.spill_file(self.input.schema())?));
+                }
                 match &mut spilled {
-                    None if stored_share.fits(held_bytes)? => held.push(compacted(&rows)?),
-                    None => {
-                        spilled.insert(Spilled::new(&run.spill_file(self.input.schema())?)).push(&rows)?
-                    }
-                    Some(spilled) => spilled.push(&rows)?,
+                    None => held.push(kept),
+                    Some(spilled) => spilled.push(&rows.to_batch(self.input.schema())?)?,
                 }
                 next = self.more_of_partition(&rows, input).await?;
             }
             evaluators.iter_mut().try_for_each(|evaluator| evaluator.end_preview(count))?;
-            let rows =
-                stream::iter(held).map(Ok).chain(stream::iter(spilled).flat_map(|spilled| spilled.read()));
+            let read_back = stream::iter(spilled).flat_map(|spilled| spilled.read().map_ok(Chunk::from));
+            let rows = stream::iter(held).map(Ok).chain(read_back);
             next = stored.insert(Reader::new(rows.boxed())).next().await?;
         }
         let input = stored.as_mut().unwrap_or(input);
@@ -182,23 +205,25 @@ impl Window {
         while let Some(rows) = next {
             let peers = self.peers_after(before.as_ref(), &rows)?;
             next = self.more_of_partition(&rows, input).await?;
-            waiting_bytes += buffered_bytes(&rows);
-            waiting.push_back(compacted(&rows)?);
+            let (arguments, kept) = (self.arguments(&rows)?, compacted(&rows));
+            waiting_bytes += held_bytes_of(&kept);
+            waiting.push_back(kept);
             for at in 0..evaluators.len() {
                 share.require(waiting_bytes + evaluators.iter().map(Evaluator::bytes).sum::<usize>())?;
-                evaluators[at].push(&rows, &peers)?;
+                evaluators[at].push(&arguments, &peers)?;
                 if next.is_none() {
                     evaluators[at].end()?;
                 }
                 pause().await;
             }
-            while let Some(rows) =
-                waiting.pop_front_if(|rows| evaluators.iter().all(|each| each.ready_rows >= rows.num_rows()))
+            while let Some(mut rows) =
+                waiting.pop_front_if(|rows| evaluators.iter().all(|each| each.ready_rows >= rows.rows))
             {
-                waiting_bytes -= buffered_bytes(&rows);
-                let results = evaluators.iter_mut().map(|evaluator| evaluator.take(rows.num_rows()));
-                let columns = rows.columns().iter().cloned().map(Ok).chain(results).collect::<Result<_>>()?;
-                output.give(batch(&self.schema, columns, rows.num_rows())?).await;
+                waiting_bytes -= held_bytes_of(&rows);
+                for evaluator in &mut evaluators {
+                    rows.columns.push(Column::Plain(evaluator.take(rows.rows)?));
+                }
+                output.give(rows).await;
             }
             before = Some(rows);
         }
@@ -208,45 +233,22 @@ impl Window {
     }
 
     /// The next rows of `input`, as far as they are in the partition of the last of `before`.
-    async fn more_of_partition(
-        &self,
-        before: &RecordBatch,
-        input: &mut Reader,
-    ) -> Result<Option<RecordBatch>> {
+    async fn more_of_partition(&self, before: &Chunk, input: &mut Reader<Chunk>) -> Result<Option<Chunk>> {
         let Some(rows) = input.next().await? else { return Ok(None) };
-        let count = if continues(before, &rows, &self.partition)? {
-            ranges(&rows, &self.partition)?[0].end
-        } else {
-            0
-        };
-        input.put_back(rows.slice(count, rows.num_rows() - count));
+        let count = continuing(before, &rows, &self.partition)?;
+        input.put_back(rows.slice(count, rows.rows - count));
         Ok((count > 0).then(|| rows.slice(0, count)))
     }
 
     /// The sizes of the sets of peers in `rows`, of which the first belongs with the last of `before`.
-    fn peers_after(&self, before: Option<&RecordBatch>, rows: &RecordBatch) -> Result<Vec<usize>> {
-        let Some(columns) = &self.peers else { return Ok(vec![rows.num_rows()]) };
-        let begins_set = !before.map_or(Ok(true), |before| continues(before, rows, columns))?;
+    fn peers_after(&self, before: Option<&Chunk>, rows: &Chunk) -> Result<Vec<usize>> {
+        let Some(columns) = &self.peers else { return Ok(vec![rows.rows]) };
+        let begins_set = !before.map_or(Ok(true), |before| continues(before, rows, 0, columns))?;
         Ok(begins_set.then_some(0).into_iter().chain(ranges(rows, columns)?.iter().map(Range::len)).collect())
     }
 }
 
-/// The stretches of `rows` that agree on `columns`.
-fn ranges(rows: &RecordBatch, columns: &[usize]) -> Result<Vec<Range<usize>>> {
-    if columns.is_empty() {
-        return Ok(Vec::from_iter(std::iter::once(0..rows.num_rows())));
-    }
-    let keys: Vec<ArrayRef> =
-        columns.iter().map(|column| normalize_float_zero(rows.column(*column))).collect();
-    Ok(partition(&keys)?.ranges())
-}
-
-/// Whether the first of `rows` agrees on `columns` with the last of `before`.
-fn continues(before: &RecordBatch, rows: &RecordBatch, columns: &[usize]) -> Result<bool> {
-    let pair = |column: &usize| {
-        let (last, first) =
-            (before.column(*column).slice(before.num_rows() - 1, 1), rows.column(*column).slice(0, 1));
-        Ok(normalize_float_zero(&concat(&[&last, &first])?))
-    };
-    Ok(columns.is_empty() || partition(&columns.iter().map(pair).collect::<Result<Vec<_>>>()?)?.len() == 1)
+/// Rows without a column still cost something.
+fn held_bytes_of(rows: &Chunk) -> usize {
+    chunk_bytes(rows).max(rows.rows)
 }
