@@ -220,7 +220,8 @@ impl Deleted {
         let index = (row / BLOCK_ROWS) as usize;
         self.blocks.resize(self.blocks.len().max(index + 1), None);
         let block = Arc::make_mut(self.blocks[index].get_or_insert_default());
-        assert!(block.try_push(row).is_ok() || block.insert(row), "a row is deleted once");
+        // To push it would first search a dense block for its last row.
+        assert!(block.insert(row), "a row is deleted once");
         self.count += 1;
         self.digest = self.digest.wrapping_add(mix(row.into()));
     }

@@ -29,6 +29,7 @@ use berth_types::{
 
 use super::indexed::{Hit, Questions};
 use super::key_columns::{column_of, key_columns};
+use super::ranked::{Ranked, in_order};
 use super::seek::{Candidate, Candidates, seek};
 use crate::check::Passes;
 use crate::digests::{digest_columns, digests};
@@ -85,18 +86,6 @@ pub(super) struct Lookup<'a> {
     _pass: Option<Pass<'a>>,
 }
 
-struct Ranked {
-    /// Among the key's columns, and among the table's.
-    index: usize,
-    position: usize,
-    /// Unless the change is too large to look at every key for every file.
-    is_time: bool,
-    ranks: Vec<i128>,
-    zone: Zone,
-    /// None if no value fits 64 bits.
-    values: OnceCell<Option<Arc<KeySet>>>,
-}
-
 /// What [`seek`] has left of a row group.
 struct Sought {
     candidates: Candidates,
@@ -104,14 +93,6 @@ struct Sought {
     fenced_rows: u64,
     /// The candidates' rows have their keys.
     is_exact: bool,
-}
-
-impl Ranked {
-    /// `rows` ascend in this column.
-    fn places_within(&self, rows: &[u32], zone: Zone) -> Range<usize> {
-        let start = rows.partition_point(|row| self.ranks[*row as usize] < zone.least);
-        start..start + rows[start..].partition_point(|row| self.ranks[*row as usize] <= zone.greatest)
-    }
 }
 
 impl<'a> Lookup<'a> {
@@ -151,10 +132,7 @@ impl<'a> Lookup<'a> {
         let questions = index.map(|index| RefCell::new(Questions::new(index)));
         ranked
             .sort_by_key(|ranked| sort_by.iter().position(|it| *it == ranked.position).unwrap_or(usize::MAX));
-        let mut rows = probe.distinct.clone();
-        let ranks_of =
-            |row: u32| ranked.iter().take(PRUNING_COLUMNS_MAX).map(move |it| it.ranks[row as usize]);
-        rows.sort_by(|one, other| ranks_of(*one).cmp(ranks_of(*other)));
+        let rows = in_order(&probe.distinct, &ranked[..ranked.len().min(PRUNING_COLUMNS_MAX)]);
         let (digested, hashes) = Default::default();
         Ok(Lookup {
             store,

@@ -44,6 +44,7 @@ mod key_columns;
 mod lookup;
 mod markers;
 mod merge;
+mod ranked;
 mod seek;
 
 #[cfg(doc)]
