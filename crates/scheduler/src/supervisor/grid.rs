@@ -34,6 +34,7 @@ pub struct Grid {
     pub rows: usize,
     pub columns: usize,
     workers: usize,
+    is_broadcast: bool,
 }
 
 pub(crate) struct Exchange<'a> {
@@ -82,10 +83,15 @@ impl Exchange<'_> {
         let side = |wanted: usize| 1 << wanted.max(1).ilog2();
         let (sources, workers) = (self.sources.materialized.len().max(1), self.workers.max(1));
         if !self.partitioned {
-            return Grid { rows: 1, columns: side(relays.min(self.readers.isqrt())), workers };
+            return Grid {
+                rows: 1,
+                columns: side(relays.min(self.readers.isqrt())),
+                workers,
+                is_broadcast: true,
+            };
         }
         let columns = side((relays * self.readers / sources).isqrt().min(relays).min(self.readers));
-        Grid { rows: side((relays / columns).min(sources)), columns, workers }
+        Grid { rows: side((relays / columns).min(sources)), columns, workers, is_broadcast: false }
     }
 
     fn cost_us(&self, grid: Option<Grid>) -> f64 {
@@ -127,7 +133,9 @@ impl Grid {
     pub(crate) fn crossing(self, row: usize, column: usize) -> Vec<WorkerId> {
         let from_row = ((row * self.workers).div_ceil(self.rows)..self.workers).map(|id| WorkerId(id as u32));
         let in_row = from_row.take_while(|worker| self.row_of(*worker) == row);
-        let sites = (SITES_IN_A_ROW / self.columns).max(SITES_AT_A_CROSSING_MIN);
+        // A broadcast has only one row. The larger it is, the less a new connection matters beside an overworked site.
+        let least = SITES_AT_A_CROSSING_MIN * if self.is_broadcast { self.columns } else { 1 };
+        let sites = (SITES_IN_A_ROW / self.columns).max(least);
         in_row.filter(|worker| self.column_of(*worker) == column).take(sites).collect()
     }
 
@@ -169,7 +177,10 @@ mod tests {
         for megabytes in (0..24).map(|power| 1 << power) {
             assert!(streams(600, 600, megabytes << 20).0 <= STREAMS_MAX, "{megabytes} MiB");
         }
-        assert_eq!(streams(600, 600, 1 << 40), (28_800, Some(Grid { rows: 32, columns: 16, workers: 600 })));
+        assert_eq!(
+            streams(600, 600, 1 << 40),
+            (28_800, Some(Grid { rows: 32, columns: 16, workers: 600, is_broadcast: false }))
+        );
     }
 
     #[test]
@@ -179,6 +190,18 @@ mod tests {
         let sites: std::collections::BTreeSet<_> =
             crossings.map(|(row, column)| grid.crossing(row, column)[0]).collect();
         assert_eq!(sites.len(), 512);
+    }
+
+    #[test]
+    fn most_workers_take_turns_to_relay_a_large_broadcast_and_few_a_small_one() {
+        let sites = |bytes: u64| {
+            let materialized = vec![(WorkerId(7), AttemptId(0))];
+            let sources = Sources { materialized, rows: 1, materialized_bytes: bytes, ..Sources::default() };
+            let exchange = Exchange { sources: &sources, readers: 580, workers: 600, partitioned: false };
+            let grid = exchange.route(Routing::Cheapest).unwrap();
+            (0..grid.columns).map(|column| grid.crossing(0, column).len()).sum::<usize>()
+        };
+        assert_eq!([20 << 10, 4 << 20].map(sites), [SITES_IN_A_ROW, 512]);
     }
 
     #[test]
