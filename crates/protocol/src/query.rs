@@ -212,11 +212,26 @@ pub struct WorkerLoad {
 pub struct PrepareReadReplica {
     pub coordinator: SocketAddr,
     /// The bucket in each table of its group.
-    pub replicas: Vec<(ReplicaKey, Head, Seals)>,
-    /// It is refused unless the disk has this much room.
-    pub room_bytes: u64,
+    pub replicas: Vec<FollowedReplica>,
+    /// Otherwise it is refused unless the worker has most of it already.
+    pub may_fetch: bool,
+    /// Whether this coordinator sends queries to the bucket. If not, the heads and watermarks are the seals' bases.
+    pub is_read: bool,
+    /// Another read replica, which has its files or is fetching them. The voters are asked only for what that does not give.
+    pub upstream: Option<SocketAddr>,
 }
 call!(7, Bulk, PrepareReadReplica => Preparation);
+
+/// All as of one version.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct FollowedReplica {
+    pub key: ReplicaKey,
+    pub head: Head,
+    pub watermark: Head,
+    pub seals: Seals,
+    /// As Arrow.
+    pub bytes: u64,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Preparation {

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_protocol::seals::FetchRange;
 use berth_storage::{Download, Purpose};
@@ -33,6 +33,9 @@ pub(crate) const RANGE_BYTES: u32 = 1 << 20;
 /// While one file is hashed and synced, others are on their way.
 const FILES_IN_FLIGHT: usize = 4;
 const RANGES_OF_A_FILE_IN_FLIGHT: usize = 3;
+/// An upstream that lacks a file is most likely fetching it. It is waited for until it has sent nothing for this long.
+const UPSTREAM_PATIENCE: Duration = Duration::from_secs(10);
+const UPSTREAM_ASKED_EVERY: Duration = Duration::from_millis(100);
 
 /// The other voters of some buckets, each with those that it has.
 pub(crate) type Peers = BTreeMap<SocketAddr, Vec<ReplicaKey>>;
@@ -42,6 +45,7 @@ pub(crate) struct Sources {
     cluster: ClusterId,
     by_key: FxHashMap<ReplicaKey, Vec<SocketAddr>>,
     standings: Mutex<FxHashMap<SocketAddr, Standing>>,
+    upstream_sent_at: Mutex<Instant>,
     /// See [`crate::pace`].
     pub is_paced: bool,
     /// Of each call for bytes.
@@ -62,7 +66,8 @@ impl Sources {
         for (peer, keys) in peers {
             keys.iter().for_each(|key| by_key.entry(*key).or_default().push(*peer));
         }
-        Sources { cluster, by_key, standings: Mutex::default(), is_paced: false, deadline: CALL_DEADLINE }
+        let (standings, upstream_sent_at) = (Mutex::default(), Mutex::new(Instant::now()));
+        Sources { cluster, by_key, standings, upstream_sent_at, is_paced: false, deadline: CALL_DEADLINE }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -125,7 +130,7 @@ impl Replicas {
         else {
             return Ok(true);
         };
-        for from in std::iter::once(peers).chain(peers.chunks(1)) {
+        for (pass, from) in std::iter::once(peers).chain(peers.chunks(1)).enumerate() {
             let fetch = |range: Range<u32>| {
                 let (offset, length) = (range.start, range.end - range.start);
                 let fetch = FetchRange {
@@ -136,7 +141,15 @@ impl Replicas {
                     length,
                     is_paced: sources.may_wait(peers),
                 };
-                self.download_range(sources, from, fetch, download.clone())
+                let download = download.clone();
+                async move {
+                    if pass == 0
+                        && let Some(bytes) = self.ask_upstream(sources, &fetch).await
+                    {
+                        return self.write_range(download, offset, bytes).await.map(|()| true);
+                    }
+                    self.download_range(sources, from, fetch, download).await
+                }
             };
             let fetched =
                 stream::iter(ranges(wanted)).map(fetch).buffer_unordered(RANGES_OF_A_FILE_IN_FLIGHT);
@@ -151,6 +164,23 @@ impl Replicas {
             }
         }
         Ok(false)
+    }
+
+    /// For a [read replica](crate::read_replicas) that has one. A file is checked against its name, whoever sends it.
+    async fn ask_upstream(&self, sources: &Sources, fetch: &FetchRange) -> Option<Bytes> {
+        loop {
+            let has_failed = |peer: &_| sources.standings.lock().get(peer).is_some_and(|it| it.has_failed);
+            let upstream = self.followed.upstream(fetch.key).filter(|peer| !has_failed(peer))?;
+            match self.call_by(sources.deadline, upstream, fetch).await {
+                Ok(Some(bytes)) => {
+                    *sources.upstream_sent_at.lock() = Instant::now();
+                    return Some(bytes);
+                }
+                Ok(None) if sources.upstream_sent_at.lock().elapsed() > UPSTREAM_PATIENCE => return None,
+                Ok(None) => tokio::time::sleep(UPSTREAM_ASKED_EVERY).await,
+                Err(_) => sources.standings.lock().entry(upstream).or_default().has_failed = true,
+            }
+        }
     }
 
     /// Says whether any of `peers` sent it. What one of them lacks too is not paced.

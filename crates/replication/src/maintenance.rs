@@ -85,7 +85,8 @@ impl Replicas {
         fed: FxHashSet<TableId>,
         reclaimed_at: &mut Option<Instant>,
     ) -> Result<bool> {
-        let votes: Vec<_> = round.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
+        let votes = round.votes().chain(self.followed.upkept(&round.current));
+        let votes: Vec<_> = votes.filter(|(_, vote)| vote.head != Head::EMPTY).collect();
         let held = self.hold_snapshots(&round.current).await;
         let current = round.current.clone();
         let agenda = self.on_disk(move |store| store.agenda(&votes, &current, |table| fed.contains(&table)));

@@ -252,7 +252,7 @@ pub(crate) mod read_replicas {
 
     /// Popularity is averaged over about this long, so that one burst earns no copy.
     pub const MEMORY: Duration = Duration::from_secs(5);
-    /// A large bucket's fades this slowly, since its copies take minutes to make again.
+    /// A large bucket's follows this slowly, since its copies are dear (journal/large-read-replicas.md).
     pub const LARGE_MEMORY: Duration = Duration::from_secs(60);
     /// Choosing ranks every worker for every popular bucket, which is too dear for each query.
     pub const CHOOSE_EVERY: Duration = Duration::from_millis(500);
@@ -271,6 +271,20 @@ pub(crate) mod read_replicas {
     pub const COPIED_BYTES_MAX: u64 = 2 << 30;
     /// With three voters that makes 32 copies, each of which must fetch every commit.
     pub const FOR_A_BUCKET_MAX: usize = 29;
+    /// A large bucket has copies until each has a worker's mean load, or this part of its cores. More would only fill more
+    /// caches with the same rows.
+    pub const LARGE_BUSY_PART: f64 = 0.04;
+    pub const LARGE_HYSTERESIS: f64 = 0.75;
+    /// It has none unless its voters would have this many times their part. They can pass their other buckets on.
+    pub const VOTERS_PART_MAX: f64 = 1.5;
+    pub const FOR_A_LARGE_BUCKET_MAX: usize = 61;
+    /// Its first copies take their files from the voters, and each copy passes them on to so many more.
+    pub const FED_BY_VOTERS: usize = 3;
+    pub const FED_BY_A_COPY: usize = 2;
+    /// A worker that has been down for this long has its copy made elsewhere.
+    pub const REPLACED_AFTER: Duration = Duration::from_secs(120);
+    /// With this many ready copies for each voter, the voters are left to its commits and seals.
+    pub const VOTERS_SPARED_FROM: usize = 4;
     /// Only this many of the most popular buckets get read replicas, which bounds the copies and the time to choose
     /// them.
     pub const BUCKETS_MAX: usize = 64;

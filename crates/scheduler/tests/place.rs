@@ -303,7 +303,7 @@ fn a_bucket_of_fifty_times_the_mean_is_split_onto_the_same_read_replicas_each_ti
 fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summary() {
     let mut case = Case::even(60, 820, 100.0);
     let voters = case.map.voters(17).to_vec();
-    let ready: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).take(13).collect();
+    let ready: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).take(11).collect();
     case.read_replicas.insert(17, ready.clone());
     let mut readers = |cost_us, seed| -> Vec<_> {
         case.work[17] = Work { cost_us, may_be_copied: false, ..case.work[17] };
@@ -317,6 +317,30 @@ fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summar
     assert_eq!(readers(1e5, 1).len(), 1, "a short one is whole");
     assert_eq!(readers(1e5, 1), readers(0.5e5, 1), "and returns to its summary");
     assert_eq!(BTreeSet::from_iter((0..200).flat_map(|seed| readers(1e5, seed))), copies);
+}
+
+#[test]
+fn a_large_buckets_voters_are_spared_until_two_of_its_many_copies_have_failed_the_work() {
+    let mut case = Case::even(60, 820, 100.0);
+    let voters = BTreeSet::from_iter(case.map.voters(17).iter().copied());
+    let ready: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).take(20).collect();
+    case.read_replicas.insert(17, ready.clone());
+    let mut readers = |avoid: &[WorkerId]| {
+        let mut readers = BTreeSet::new();
+        for (seed, cost_us) in (0..200).zip([1e3, 1e5, 1e7].into_iter().cycle()) {
+            let affinity =
+                Affinity { seed, miss_factor: 1.0, may_split: false, splits_keep_summaries: false };
+            case.work[17] = Work { cost_us, may_be_copied: false, ..case.work[17] };
+            (case.affinity, case.seed, case.avoid) =
+                ((seed % 2 == 0).then_some(affinity), seed, avoid.to_vec());
+            let reading = case.place().into_iter().filter(|it| it.assignment.partitions().contains(&17));
+            readers.extend(reading.map(|it| it.worker));
+        }
+        readers
+    };
+    assert_eq!(readers(&[]), BTreeSet::from_iter(ready.clone()));
+    assert_eq!(readers(&ready[..1]), BTreeSet::from_iter(ready[1..].to_vec()));
+    assert_eq!(readers(&ready[..2]), voters);
 }
 
 #[test]

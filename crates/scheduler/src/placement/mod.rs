@@ -4,6 +4,7 @@
 mod affinity;
 mod anywhere;
 mod homes;
+mod large_buckets;
 pub mod layout;
 mod policy;
 mod problem;
@@ -14,11 +15,12 @@ mod score;
 mod skew;
 mod width;
 
+pub use large_buckets::{CopyState, Errand, ReadReplica, giants};
 pub use policy::{Choice, Policy, SkewSplitting, Width};
 pub use problem::{
     Affinity, Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView,
 };
-pub use read_replicas::{ReadReplica, ReadReplicas};
+pub use read_replicas::ReadReplicas;
 
 /// Gives every part of `problem.work` to exactly one worker.
 pub fn place(problem: &Problem) -> Result<Solution, Unplaceable> {

@@ -4,33 +4,28 @@
 //! copies to keep each one's part of that under a limit. With a limit of 0.008 cores, a bucket that takes 0.1 needs 13
 //! copies: its 3 voters and 10 read replicas. They go when it cools.
 //!
-//! A *large* bucket is one that no query should wait for a copy of. Its read replicas count only once they are ready.
+//! [Large buckets](super::large_buckets) get fewer for the same reads, and keep them longer.
 //!
-//! Invariant: a bucket has no more read replicas than its reads so far would have paid to copy. Their workers come from
-//! rendezvous hashing, so coordinators choose alike without talking, and a new one joins those that there are.
+//! Invariant: a bucket is copied no more often than its reads so far would have paid for, unless it is a giant. The workers
+//! come from rendezvous hashing, so coordinators choose alike without talking, and a new one joins those that there are.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_types::{Bucket, BucketMap, GroupId, WorkerId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
+use crate::placement::large_buckets::{self, Absences, CopyState, Errand, ReadReplica, Tree};
 use crate::placement::replicas::notable_us;
 use crate::placement::skew::rendezvous;
 use crate::placement::{Health, Work, WorkerView};
 use crate::tuning::read_replicas::{
     BUCKETS_MAX, BUSY_PART, CHOOSE_EVERY, COPY_US_A_BYTE, FOR_A_BUCKET_MAX, FORGOTTEN, HYSTERESIS,
-    LARGE_MEMORY, MEAN_PART, MEMORY,
+    LARGE_BUSY_PART, LARGE_HYSTERESIS, LARGE_MEMORY, MEAN_PART, MEMORY,
 };
 
 type ByBucket = BTreeMap<Bucket, Vec<WorkerId>>;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct ReadReplica {
-    pub group: GroupId,
-    pub bucket: Bucket,
-    pub worker: WorkerId,
-}
 
 #[derive(Debug, Default)]
 pub struct ReadReplicas {
@@ -38,8 +33,8 @@ pub struct ReadReplicas {
     all: Popularity,
     since_chosen: Duration,
     chosen: BTreeMap<GroupId, ByBucket>,
-    to_prepare: Vec<ReadReplica>,
-    ready: FxHashSet<ReadReplica>,
+    large: BTreeMap<(GroupId, Bucket), Tree>,
+    absences: Absences,
 }
 
 #[derive(Debug, Default)]
@@ -48,17 +43,25 @@ struct Popularity {
     /// All that the bucket's reads have cost since it was last forgotten.
     total_us: f64,
     cores: f64,
+    /// The same over a longer time.
+    lasting_cores: f64,
     read_replicas: usize,
     is_large: bool,
+    /// The read replicas that it has as a giant.
+    standing: usize,
 }
 
 impl Popularity {
     fn tick(&mut self, elapsed: Duration) {
         let cores = self.since_tick_us / (elapsed.as_secs_f64() * 1e6);
-        let memory = if self.is_large && cores < self.cores { LARGE_MEMORY } else { MEMORY };
-        let kept = (-elapsed.div_duration_f64(memory)).exp();
         self.total_us += std::mem::take(&mut self.since_tick_us);
-        self.cores = kept * self.cores + (1.0 - kept) * cores;
+        for (mean, memory) in [(&mut self.cores, MEMORY), (&mut self.lasting_cores, LARGE_MEMORY)] {
+            *mean += (1.0 - (-elapsed.div_duration_f64(memory)).exp()) * (cores - *mean);
+        }
+    }
+
+    fn is_remembered(&self) -> bool {
+        self.standing > 0 || self.cores > FORGOTTEN || self.is_large && self.lasting_cores > FORGOTTEN
     }
 }
 
@@ -79,18 +82,45 @@ impl ReadReplicas {
         demand
     }
 
-    /// Those of large buckets, ready or not, in the order in which to fetch them.
-    pub fn to_prepare(&self) -> &[ReadReplica] {
-        &self.to_prepare
+    /// All that there are, each with its [standing read replicas](large_buckets::giants). They count from the next choice.
+    pub fn set_giants(&mut self, giants: impl IntoIterator<Item = (GroupId, Bucket, usize)>) {
+        self.demand.values_mut().for_each(|demand| demand.standing = 0);
+        for (group, bucket, standing) in giants {
+            let demand = self.charge(group, bucket, 0.0);
+            (demand.standing, demand.is_large) = (standing, true);
+        }
     }
 
-    /// It counts from the next choice.
-    pub fn set_ready(&mut self, replica: ReadReplica, is_ready: bool) {
-        if is_ready {
-            self.ready.insert(replica);
-        } else {
-            self.ready.remove(&replica);
+    /// Those of large buckets, ready or not.
+    pub fn to_prepare(&self) -> Vec<ReadReplica> {
+        let each = self.large.iter().flat_map(|(&(group, bucket), tree)| {
+            tree.workers().map(move |worker| ReadReplica { group, bucket, worker })
+        });
+        each.collect()
+    }
+
+    /// None once it is no longer wanted.
+    pub fn errand(&self, replica: ReadReplica) -> Option<Errand> {
+        self.large.get(&(replica.group, replica.bucket))?.errand(replica.worker)
+    }
+
+    /// Queries go by it from the next choice.
+    pub fn set_state(&mut self, ReadReplica { group, bucket, worker }: ReadReplica, state: CopyState) {
+        self.large.entry((group, bucket)).and_modify(|tree| tree.set_state(worker, state));
+    }
+
+    /// A bucket is large for all of its tables, though a fragment may read only a small one.
+    pub fn with_large_marked<'a>(&self, group: GroupId, work: &'a [Work]) -> Cow<'a, [Work]> {
+        let mut work = Cow::Borrowed(work);
+        for (&(_, bucket), _) in self.large.range((group, 0)..=(group, Bucket::MAX)) {
+            let first = work.partition_point(|it| it.partition < bucket);
+            for at in first..work.partition_point(|it| it.partition <= bucket) {
+                if work[at].may_be_copied {
+                    work.to_mut()[at].may_be_copied = false;
+                }
+            }
         }
+        work
     }
 
     pub fn of(&self, group: GroupId) -> &ByBucket {
@@ -117,39 +147,48 @@ impl ReadReplicas {
         }
         let elapsed = std::mem::take(&mut self.since_chosen);
         self.all.tick(elapsed);
+        self.absences.tick(elapsed, workers);
         self.demand.retain(|(group, _), demand| {
             demand.tick(elapsed);
-            demand.cores > FORGOTTEN && maps(*group).is_some()
+            demand.is_remembered() && maps(*group).is_some()
         });
         let up = || (0..).map(WorkerId).zip(workers).filter(|(_, view)| view.health == Health::Up);
         let count = up().count().max(1) as f64;
         let cores_each = up().map(|(_, view)| f64::from(view.speed())).sum::<f64>().max(0.01) / count;
         let limit = (BUSY_PART * cores_each).max(MEAN_PART * self.all.cores / count);
+        let large_limit = (LARGE_BUSY_PART * cores_each).max(self.all.lasting_cores / count);
 
         let mut hottest: Vec<_> = self.demand.iter_mut().collect();
         hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
         self.chosen.clear();
-        self.to_prepare.clear();
+        let mut trees = std::mem::take(&mut self.large);
         for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
             let voters = maps(group).expect("dropped groups are forgotten").voters(bucket);
-            let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(voters.len());
             let paid_for =
                 || (demand.total_us / (COPY_US_A_BYTE * bytes(group, bucket).max(1) as f64)) as usize;
-            let most = if rank < BUCKETS_MAX { FOR_A_BUCKET_MAX.min(paid_for()) } else { 0 };
-            demand.read_replicas =
-                demand.read_replicas.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
-            let others = up().map(|(worker, _)| worker).filter(|worker| !voters.contains(worker));
-            let mut read_replicas = rendezvous(bucket, demand.read_replicas, others, workers);
-            if demand.is_large {
-                let on = |worker: &WorkerId| ReadReplica { group, bucket, worker: *worker };
-                self.to_prepare.extend(read_replicas.iter().map(on));
-                read_replicas.retain(|worker| self.ready.contains(&on(worker)));
-            }
+            let read_replicas = if demand.is_large {
+                let needed = |limit: f64| large_buckets::needed(demand.lasting_cores / limit, voters.len());
+                let count =
+                    demand.read_replicas.clamp(needed(large_limit), needed(LARGE_HYSTERESIS * large_limit));
+                demand.read_replicas = if rank < BUCKETS_MAX { count } else { 0 };
+                let counts = (demand.read_replicas.max(demand.standing), demand.standing + paid_for());
+                let mut tree = trees.remove(&(group, bucket)).unwrap_or_default();
+                tree.choose((bucket, voters), counts, &self.absences, workers);
+                tree.is_read = demand.lasting_cores > FORGOTTEN;
+                self.large.entry((group, bucket)).or_insert(tree).ready()
+            } else {
+                let needed =
+                    |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(voters.len());
+                let most = if rank < BUCKETS_MAX { FOR_A_BUCKET_MAX.min(paid_for()) } else { 0 };
+                demand.read_replicas =
+                    demand.read_replicas.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
+                let others = up().map(|(worker, _)| worker).filter(|worker| !voters.contains(worker));
+                rendezvous(bucket, demand.read_replicas, others, workers)
+            };
             if !read_replicas.is_empty() {
                 self.chosen.entry(group).or_default().insert(bucket, read_replicas);
             }
         }
-        self.ready.retain(|replica| self.to_prepare.contains(replica));
     }
 }
 
@@ -197,15 +236,44 @@ mod tests {
         let demand = &mut ReadReplicas::default();
         assert_eq!(run(demand, 100, 1), []);
         let [_, second, _, _, _] = *demand.to_prepare() else { panic!("every other worker is wanted") };
-        demand.set_ready(second, true);
+        demand.set_state(second, CopyState::Ready);
         assert_eq!(run(demand, 1, 1), [second.worker]);
-        demand.set_ready(second, false);
+        demand.set_state(second, CopyState::Fetching);
         assert_eq!(run(demand, 1, 1), []);
 
-        demand.set_ready(second, true);
+        demand.set_state(second, CopyState::Ready);
         run(demand, 1000, 0);
         assert_eq!(demand.to_prepare(), []);
         assert_eq!(run(demand, 100, 1), [], "it has been dropped meanwhile");
+    }
+
+    /// After `seconds` of scans that take 20 cores, of which the first of 1,000 buckets has an eighth.
+    fn with_a_giant(workers: u16, seconds: u32) -> ReadReplicas {
+        let map = BucketMap::new(3, (0..3000).map(|at| WorkerId(at % u32::from(workers))).collect());
+        let workers: Vec<_> = (0..workers).map(|id| WorkerView::idle(Zone(id % 3), 1)).collect();
+        let bytes = Vec::from_iter((0..1000).map(|bucket| if bucket == 0 { 13 << 30 } else { 91 << 20 }));
+        let work = Vec::from_iter((0..).zip(&bytes).map(|(partition, bytes)| {
+            let cost_us = *bytes as f32 / (5.2 * 1024.0);
+            Work { partition, skew_split: None, cost_us, may_be_copied: partition > 0 }
+        }));
+        let (mut demand, giants) = (ReadReplicas::default(), large_buckets::giants(&bytes, 3, workers.len()));
+        demand.set_giants(giants.into_iter().map(|(bucket, standing)| (GroupId(0), bucket, standing)));
+        for second in 0..=seconds {
+            demand.observe(GroupId(0), &work[..if second == 0 { 0 } else { 1000 }], workers.len(), 0.0);
+            demand.tick(Duration::from_secs(1), |_| Some(&map), |_, at| bytes[at as usize], &workers);
+        }
+        demand
+    }
+
+    #[test]
+    fn a_giants_copies_need_no_reads_and_further_ones_are_found_before_they_are_paid_for() {
+        let fetched_and_asked = |demand: ReadReplicas| {
+            let all = demand.to_prepare();
+            (all.iter().filter(|it| demand.errand(**it).unwrap().may_fetch).count(), all.len())
+        };
+        assert_eq!(fetched_and_asked(with_a_giant(600, 0)), (24, 24));
+        assert_eq!(fetched_and_asked(with_a_giant(600, 300)), (35, 61));
+        assert_eq!(fetched_and_asked(with_a_giant(24, 300)), (0, 0), "its three voters are its fair part");
     }
 
     #[test]

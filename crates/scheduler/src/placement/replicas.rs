@@ -24,6 +24,7 @@ use crate::placement::{Choice, Health, Problem, Reason, Solution, Unplaceable, W
 use crate::tuning::placement::{
     COPYSETS, HOME_LEAD, LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
 };
+use crate::tuning::read_replicas::VOTERS_SPARED_FROM;
 use crate::tuning::skew::LATE_COPY;
 
 /// Whether there are so few buckets that keeping to one zone would save no instances.
@@ -118,7 +119,7 @@ impl Solver<'_> {
     /// Its voters are too few for it, so each fragment has another of its copies, or several. `None` if it has placed nothing.
     fn share_large(&mut self, preference: &Preference, position: usize) -> Option<()> {
         let (problem, work) = (self.problem, &self.problem.work[position]);
-        let mut copies = self.copies(work.partition);
+        let mut copies = self.copies(work);
         copies.retain(|worker| problem.health(*worker) == Health::Up);
         let cores = copies.iter().map(|worker| problem.workers[worker.index()].cores).sum();
         let Some(splits) =
@@ -268,7 +269,7 @@ impl Solver<'_> {
     /// The copies of a bucket that stands out, each with what speaks against it besides its queue.
     fn copies_with_penalties(&self, work: &Work) -> SmallVec<[(WorkerId, Penalty); 8]> {
         let Problem { workers, fixed_cost_us, .. } = *self.problem;
-        let (voters, copies) = (self.map.voters(work.partition), self.copies(work.partition));
+        let (voters, copies) = (self.map.voters(work.partition), self.copies(work));
         let home = home(self.map, work.partition);
         let cold_voter_us = if copies.len() > voters.len() { 0.0 } else { fixed_cost_us / 2.0 };
         // A read replica may first have to fetch or decode the bucket, which for a large one takes as long again.
@@ -297,7 +298,7 @@ impl Solver<'_> {
         if work.cost_us <= self.splitter.threshold_us() {
             return false;
         }
-        let mut copies = self.copies(work.partition);
+        let mut copies = self.copies(work);
         copies.retain(|worker| problem.health(*worker) == Health::Up);
         let views = copies.iter().map(|worker| &problem.workers[worker.index()]);
         let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
@@ -339,13 +340,25 @@ impl Solver<'_> {
     }
 
     /// The voters, and the bucket's read replicas for as long as a voter is there to bring them up to date.
-    fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
-        let mut copies = SmallVec::from_slice(self.map.voters(bucket));
-        if let Some(read_replicas) = self.read_replicas.get(&bucket)
-            && copies.iter().any(|voter| self.problem.health(*voter) == Health::Up)
-        {
-            copies.extend_from_slice(read_replicas);
+    fn copies(&self, work: &Work) -> SmallVec<[WorkerId; 8]> {
+        let (problem, voters) = (self.problem, self.map.voters(work.partition));
+        let is_up = |worker: &WorkerId| problem.health(*worker) == Health::Up;
+        let Some(read_replicas) =
+            self.read_replicas.get(&work.partition).filter(|_| voters.iter().any(is_up))
+        else {
+            return voters.into();
+        };
+        if !work.may_be_copied {
+            let is_well =
+                |it: &&WorkerId| problem.workers.get(it.index()).is_some_and(|it| it.health == Health::Up);
+            // What two of them have refused, such as an old version, all may. The tries must not run out among them.
+            if problem.avoid.iter().filter(|it| read_replicas.contains(it)).filter(is_well).count() > 1 {
+                return voters.into();
+            }
+            if read_replicas.iter().filter(|it| is_up(it)).count() >= VOTERS_SPARED_FROM * voters.len() {
+                return read_replicas.as_slice().into();
+            }
         }
-        copies
+        voters.iter().chain(read_replicas).copied().collect()
     }
 }

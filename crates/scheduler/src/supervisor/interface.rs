@@ -243,8 +243,9 @@ impl PlacementRequest<'_> {
             map: map(group),
             read_replicas: if policy.uses_read_replicas { read_replicas.of(group) } else { &none },
         });
+        let work = group.map_or(work.into(), |group| read_replicas.with_large_marked(group, work));
         place(&Problem {
-            work,
+            work: &work,
             home,
             workers,
             avoid,
