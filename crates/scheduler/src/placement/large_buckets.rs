@@ -84,7 +84,7 @@ pub fn giants(bytes: &[u64], voters: usize, workers: usize) -> BTreeMap<Bucket, 
     let least = (f64::from(OUTLIER) * all / bytes.len() as f64).max(COPIED_BYTES_MAX as f64);
     let large = (0..).zip(bytes).map(|(bucket, bytes)| (bucket, *bytes as f64)).filter(|it| it.1 > least);
     let wanted = large.map(|(bucket, bytes)| (bucket, bytes, needed(bytes / all * workers as f64, voters)));
-    let wanted = Vec::from_iter(wanted.filter(|(.., count)| *count > 0));
+    let wanted = Vec::from_iter(wanted);
     let copied: f64 = wanted.iter().map(|(_, bytes, count)| bytes * *count as f64).sum();
     let afforded = (voters as f64 * all / copied).min(1.0);
     wanted.into_iter().map(|(bucket, _, count)| (bucket, (count as f64 * afforded) as usize)).collect()
@@ -164,7 +164,7 @@ mod tests {
         };
         assert_eq!(standing(&[13 * GIB], 87, 600), [23]);
         assert_eq!(standing(&[13 * GIB], 87, 90), [9]);
-        assert_eq!(standing(&[13 * GIB], 87, 24), [0; 0], "its voters are enough");
+        assert_eq!(standing(&[13 * GIB], 87, 24), [0], "its voters are enough");
         assert_eq!(standing(&[GIB], 7, 600), [0; 0], "a query can wait for it");
         assert_eq!(standing(&[40 * GIB, 5 * GIB], 55, 600), [7, 3]);
         assert!(giants(&[100 * GIB; 16], 3, 600).is_empty(), "none stands out");

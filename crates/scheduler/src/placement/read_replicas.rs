@@ -47,8 +47,8 @@ struct Popularity {
     lasting_cores: f64,
     read_replicas: usize,
     is_large: bool,
-    /// The read replicas that it has as a giant.
-    standing: usize,
+    /// For a giant, its standing read replicas.
+    standing: Option<usize>,
 }
 
 impl Popularity {
@@ -61,7 +61,7 @@ impl Popularity {
     }
 
     fn is_remembered(&self) -> bool {
-        self.standing > 0 || self.cores > FORGOTTEN || self.is_large && self.lasting_cores > FORGOTTEN
+        self.standing.is_some() || self.cores > FORGOTTEN || self.is_large && self.lasting_cores > FORGOTTEN
     }
 }
 
@@ -84,10 +84,10 @@ impl ReadReplicas {
 
     /// All that there are, each with its [standing read replicas](large_buckets::giants). They count from the next choice.
     pub fn set_giants(&mut self, giants: impl IntoIterator<Item = (GroupId, Bucket, usize)>) {
-        self.demand.values_mut().for_each(|demand| demand.standing = 0);
+        self.demand.values_mut().for_each(|demand| demand.standing = None);
         for (group, bucket, standing) in giants {
             let demand = self.charge(group, bucket, 0.0);
-            (demand.standing, demand.is_large) = (standing, true);
+            (demand.standing, demand.is_large) = (Some(standing), true);
         }
     }
 
@@ -171,7 +171,8 @@ impl ReadReplicas {
                 let count =
                     demand.read_replicas.clamp(needed(large_limit), needed(LARGE_HYSTERESIS * large_limit));
                 demand.read_replicas = if rank < BUCKETS_MAX { count } else { 0 };
-                let counts = (demand.read_replicas.max(demand.standing), demand.standing + paid_for());
+                let standing = demand.standing.unwrap_or(0);
+                let counts = (demand.read_replicas.max(standing), standing + paid_for());
                 let mut tree = trees.remove(&(group, bucket)).unwrap_or_default();
                 tree.choose((bucket, voters), counts, &self.absences, workers);
                 tree.is_read = demand.lasting_cores > FORGOTTEN;
@@ -271,8 +272,8 @@ mod tests {
             let all = demand.to_prepare();
             (all.iter().filter(|it| demand.errand(**it).unwrap().may_fetch).count(), all.len())
         };
-        assert_eq!(fetched_and_asked(with_a_giant(600, 0)), (24, 24));
-        assert_eq!(fetched_and_asked(with_a_giant(600, 300)), (35, 61));
+        assert_eq!(fetched_and_asked(with_a_giant(600, 0)), (23, 23));
+        assert_eq!(fetched_and_asked(with_a_giant(600, 300)), (34, 61));
         assert_eq!(fetched_and_asked(with_a_giant(24, 300)), (0, 0), "its three voters are its fair part");
     }
 

@@ -122,9 +122,9 @@ impl Solver<'_> {
         let mut copies = self.copies(work);
         copies.retain(|worker| problem.health(*worker) == Health::Up);
         let cores = copies.iter().map(|worker| problem.workers[worker.index()].cores).sum();
-        let Some(splits) =
-            self.splitter.split_large(work, problem.affinity?.miss_factor * work.cost_us, cores)
-        else {
+        // Where runs have cost more than the planner guessed, so will a miss.
+        let miss_us = problem.affinity?.miss_factor.max(1.0) * work.cost_us;
+        let Some(splits) = self.splitter.split_large(work, miss_us, cores) else {
             let slot = self.schedule.slot(preference.of_copies(position, &copies)?);
             self.schedule.give(position, slot);
             return Some(());
