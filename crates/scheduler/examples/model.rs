@@ -48,6 +48,7 @@ impl Cluster {
             avoid: &[],
             reread: Some(0.1),
             affinity: None,
+            broadcast_us: 0.0,
             fixed_cost_us,
             policy,
             seed,

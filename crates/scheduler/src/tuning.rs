@@ -189,7 +189,8 @@ pub(crate) mod placement {
     pub const SUMMARY_QUEUE: f32 = 2.5;
     /// It never leaves for a shorter queue than this, which one costly tile makes. A miss adds to everybody's queue.
     pub const SUMMARY_WAIT_US_MIN: f32 = 300_000.0;
-    /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
+    /// The part of an instance's fixed cost that the coordinator pays, one instance after another. Likewise of its broadcasts,
+    /// which a few relays send.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;
     /// This part of its recent work counts against a worker. Counting all of it did no better.
     pub const RECENT_WEIGHT: f32 = 0.25;

@@ -17,6 +17,7 @@ struct Case {
     work: Vec<Work>,
     reread: Option<f32>,
     affinity: Option<Affinity>,
+    broadcast_us: f32,
     policy: Policy,
     seed: u64,
 }
@@ -36,6 +37,7 @@ impl Case {
                 .collect(),
             reread: Some(0.1),
             affinity: None,
+            broadcast_us: 0.0,
             policy: Policy::default(),
             seed: 7,
         }
@@ -51,6 +53,7 @@ impl Case {
         place(&Problem {
             work,
             home,
+            broadcast_us: self.broadcast_us,
             workers,
             avoid,
             reread,
@@ -119,6 +122,7 @@ prop_compose! {
         avoid in prop::collection::vec(0..workers.len() as u32, 0..3),
         read_replicas in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
         workers in Just(workers), replicas in 1..5usize,
+        broadcast_us in prop_oneof![Just(0.0), 0f32..1e6],
         reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
         affinity in prop::option::weighted(0.3, (any::<u64>(), 0.1..100f32, any::<bool>())),
     ) -> Case {
@@ -132,7 +136,7 @@ prop_compose! {
         Case {
             map: layout::deal(128, replicas, &members, seed),
             read_replicas: read_replicas.into_iter().map(|(bucket, read_replica)| (bucket, vec![WorkerId(read_replica)])).collect(),
-            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, affinity, policy, seed,
+            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, affinity, policy, seed, broadcast_us,
         }
     }
 }
@@ -341,6 +345,20 @@ fn a_large_buckets_voters_are_spared_until_two_of_its_many_copies_have_failed_th
     assert_eq!(readers(&[]), BTreeSet::from_iter(ready.clone()));
     assert_eq!(readers(&ready[..1]), BTreeSet::from_iter(ready[1..].to_vec()));
     assert_eq!(readers(&ready[..2]), voters);
+}
+
+#[test]
+fn a_scan_with_a_large_broadcast_keeps_to_one_zone_only_where_many_would_be_sent_it() {
+    let returning = Affinity { seed: 1, miss_factor: 1.0, may_split: false, splits_keep_summaries: false };
+    for affinity in [None, Some(returning)] {
+        let instances = |workers: u32, each_ms: f32, broadcast_us| {
+            let case = Case::even(workers, 12 * workers, each_ms * 1000.0 / 12.0);
+            Case { broadcast_us, affinity, ..case }.place().len()
+        };
+        assert_eq!([instances(600, 10.0, 0.0), instances(600, 10.0, 12_000.0)], [600, 200]);
+        assert_eq!(instances(600, 100.0, 12_000.0), 600);
+        assert_eq!(instances(6, 10.0, 12_000.0), 6);
+    }
 }
 
 #[test]

@@ -44,7 +44,7 @@ impl<'a> Preference<'a> {
             map,
             affinity,
             homes: Homes::new(problem, map),
-            is_wide: !is_few && !width::is_light(problem, miss_us, workers.len()),
+            is_wide: !is_few && !width::suits_one_zone(problem, miss_us, map.replicas()),
             is_busy: usual_us > PAYBACK * fixed_cost_us,
             wait_us_max: (SUMMARY_QUEUE * usual_us).max(SUMMARY_WAIT_US_MIN)
                 + PAYBACK * (each_us + fixed_cost_us),

@@ -24,6 +24,8 @@ pub struct Problem<'a> {
     pub affinity: Option<Affinity>,
     /// The CPU time that one more instance costs, whatever its assignment.
     pub fixed_cost_us: f32,
+    /// What it costs besides to send it the fragment's broadcasts.
+    pub broadcast_us: f32,
     pub policy: Policy,
     pub seed: u64,
 }
@@ -137,6 +139,10 @@ impl Problem<'_> {
 
     pub(crate) fn everyone(&self) -> impl Iterator<Item = WorkerId> + Clone + use<> {
         (0..self.workers.len() as u32).map(WorkerId)
+    }
+
+    pub(crate) fn instance_us(&self) -> f32 {
+        self.fixed_cost_us + self.broadcast_us
     }
 
     pub(crate) fn total_cost_us(&self) -> f32 {

@@ -3,6 +3,8 @@
 //! One more instance shortens the fragment, but adds a fixed cost for which every query queues. So it must save several
 //! times that cost. A scan of 200 ms over 600 one-core workers takes 1 ms on the 200 of one zone, and keeps to
 //! them. A scan of 60 s takes 300 ms there and 100 ms on all, and uses all.
+//!
+//! Every instance is also sent the fragment's broadcasts. With 4 MB of those, a scan of 10 s keeps to one zone, and saves 1.6 GB.
 
 use berth_types::{WorkerId, Zone};
 
@@ -72,7 +74,7 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     };
     let pool = zones[zone];
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
-    let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
+    let price_us = price_us(problem, all.workers - pool.workers);
     let narrow = match (problem.policy.choice, problem.policy.width) {
         (Choice::Tracked, Width::Auto) => {
             is_light(problem, cost_us, all.workers) && saved_us <= price_us + all.wait_us()
@@ -87,8 +89,21 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     }
 }
 
-pub fn is_light(problem: &Problem, cost_us: f32, workers: usize) -> bool {
-    cost_us < WORK_FOR_ALL_MIN * problem.fixed_cost_us * workers as f32
+/// The same choice for an idle cluster of so many `zones`, which is alike for every run.
+pub fn suits_one_zone(problem: &Problem, cost_us: f32, zones: usize) -> bool {
+    let (workers, cores) =
+        (problem.workers.len(), problem.workers.first().map_or(1, |view| view.cores.max(1)));
+    let saved_us = cost_us * (zones - 1) as f32 / (workers as f32 * cores as f32);
+    is_light(problem, cost_us, workers) && saved_us <= price_us(problem, workers - workers / zones)
+}
+
+fn is_light(problem: &Problem, cost_us: f32, workers: usize) -> bool {
+    cost_us < WORK_FOR_ALL_MIN * problem.instance_us() * workers as f32
+}
+
+/// The time that so many `more` instances must save.
+fn price_us(problem: &Problem, more: usize) -> f32 {
+    PAYBACK * problem.fixed_cost_us + SERIAL_PART * problem.instance_us() * more as f32
 }
 
 /// How many of `pool` should share work that can run anywhere.
@@ -96,7 +111,7 @@ pub fn instances(problem: &Problem, pool: Pool, cost_us: f32) -> usize {
     let least_run_us = (2.0 * PAYBACK * problem.fixed_cost_us).max(pool.wait_us() / 2.0);
     let alone_us = pool.run_us(cost_us) * pool.workers as f32;
     // Past this, dispatching one more takes longer than it saves.
-    let fastest = (alone_us / (SERIAL_PART * problem.fixed_cost_us)).sqrt();
+    let fastest = (alone_us / (SERIAL_PART * problem.instance_us())).sqrt();
     match problem.policy.width {
         Width::Auto => ((alone_us / least_run_us).min(fastest).ceil() as usize).clamp(1, pool.workers),
         Width::Widest => pool.workers,

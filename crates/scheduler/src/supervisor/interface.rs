@@ -14,6 +14,7 @@ use crate::placement::{
     Affinity, Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place,
 };
 use crate::tuning::FIXED_COST_US;
+use crate::tuning::exchange::BYTE_US;
 
 /// The workers as they are now, with every other query's load.
 pub trait Cluster {
@@ -33,6 +34,7 @@ pub trait Cluster {
 }
 
 /// Work that is to be placed on workers.
+#[derive(Default)]
 pub struct PlacementRequest<'a> {
     pub work: &'a [Work],
     /// The group whose buckets the partitions are. With none, any worker will do, and those in `prefer` come first.
@@ -42,6 +44,8 @@ pub struct PlacementRequest<'a> {
     /// As in [`crate::placement::Problem`].
     pub reread: Option<f32>,
     pub affinity: Option<Affinity>,
+    /// What every instance is sent.
+    pub broadcast_bytes: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -237,7 +241,7 @@ impl PlacementRequest<'_> {
         policy: Policy,
         seed: u64,
     ) -> Result<Solution, Unplaceable> {
-        let PlacementRequest { work, group, prefer, avoid, reread, affinity } = *self;
+        let PlacementRequest { work, group, prefer, avoid, reread, affinity, broadcast_bytes } = *self;
         let none = BTreeMap::new();
         let home = group.map_or(Home::Anywhere { prefer }, |group| Home::Replicas {
             map: map(group),
@@ -252,6 +256,7 @@ impl PlacementRequest<'_> {
             reread,
             affinity,
             fixed_cost_us: FIXED_COST_US,
+            broadcast_us: (broadcast_bytes as f64 * BYTE_US) as f32,
             policy,
             seed,
         })

@@ -216,8 +216,10 @@ impl Supervisor {
         avoid: &[WorkerId],
         cluster: &mut dyn Cluster,
     ) -> Result<Solution, Unplaceable> {
+        let fragment = self.graph.fragment(id);
+        let broadcast_bytes = fragment.program.inputs.iter().map(|input| self.broadcast_bytes(input)).sum();
         let demand =
-            PlacementRequest { avoid, ..demand(self.graph.fragment(id), id, &self.sizes, work, prefer) };
+            PlacementRequest { avoid, broadcast_bytes, ..demand(fragment, id, &self.sizes, work, prefer) };
         if id != self.result_fragment() || !self.graph.assembly.is_sorted {
             return self.place_in_sound_zones(id, &demand, cluster);
         }
@@ -227,6 +229,17 @@ impl Supervisor {
         solution.instances[0].assignment = Assignment::of(work.iter().map(|work| work.partition));
         solution.instances[0].cost_us += work.iter().map(|work| work.cost_us).sum::<f32>() as u64;
         Ok(Solution { reason: Reason::Sorted, ..solution })
+    }
+
+    fn broadcast_bytes(&self, input: &Input) -> u64 {
+        match input {
+            Input::Exchange { from, partitioned: false }
+                if let Phase::Complete(sources) = &self.stages[from.index()].phase =>
+            {
+                sources.inline_bytes + sources.materialized_bytes
+            }
+            _ => 0,
+        }
     }
 
     /// The rows that are shuffled to a fragment, and the workers of its widest input.
@@ -411,5 +424,5 @@ pub(crate) fn demand<'a>(
     };
     let (ns_per_row, affinity) = (sizes.ns_per_row[id.index()], sizes.affinities.get(&id).copied());
     let reread = fragment.program.split.as_ref().map(|_| (fragment.reread_ns_per_row / ns_per_row) as f32);
-    PlacementRequest { work, group, prefer, avoid: &[], reread, affinity }
+    PlacementRequest { work, group, prefer, reread, affinity, ..PlacementRequest::default() }
 }

@@ -339,8 +339,7 @@ impl Supervisor {
         };
         // The other worker at its crossing already has connections to the same sources and readers.
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
-        let anywhere =
-            PlacementRequest { work: &[], group: None, prefer, avoid, reread: None, affinity: None };
+        let anywhere = PlacementRequest { prefer, avoid, ..PlacementRequest::default() };
         let worker = self.place_in_sound_zones(task.fragment, &anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, assignment: task.assignment.clone(), cost_us: task.cost_us }])
     }

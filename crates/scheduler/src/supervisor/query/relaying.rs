@@ -99,8 +99,7 @@ impl Supervisor {
     }
 
     fn relay_site(&self, id: FragmentId, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
-        let anywhere =
-            PlacementRequest { work: &[], group: None, prefer, avoid: &[], reread: None, affinity: None };
+        let anywhere = PlacementRequest { prefer, ..PlacementRequest::default() };
         Some(self.place_in_sound_zones(id, &anywhere, cluster).ok()?.instances[0].worker)
     }
 
