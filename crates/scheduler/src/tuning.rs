@@ -236,8 +236,9 @@ pub(crate) mod skew {
     pub const SPLIT_COST_MIN: f32 = 20.0;
     /// In fixed costs: what a query must save before a worker copies a bucket for it.
     pub const SAVING_FOR_A_COPY_MIN: f32 = 200.0;
-    /// A large bucket's splits aim at this, once it has read replicas. Smaller work goes whole, and leaves a summary.
-    pub const LARGE_SPLIT_US: f32 = 250_000.0;
+    /// A large bucket's splits aim at this, once it has read replicas. Its cost is the guess for a mean row,
+    /// but a filter by a list of keys may leave all of its rows and few of the others'.
+    pub const LARGE_SPLIT_US: f32 = 125_000.0;
     /// Only this many of the largest buckets get read replicas, so that one query never copies a whole table.
     pub const WITH_READ_REPLICAS_MAX: usize = 8;
     /// In splits' costs: the further penalty of a copy that comes after twice the cores that the splits need, and
@@ -304,6 +305,8 @@ pub(crate) mod exchange {
     pub const STREAM_US: f64 = 100.0;
     pub const BYTE_US: f64 = 0.003;
     pub const RELAY_US: f64 = super::FIXED_COST_US as f64;
+    /// The least that a reader spends on a byte. Merging bitmaps took 2.4 ns, and counts by value 12.
+    pub const RECEIVED_BYTE_US: f64 = BYTE_US / 2.0;
     /// A coordinator's network serves all queries, so its bytes are dearer.
     pub const COORDINATOR_BYTE_US: f64 = 0.01;
     /// Among more workers than this, a direct stream is likely to need a new connection, which costs `DIAL_US`.

@@ -324,6 +324,25 @@ fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summar
 }
 
 #[test]
+fn a_few_splits_of_a_large_bucket_return_to_their_summaries_whatever_the_queues_and_the_hits() {
+    let mut case = Case::even(60, 820, 100.0);
+    let ready = (0..60).map(WorkerId).filter(|worker| !case.map.voters(17).contains(worker)).take(20);
+    case.read_replicas.insert(17, ready.collect());
+    let mut splits = |seed: u64, miss_factor: f32| {
+        (case.seed, case.reread) = (seed, Some(0.01 * miss_factor));
+        case.work[17] = Work { cost_us: 400_000.0 / miss_factor, may_be_copied: false, ..case.work[17] };
+        case.affinity =
+            Some(Affinity { seed: 1, miss_factor, may_split: false, splits_keep_summaries: true });
+        (0..).zip(&mut case.workers).for_each(|(id, view)| view.backlog_us = id * seed % 7 * 20_000);
+        let each = |it: Instance| it.assignment.skew_splits.into_iter().map(move |split| (split, it.worker));
+        BTreeMap::from_iter(case.place().into_iter().flat_map(each))
+    };
+    let first = splits(0, 1.0);
+    assert_eq!(BTreeSet::from_iter(first.values()).len(), 3);
+    assert!((1..20).all(|seed| splits(seed, 5.0 * seed as f32) == first));
+}
+
+#[test]
 fn a_large_buckets_voters_are_spared_until_two_of_its_many_copies_have_failed_the_work() {
     let mut case = Case::even(60, 820, 100.0);
     let voters = BTreeSet::from_iter(case.map.voters(17).iter().copied());

@@ -70,7 +70,11 @@ impl Cluster for Fleet {
 }
 
 /// The few readers of a shuffle of 36 MB from every worker.
-fn readers(mut fleet: Fleet) -> Vec<Order> {
+fn readers(fleet: Fleet) -> Vec<Order> {
+    readers_at(fleet, 100.0)
+}
+
+fn readers_at(mut fleet: Fleet, ns_per_row: f64) -> Vec<Order> {
     let shuffle = || Output::Hash { by: vec![0] };
     let reading = |from, output| Fragment {
         partitioning: Partitioning::Hash,
@@ -82,7 +86,7 @@ fn readers(mut fleet: Fleet) -> Vec<Order> {
         reading(1, shuffle()),
         reading(2, Output::Result),
     ];
-    let sizes = Sizes { ns_per_row: vec![1.0, 1e8, 100.0, 1.0], ..Sizes::default() };
+    let sizes = Sizes { ns_per_row: vec![1.0, 1e8, ns_per_row, 1.0], ..Sizes::default() };
     let mut supervisor = Supervisor::new(Arc::new(graph(fragments)), sizes, Options::default());
     let (mut events, mut readers) = (VecDeque::from([Event::Tick]), Vec::new());
     while let Some(event) = events.pop_front() {
@@ -105,6 +109,11 @@ fn readers(mut fleet: Fleet) -> Vec<Order> {
         }
     }
     readers
+}
+
+#[test]
+fn many_bytes_have_several_readers_however_little_their_rows_are_guessed_to_cost() {
+    assert_eq!(readers_at(Fleet(0), 1.0).len(), 14);
 }
 
 #[test]

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use berth_types::{Bucket, BucketMap, WorkerId, Zone};
+use berth_types::{Bucket, BucketMap, SkewSplit, WorkerId, Zone};
 use smallvec::SmallVec;
 
 use crate::placement::affinity::Preference;
@@ -129,8 +129,14 @@ impl Solver<'_> {
             self.schedule.give(position, slot);
             return Some(());
         };
+        let keep_summaries =
+            problem.affinity?.splits_keep_summaries && splits.of <= SkewSplit::WITH_SUMMARIES_MAX;
+        let mut untaken = if keep_summaries { copies.clone() } else { SmallVec::new() };
         for split in splits.iter() {
-            let candidates = copies.iter().map(|worker| (*worker, Penalty::default()));
+            let usual = preference.of_copies(position, &untaken);
+            untaken.retain(|copy| Some(*copy) != usual);
+            let candidates = copies.iter().filter(|copy| usual.is_none_or(|usual| usual == **copy));
+            let candidates = candidates.map(|worker| (*worker, Penalty::default()));
             let slot =
                 self.schedule.best(candidates, splits.each_us, split.index.into()).expect("they are up");
             self.schedule.give_skew_split(split, splits.each_us, slot);

@@ -107,7 +107,8 @@ impl<'a> SkewSplitter<'a> {
 
     /// For a large bucket whose copies have `cores`. It is split even if it would leave a summary: one miss on one core is too slow.
     pub fn split_large(&self, work: &Work, miss_us: f32, cores: u32) -> Option<SkewSplits> {
-        let reread = self.problem.reread?.clamp(REREAD_MIN, 1.0);
+        // It is given as a part of the learned cost, which hits lower.
+        let reread = (self.problem.reread? * work.cost_us / miss_us.max(1.0)).clamp(REREAD_MIN, 1.0);
         let of = ((miss_us / LARGE_SPLIT_US) as u32).min(cores).min(splits_max(reread).into()) as u16;
         let may_split = work.skew_split.is_none() && self.problem.policy.skew_splitting != SkewSplitting::Off;
         SkewSplits::new(&Work { cost_us: miss_us, ..*work }, reread, of, 0).filter(|_| may_split)

@@ -9,6 +9,7 @@ use berth_types::{
 };
 
 use crate::placement::{Affinity, Work};
+use crate::tuning::exchange::RECEIVED_BYTE_US;
 use crate::tuning::read_replicas::COPIED_BYTES_MAX;
 
 /// What is known of a query's size before it runs.
@@ -57,6 +58,8 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
     let mean_shuffled =
         shuffled.rows.saturating_sub(shuffled.heavy.values().sum()) as f32 / all_partitions as f32;
     let us_per_row = ns_per_row as f32 / 1000.0;
+    // A row of bitmaps or of counts by value may have many kilobytes, which no guess by rows knows of.
+    let received_us_per_row = (shuffled.bytes as f64 * RECEIVED_BYTE_US / shuffled.rows.max(1) as f64) as f32;
     let work_of = |partition: Partition| {
         let scanned = tables
             .iter()
@@ -64,11 +67,11 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
             .map(|(_, all)| &all[partition as usize]);
         let (rows, bytes) = scanned.fold((0, 0), |sum, bucket| (sum.0 + bucket.rows, sum.1 + bucket.bytes));
         let rows = rows + fragment.program.file_scans().map(|it| it.files.rows_of(partition)).sum::<u64>();
-        let rows = rows + shuffled.heavy.get(&partition).unwrap_or(&0);
+        let received = mean_shuffled + *shuffled.heavy.get(&partition).unwrap_or(&0) as f32;
         (rows > 0 || shuffled.rows > 0).then_some(Work {
             partition,
             skew_split: None,
-            cost_us: (rows as f32 + mean_shuffled) * us_per_row,
+            cost_us: rows as f32 * us_per_row + received * us_per_row.max(received_us_per_row),
             may_be_copied: bytes <= COPIED_BYTES_MAX,
         })
     };
