@@ -47,6 +47,7 @@ impl Cluster {
             workers,
             avoid: &[],
             reread: Some(0.1),
+            splits_by_position: false,
             affinity: None,
             broadcast_us: 0.0,
             fixed_cost_us,

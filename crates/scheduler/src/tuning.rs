@@ -236,9 +236,11 @@ pub(crate) mod skew {
     pub const SPLIT_COST_MIN: f32 = 20.0;
     /// In fixed costs: what a query must save before a worker copies a bucket for it.
     pub const SAVING_FOR_A_COPY_MIN: f32 = 200.0;
-    /// A large bucket's splits aim at this, once it has read replicas. Its cost is the guess for a mean row,
-    /// but a filter by a list of keys may leave all of its rows and few of the others'.
-    pub const LARGE_SPLIT_US: f32 = 125_000.0;
+    /// Once a large bucket has read replicas, its splits by position cost from this to twice this, and so stay in the
+    /// foreground. Each repeats little but the tables of its joins (journal/large-read-replicas.md).
+    pub const LARGE_SPLIT_US: f32 = 50_000.0;
+    pub const LARGE_SPLITS_MAX: u16 = 32;
+    pub const REREAD_BY_POSITION_MIN: f32 = 0.01;
     /// Only this many of the largest buckets get read replicas, so that one query never copies a whole table.
     pub const WITH_READ_REPLICAS_MAX: usize = 8;
     /// In splits' costs: the further penalty of a copy that comes after twice the cores that the splits need, and
@@ -249,7 +251,7 @@ pub(crate) mod skew {
 }
 
 /// journal/herding.md
-pub(crate) mod read_replicas {
+pub mod read_replicas {
     use super::Duration;
 
     /// Popularity is averaged over about this long, so that one burst earns no copy.
@@ -279,7 +281,8 @@ pub(crate) mod read_replicas {
     pub const LARGE_HYSTERESIS: f64 = 0.75;
     /// It has none unless its voters would have this many times their part. They can pass their other buckets on.
     pub const VOTERS_PART_MAX: f64 = 1.5;
-    pub const FOR_A_LARGE_BUCKET_MAX: usize = 61;
+    /// Each takes every commit from the voters.
+    pub const FOR_A_LARGE_BUCKET_MAX: usize = 96;
     /// Its first copies take their files from the voters, and each copy passes them on to so many more.
     pub const FED_BY_VOTERS: usize = 3;
     pub const FED_BY_A_COPY: usize = 2;

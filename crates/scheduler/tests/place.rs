@@ -18,6 +18,7 @@ struct Case {
     reread: Option<f32>,
     affinity: Option<Affinity>,
     broadcast_us: f32,
+    splits_by_position: bool,
     policy: Policy,
     seed: u64,
 }
@@ -38,6 +39,7 @@ impl Case {
             reread: Some(0.1),
             affinity: None,
             broadcast_us: 0.0,
+            splits_by_position: false,
             policy: Policy::default(),
             seed: 7,
         }
@@ -54,6 +56,7 @@ impl Case {
             work,
             home,
             broadcast_us: self.broadcast_us,
+            splits_by_position: self.splits_by_position,
             workers,
             avoid,
             reread,
@@ -122,6 +125,7 @@ prop_compose! {
         avoid in prop::collection::vec(0..workers.len() as u32, 0..3),
         read_replicas in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
         workers in Just(workers), replicas in 1..5usize,
+        splits_by_position in any::<bool>(),
         broadcast_us in prop_oneof![Just(0.0), 0f32..1e6],
         reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
         affinity in prop::option::weighted(0.3, (any::<u64>(), 0.1..100f32, any::<bool>())),
@@ -130,13 +134,13 @@ prop_compose! {
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
         let work = costs.into_iter().flat_map(|(partition, (cost_us, is_split))| {
             let skew_splits = if is_split { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
-            skew_splits.into_iter().map(move |skew_split| Work { partition, may_be_copied: true, skew_split, cost_us })
+            skew_splits.into_iter().map(move |skew_split| Work { partition, may_be_copied: partition % 3 > 0, skew_split, cost_us })
         });
         let ids = |ids: Vec<u32>| ids.into_iter().map(WorkerId).collect();
         Case {
             map: layout::deal(128, replicas, &members, seed),
             read_replicas: read_replicas.into_iter().map(|(bucket, read_replica)| (bucket, vec![WorkerId(read_replica)])).collect(),
-            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, affinity, policy, seed, broadcast_us,
+            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, affinity, policy, seed, broadcast_us, splits_by_position,
         }
     }
 }
@@ -324,13 +328,13 @@ fn a_large_bucket_is_shared_by_all_its_copies_even_where_it_would_leave_a_summar
 }
 
 #[test]
-fn a_few_splits_of_a_large_bucket_return_to_their_summaries_whatever_the_queues_and_the_hits() {
-    let mut case = Case::even(60, 820, 100.0);
+fn the_splits_of_a_large_bucket_return_to_their_summaries_whatever_the_queues_and_the_hits() {
+    let mut case = Case { splits_by_position: true, ..Case::even(60, 820, 100.0) };
     let ready = (0..60).map(WorkerId).filter(|worker| !case.map.voters(17).contains(worker)).take(20);
     case.read_replicas.insert(17, ready.collect());
     let mut splits = |seed: u64, miss_factor: f32| {
         (case.seed, case.reread) = (seed, Some(0.01 * miss_factor));
-        case.work[17] = Work { cost_us: 400_000.0 / miss_factor, may_be_copied: false, ..case.work[17] };
+        case.work[17] = Work { cost_us: 500_000.0 / miss_factor, may_be_copied: false, ..case.work[17] };
         case.affinity =
             Some(Affinity { seed: 1, miss_factor, may_split: false, splits_keep_summaries: true });
         (0..).zip(&mut case.workers).for_each(|(id, view)| view.backlog_us = id * seed % 7 * 20_000);
@@ -338,8 +342,26 @@ fn a_few_splits_of_a_large_bucket_return_to_their_summaries_whatever_the_queues_
         BTreeMap::from_iter(case.place().into_iter().flat_map(each))
     };
     let first = splits(0, 1.0);
-    assert_eq!(BTreeSet::from_iter(first.values()).len(), 3);
+    assert_eq!(BTreeSet::from_iter(first.values()).len(), 8);
     assert!((1..20).all(|seed| splits(seed, 5.0 * seed as f32) == first));
+}
+
+#[test]
+fn a_large_bucket_is_split_finely_behind_any_queue_and_each_copy_keeps_to_its_stripe() {
+    let mut case = Case { splits_by_position: true, reread: Some(0.001), ..Case::even(120, 1640, 100.0) };
+    let ready = (0..120).map(WorkerId).filter(|worker| !case.map.voters(17).contains(worker)).take(70);
+    let ready = case.read_replicas.entry(17).or_insert(ready.collect()).clone();
+    ready.iter().for_each(|copy| case.workers[copy.index()].backlog_us = 5_000_000);
+    let counts = [0.07, 0.11, 0.5, 1.0, 30.0].map(|cost_s| {
+        case.work[17] = Work { cost_us: cost_s * 1e6, may_be_copied: false, ..case.work[17] };
+        let each = |it: Instance| it.assignment.skew_splits.into_iter().map(move |split| (split, it.worker));
+        let splits = Vec::from_iter(case.place().into_iter().flat_map(each));
+        for (SkewSplit { index, of, .. }, worker) in &splits {
+            assert_eq!(ready.iter().position(|copy| copy == worker).unwrap() as u16 % of, *index);
+        }
+        splits.len()
+    });
+    assert_eq!(counts, [0, 2, 8, 16, 32]);
 }
 
 #[test]

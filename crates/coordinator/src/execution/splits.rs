@@ -8,6 +8,7 @@ use std::ops::Bound;
 use berth_catalog::Snapshot;
 use berth_protocol::query::SplitSeal;
 use berth_scheduler::supervisor::{Sizes, Task};
+use berth_scheduler::tuning::read_replicas::COPIED_BYTES_MAX;
 use berth_types::{
     Caching, ColumnRange, ColumnType, Decomposable, Input, Program, SkewSplit, SplitBy, TableState, Value,
 };
@@ -32,12 +33,14 @@ pub fn seals(
             let table = summarised.scan_in(program).table;
             let bytes = at.seal_state(table, bucket).bytes;
             let files = || files_read(&sizes.tables[&table], bytes, summarised.window_in(program));
-            at.seal_state(table, bucket).seals().generation > 0
-                && bytes > 0
-                && (caching != Caching::FirstSight || files() >= FILES_FOR_EACH_SPLIT_MIN * f64::from(of))
+            let are_enough = match of <= SkewSplit::WITH_SUMMARIES_MAX {
+                true => caching != Caching::FirstSight || files() >= FILES_FOR_EACH_SPLIT_MIN * f64::from(of),
+                // Only a large bucket's many splits return to the same workers.
+                false => bytes > COPIED_BYTES_MAX && files() >= f64::from(of),
+            };
+            at.seal_state(table, bucket).seals().generation > 0 && bytes > 0 && are_enough
         };
         let by_files = caching != Caching::Off
-            && of <= SkewSplit::WITH_SUMMARIES_MAX
             && program.splits_by_files()
             && program.decomposable.iter().all(has_enough_files);
         for (input, source) in program.inputs.iter().enumerate() {

@@ -86,10 +86,10 @@ impl<'a> Preference<'a> {
         (self.is_wide && suits_voters).then_some(count)
     }
 
-    /// Among all the `copies` of a bucket that has read replicas.
-    pub fn of_copies(&self, position: usize, copies: &[WorkerId]) -> Option<WorkerId> {
+    /// Among some `copies` of a bucket that has read replicas.
+    pub fn of_copies(&self, position: usize, copies: impl Iterator<Item = WorkerId>) -> Option<WorkerId> {
         let bucket = self.problem.work[position].partition;
-        let fit = copies.iter().copied().filter(|copy| self.is_fit(*copy));
+        let fit = copies.filter(|copy| self.is_fit(*copy));
         fit.max_by_key(|copy| self.affinity.of_copy(bucket, *copy))
     }
 

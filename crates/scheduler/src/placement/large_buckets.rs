@@ -2,7 +2,7 @@
 //! beforehand and kept up to date, and a copy counts only while it is ready.
 //!
 //! Such a bucket needs as many copies as it has workers' worth of the cluster's work. A *giant* is known to need them by its
-//! size alone, so some *stand* whether or not it is read: as many as double what its group stores. Reads pay for the rest.
+//! size alone, so they *stand* whether or not it is read. Any others must be paid for by reads.
 //! While it is not read they follow only its seals, so that a load's rows are not copied twice.
 //!
 //! Files pass down a tree, so the voters send three copies however many there are:
@@ -83,11 +83,7 @@ pub fn giants(bytes: &[u64], voters: usize, workers: usize) -> BTreeMap<Bucket, 
     let all = bytes.iter().sum::<u64>() as f64;
     let least = (f64::from(OUTLIER) * all / bytes.len() as f64).max(COPIED_BYTES_MAX as f64);
     let large = (0..).zip(bytes).map(|(bucket, bytes)| (bucket, *bytes as f64)).filter(|it| it.1 > least);
-    let wanted = large.map(|(bucket, bytes)| (bucket, bytes, needed(bytes / all * workers as f64, voters)));
-    let wanted = Vec::from_iter(wanted);
-    let copied: f64 = wanted.iter().map(|(_, bytes, count)| bytes * *count as f64).sum();
-    let afforded = (voters as f64 * all / copied).min(1.0);
-    wanted.into_iter().map(|(bucket, _, count)| (bucket, (count as f64 * afforded) as usize)).collect()
+    large.map(|(bucket, bytes)| (bucket, needed(bytes / all * workers as f64, voters))).collect()
 }
 
 impl Absences {
@@ -125,8 +121,13 @@ impl Tree {
         self.copies.iter().map(|(worker, _)| *worker)
     }
 
+    /// The last fill the places of those that are not, so that the others keep their stripes.
     pub fn ready(&self) -> Vec<WorkerId> {
-        self.copies.iter().filter(|(_, state)| *state == CopyState::Ready).map(|it| it.0).collect()
+        let if_ready =
+            |(worker, state): &(WorkerId, CopyState)| (*state == CopyState::Ready).then_some(*worker);
+        let (first, later) = self.copies.split_at(self.copies.iter().filter_map(if_ready).count());
+        let mut stand_ins = later.iter().filter_map(if_ready);
+        first.iter().filter_map(|copy| if_ready(copy).or_else(|| stand_ins.next())).collect()
     }
 
     pub fn set_state(&mut self, worker: WorkerId, state: CopyState) {
@@ -157,16 +158,16 @@ mod tests {
     const GIB: u64 = 1 << 30;
 
     #[test]
-    fn a_giant_has_the_copies_that_its_size_needs_and_at_most_doubles_its_group() {
+    fn a_giant_has_the_copies_that_its_size_needs() {
         let standing = |large: &[u64], others: u64, workers| {
             let bytes = [large, &vec![others * GIB / 1000; 1000]].concat();
             Vec::from_iter(giants(&bytes, 3, workers).into_values())
         };
-        assert_eq!(standing(&[13 * GIB], 87, 600), [23]);
+        assert_eq!(standing(&[13 * GIB], 87, 600), [76]);
         assert_eq!(standing(&[13 * GIB], 87, 90), [9]);
         assert_eq!(standing(&[13 * GIB], 87, 24), [0], "its voters are enough");
         assert_eq!(standing(&[GIB], 7, 600), [0; 0], "a query can wait for it");
-        assert_eq!(standing(&[40 * GIB, 5 * GIB], 55, 600), [7, 3]);
+        assert_eq!(standing(&[40 * GIB, 5 * GIB], 55, 600), [96, 28]);
         assert!(giants(&[100 * GIB; 16], 3, 600).is_empty(), "none stands out");
     }
 
@@ -186,7 +187,9 @@ mod tests {
         assert_eq!(fed_by(&tree, None), 3);
         assert!(order.iter().all(|copy| fed_by(&tree, Some(*copy)) <= 2));
 
+        order.iter().for_each(|copy| tree.set_state(*copy, CopyState::Ready));
         tree.set_state(order[3], CopyState::Absent);
+        assert_eq!(tree.ready(), [&order[..3], &order[60..], &order[4..60]].concat());
         assert_eq!([3, 0].map(|rank| fed_by(&tree, Some(order[rank]))), [0, 4]);
 
         workers[order[3].index()].health = Health::Down;

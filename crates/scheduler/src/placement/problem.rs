@@ -21,6 +21,8 @@ pub struct Problem<'a> {
     pub avoid: &'a [WorkerId],
     /// The part of a partition's cost that each of its skew splits repeats. None if no partition may be split.
     pub reread: Option<f32>,
+    /// Whether a skew split reads only its own row groups, and need not hash the others'.
+    pub splits_by_position: bool,
     pub affinity: Option<Affinity>,
     /// The CPU time that one more instance costs, whatever its assignment.
     pub fixed_cost_us: f32,

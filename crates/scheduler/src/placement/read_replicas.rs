@@ -249,7 +249,7 @@ mod tests {
     }
 
     /// After `seconds` of scans that take 20 cores, of which the first of 1,000 buckets has an eighth.
-    fn with_a_giant(workers: u16, seconds: u32) -> ReadReplicas {
+    fn with_a_giant(workers: u16, seconds: u32, is_known: bool) -> ReadReplicas {
         let map = BucketMap::new(3, (0..3000).map(|at| WorkerId(at % u32::from(workers))).collect());
         let workers: Vec<_> = (0..workers).map(|id| WorkerView::idle(Zone(id % 3), 1)).collect();
         let bytes = Vec::from_iter((0..1000).map(|bucket| if bucket == 0 { 13 << 30 } else { 91 << 20 }));
@@ -258,7 +258,7 @@ mod tests {
             Work { partition, skew_split: None, cost_us, may_be_copied: partition > 0 }
         }));
         let (mut demand, giants) = (ReadReplicas::default(), large_buckets::giants(&bytes, 3, workers.len()));
-        demand.set_giants(giants.into_iter().map(|(bucket, standing)| (GroupId(0), bucket, standing)));
+        demand.set_giants(giants.into_iter().filter(|_| is_known).map(|(at, count)| (GroupId(0), at, count)));
         for second in 0..=seconds {
             demand.observe(GroupId(0), &work[..if second == 0 { 0 } else { 1000 }], workers.len(), 0.0);
             demand.tick(Duration::from_secs(1), |_| Some(&map), |_, at| bytes[at as usize], &workers);
@@ -267,14 +267,14 @@ mod tests {
     }
 
     #[test]
-    fn a_giants_copies_need_no_reads_and_further_ones_are_found_before_they_are_paid_for() {
+    fn a_giants_copies_need_no_reads_and_another_buckets_are_looked_for_before_they_are_paid_for() {
         let fetched_and_asked = |demand: ReadReplicas| {
             let all = demand.to_prepare();
             (all.iter().filter(|it| demand.errand(**it).unwrap().may_fetch).count(), all.len())
         };
-        assert_eq!(fetched_and_asked(with_a_giant(600, 0)), (23, 23));
-        assert_eq!(fetched_and_asked(with_a_giant(600, 300)), (34, 61));
-        assert_eq!(fetched_and_asked(with_a_giant(24, 300)), (0, 0), "its three voters are its fair part");
+        assert_eq!(fetched_and_asked(with_a_giant(600, 0, true)), (74, 74));
+        assert_eq!(fetched_and_asked(with_a_giant(600, 300, false)), (11, 63));
+        assert_eq!(fetched_and_asked(with_a_giant(24, 300, true)), (0, 0), "its voters are its fair part");
     }
 
     #[test]

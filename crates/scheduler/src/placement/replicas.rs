@@ -20,7 +20,9 @@ use crate::placement::schedule::{Schedule, Slot, largest_first};
 use crate::placement::score::Penalty;
 use crate::placement::skew::SkewSplitter;
 use crate::placement::width::{self, Span};
-use crate::placement::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView};
+use crate::placement::{
+    Choice, Health, Problem, Reason, SkewSplitting, Solution, Unplaceable, Width, Work, WorkerView,
+};
 use crate::tuning::placement::{
     COPYSETS, HOME_LEAD, LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
 };
@@ -106,42 +108,56 @@ impl Solver<'_> {
     /// Gives each bucket to the voter that has its summary, and chooses only where that will not do.
     fn return_to(&mut self, preference: &Preference) -> Result<(), Unplaceable> {
         let all = 0..self.problem.work.len();
-        let mut place = |position| match self.problem.work[position] {
-            Work { may_be_copied: false, partition, .. } if self.read_replicas.contains_key(&partition) => {
-                self.share_large(preference, position)
-            }
-            _ => self.return_one(preference, position),
+        let mut place = |position| match self.is_shared(&self.problem.work[position]) {
+            true => self.share_large(Some(preference), position),
+            false => self.return_one(preference, position),
         };
         let open = all.filter(|position| place(*position).is_none()).collect();
         self.choose_each(open)
     }
 
     /// Its voters are too few for it, so each fragment has another of its copies, or several. `None` if it has placed nothing.
-    fn share_large(&mut self, preference: &Preference, position: usize) -> Option<()> {
+    ///
+    /// No copy's cache holds all of it. So split `i` of `n` goes to a copy whose place is `i` modulo `n`, which is its *stripe*.
+    /// Since `n` is a power of two, a copy reads the same eighth of a year as of five years, or half of that.
+    fn share_large(&mut self, preference: Option<&Preference>, position: usize) -> Option<()> {
         let (problem, work) = (self.problem, &self.problem.work[position]);
-        let mut copies = self.copies(work);
-        copies.retain(|worker| problem.health(*worker) == Health::Up);
-        let cores = copies.iter().map(|worker| problem.workers[worker.index()].cores).sum();
-        // Where runs have cost more than the planner guessed, so will a miss.
-        let miss_us = problem.affinity?.miss_factor.max(1.0) * work.cost_us;
-        let Some(splits) = self.splitter.split_large(work, miss_us, cores) else {
-            let slot = self.schedule.slot(preference.of_copies(position, &copies)?);
+        let copies = self.copies(work);
+        let up = || copies.iter().copied().filter(|worker| problem.health(*worker) == Health::Up);
+        let cores = up().map(|worker| problem.workers[worker.index()].cores).sum();
+        let Some(splits) = self.splitter.split_large(work, cores) else {
+            let slot = self.schedule.slot(preference?.of_copies(position, up())?);
             self.schedule.give(position, slot);
             return Some(());
         };
-        let keep_summaries =
-            problem.affinity?.splits_keep_summaries && splits.of <= SkewSplit::WITH_SUMMARIES_MAX;
-        let mut untaken = if keep_summaries { copies.clone() } else { SmallVec::new() };
+        let keeps_summaries = problem.affinity.is_some_and(|it| it.splits_keep_summaries)
+            && (problem.splits_by_position || splits.of <= SkewSplit::WITH_SUMMARIES_MAX);
+        let stripes = copies.len().min(splits.of.into());
+        let cold_cache_us = if problem.splits_by_position { splits.each_us } else { 0.0 };
         for split in splits.iter() {
-            let usual = preference.of_copies(position, &untaken);
-            untaken.retain(|copy| Some(*copy) != usual);
-            let candidates = copies.iter().filter(|copy| usual.is_none_or(|usual| usual == **copy));
-            let candidates = candidates.map(|worker| (*worker, Penalty::default()));
-            let slot =
-                self.schedule.best(candidates, splits.each_us, split.index.into()).expect("they are up");
+            let stripe = usize::from(split.index) % stripes;
+            let its_own = copies.iter().copied().skip(stripe).step_by(stripes);
+            let with_penalty = |(place, worker): (usize, &WorkerId)| {
+                let cold_cache_us = if place % stripes == stripe { 0.0 } else { cold_cache_us };
+                (*worker, Penalty { cold_cache_us, recent_load_us: 0.0 })
+            };
+            let slot = match preference
+                .filter(|_| keeps_summaries)
+                .and_then(|it| it.of_copies(position, its_own))
+            {
+                Some(worker) => self.schedule.slot(worker),
+                None => {
+                    let candidates = copies.iter().enumerate().map(with_penalty);
+                    self.schedule.best(candidates, splits.each_us, split.index.into()).expect("some are up")
+                }
+            };
             self.schedule.give_skew_split(split, splits.each_us, slot);
         }
         Some(())
+    }
+
+    fn is_shared(&self, work: &Work) -> bool {
+        !work.may_be_copied && self.read_replicas.contains_key(&work.partition)
     }
 
     /// `None` if it has placed nothing.
@@ -303,6 +319,9 @@ impl Solver<'_> {
         let work = &problem.work[position];
         if work.cost_us <= self.splitter.threshold_us() {
             return false;
+        }
+        if self.is_shared(work) && problem.policy.skew_splitting == SkewSplitting::Auto {
+            return self.share_large(None, position).is_some();
         }
         let mut copies = self.copies(work);
         copies.retain(|worker| problem.health(*worker) == Health::Up);

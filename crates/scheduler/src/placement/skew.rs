@@ -13,9 +13,11 @@ use berth_types::{Partition, SkewSplit, WorkerId, Zone};
 use rustc_hash::FxHashMap;
 
 use crate::placement::{Health, Problem, SkewSplitting, Work, WorkerView};
+use crate::tuning::FOREGROUND_US_FOR_EACH_THREAD;
 use crate::tuning::skew::{
-    FORCED_MAX, LARGE_SPLIT_US, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM,
-    SPLIT_AIM_MIN, SPLIT_COST_MIN, SPLIT_FROM, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
+    FORCED_MAX, LARGE_SPLIT_US, LARGE_SPLITS_MAX, REREAD_BY_POSITION_MIN, REREAD_MIN, REREAD_OVER_WORK_MAX,
+    SAVING_FOR_A_COPY_MIN, SPLIT_AIM, SPLIT_AIM_MIN, SPLIT_COST_MIN, SPLIT_FROM, SPLIT_MARGIN, SPLITS_MAX,
+    WITH_READ_REPLICAS_MAX,
 };
 
 pub struct SkewSplitter<'a> {
@@ -105,13 +107,20 @@ impl<'a> SkewSplitter<'a> {
         SkewSplits::new(work, reread, of, 0).filter(|_| pays && may_split)
     }
 
-    /// For a large bucket whose copies have `cores`. It is split even if it would leave a summary: one miss on one core is too slow.
-    pub fn split_large(&self, work: &Work, miss_us: f32, cores: u32) -> Option<SkewSplits> {
-        // It is given as a part of the learned cost, which hits lower.
-        let reread = (self.problem.reread? * work.cost_us / miss_us.max(1.0)).clamp(REREAD_MIN, 1.0);
-        let of = ((miss_us / LARGE_SPLIT_US) as u32).min(cores).min(splits_max(reread).into()) as u16;
+    /// For a large bucket whose copies have `cores`. It is split whatever their queues: they are the busiest workers, where a
+    /// long attempt sinks into the background and starves. The count goes by the cost of a miss, so that hits do not change it.
+    pub fn split_large(&self, work: &Work, cores: u32) -> Option<SkewSplits> {
+        // Where runs have cost more than the planner guessed, so will a miss.
+        let miss_factor = self.problem.affinity.map_or(1.0, |affinity| affinity.miss_factor.max(1.0));
+        let (aim_us, reread_min, most) = match self.problem.splits_by_position {
+            true => (LARGE_SPLIT_US, REREAD_BY_POSITION_MIN, LARGE_SPLITS_MAX),
+            false => (FOREGROUND_US_FOR_EACH_THREAD as f32, REREAD_MIN, SPLITS_MAX),
+        };
+        let reread = (self.problem.reread? / miss_factor).clamp(reread_min, 1.0);
+        let wanted = (miss_factor * work.cost_us / aim_us).min(splits_paid_for(reread)) as u32;
+        let of = (1 << wanted.clamp(1, most.into()).ilog2()).min(cores) as u16;
         let may_split = work.skew_split.is_none() && self.problem.policy.skew_splitting != SkewSplitting::Off;
-        SkewSplits::new(&Work { cost_us: miss_us, ..*work }, reread, of, 0).filter(|_| may_split)
+        SkewSplits::new(work, reread, of, 0).filter(|_| may_split)
     }
 
     /// The next `count` in the order that gave the partition those `copies` that are not on its `voters`.
@@ -137,7 +146,11 @@ impl<'a> SkewSplitter<'a> {
 }
 
 fn splits_max(reread: f32) -> u16 {
-    ((REREAD_OVER_WORK_MAX * (1.0 - reread) / reread) as u16).clamp(1, SPLITS_MAX)
+    (splits_paid_for(reread) as u16).clamp(1, SPLITS_MAX)
+}
+
+fn splits_paid_for(reread: f32) -> f32 {
+    REREAD_OVER_WORK_MAX * (1.0 - reread) / reread
 }
 
 /// The first `count` of `workers` in an order that depends on `partition` alone. Every query of every

@@ -43,6 +43,7 @@ pub struct PlacementRequest<'a> {
     pub avoid: &'a [WorkerId],
     /// As in [`crate::placement::Problem`].
     pub reread: Option<f32>,
+    pub splits_by_position: bool,
     pub affinity: Option<Affinity>,
     /// What every instance is sent.
     pub broadcast_bytes: u64,
@@ -241,7 +242,16 @@ impl PlacementRequest<'_> {
         policy: Policy,
         seed: u64,
     ) -> Result<Solution, Unplaceable> {
-        let PlacementRequest { work, group, prefer, avoid, reread, affinity, broadcast_bytes } = *self;
+        let PlacementRequest {
+            work,
+            group,
+            prefer,
+            avoid,
+            reread,
+            splits_by_position,
+            affinity,
+            broadcast_bytes,
+        } = *self;
         let none = BTreeMap::new();
         let home = group.map_or(Home::Anywhere { prefer }, |group| Home::Replicas {
             map: map(group),
@@ -254,6 +264,7 @@ impl PlacementRequest<'_> {
             workers,
             avoid,
             reread,
+            splits_by_position,
             affinity,
             fixed_cost_us: FIXED_COST_US,
             broadcast_us: (broadcast_bytes as f64 * BYTE_US) as f32,

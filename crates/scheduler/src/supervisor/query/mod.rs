@@ -17,7 +17,7 @@ use std::time::Duration;
 use berth_protocol::query::OutputStats;
 use berth_types::{
     Assignment, AttemptId, Fragment, FragmentId, Graph, Input, Output, Partitioning, Purpose, Result,
-    WorkerId,
+    SplitBy, WorkerId,
 };
 
 use self::recovery::RecoveryState;
@@ -218,8 +218,9 @@ impl Supervisor {
     ) -> Result<Solution, Unplaceable> {
         let fragment = self.graph.fragment(id);
         let broadcast_bytes = fragment.program.inputs.iter().map(|input| self.broadcast_bytes(input)).sum();
-        let demand =
+        let mut demand =
             PlacementRequest { avoid, broadcast_bytes, ..demand(fragment, id, &self.sizes, work, prefer) };
+        demand.splits_by_position &= !self.recovery.has_met_another_seal;
         if id != self.result_fragment() || !self.graph.assembly.is_sorted {
             return self.place_in_sound_zones(id, &demand, cluster);
         }
@@ -424,5 +425,15 @@ pub(crate) fn demand<'a>(
     };
     let (ns_per_row, affinity) = (sizes.ns_per_row[id.index()], sizes.affinities.get(&id).copied());
     let reread = fragment.program.split.as_ref().map(|_| (fragment.reread_ns_per_row / ns_per_row) as f32);
-    PlacementRequest { work, group, prefer, reread, affinity, ..PlacementRequest::default() }
+    let mut by_input = fragment.program.split.iter().flat_map(|split| &split.by_input);
+    let splits_by_position = !by_input.any(|by| matches!(by, SplitBy::By(_)));
+    PlacementRequest {
+        work,
+        group,
+        prefer,
+        reread,
+        splits_by_position,
+        affinity,
+        ..PlacementRequest::default()
+    }
 }
