@@ -389,7 +389,7 @@ fn a_large_buckets_voters_are_spared_until_two_of_its_many_copies_have_failed_th
 }
 
 #[test]
-fn a_scan_with_a_large_broadcast_keeps_to_one_zone_only_where_many_would_be_sent_it() {
+fn a_scan_keeps_to_one_zone_where_starting_the_others_and_sending_them_its_broadcast_would_take_longer() {
     let returning = Affinity { seed: 1, miss_factor: 1.0, may_split: false, splits_keep_summaries: false };
     for affinity in [None, Some(returning)] {
         let instances = |workers: u32, each_ms: f32, broadcast_us| {
@@ -397,7 +397,12 @@ fn a_scan_with_a_large_broadcast_keeps_to_one_zone_only_where_many_would_be_sent
             Case { broadcast_us, affinity, ..case }.place().len()
         };
         assert_eq!([instances(600, 10.0, 0.0), instances(600, 10.0, 12_000.0)], [600, 200]);
-        assert_eq!(instances(600, 100.0, 12_000.0), 600);
+        assert_eq!(instances(600, 200.0, 12_000.0), 600);
+        assert_eq!(
+            [instances(600, 5.0, 0.0), instances(60, 5.0, 0.0)],
+            [200, 60],
+            "starting all takes longer"
+        );
         assert_eq!(instances(6, 10.0, 12_000.0), 6);
     }
 }

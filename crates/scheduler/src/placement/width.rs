@@ -51,7 +51,8 @@ impl Pool {
 }
 
 /// Any one zone covers a table with a fraction of the instances. But it has only one voter of each bucket, so its
-/// slowest worker sets the pace. Only light scans keep to it, unless the others would save more than the time in queues.
+/// slowest worker sets the pace. Only light scans keep to it, unless the others would save more than the time in queues,
+/// and scans that it would finish before the others had been started.
 pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let (mut all, mut zones) = (Pool::default(), Vec::<Pool>::new());
     for worker in problem.everyone().filter(|worker| problem.health(*worker) == Health::Up) {
@@ -74,10 +75,10 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     };
     let pool = zones[zone];
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
-    let price_us = price_us(problem, all.workers - pool.workers);
+    let price_us = PAYBACK * problem.fixed_cost_us + dispatch_us(problem, all.workers - pool.workers);
     let narrow = match (problem.policy.choice, problem.policy.width) {
         (Choice::Tracked, Width::Auto) => {
-            is_light(problem, cost_us, all.workers) && saved_us <= price_us + all.wait_us()
+            is_narrow(problem, cost_us, [pool.workers, all.workers], saved_us, all.wait_us())
         }
         (Choice::Tracked, Width::Narrowest) => true,
         _ => false,
@@ -94,16 +95,19 @@ pub fn suits_one_zone(problem: &Problem, cost_us: f32, zones: usize) -> bool {
     let (workers, cores) =
         (problem.workers.len(), problem.workers.first().map_or(1, |view| view.cores.max(1)));
     let saved_us = cost_us * (zones - 1) as f32 / (workers as f32 * cores as f32);
-    is_light(problem, cost_us, workers) && saved_us <= price_us(problem, workers - workers / zones)
+    is_narrow(problem, cost_us, [workers / zones, workers], saved_us, 0.0)
 }
 
-fn is_light(problem: &Problem, cost_us: f32, workers: usize) -> bool {
-    cost_us < WORK_FOR_ALL_MIN * problem.instance_us() * workers as f32
+/// `saved_us` is what running on `all` workers saves over running on `few`.
+fn is_narrow(problem: &Problem, cost_us: f32, [few, all]: [usize; 2], saved_us: f32, wait_us: f32) -> bool {
+    let is_light = cost_us < WORK_FOR_ALL_MIN * problem.instance_us() * all as f32;
+    saved_us
+        <= dispatch_us(problem, all - few)
+            + if is_light { PAYBACK * problem.fixed_cost_us + wait_us } else { 0.0 }
 }
 
-/// The time that so many `more` instances must save.
-fn price_us(problem: &Problem, more: usize) -> f32 {
-    PAYBACK * problem.fixed_cost_us + SERIAL_PART * problem.instance_us() * more as f32
+fn dispatch_us(problem: &Problem, instances: usize) -> f32 {
+    SERIAL_PART * problem.instance_us() * instances as f32
 }
 
 /// How many of `pool` should share work that can run anywhere.
