@@ -38,6 +38,18 @@ to gain, so the other half needs a core for each worker. On 12 pinned workers, w
 So width pays for a heavy query, and narrowness pays on 600 workers. On 12 there are too few fixed costs to save, and
 the chosen width was the slowest under load, by a margin that one run on a busy host cannot confirm.
 
+## What a further instance really costs
+
+On 600 real workers, 300 of 941 scans of facts over many workers used all of them, and their median instance had 2 ms of CPU. It took 28 to 36 ms from the coordinator's side. Three things were missing from the model.
+
+| What | Now |
+|---|---|
+| A scan with a millisecond for each worker used all, though starting 400 more takes the coordinator 12 ms by the model's own figure | It keeps to one zone if that finishes before the others would have started: up to 3.7 s of CPU on 600 workers. Up to 100 workers this changes nothing |
+| A broadcast cost nothing. Six tiles of 1,053 sent a dimension's bitmaps to every worker, 1.9 GB each, which was 15% of all bytes | Its bytes count in an instance's cost. Only the part that is paid in series is weighed against the time saved, so a small cluster stays wide |
+| A stage that reads a shuffle was costed by rows. One reader took 18 MB of bitmaps in 10,000 rows, and another 10 MB of a median's counts in 2,000 | It costs at least 1.5 ns a byte. Those two took 2.4 and 12 |
+
+Each has a test that counts instances. None was timed by itself on many machines.
+
 ## How many peers share a worker's buckets
 
 A lost worker's buckets go to its peers, so few peers means a heavy redo on each, and many mean that a redo starts

@@ -1,6 +1,7 @@
 """A bucket that is far larger than the rest has read replicas before anything reads it."""
 
 import random
+from datetime import date, timedelta
 
 import pytest
 
@@ -14,7 +15,8 @@ ROWS, GIANT_ROWS = 4_000_000, 2_400_000
 
 def test_a_giants_copies_come_unread_outlast_a_coordinator_follow_its_changes_and_are_purged(start_cluster):
     cluster = start_cluster(workers=12, flags=settings("threads=1"))
-    cluster.sql("""CREATE TABLE t (account int, k int, amount bigint, day date, noise float8, note text, PRIMARY KEY (account, k))
+    cluster.sql("""CREATE TABLE t (account int, k int, amount bigint, day date, noise float8, note text,
+                   PRIMARY KEY (account, k, day))
                    WITH (bucket_by = 'account', buckets = 24, partition_by = 'day', partition_interval = 'month')""")
     cluster.sql(f"""INSERT INTO t SELECT CASE WHEN k <= {GIANT_ROWS} THEN 0 ELSE k END, k, 1, DATE '2020-01-01' + k / 4000,
                     sin(k), repeat('x', 1000) FROM generate_series(1, {ROWS}) s(k)""")
@@ -38,7 +40,11 @@ def test_a_giants_copies_come_unread_outlast_a_coordinator_follow_its_changes_an
         amounts.update(changes)
         with cluster.connect() as db:
             with db.cursor().copy("COPY t FROM STDIN (FORMAT csv, MODE upsert)") as copy:
-                copy.write("".join(f"0,{k},{amount},2024-01-01,,\n" for k, amount in changes.items()))
+                copy.write(
+                    "".join(
+                        f"0,{k},{amount},{date(2020, 1, 1) + timedelta(k // 4000)},,\n" for k, amount in changes.items()
+                    )
+                )
             db.execute(f"SET berth.query_cache = {draw.choice(['on', 'off'])}")
             found = db.execute("SELECT count(*), sum(amount) FROM t WHERE md5(k::text) <> '' AND k > 0").fetchall()
         assert found == [(ROWS, ROWS + sum(amounts.values()) - len(amounts))]

@@ -35,7 +35,7 @@ const FILES_IN_FLIGHT: usize = 4;
 const RANGES_OF_A_FILE_IN_FLIGHT: usize = 3;
 /// An upstream that lacks a file is most likely fetching it. It is waited for until it has sent nothing for this long.
 const UPSTREAM_PATIENCE: Duration = Duration::from_secs(10);
-const UPSTREAM_ASKED_EVERY: Duration = Duration::from_millis(100);
+const UPSTREAM_ASKED_EVERY: Duration = Duration::from_millis(40);
 
 /// The other voters of some buckets, each with those that it has.
 pub(crate) type Peers = BTreeMap<SocketAddr, Vec<ReplicaKey>>;

@@ -39,6 +39,10 @@ struct Told {
 }
 
 impl Followed {
+    pub fn has(&self, key: ReplicaKey) -> bool {
+        self.of(key).is_some()
+    }
+
     pub fn upstream(&self, key: ReplicaKey) -> Option<SocketAddr> {
         self.of(key)?.upstream
     }
@@ -75,7 +79,7 @@ impl Replicas {
 
     async fn prepare_read_replica(self: Arc<Self>, prepare: PrepareReadReplica) -> Preparation {
         let PrepareReadReplica { coordinator, ref replicas, may_fetch, .. } = prepare;
-        let is_new = |key| self.followed.of(key).is_none() && self.store.oldest_generation(key).is_none();
+        let is_new = |key| !self.followed.has(key) && self.store.oldest_generation(key).is_none();
         let new_bytes: u64 = replicas.iter().filter(|it| is_new(it.key)).map(|it| it.bytes).sum();
         let bytes: u64 = replicas.iter().map(|it| it.bytes).sum();
         // Those bytes are as Arrow, so its files leave most of that room free.

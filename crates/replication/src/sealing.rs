@@ -40,6 +40,8 @@ const ROOM_WAIT: Duration = Duration::from_secs(8);
 const COPIES_MAX: usize = 2;
 /// Time enough to install files that are here already. A query that waits in vain has to start a stage again.
 const INSTALL_WAIT: Duration = Duration::from_millis(150);
+/// A large bucket's files pass through several copies. Its stage would start again with splits that each read all of it.
+const INSTALL_WAIT_FOLLOWED: Duration = Duration::from_secs(1);
 
 pub(crate) struct Sealer {
     /// The buckets that are queued or under way, and those whose failure or ranges are yet to be reported.
@@ -200,7 +202,8 @@ impl Replicas {
             install.map(drop).boxed().shared()
         };
         let install = self.sealer.installs_for_queries.lock().entry(key).or_insert_with(begin).clone();
-        let _ = tokio::time::timeout(INSTALL_WAIT, install).await;
+        let wait = if self.followed.has(key) { INSTALL_WAIT_FOLLOWED } else { INSTALL_WAIT };
+        let _ = tokio::time::timeout(wait, install).await;
         read().await
     }
 
