@@ -13,7 +13,6 @@ from pathlib import Path
 import numpy as np
 
 import lab
-import programs
 from programs import Cluster
 
 GIANT_ROWS, FEED_ROWS, LOADS = 6_000_000, 4_000, 12

@@ -48,8 +48,6 @@ The voters need send each file three times at most, and no query need wait for a
 
 A copy has every table of its group, so that no query can be sent to one that lacks its table. It is begun only where the free disk would hold it as Arrow, and is given up when less than a quarter of that is free.
 
-RESULTS
-
 ## Wrong guesses
 
 - We blamed the four minutes on whole copies that came three at a time, and the feed's debt on the copies. The first was the rule of payment. The second was the coordinator: the giant's voters linked a commit in 46 ms.
@@ -60,6 +58,6 @@ RESULTS
 
 - **The disk.** The copies of that giant take 170 GB, beside 75 GB for all the replicas, even if it is never read. Thin copies would take a thirty-second of that.
 - A split by a key, as a join of two tables of facts has, reads the whole window on every copy, and keeps no summary.
-- Between a seal's publication and its arrival on every copy, a stage that is split by position starts again by values. We have not measured how often.
+- A split waits a second for a seal that is on its way down the tree, and then its stage starts again by values. We have not measured how often.
 - A purge drops every copy of the table at each of its sweeps, and they are fetched again.
 - A copy keeps its own buckets' reads, so it is twice as busy as the median worker.
