@@ -5,6 +5,7 @@
 //! replays it. `README.md` shows how the parts fit together.
 
 pub mod admission;
+pub mod giving_way;
 pub mod lease;
 pub mod load;
 pub mod placement;

@@ -56,8 +56,9 @@ pub(crate) mod gate {
     pub const GROWTH_MIN: f64 = 1.05;
     pub const RISES_MIN: u32 = 4;
     /// The gate opens when what is inside would take the first part of the goal, and shuts at the second.
-    pub const LOW_OF_GOAL: f64 = 0.12;
-    pub const HIGH_OF_GOAL: f64 = 0.3;
+    pub const MARKS_OF_GOAL: [f64; 2] = [0.3, 0.5];
+    /// The same while it sheds. Less inside leaves time for the wait at the gate.
+    pub const SHEDDING_MARKS_OF_GOAL: [f64; 2] = [0.12, 0.3];
     /// It is always open with fewer than these inside, or for each core.
     pub const INSIDE_MIN: usize = 8;
     pub const INSIDE_FOR_EACH_CORE: f64 = 2.0;
@@ -66,8 +67,6 @@ pub(crate) mod gate {
     /// One query fills at most this part of the goal, and for so many goals. It may be stuck, or no tile.
     pub const ONE_OF_GOAL_MAX: f64 = 0.04;
     pub const COUNTS_FOR_GOALS: u32 = 2;
-    /// Workers postpone a query's deadline by a multiple of what it has used. This makes up for about half of that.
-    pub const HEAD_START_TIMES: f64 = 15.0;
     /// Newer cohorts pass one for this part of the longest wait. By then an overload has shown itself.
     pub const PASSED_OF_WAIT: f64 = 0.35;
     /// With so many refusals behind the gate for each answer, it sheds at once.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use berth_scheduler::admission::{
     AdmissionLimits, AdmissionQueue, Cohort, End, Estimate, Priority, Ticket, Verdict,
 };
+use berth_scheduler::giving_way::postponed_us;
 use berth_scheduler::tuning::FOREGROUND_US_FOR_EACH_THREAD;
 use berth_types::{Incarnation, Share};
 use rand::prelude::*;
@@ -23,7 +24,6 @@ const TREND_ONE_IN: u32 = 7;
 /// Pages a second.
 pub const CAPACITY: f64 = 25.0;
 /// As on a worker.
-const DEADLINE_LATER_BY: i64 = 30;
 const BACKGROUND_ONE_IN: u64 = 5;
 
 #[derive(Debug, Clone)]
@@ -265,7 +265,9 @@ impl World<'_> {
         let Tile { used_us, priority, .. } = self.tiles[&ticket];
         let urgency = priority.expect("it was planned").urgency(Duration::ZERO);
         let is_background = urgency.is_background || used_us > FOREGROUND_US_FOR_EACH_THREAD;
-        let deadline_us = urgency.deadline_in_us + DEADLINE_LATER_BY * used_us as i64;
+        let overdue_us = self.now.as_micros() as i64 - urgency.deadline_in_us;
+        let deadline_us =
+            urgency.deadline_in_us + postponed_us(used_us, overdue_us, !urgency.is_batch_if_long);
         self.worker[usize::from(is_background)].insert((deadline_us, ticket));
     }
 

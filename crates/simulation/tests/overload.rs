@@ -165,3 +165,8 @@ fn clients_that_wait_for_their_pages_are_served_in_order() {
     let load = Load { phases: vec![(60, 0.0)], clients: 100, ..Load::default() };
     check(load, 0..60, |it| it.refused == 0 && it.slowest < Duration::from_secs(15));
 }
+
+#[test]
+fn trends_are_in_time_on_a_busy_cluster() {
+    check(Load { phases: vec![(300, 0.85)], ..Load::default() }, 10..300, |it| it.trends >= 0.95);
+}

@@ -4,8 +4,7 @@
 //! - A **job** is a future: an attempt, one of its drivers, or the serving of a page.
 //! - A **quantum** is one poll of a job. Operators yield after about 2 ms, and the job then queues again.
 //! - A job's **deadline** comes from its query, so a second stage does not queue behind younger queries. It is
-//!   postponed by 30 times the CPU time that the query has used here for each thread, so that a long query
-//!   lets short ones pass.
+//!   [postponed](postponed_us) by the CPU time that the query has used here, so that a long query lets short ones pass.
 //! - A job's **share** is that of its query's role or resource group. In each queue, a share that has had less than its
 //!   weight's part goes first, whatever the deadlines.
 //!
@@ -33,6 +32,7 @@ use std::time::{Duration, Instant};
 use async_task::{Runnable, Task};
 use berth_exchange::{Patience, waiting_for_disk};
 use berth_protocol::query::{Run, Urgency};
+use berth_scheduler::giving_way::postponed_us;
 use berth_scheduler::tuning::FOREGROUND_US_FOR_EACH_THREAD;
 use berth_sql::bounds::meter::ChargedPolls;
 use berth_types::{Error, Result, Share};
@@ -44,8 +44,6 @@ use tokio_util::sync::CancellationToken;
 use crate::run_queue::{self, Priority, RunQueue, Tier};
 use crate::slowdown::SlowdownMeter;
 
-/// Each microsecond that a query uses of every thread postpones its deadline by this many.
-const DEADLINE_LATER_BY: u64 = 30;
 /// Jobs that have begun hold memory. With more of them than this in one queue, or while memory is short, deadlines are postponed
 /// by what queries were expected to use. That order stands still, so some finish...
 const BEGUN_FOR_EACH_THREAD: usize = 8;
@@ -196,7 +194,12 @@ impl Cpu {
     pub fn expected_deadline_us(&self, account: &CpuAccount) -> i64 {
         let used_us = self.used_us(account);
         let expected_us = (account.expected_us / self.threads as u64).min(FOREGROUND_US_FOR_EACH_THREAD);
-        account.deadline_us_after(expected_us + used_us - used_us % TURN_US_FOR_EACH_THREAD)
+        self.deadline_us_after(account, expected_us + used_us - used_us % TURN_US_FOR_EACH_THREAD)
+    }
+
+    fn deadline_us_after(&self, account: &CpuAccount, used_us: u64) -> i64 {
+        let overdue_us = self.began.elapsed().as_micros() as i64 - account.deadline_us;
+        account.deadline_us + postponed_us(used_us, overdue_us, !account.is_batch_if_long)
     }
 
     fn enqueue(&self, account: &CpuAccount, job: u64, quantum: Runnable) {
@@ -205,7 +208,7 @@ impl Cpu {
         let begun = Arc::strong_count(&self.begun[tier as usize]);
         let deadline_us = match begun > BEGUN_FOR_EACH_THREAD * self.threads || (self.is_short_of_memory)() {
             true => self.expected_deadline_us(account),
-            false => account.deadline_us_after(self.used_us(account)),
+            false => self.deadline_us_after(account, self.used_us(account)),
         };
         self.queue.push(tier, account.share, Priority { deadline_us, job }, quantum);
     }
@@ -273,10 +276,6 @@ impl CpuAccount {
 
     fn is_long_work_at(&self, used_us: u64) -> bool {
         self.is_write && self.is_background_at(used_us) || used_us > BATCH_US_FOR_EACH_THREAD
-    }
-
-    fn deadline_us_after(&self, used_us: u64) -> i64 {
-        self.deadline_us + (used_us * DEADLINE_LATER_BY) as i64
     }
 }
 

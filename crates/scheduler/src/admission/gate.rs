@@ -21,9 +21,9 @@ use crate::admission::elsewhere::ShareElsewhere;
 use crate::admission::surge::Surge;
 use crate::admission::{Ticket, Verdict, wait_ran_out};
 use crate::tuning::gate::{
-    COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, DECIDED_FOR, HIGH_OF_GOAL, INSIDE_MIN, LOW_OF_GOAL,
-    ONE_OF_GOAL_MAX, PASSED_OF_WAIT, QUEUE_MIN, QUEUED_FROM, RATE_OVER, REFUSALS_OF_ANSWERS, STALLED_OF_GOAL,
-    TOLD_FOR, TOO_OLD_OF_GOAL,
+    COHORT, COHORTS_MAX, COUNTS_FOR_GOALS, DECIDED_FOR, INSIDE_MIN, MARKS_OF_GOAL, ONE_OF_GOAL_MAX,
+    PASSED_OF_WAIT, QUEUE_MIN, QUEUED_FROM, RATE_OVER, REFUSALS_OF_ANSWERS, SHEDDING_MARKS_OF_GOAL,
+    STALLED_OF_GOAL, TOLD_FOR, TOO_OLD_OF_GOAL,
 };
 
 /// Queries that are let in or refused together, on all coordinators.
@@ -193,7 +193,7 @@ impl Gate {
             Some(held) => held.tickets.push(ticket),
             None => self.held.push_back(Held { cohort, since: now, tickets: vec![ticket] }),
         }
-        self.is_open &= self.fullness() < HIGH_OF_GOAL;
+        self.is_open &= self.fullness() < self.marks()[1];
         let mut verdicts = if self.is_open && self.overdue(now).is_none() {
             self.begin(now, cohort)
         } else {
@@ -331,6 +331,11 @@ impl Gate {
         }
     }
 
+    /// The fullness below which it opens, and that at which it shuts.
+    fn marks(&self) -> [f64; 2] {
+        if self.surge.is_shedding() { SHEDDING_MARKS_OF_GOAL } else { MARKS_OF_GOAL }
+    }
+
     /// As by a client that gives all of its queries one name.
     fn is_overrun(&self) -> bool {
         self.fullness() > 1.0
@@ -343,7 +348,7 @@ impl Gate {
 
     fn fill(&mut self, now: Duration, behind: Behind) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
-        while self.is_holding() && (self.fullness() < LOW_OF_GOAL || self.is_underused(behind)) {
+        while self.is_holding() && (self.fullness() < self.marks()[0] || self.is_underused(behind)) {
             self.is_open = true;
             let Some(newest) = self.held.back() else { break };
             verdicts.extend(self.begin(now, self.overdue(now).unwrap_or(newest.cohort)));

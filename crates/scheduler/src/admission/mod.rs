@@ -45,7 +45,7 @@ use crate::tuning::admission::{
     COSTLY_CLUSTER_US, GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN,
     LIGHT_COST_US_MAX, OWN_PART_MIN, REPORT_LIFE,
 };
-use crate::tuning::gate::{HEAD_START_TIMES, INSIDE_FOR_EACH_CORE, LIGHT_OF_GOAL};
+use crate::tuning::gate::{INSIDE_FOR_EACH_CORE, LIGHT_OF_GOAL};
 use crate::tuning::shares::OVERDUE_WINDOWS;
 
 /// The caller's name for a query.
@@ -213,12 +213,6 @@ impl AdmissionQueue {
         let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
         let deadline = match class {
             Class::Heavy => now + slack,
-            // A page waits for its longest tile, and newer tiles would pass that for as long as the overload lasts.
-            _ if self.gates.get(&share.id).is_some_and(Gate::is_holding) => {
-                let head_start =
-                    Duration::from_micros((likely_us as f64 / self.cores * HEAD_START_TIMES) as u64);
-                now.saturating_sub(head_start.min(self.limits.latency_goal / 2))
-            }
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
         let is_background = class == Class::Heavy;
