@@ -67,8 +67,8 @@ pub(crate) mod gate {
     /// One query fills at most this part of the goal, and for so many goals. It may be stuck, or no tile.
     pub const ONE_OF_GOAL_MAX: f64 = 0.04;
     pub const COUNTS_FOR_GOALS: u32 = 2;
-    /// Newer cohorts pass one for this part of the longest wait. By then an overload has shown itself.
-    pub const PASSED_OF_WAIT: f64 = 0.35;
+    /// Newer cohorts pass one for this part of the longest wait. By then a steep overload has shown itself.
+    pub const PASSED_OF_WAIT: f64 = 0.2;
     /// With so many refusals behind the gate for each answer, it sheds at once.
     pub const REFUSALS_OF_ANSWERS: f64 = 0.1;
     /// A queue is the same if in so many goals it has changed by less than this part of what was answered.
