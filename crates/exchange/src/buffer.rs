@@ -62,7 +62,7 @@ impl Buffer {
         self.rows
     }
 
-    /// As Arrow.
+    /// As Arrow, with a partition for each row that is routed.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

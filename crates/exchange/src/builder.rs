@@ -127,7 +127,8 @@ impl Builder {
         run.bytes += bytes + size_of_val(partitions) + size_of_val(&rows.stretches[..]) + size_of::<Chunk>();
         run.keeps_alive_bytes += rows::text_kept_alive_bytes(&rows.chunk, run.chunks.last());
         self.buffer.rows += count as u64;
-        self.buffer.bytes += wide_bytes as u64;
+        let is_routed = !(partitions.is_empty() && rows.stretches.is_empty());
+        self.buffer.bytes += (wide_bytes + usize::from(is_routed) * count * size_of::<Partition>()) as u64;
         let is_full = run.bytes >= RUN_BYTES || run.rows >= RUN_ROWS;
         // A run that ends is copied anyway.
         if run.keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX && !is_full {

@@ -9,8 +9,10 @@ use hashbrown::HashTable;
 
 use crate::planes;
 
-/// So that the table stays in a core's cache, and a column of other texts is soon found out.
+/// So that the table stays in a core's cache.
 pub(crate) const ENTRIES_MAX: usize = 4096;
+/// A column whose first texts all differ is taken for one of names or ids.
+const UNREPEATED_MAX: usize = 128;
 /// So a coded row is never far larger in Arrow's form.
 const ENTRY_BYTES_MAX: usize = 128;
 /// What an entry takes beside its text: its place in the table and the lists, and in the array.
@@ -96,11 +98,16 @@ impl Dictionary {
     }
 
     fn look_up(&mut self, texts: &StringViewArray, codes: &mut [u16], room_bytes: &mut usize) -> Option<()> {
-        let mut fill = |row: usize| self.code(texts, row, room_bytes).map(|code| codes[row] = code);
-        match texts.nulls() {
-            Some(nulls) => bits::positions(nulls.inner()).into_iter().try_for_each(|row| fill(row as usize)),
-            None => (0..texts.len()).try_for_each(fill),
+        let are_first = self.keys.is_empty();
+        let valid = texts.nulls().map(|nulls| bits::positions(nulls.inner()));
+        for at in 0..valid.as_ref().map_or(texts.len(), Vec::len) {
+            if are_first && at == UNREPEATED_MAX && self.keys.len() == at {
+                return None;
+            }
+            let row = valid.as_ref().map_or(at, |rows| rows[at] as usize);
+            codes[row] = self.code(texts, row, room_bytes)?;
         }
+        Some(())
     }
 
     #[inline(always)]

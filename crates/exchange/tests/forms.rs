@@ -246,7 +246,7 @@ fn a_row_takes_only_the_bits_that_it_needs_in_memory_and_on_the_wire() {
     let router = Router::new(&Output::Hash { by: vec![0] }, std::iter::empty()).unwrap();
     builder.push(router.route(rows.clone().into()).unwrap()).unwrap();
     let buffer = builder.finish().unwrap();
-    assert_eq!(buffer.bytes(), batch_bytes(&rows) as u64);
+    assert_eq!(buffer.bytes(), batch_bytes(&rows) as u64 + 4 * ROWS);
     let sent_bytes = send(&buffer, Some(&part(0..2400)), 512 << 10, &mut Builder::new(None));
     assert!(8 * sent_bytes < ROWS as usize * (20 + 12 + 9 + 16 + 2 + 2), "{sent_bytes}");
 }
