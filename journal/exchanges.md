@@ -118,7 +118,7 @@ We did not try a general compressor on IPC, which would have kept the metadata t
 Side by side on 600 workers, those that wrote the packed form used 4 to 5% less CPU for each instance (589 and 609 µs against 614 and 643). That leaves
 out the readers' gain, which both groups shared. On 4 workers the bytes between nodes for each freight query went from 404 to 206 kB.
 
-The grid's model still counts Arrow's bytes, so it now overrates the second hop.
+The grid's model still counts Arrow's bytes, so it now overrates the second hop. Later, rows came to [stay narrow in buffers too](narrow-exchanges.md).
 
 ## Handshakes
 

@@ -95,6 +95,5 @@ Only three tiles of 618 were hedged. Idle, all 24 workers take 0.08 of a core, o
 
 The same 40 pages went from 7,050 ms a page to about 5,200, with borrowed columns and joins in parts, on a host that was overloaded both times. That is far from 850.
 
-- A producer decodes its spilled blocks, joins them and packs them again. It could send them as they are, with a new form of page.
-- An exchange carries a dictionary's text once for each row.
+- Exchanges widened their rows, and carried a dictionary's text once for each. [They no longer do](narrow-exchanges.md).
 - The costliest tiles shuffle the facts to the large dimension, some only to learn that a row has a partner.
