@@ -16,7 +16,7 @@ from random_dashboards import KINDS, ZONES, Dashboards
 from tape import Tape
 
 SEEDS = range(int(os.environ.get("BERTH_SEEDS", "3")))
-KEPT, FROM_STENCILS = "berth_plans_from_shapes_total", "berth_plans_from_stencils_total"
+KEPT = "berth_plans_from_shapes_total"
 
 
 def outcome(db, sql, parameters=None):
@@ -144,11 +144,11 @@ FORMS = [
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_stencils_with_other_tests(cluster, db, seed):
-    rng, before, answered = random.Random(seed), cluster.coordinators[0].metric(FROM_STENCILS), 0
+def test_shapes_with_other_tests(cluster, db, seed):
+    rng, before, answered = random.Random(seed), cluster.coordinators[0].metric(KEPT), 0
     columns = ", ".join(f"{name} {kind}" for name, (kind, _) in TESTED.items())
     db.execute(
-        f"""CREATE SCHEMA stencils{seed}; SET search_path = stencils{seed}; CREATE TABLE tested (n INT, {columns});
+        f"""CREATE SCHEMA tested{seed}; SET search_path = tested{seed}; CREATE TABLE tested (n INT, {columns});
             INSERT INTO tested SELECT n, nullif(n % 4, 0), nullif(n % 3, 0), w, w, w, d, d, n % 3 * 0.75
             FROM generate_series(1, 60) n, LATERAL (SELECT (ARRAY['a', 'a ', '', 'b'])[n % 5] AS w,
                 (ARRAY['2020-01-01', '2019-12-31', '2999-01-01'])[n % 7 / 2]::date AS d) made"""
@@ -177,7 +177,7 @@ def test_stencils_with_other_tests(cluster, db, seed):
             sql = re.sub("@", lambda _, left=left, values=values: test(next(left), values), form)
             answered += bool(compare(db, sql, values or None))
     assert answered > 100
-    assert cluster.coordinators[0].metric(FROM_STENCILS) - before > 10
+    assert cluster.coordinators[0].metric(KEPT) - before > 10
 
 
 def test_a_shape_follows_its_tables_and_its_session(db):

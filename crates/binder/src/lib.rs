@@ -22,7 +22,6 @@ pub mod parse;
 pub mod plan;
 pub mod print;
 mod session_values;
-pub mod stencils;
 pub mod stored;
 pub mod tree;
 pub mod types;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_sql::change::{Batching, Change};
-use berth_sql::optimise::{Optimised, Optimiser};
+use berth_sql::optimise::Optimiser;
 use berth_sql::planning_error;
 use berth_types::{Binding, ColumnsRead, Result, Table, encoded_schema};
 use datafusion::common::ScalarValue;
@@ -12,7 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
-use crate::bind::{self, Environment, Statement, Uses};
+use crate::bind::{self, Environment, Statement};
 use crate::lower::lower;
 use crate::outputs::Output;
 use crate::types::{Base, Type};
@@ -31,8 +31,6 @@ pub struct Bound {
     pub period: Option<i64>,
     /// Whether it was made from the plan that is kept for its [shape](berth_sql::shapes).
     pub is_from_shape: bool,
-    /// And whether without binding it, by a kept [stencil](crate::stencils).
-    pub is_from_stencil: bool,
     pub bindings: Vec<Binding>,
     /// The plan is wrong once a table has one of these keys.
     pub passed_over: Vec<String>,
@@ -123,31 +121,23 @@ pub fn plan_bound(
     };
     let (optimised, is_from_shape) = optimised.map_err(planning_error)?;
     let reusable = optimised.reusable && !reads_clock && !lowered.reads_clock;
-    let period = period.filter(|_| !reusable && !lowered.reads_clock);
-    Ok(Bound { reusable, period, is_from_shape, change, ..Bound::new(optimised, uses) })
-}
-
-impl Bound {
-    pub(crate) fn new(Optimised { plan, shared, reusable }: Optimised, uses: Uses) -> Bound {
-        Bound {
-            plan,
-            shared,
-            reusable,
-            period: None,
-            is_from_shape: false,
-            is_from_stencil: false,
-            tables: uses.tables,
-            change: None,
-            bindings: uses.bindings,
-            passed_over: uses.passed_over,
-            reads: Reads {
-                columns: uses.columns.into_iter().collect(),
-                has_actor: uses.reads_actor,
-                opaque_join: uses.opaque_join,
-                relates_hidden_rows: uses.relates_hidden_rows,
-            },
-        }
-    }
+    Ok(Bound {
+        plan: optimised.plan,
+        shared: optimised.shared,
+        reusable,
+        period: period.filter(|_| !reusable && !lowered.reads_clock),
+        is_from_shape,
+        tables: uses.tables,
+        change,
+        bindings: uses.bindings,
+        passed_over: uses.passed_over,
+        reads: Reads {
+            columns: uses.columns.into_iter().collect(),
+            has_actor: uses.reads_actor,
+            opaque_join: uses.opaque_join,
+            relates_hidden_rows: uses.relates_hidden_rows,
+        },
+    })
 }
 
 /// Without planning how to run it.

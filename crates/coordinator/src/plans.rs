@@ -92,7 +92,6 @@ pub struct Plans {
     compute: Handle,
     made: Counter,
     from_shapes: Counter,
-    from_stencils: Counter,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -134,18 +133,12 @@ impl Plans {
         cache_bytes: usize,
         registry: &mut Registry,
     ) -> Plans {
-        let [made, from_shapes, from_stencils]: [Counter; 3] = Default::default();
+        let (made, from_shapes) = (Counter::default(), Counter::default());
         registry.register("berth_plans", "Statements that a planner has planned", made.clone());
         registry.register("berth_plans_from_shapes", "Those whose shape had a plan", from_shapes.clone());
-        registry.register(
-            "berth_plans_from_stencils",
-            "Those of which only the tests were bound",
-            from_stencils.clone(),
-        );
         Plans {
             made,
             from_shapes,
-            from_stencils,
             cache: Cache::with_weighter(8192, cache_bytes as u64, ByBytes),
             shapes: Arc::new(QueryShapes::new()),
             planners,
@@ -197,15 +190,12 @@ impl Plans {
         let mut job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
         let tables = job.restrict(&snapshot.tables, reader, &granting);
         let (plan, awaited) = self.plan(user, &mut job, &tables, &snapshot).await?;
-        let shapes = self.shapes.clone();
-        let [made, from_shapes, from_stencils] =
-            [&self.made, &self.from_shapes, &self.from_stencils].map(Counter::clone);
+        let (shapes, made, from_shapes) = (self.shapes.clone(), self.made.clone(), self.from_shapes.clone());
         let decoding = self.compute.spawn(async move {
             let mut plan: Plan = plan.decode()?;
             let export = files.map_or(Ok(None), |files| files.add_to(&mut plan))?;
             made.inc();
             from_shapes.inc_by(plan.is_from_shape.into());
-            from_stencils.inc_by(plan.is_from_stencil.into());
             Planned::new(plan, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, export, ..it })
         });
         let planned = AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??;
@@ -239,7 +229,6 @@ impl Plans {
             reusable: false,
             period: None,
             is_from_shape: false,
-            is_from_stencil: false,
             may_run_long: false,
             assumed: Vec::new(),
             notes,

@@ -22,17 +22,17 @@ pub mod views;
 
 use std::sync::Arc;
 
+use berth_binder::bind::Environment;
 pub use berth_binder::bind::policies::Text as PolicyText;
 pub use berth_binder::outputs::Output;
-use berth_binder::plan;
+use berth_binder::plan::{self, Reader};
 pub use berth_binder::plan::{Description, Reads};
-pub use berth_binder::stencils::Stencils;
-use berth_binder::stencils::with_plan;
 use berth_binder::stored;
 pub use berth_binder::types::Type;
 use berth_sql::planning_error;
 use berth_types::{Assembly, Column, Graph, Operators, PlainView, PolicyCondition, Result, Table};
 use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast::Statement;
 use serde::{Deserialize, Serialize};
 
 pub use berth_binder::bind::definitions::{Standalone, check_standalone};
@@ -40,6 +40,7 @@ use berth_binder::plan::Bound;
 pub use berth_binder::stored::reprinted;
 pub use berth_sql::Tables;
 pub use berth_sql::change::Change;
+pub use berth_sql::shapes::Shapes;
 use import::{Relation, import};
 use long_runs::may_run_long;
 use reruns::Reruns;
@@ -69,7 +70,6 @@ pub struct Plan {
     pub period: Option<i64>,
     /// See [`Bound::is_from_shape`].
     pub is_from_shape: bool,
-    pub is_from_stencil: bool,
     /// It has a recursion or makes very many rows, and so is admitted as a scan is, even if it reads no table.
     pub may_run_long: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
@@ -90,50 +90,34 @@ pub fn plan_with_views(
     sql: &str,
     parameters: &[ScalarValue],
     (tables, views): (&Tables, &[Candidate]),
-    stencils: Option<&Stencils>,
+    shapes: Option<&Shapes>,
     options: &Options,
 ) -> Result<Plan> {
-    with_plan(
-        sql,
-        parameters,
-        (options.environment(tables), stencils.filter(|_| options.uses_shapes)),
-        |bound, outputs| {
-            let Distributed { bound, columns, root, assembly, result, hidden, reruns, notes, assumed } =
-                distributed(bound, (tables, views), options)?;
-            let graph = reruns
-                .noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
-            let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
-            let as_written = options.rules.hides_rows().then(|| as_written::operators(&bound.plan));
-            let Bound {
-                tables,
-                passed_over,
-                reads,
-                change,
-                reusable,
-                period,
-                is_from_shape,
-                is_from_stencil,
-                ..
-            } = bound;
-            Ok(Plan {
-                graph,
-                outputs,
-                tables,
-                named,
-                passed_over,
-                reads,
-                change,
-                reusable,
-                period,
-                is_from_shape,
-                is_from_stencil,
-                may_run_long: may_run_long(&root.tree),
-                notes,
-                as_written: as_written.unwrap_or_default(),
-                assumed,
-            })
-        },
-    )
+    berth_binder::parse::with_statement(sql, |statement| {
+        let Distributed { bound, outputs, columns, root, assembly, result, hidden, reruns, notes, assumed } =
+            distributed(statement, parameters, (tables, views), shapes, options)?;
+        let graph = reruns
+            .noted_in(Graph { hidden, ..fragment::graph(&root, assembly, &result, &columns, options)? });
+        let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
+        let as_written = options.rules.hides_rows().then(|| as_written::operators(&bound.plan));
+        let Bound { tables, passed_over, reads, change, reusable, period, is_from_shape, .. } = bound;
+        Ok(Plan {
+            graph,
+            outputs,
+            tables,
+            named,
+            passed_over,
+            reads,
+            change,
+            reusable,
+            period,
+            is_from_shape,
+            may_run_long: may_run_long(&root.tree),
+            notes,
+            as_written: as_written.unwrap_or_default(),
+            assumed,
+        })
+    })
 }
 
 /// What a statement takes and gives, without planning how to run it.
@@ -178,6 +162,7 @@ pub fn default(column: &Column, options: &Options) -> Result<String> {
 /// A statement with its exchanges, before it is cut at them.
 struct Distributed {
     bound: Bound,
+    outputs: Vec<Output>,
     columns: Columns,
     root: distribute::Placed,
     assembly: Assembly,
@@ -190,10 +175,17 @@ struct Distributed {
 }
 
 fn distributed(
-    mut bound: Bound,
+    statement: Statement,
+    parameters: &[ScalarValue],
     (tables, views): (&Tables, &[Candidate]),
+    shapes: Option<&Shapes>,
     options: &Options,
 ) -> Result<Distributed> {
+    let environment =
+        Environment { shapes: shapes.filter(|_| options.uses_shapes), ..options.environment(tables) };
+    let statement = plan::bind_for(&statement, parameters, &environment)?;
+    let outputs = Output::all(&statement.query);
+    let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;
     let (mut columns, tables) = (Columns::default(), &options.without_stale_ranges(tables));
     let Relation { tree, columns: mut result } = match options.for_export {
         true => import(&bound, &mut columns, &|_, _| None, Some(tables)),
@@ -225,6 +217,7 @@ fn distributed(
         hidden: result.len() - shown,
         result: result.into_iter().zip(names.chain(["grouping".to_owned()])).collect(),
         bound,
+        outputs,
         columns,
         root,
         assembly,

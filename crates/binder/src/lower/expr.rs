@@ -166,10 +166,7 @@ impl<'a> Lowerer<'a> {
                 Code::UndefinedParameter.error(format!("there is no parameter ${}", at + 1)),
             )
         };
-        let Some(parameters) = self.parameters else {
-            return Ok(Value::new(berth_sql::shapes::hole(at, of.form()), of));
-        };
-        let given = parameters.get(at).ok_or_else(missing)?.clone();
+        let given = self.parameters.get(at).ok_or_else(missing)?.clone();
         if given.is_null() {
             return Ok(Value::new(null(&of.form())?, of));
         }

@@ -48,20 +48,6 @@ pub fn lower(
     first_shown: usize,
     optimiser: &Optimiser,
 ) -> Result<Lowered> {
-    lower_with(query, Some(parameters), first_shown, optimiser)
-}
-
-/// For a client's query whose parameters are the holes of a [stencil](crate::stencils).
-pub fn lower_with_holes(query: &Query, optimiser: &Optimiser) -> Result<Lowered> {
-    lower_with(query, None, 0, optimiser)
-}
-
-fn lower_with(
-    query: &Query,
-    parameters: Option<&[ScalarValue]>,
-    first_shown: usize,
-    optimiser: &Optimiser,
-) -> Result<Lowered> {
     let mut lowerer = Lowerer {
         optimiser,
         parameters,
@@ -81,8 +67,7 @@ fn lower_with(
 
 struct Lowerer<'a> {
     optimiser: &'a Optimiser,
-    /// None if they are holes.
-    parameters: Option<&'a [ScalarValue]>,
+    parameters: &'a [ScalarValue],
     used: HashSet<ColumnId>,
     columns: HashMap<ColumnId, Held<'a>>,
     with_queries: HashMap<WithId, LogicalPlan>,

@@ -40,32 +40,16 @@ const RELATIONS_MAX: usize = 1000;
 /// As in PostgreSQL. It is a CUBE of 12 keys.
 const GROUPING_SETS_MAX: usize = 4096;
 
-/// Of a statement's trees.
-#[derive(Clone, Copy)]
-pub struct Depth(usize);
-
-impl Depth {
-    /// Calls `work` with the stack for that depth, and with a limit on what it computes of constants.
-    pub fn with_stack<T>(self, work: impl FnOnce() -> T) -> T {
-        let stack_bytes = STACK_BYTES_MIN + self.0 * STACK_BYTES_PER_LEVEL;
-        stacker::maybe_grow(stack_bytes, stack_bytes, || berth_sql::bounds::meter::folding(work))
-    }
-}
-
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
-    with_deep_statement(sql, |statement, _| work(statement))
-}
-
-/// The same, for a caller that comes back to what it has made of the statement.
-pub fn with_deep_statement<T>(sql: &str, work: impl FnOnce(Statement, Depth) -> Result<T>) -> Result<T> {
     let tokens = tokenise(sql)?;
-    let depth = Depth(depth(&tokens).filter(|depth| *depth <= DEPTH_MAX).ok_or_else(too_deep)?);
-    depth.with_stack(|| {
+    let depth = depth(&tokens).filter(|depth| *depth <= DEPTH_MAX).ok_or_else(too_deep)?;
+    let stack_bytes = STACK_BYTES_MIN + depth * STACK_BYTES_PER_LEVEL;
+    stacker::maybe_grow(stack_bytes, stack_bytes, || {
         let mut statements = parse(tokens).map_err(|cause| super::grammar::unless_valid(sql, cause))?;
         match (statements.pop_front(), statements.is_empty()) {
             (Some(parser::Statement::Statement(statement)), true) => {
-                check_shape(&statement).and_then(|()| work(*statement, depth))
+                check_shape(&statement).and_then(|()| berth_sql::bounds::meter::folding(|| work(*statement)))
             }
             // DataFusion's parser has statements of its own.
             (Some(other), true) => {

@@ -5,12 +5,11 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{process, thread};
 
-use berth_planner::{Stencils, Tables};
+use berth_planner::{Shapes, Tables};
 use berth_types::{Error, Result};
 use tokio::runtime::Runtime;
 
@@ -52,7 +51,7 @@ pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
 fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let (mut requests, mut kept) = (BufReader::new(&socket), Tables::new());
-    let stencils = Stencils::new(SHAPES_BYTES);
+    let shapes = Shapes::new(SHAPES_BYTES);
     loop {
         let mut length = [0; size_of::<u64>()];
         requests.read_exact(&mut length)?;
@@ -60,7 +59,7 @@ fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> 
         requests.read_exact(&mut request)?;
         IS_BUSY.store(true, Relaxed);
         let answer =
-            catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &stencils, &runtime, introspector)));
+            catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &shapes, &runtime, introspector)));
         let answer = answer.unwrap_or_else(|panic| Err(Error::from_panic(panic)));
         let answer = answer.or_else(|error| reply(&Err::<(), _>(error))).map_err(io::Error::other)?;
         IS_BUSY.store(false, Relaxed);
@@ -71,7 +70,7 @@ fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> 
 fn answer(
     request: Vec<u8>,
     kept: &mut Tables,
-    stencils: &Stencils,
+    shapes: &Shapes,
     runtime: &Runtime,
     introspector: Introspector,
 ) -> Result<Vec<u8>> {
@@ -79,15 +78,9 @@ fn answer(
     drop(request);
     let mut tables = Tables::new();
     for (name, state) in named {
-        if let Some(mut state) = state {
-            // Mostly just the statistics are new, and a stencil lasts only as long as this very definition.
-            if let Some(old) = kept.get(&name).filter(|old| old.table == state.table) {
-                Arc::make_mut(&mut state).table = old.table.clone();
-            }
-            kept.insert(name.clone(), state);
-        }
+        kept.extend(state.map(|state| (name.clone(), state)));
         let state = kept[&name].clone();
         tables.insert(name, state);
     }
-    job.run(&tables, stencils, runtime, introspector)
+    job.run(&tables, shapes, runtime, introspector)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use berth_catalog::{Snapshot, Subject};
 use berth_planner::views::Candidate;
-use berth_planner::{Options, PolicyText, Standalone, Stencils, Tables, advice, submitted};
+use berth_planner::{Options, PolicyText, Shapes, Standalone, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
@@ -189,7 +189,7 @@ impl Job {
     pub(super) fn run(
         self,
         tables: &Tables,
-        stencils: &Stencils,
+        shapes: &Shapes,
         runtime: &Runtime,
         introspector: Introspector,
     ) -> Result<Vec<u8>> {
@@ -200,7 +200,7 @@ impl Job {
                     &sql,
                     &parameters,
                     (tables, &views),
-                    Some(stencils),
+                    Some(shapes),
                     &options,
                 ))
             }

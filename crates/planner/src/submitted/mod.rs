@@ -60,7 +60,6 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
         reusable,
         period: None,
         is_from_shape: false,
-        is_from_stencil: false,
         assumed: Vec::new(),
         may_run_long: built.iter().any(|built| built.may_run_long),
         notes: Vec::new(),

@@ -1,17 +1,16 @@
 //! Plans that serve more than one query: those of one shape, and those of one period of the clock.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use berth_planner::{Options, Plan, Stencils, Tables, plan_with_views};
+use berth_planner::{Options, Plan, Shapes, plan_with_views};
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_types::{Partitioning, Program};
 
 use crate::catalog::tables;
 
-fn plan(sql: &str, shapes: Option<&Stencils>, options: &Options) -> Plan {
-    static TABLES: LazyLock<Tables> = LazyLock::new(tables);
-    plan_with_views(sql, &[], (&TABLES, &[]), shapes, options).unwrap()
+fn plan(sql: &str, shapes: Option<&Shapes>, options: &Options) -> Plan {
+    plan_with_views(sql, &[], (&tables(), &[]), shapes, options).unwrap()
 }
 
 fn fragments(plan: Plan) -> Vec<(String, Partitioning, Arc<Program>)> {
@@ -34,78 +33,23 @@ fn a_first_query_leaves_a_template_where_its_constants_cannot_matter() {
         (", (WITH w AS (SELECT * FROM ports LIMIT 5) SELECT 1 FROM w a, w b WHERE a.port_id = 1) p", false),
         (", (SELECT 1 AS kind FROM ports UNION ALL SELECT 2 FROM claims) b WHERE kind = 1", false),
     ] {
-        let (shapes, sql) = (Stencils::new(16 << 20), format!("SELECT count(*) FROM shipments {rest}"));
+        let (shapes, sql) = (Shapes::new(16 << 20), format!("SELECT count(*) FROM shipments {rest}"));
         let [first, fresh] = [Some(&shapes), None].map(|shapes| fragments(plan(&sql, shapes, &options)));
-        assert_eq!((first, shapes.shapes.count_templates()), (fresh, usize::from(is_evident)), "{sql}");
+        assert_eq!((first, shapes.count_templates()), (fresh, usize::from(is_evident)), "{sql}");
     }
 }
 
 #[test]
 fn a_window_has_one_shape_however_its_ends_are_written() {
     let (shapes, options) =
-        (Stencils::new(16 << 20), Options { times: Some(Times::now()), ..Options::default() });
+        (Shapes::new(16 << 20), Options { times: Some(Times::now()), ..Options::default() });
     for end in ["DATE '2024-03-01'", "TIMESTAMP '2024-03-01 12:00'", "TIMESTAMPTZ '1960-03-01'", "now()"] {
         for operator in ["<", "<=", ">", ">="] {
             let sql = format!("SELECT count(*) FROM shipments WHERE booked_on {operator} {end}");
             let [kept, fresh] = [Some(&shapes), None].map(|shapes| fragments(plan(&sql, shapes, &options)));
-            assert_eq!((kept, shapes.shapes.count_templates()), (fresh, 1), "{sql}");
+            assert_eq!((kept, shapes.count_templates()), (fresh, 1), "{sql}");
         }
     }
-}
-
-#[test]
-fn a_kept_stencil_gives_the_plan_of_the_whole_text() {
-    let options = Options { workers: 8, times: Some(Times::now()), ..Options::default() };
-    let stencils = Stencils::new(16 << 20);
-    let sql = |test: &str| {
-        format!("SELECT count(*) FROM shipments s WHERE containers > 1 AND (s.booked_on {test})")
-    };
-    plan(&sql("= '2024-01-01'"), Some(&stencils), &options);
-    for (test, fits) in [
-        ("IN ('2024-01-01', '2024-01-02')", true),
-        ("NOT IN ('2024-01-01', '2024-01-02', '2024-01-03', '2024-01-04')", true),
-        (">= current_date - 7", true),
-        ("<> 'today'", true),
-        ("< now() - interval '1 hour'", true),
-        ("<= (SELECT date_trunc('month', current_date) + (-1 || ' day')::interval)", true),
-        ("= NULL::date", false),
-        ("= TIMESTAMP '2024-01-01 12:00'", false),
-        ("< '2024-01-01' OR containers = 2", false),
-        ("< make_date(2024, 1, containers::int)", false),
-        ("< current_date + (random() * 5)::int", false),
-        ("< (SELECT max(booked_on) FROM shipments)", false),
-    ] {
-        // The second time, its test is a kept one too.
-        for _ in 0..2 {
-            let [kept, whole] = [Some(&stencils), None].map(|stencils| plan(&sql(test), stencils, &options));
-            assert_eq!(kept.is_from_stencil, fits, "{test}");
-            let all = |plan: Plan| {
-                (
-                    plan.reusable,
-                    plan.period,
-                    format!("{:?}", (&plan.reads, &plan.named, &plan.outputs)),
-                    fragments(plan),
-                )
-            };
-            assert_eq!(all(kept), all(whole), "{test}");
-        }
-    }
-}
-
-#[test]
-fn a_kept_test_of_the_day_lasts_only_for_its_period() {
-    let (stencils, sql) =
-        (Stencils::new(16 << 20), "SELECT count(*) FROM shipments WHERE booked_on = current_date");
-    let on_day = |day: i64| {
-        let micros = day * 86_400_000_000;
-        let times =
-            serde_json::from_value(serde_json::json!({"transaction_us": micros, "statement_us": micros}));
-        let options = Options { times: Some(times.unwrap()), ..Options::default() };
-        let [kept, whole] = [Some(&stencils), None].map(|stencils| fragments(plan(sql, stencils, &options)));
-        assert_eq!(kept, whole);
-        kept
-    };
-    assert_ne!(on_day(20_000), on_day(20_001));
 }
 
 #[test]
@@ -120,7 +64,7 @@ fn a_kept_shape_gives_the_fragments_of_a_fresh_plan() {
         "s LEFT JOIN claims c ON c.customer_id = s.customer_id WHERE s.customer_id < #",
         "WHERE containers > (SELECT count(*) FROM claims WHERE customer_id = #)",
     ] {
-        let shapes = Stencils::new(16 << 20);
+        let shapes = Shapes::new(16 << 20);
         for number in [5, 9, 1, 2, 7] {
             let list = Vec::from_iter((0..number).map(|item| item.to_string())).join(", ");
             let rest = rest.replace('#', &number.to_string()).replace('@', &list);
@@ -134,7 +78,7 @@ fn a_kept_shape_gives_the_fragments_of_a_fresh_plan() {
 
 #[test]
 fn a_shape_is_not_kept_if_its_constants_would_prune_the_plan() {
-    let shapes = Stencils::new(16 << 20);
+    let shapes = Shapes::new(16 << 20);
     for kind in [1, 2, 1, 2, 1, 2] {
         let both = "SELECT 1 AS kind FROM shipments UNION ALL SELECT 2 FROM claims";
         let plan = plan(

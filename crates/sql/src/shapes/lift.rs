@@ -6,7 +6,7 @@ use std::sync::Arc;
 use berth_types::{Column, Table, TableState};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, ExprSchema, Result, TableReference};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Volatility};
+use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 
 use super::fill::Filler;
 use super::folds::Folds;
@@ -14,7 +14,7 @@ use super::slot::{Test, each_part, own_bytes};
 use crate::literals::Zone;
 use crate::once::SubqueryCall;
 use crate::optimise::Optimiser;
-use crate::rules::instants::{marked, marked_plan};
+use crate::rules::instants::marked_plan;
 use crate::search::any_operator;
 use crate::source::Source;
 
@@ -60,14 +60,13 @@ impl Shape {
             }
             other => Ok(Transformed::no(other)),
         });
-        let (plan, mut varies) = (plan.data()?, false);
+        let (plan, mut reads_clock) = (plan.data()?, false);
         let bytes = survey(&plan, &mut |part| {
-            varies |= matches!(part, Expr::Placeholder(_));
-            varies |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
+            reads_clock |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
         })?;
         let shape = Shape { plan, tables, session_zone: optimiser.zone().clone() };
         let tests = lifter.tests.into_iter().map(|(_, test)| test).collect();
-        Ok((!varies && bytes <= bytes_max)
+        Ok((!reads_clock && bytes <= bytes_max)
             .then_some((shape, Filler { tests, reads_clock: lifter.reads_clock })))
     }
 
@@ -100,14 +99,6 @@ impl Hash for Shape {
     }
 }
 
-/// The test of a filter that has only one, and that on a bare column. Also says whether it has read the clock.
-pub fn only_test(filter: &Filter, optimiser: &Optimiser, folds: &Folds) -> Option<(Test, bool)> {
-    let mut lifter = Lifter { optimiser, folds, tests: Vec::new(), reads_clock: false };
-    lifter.lifted(marked(filter.predicate.clone()), &[filter.input.schema().clone()]).ok()?;
-    let (subject, test) = lifter.tests.pop()?;
-    (matches!(subject, Expr::Column(_)) && test.is_like_its_slot()).then_some((test, lifter.reads_clock))
-}
-
 struct Lifter<'a> {
     optimiser: &'a Optimiser,
     folds: &'a Folds,
@@ -124,10 +115,7 @@ impl Lifter<'_> {
         else {
             return Ok(Transformed::no(part));
         };
-        let (mut test, reads_clock) = match (test.hole(), &subject) {
-            (Some(_), Expr::Column(_)) => (test, false),
-            _ => self.folds.folded(test, self.optimiser)?,
-        };
+        let (mut test, reads_clock) = self.folds.folded(test, self.optimiser)?;
         self.reads_clock |= reads_clock;
         // So a window has one shape, whether its ends are dates, timestamps or instants.
         if let Expr::Cast(cast) = &mut subject

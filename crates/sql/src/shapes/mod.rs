@@ -18,7 +18,7 @@ mod folds;
 mod lift;
 mod slot;
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::LogicalPlan;
@@ -27,9 +27,8 @@ use quick_cache::sync::Cache;
 
 use self::fill::{Filler, digest, outline};
 use self::folds::Folds;
-use self::lift::{Shape, bytes_of, only_test};
+use self::lift::{Shape, bytes_of};
 use self::slot::Test;
-pub use self::slot::hole;
 use crate::optimise::{Optimised, Optimiser};
 use crate::rules::optimiser::RuleSet;
 
@@ -55,33 +54,8 @@ struct Sample {
     outline: (Vec<Vec<u64>>, u64),
 }
 
-/// A kept template, with the tests of all its slots but those that are [holes](hole). It does not keep that from going.
-pub struct Template {
-    key: u64,
-    entry: Weak<Entry>,
-    tests: Vec<Test>,
-}
-
-/// A test for a hole.
-pub struct Filling {
-    test: Test,
-    pub reads_clock: bool,
-}
-
 #[derive(Clone)]
 struct ByBytes;
-
-impl Template {
-    pub fn bytes(&self) -> usize {
-        self.tests.iter().map(Test::bytes).sum()
-    }
-}
-
-impl Filling {
-    pub fn bytes(&self) -> usize {
-        self.test.bytes()
-    }
-}
 
 impl Shapes {
     pub fn new(bytes: usize) -> Shapes {
@@ -97,43 +71,6 @@ impl Shapes {
 
     pub fn count_templates(&self) -> usize {
         self.entries.iter().filter(|(_, entry)| matches!(**entry, Entry::Kept { .. })).count()
-    }
-
-    /// For a plan with holes, if its shape has one or evidently can. Also says whether it had.
-    pub fn template(&self, plan: &LogicalPlan, optimiser: &Optimiser) -> Option<(Template, bool)> {
-        let (shape, filler) = Shape::of(plan, optimiser, &self.folds, self.plan_bytes_max).ok()??;
-        let key = Some(digest(&shape)).filter(|_| !filler.reads_clock)?;
-        let known = self.entries.get(&key);
-        let entry = known.clone().unwrap_or_else(|| {
-            let kept = keep_if_evident(&shape, &filler, optimiser).ok().flatten();
-            let entry = Arc::new(kept.unwrap_or(Entry::Seen { times: 0, sample: None }));
-            self.entries.insert(key, entry.clone());
-            entry
-        });
-        matches!(&*entry, Entry::Kept { shape: own, .. } if **own == shape)
-            .then(|| (Template { key, entry: Arc::downgrade(&entry), tests: filler.tests }, known.is_some()))
-    }
-
-    pub fn has(&self, template: &Template) -> bool {
-        self.entries.get(&template.key).is_some_and(|entry| Arc::as_ptr(&entry) == template.entry.as_ptr())
-    }
-
-    /// From a filter that has just that test.
-    pub fn filling(&self, plan: &LogicalPlan, optimiser: &Optimiser) -> Option<Filling> {
-        let LogicalPlan::Filter(filter) = plan else { return None };
-        only_test(filter, optimiser, &self.folds).map(|(test, reads_clock)| Filling { test, reads_clock })
-    }
-
-    /// With one of the `fillings` in each hole, if they fit.
-    pub fn filled(&self, template: &Template, fillings: &[&Filling]) -> Option<Optimised> {
-        let Entry::Kept { template: plan, .. } = &*template.entry.upgrade()? else { return None };
-        let test = |own: &Test| {
-            let test = own.hole().map_or(own, |hole| &fillings[hole].test);
-            test.has_form_of(own).then(|| test.clone())
-        };
-        let (tests, reads_clock) =
-            (template.tests.iter().map(test), fillings.iter().any(|it| it.reads_clock));
-        Filler { tests: tests.collect::<Option<_>>()?, reads_clock }.fill(plan).ok()
     }
 
     /// What `optimiser` makes of a whole statement's plan, and whether that came from an earlier query's.

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use berth_types::UTC;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err, not_impl_err};
-use datafusion::logical_expr::expr::{InList, Placeholder};
+use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::utils::disjunction;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
@@ -45,7 +45,7 @@ impl Test {
             return None;
         }
         let (subject, constants) = operands(expr)?;
-        if !(constants.iter().all(|it| is_plain(it, false) || matches!(it, Expr::Placeholder(_)))
+        if !(constants.iter().all(|it| is_plain(it, false))
             && subject.any_column_refs()
             && is_plain(subject, true))
         {
@@ -105,17 +105,6 @@ impl Test {
         !matches!(self.expr, Expr::Like(_))
     }
 
-    /// Its number, if it is only a [`hole`] for a test.
-    pub fn hole(&self) -> Option<usize> {
-        let Expr::BinaryExpr(BinaryExpr { op: Operator::NotEq, right, .. }) = &self.expr else { return None };
-        let Expr::Placeholder(hole) = &**right else { return None };
-        hole.id.parse().ok()
-    }
-
-    pub fn has_form_of(&self, other: &Test) -> bool {
-        self.form == other.form
-    }
-
     /// The whole of it, if it compares with one constant that is no literal.
     pub fn computed(&self) -> Option<&Expr> {
         matches!(&self.expr, Expr::BinaryExpr(test) if test.right.as_literal().is_none())
@@ -157,14 +146,6 @@ impl Test {
         each_part(&self.expr, |part| bytes += own_bytes(part));
         bytes
     }
-}
-
-/// `column <> hole` stands for any test of that column, which comes later.
-pub fn hole(number: usize, form: DataType) -> Expr {
-    Expr::Placeholder(Placeholder::new_with_field(
-        number.to_string(),
-        Some(Field::new("", form, true).into()),
-    ))
 }
 
 fn operands(test: &mut Expr) -> Option<(&mut Expr, &mut [Expr])> {

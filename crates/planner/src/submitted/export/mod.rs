@@ -19,19 +19,18 @@ use crate::{Distributed, Options, Tables, distributed, split};
 /// The JSON of a plan that gives the same answer as `sql`.
 pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
     let options = &Options { for_export: true, ..options.clone() };
-    let fragments =
-        berth_binder::stencils::with_plan(sql, &[], (options.environment(tables), None), |bound, _| {
-            let Distributed { bound, columns, root, result, .. } =
-                distributed(bound, (tables, &[]), options)?;
-            if bound.change.is_some() {
-                return Err(unsupported("a statement that changes rows"));
-            }
-            let mut exporter = Exporter { tables, writer: Writer::new(&columns), fragments: Vec::new() };
-            exporter.add_inputs(&root.tree)?;
-            let body = exporter.writer.answer(&root.tree, result.into_iter())?;
-            exporter.push(&root.tree, &root.distribution, body, OutputSpec::Whole(Whole::Result));
-            Ok(exporter.fragments)
-        })?;
+    let fragments = berth_binder::parse::with_statement(sql, |statement| {
+        let Distributed { bound, columns, root, result, .. } =
+            distributed(statement, &[], (tables, &[]), None, options)?;
+        if bound.change.is_some() {
+            return Err(unsupported("a statement that changes rows"));
+        }
+        let mut exporter = Exporter { tables, writer: Writer::new(&columns), fragments: Vec::new() };
+        exporter.add_inputs(&root.tree)?;
+        let body = exporter.writer.answer(&root.tree, result.into_iter())?;
+        exporter.push(&root.tree, &root.distribution, body, OutputSpec::Whole(Whole::Result));
+        Ok(exporter.fragments)
+    })?;
     let (specs, must_run_once): (Vec<_>, Vec<_>) = fragments.into_iter().unzip();
     let once: Vec<String> =
         specs.iter().zip(must_run_once).filter(|(_, once)| *once).map(|(spec, _)| spec.id.clone()).collect();

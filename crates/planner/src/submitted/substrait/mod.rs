@@ -80,7 +80,6 @@ pub fn with_plan<T>(
             reusable,
             period: None,
             is_from_shape: false,
-            is_from_stencil: false,
             tables,
             change: None,
             bindings: Vec::new(),
