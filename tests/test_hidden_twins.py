@@ -34,7 +34,7 @@ def eve(cluster):
                 CREATE POLICY shown ON {name}_{twin} USING ({policy})"""
         )
     with cluster.connect(user="eve", password="p") as eve:
-        # The smaller side of a borrowed join lends to the larger.
+        # Smaller and larger than the table that they join.
         for name, rows in ("few", 2000), ("many", 8000), ("guarded", 2000):
             eve.execute(
                 f"""CREATE TABLE eve.{name} (shop int, price int, PRIMARY KEY (shop, price)) {LAYOUT};
@@ -48,8 +48,8 @@ def eve(cluster):
 
 
 @pytest.fixture
-def borrowing(db, eve):
-    db.execute("SET berth.borrowed_columns = on; SET ROLE eve")
+def as_eve(db, eve):
+    db.execute("SET ROLE eve")
     return db
 
 
@@ -63,17 +63,17 @@ def reply(db, sql):
 
 @pytest.mark.parametrize("policy", POLICIES)
 @pytest.mark.parametrize("mine", ["few", "many", "guarded"])
-def test_a_join_tests_no_condition_of_the_role_on_a_hidden_rows_partner(borrowing, policy, mine):
+def test_a_join_tests_no_condition_of_the_role_on_a_hidden_rows_partner(as_eve, policy, mine):
     test = "true" if mine == "guarded" else TRAP
     sql = f"SELECT count(*) FROM {policy}_{{}} JOIN eve.{mine} mine USING (shop, price) WHERE {test}"
-    assert reply(borrowing, sql.format("a")) == reply(borrowing, sql.format("b"))
+    assert reply(as_eve, sql.format("a")) == reply(as_eve, sql.format("b"))
 
 
 @pytest.mark.parametrize("policy", POLICIES)
-def test_a_join_that_cannot_fail_still_borrows(borrowing, policy):
+def test_a_join_that_cannot_fail_is_still_co_located(as_eve, policy):
     sql = f"SELECT count(*) FROM {policy}_a JOIN eve.few mine USING (shop, price) WHERE mine.price <> 10"
-    assert "borrowed" in str(ask(borrowing, f"EXPLAIN {sql}"))
-    assert ask(borrowing, sql) == [(1999,)]
+    assert "co-located" in str(ask(as_eve, f"EXPLAIN {sql}"))
+    assert ask(as_eve, sql) == [(1999,)]
 
 
 @pytest.fixture(scope="module")

@@ -23,7 +23,7 @@ def test_random_joins_under_changes(start_cluster):
     draw, taken = random.Random(1), 0
     with contextlib.closing(Mart(start_cluster(workers=1), "mart")) as mart:
         db = mart.db
-        db.execute("SET berth.query_cache = off; SET berth.borrowed_columns = off")
+        db.execute("SET berth.query_cache = off")
 
         def scanned_orders(sql):
             lines = (line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}") if "scan mart.orders" in line)

@@ -158,7 +158,7 @@ def test_a_first_run_joins_a_large_bucket_one_unit_at_a_time_and_so_does_not_spi
         return "spilled" in str(mart.db.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
 
     sql = BY_CHANNEL.replace("count(*)", "sum(total), max(weight)")
-    mart.db.execute("SET berth.query_memory = '2MB'; SET berth.borrowed_columns = off")
+    mart.db.execute("SET berth.query_memory = '2MB'")
     assert not spills()
     assert mart.check(sql)["hits"]
     mart.db.execute("SET berth.query_cache = off")

@@ -200,11 +200,6 @@ class Hunt:
                 if is_private:
                     db.execute(ending)
 
-    @staticmethod
-    def workers_counts(cluster):
-        """They are of all seeds, so they are read around a whole round, in which no worker restarts."""
-        return Counter()
-
     def compare(self, db, sql, settings, of_both=()):
         # A session with a limit of its own takes no other query's rows, and so reaches the workers.
         got = self.outcome(db, sql, {"berth.query_memory": "1GB"} | settings | dict(of_both))
@@ -315,9 +310,7 @@ def run_seeds(cluster, seeds, jobs=4, kind=Hunt):
         for number in range(ROUNDS):
             if number:
                 (restart_all, kill_one)[number % 2]()
-            before = kind.workers_counts(cluster)
             list(pool.map(kind.round, hunts))
-            counts += kind.workers_counts(cluster) - before
     counts["with_hits"] = int(cluster.coordinators[0].metric("berth_queries_with_partial_hits_total"))
     return sum((hunt.counts for hunt in hunts), counts), [report for hunt in hunts for report in hunt.reports]
 

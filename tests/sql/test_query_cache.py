@@ -142,7 +142,6 @@ def test_skew_splits_by_a_key_take_only_partials_of_their_own(cluster, db, sales
     cluster.vacuum("sold")
     cluster.vacuum("returned")
     sql = "SELECT item, count(*), max(id) FROM sold JOIN returned USING (id, at) GROUP BY 1 ORDER BY 1"
-    db.execute("SET berth.borrowed_columns = off")
     assert all("skew splits" in plan for plan in plans_in_splits(db, sql))
     db.execute("SET berth.skew_splitting = 'always'; SET berth.query_memory = '1GB'")
     for change in "DELETE FROM returned WHERE id % 999 = 1", "UPDATE sold SET item = 12 WHERE id % 999 = 2":

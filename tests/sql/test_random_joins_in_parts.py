@@ -65,7 +65,7 @@ def test_random_joins(start_cluster, seed):
             ALTER TABLE orders ENABLE ROW LEVEL SECURITY; CREATE POLICY most ON orders USING (id % 11 > 0)""")
         db.execute("CREATE SNAPSHOT first")
         db.execute("SET berth.query_memory = '16MB'; SET berth.skew_splitting = off; SET berth.query_cache = off")
-        db.execute("SET berth.borrowed_columns = off; SET berth.proven_keys = off; SET berth.hedging = off")
+        db.execute("SET berth.proven_keys = off; SET berth.hedging = off")
         for turn in range(4):
             db.execute(change(rng))
             # The last turn writes nothing, so that it need not wait for the loss to be noticed.

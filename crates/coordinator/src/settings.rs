@@ -162,13 +162,6 @@ const ALL: &[Setting] = &[
         set: |all, value| unless_auto(value, switch).map(|on| all.planner.join_filters = on),
         show: |all| or_auto(all.planner.join_filters.map(|on| word_for(on, SWITCH))),
     },
-    // `on` borrows even where the join is too small to gain, and `off` gains nothing. Force it in tests, or to check an
-    // answer. See journal/borrowed-columns.md.
-    Setting {
-        name: "berth.borrowed_columns",
-        set: |all, value| unless_auto(value, switch).map(|on| all.planner.borrowed_columns = on),
-        show: |all| or_auto(all.planner.borrowed_columns.map(|on| word_for(on, SWITCH))),
-    },
     // Takes small data down the paths of large data; no gain was measured. Off, since those paths only add
     // work there. Turn it on in tests of answers. See journal/differential-testing.md.
     Setting {
@@ -375,10 +368,9 @@ impl Settings {
     /// For one statement.
     pub fn at(mut self, times: Option<Times>) -> Settings {
         self.planner.times = times;
-        // Summaries, borrowed columns, rollups and read replicas follow the newest rows.
+        // Summaries, rollups and read replicas follow the newest rows.
         if self.as_of.is_some() {
             (self.planner.query_cache, self.planner.view_rewrite) = (false, false);
-            self.planner.borrowed_columns = Some(false);
             self.placement.uses_read_replicas = false;
         }
         self

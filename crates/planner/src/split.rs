@@ -21,7 +21,6 @@
 use berth_types::Layout;
 use datafusion::common::JoinType;
 
-use crate::JoinStrategy;
 use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Route, Side};
 
 /// No partition is split into many more skew splits.
@@ -192,9 +191,7 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
         }
     };
     let mut found = Vec::new();
-    // Its facts come with their partners, whichever skew split those would be in.
-    let is_borrowed = join.strategy == Some(JoinStrategy::Borrowed);
-    for (a, b) in keys.iter().filter(|_| !is_borrowed) {
+    for (a, b) in &keys {
         let by = |side: usize, key: &Col| {
             best_of(
                 offered[side].iter().filter(|candidate| candidate.follows.contains(key)).cloned().collect(),
@@ -202,7 +199,7 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
         };
         found.extend(by(0, a).zip(by(1, b)).map(|(left, right)| combine(&left, &right)));
     }
-    for (split, repeated) in std::iter::once((0, 1)).chain((!is_borrowed).then_some((1, 0))) {
+    for (split, repeated) in [(0, 1), (1, 0)] {
         if !sides[repeated].preserved && node.inputs[repeated].is_repeatable(columns) {
             let whole = Candidate {
                 by_input: vec![LeafSplitBy::Repeat; leaves(&node.inputs[repeated])],

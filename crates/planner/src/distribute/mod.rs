@@ -21,7 +21,6 @@
 
 mod aggregate;
 mod bins;
-mod borrow;
 mod coarser;
 mod cost;
 mod costly_distinct;
@@ -109,9 +108,8 @@ pub fn distribute(
     let (placed, assembly) = distributor.result(tree, &result);
     let Distributor { assumptions, has_guards, .. } = distributor;
     checks.after("placement", &placed.tree, Stage::Placed, columns);
-    let tree = borrow::borrowed(&placed.tree, columns, options);
-    checks.after("borrowed joins", &tree, Stage::Placed, columns);
-    let tree = if has_guards { without_guards(&tree, &mut Memo::default()) } else { tree };
+    let tree =
+        if has_guards { without_guards(&placed.tree, &mut Memo::default()) } else { placed.tree.clone() };
     (Placed { tree, ..placed }, assembly, assumptions.made)
 }
 

@@ -3,15 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::{DataType, Field, Schema};
-use berth_exec::{Aggregation, Decomposition, JoinColumn, JoinOn, Pass, Plan};
+use berth_exec::{Aggregation, Decomposition, JoinColumn, JoinOn, Plan};
 use berth_sql::search::round_read_by;
 use berth_types::{Decomposable, Fragment, Input};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, RecursiveQuery, lit};
 
-use super::{positions, wide};
-use crate::JoinStrategy;
+use super::positions;
 use crate::options::Summaries;
 use crate::summaries::{Path, Reason};
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Phase, SortKey, Tree, substitute};
@@ -34,8 +33,6 @@ pub struct Lowering<'a> {
     next_input: usize,
     /// Nodes are lowered in the order of the outline's lines.
     next_line: usize,
-    /// Within a borrowed join, only the highest has a wide form. That has no lines in the outline.
-    form: Option<Pass>,
     /// A column is named by its position here, so that like fragments are the same bytes.
     named: HashMap<Col, usize>,
     /// The recursive queries whose second term is being lowered.
@@ -63,7 +60,6 @@ impl<'a> Lowering<'a> {
             unsummarised: None,
             next_input: 0,
             next_line: 0,
-            form: None,
             named: HashMap::new(),
             recursing: Vec::new(),
             joins_in_parts: false,
@@ -80,11 +76,7 @@ impl<'a> Lowering<'a> {
     pub fn exactly(&mut self, node: &Node, wanted: &[Col]) -> Result<Plan> {
         let line = self.next_line;
         let Lowered { plan, columns } = self.operator(node, wanted)?;
-        self.on_line(if columns == wanted { plan } else { plan.select(positions(wanted, &columns))? }, line)
-    }
-
-    fn on_line(&self, plan: Plan, line: usize) -> Result<Plan> {
-        if self.form == Some(Pass::Wide) { Ok(plan) } else { plan.on_line(line) }
+        if columns == wanted { plan } else { plan.select(positions(wanted, &columns))? }.on_line(line)
     }
 
     /// Gives the node's output, in any order and perhaps with more: every operator is set up for each run,
@@ -92,7 +84,7 @@ impl<'a> Lowering<'a> {
     fn lower(&mut self, node: &Node) -> Result<Lowered> {
         let line = self.next_line;
         let Lowered { plan, columns } = self.operator(node, &node.output)?;
-        Ok(Lowered { plan: self.on_line(plan, line)?, columns })
+        Ok(Lowered { plan: plan.on_line(line)?, columns })
     }
 
     /// Gives at least the `wanted` columns.
@@ -106,13 +98,6 @@ impl<'a> Lowering<'a> {
                 let condition = self.renamed(&conjunction(conditions.clone()).unwrap_or(lit(true)));
                 let (names, kept) = (self.names(&input)?, positions(&node.output, &input.columns));
                 (input.plan.filter(&condition, &names, kept)?, node.output.clone())
-            }
-            Op::Join(join)
-                if join.strategy == Some(JoinStrategy::Borrowed)
-                    && self.form.is_none()
-                    && !slices_a_lender(node) =>
-            {
-                (self.borrowed(node, join)?, node.output.clone())
             }
             Op::Join(join) => (self.join(node, join)?, node.output.clone()),
             Op::Aggregate(aggregate) => {
@@ -182,17 +167,6 @@ impl<'a> Lowering<'a> {
         Ok(Lowered { plan: input.plan.project(&values, &names)?, columns })
     }
 
-    fn borrowed(&mut self, node: &Node, join: &Join) -> Result<Plan> {
-        let (start, (tree, loans)) =
-            ((self.next_input, self.next_line), wide::of(node, self.next_input, self.columns));
-        self.form = Some(Pass::Wide);
-        let wide = self.output(&tree)?;
-        ((self.next_input, self.next_line), self.form) = (start, Some(Pass::Rest));
-        let plain = self.join(node, join)?;
-        self.form = None;
-        Plan::borrow(wide, plain, loans)
-    }
-
     fn join(&mut self, node: &Node, join: &Join) -> Result<Plan> {
         let (build, probe) = (self.narrow(&node.inputs[0])?, self.lower(&node.inputs[1])?);
         let keys =
@@ -223,9 +197,7 @@ impl<'a> Lowering<'a> {
             Op::Exchange { route, .. } => !route.is_partitioned(),
             op => matches!(op, Op::Scan(_) | Op::Filter(_) | Op::Compute(_) | Op::Join(_)),
         };
-        // A row group that is lent to at one reading may be left to the plain plan at the next, and would count twice.
         self.joins_in_parts
-            && self.form != Some(Pass::Wide)
             && rows.leaves().iter().any(has_key)
             && rows.operators().iter().all(holds_little)
             && rows.is_repeatable(self.columns)
@@ -375,11 +347,6 @@ impl<'a> Lowering<'a> {
         let fields = fields.map(|(column, field)| field.as_ref().clone().with_name(self.name(*column)));
         DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>()))
     }
-}
-
-/// A summary over a lender reads that in slices, whereas borrowed columns are of all its rows.
-fn slices_a_lender(join: &Node) -> bool {
-    join.output.contains(&SLICE) && !join.leaves()[0].output.contains(&SLICE)
 }
 
 impl Lowered {

@@ -4,7 +4,6 @@ mod lower;
 mod outline;
 mod shuffled;
 mod variants;
-mod wide;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;

@@ -29,8 +29,6 @@ pub struct Options {
     pub always_split: bool,
     /// Whether a join's small side may filter its large side before that is sent. `None` goes by cost.
     pub join_filters: Option<bool>,
-    /// Whether workers may keep the results of co-located joins beside the facts. `None` goes by cost.
-    pub borrowed_columns: Option<bool>,
     /// The bodies will be written as SQL, which has no way to name buckets.
     pub for_export: bool,
     /// Whether materialized views may answer a query that does not name them.
@@ -82,7 +80,6 @@ impl Default for Options {
             join: None,
             always_split: false,
             join_filters: None,
-            borrowed_columns: None,
             for_export: false,
             view_rewrite: true,
             query_cache: true,
@@ -177,8 +174,6 @@ impl Options {
 pub enum JoinStrategy {
     /// They are together already.
     Colocated,
-    /// And workers keep the result, as more columns of the first side. It cannot be forced by this name.
-    Borrowed,
     /// One side is sent to where the other has its buckets or partitions.
     BucketShuffle,
     /// One side is sent to every instance of the other.
@@ -191,7 +186,6 @@ impl fmt::Display for JoinStrategy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             JoinStrategy::Colocated => "co-located",
-            JoinStrategy::Borrowed => "borrowed",
             JoinStrategy::BucketShuffle => "bucket shuffle",
             JoinStrategy::Broadcast => "broadcast",
             JoinStrategy::Shuffle => "shuffle",

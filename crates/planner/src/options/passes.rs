@@ -80,8 +80,6 @@ passes! {
     JoinFilters if join_filters,
     /// `distribute/key_bitmaps.rs`
     KeyBitmaps if join_filters and any_join and to_run,
-    /// `distribute/borrow.rs`
-    Borrow if borrowed_columns and to_run,
 }
 
 fn always(_: &Options) -> bool {
@@ -107,8 +105,4 @@ fn join_filters(options: &Options) -> bool {
 
 fn any_join(options: &Options) -> bool {
     options.join.is_none()
-}
-
-fn borrowed_columns(options: &Options) -> bool {
-    options.borrowed_columns != Some(false)
 }

@@ -17,7 +17,6 @@ mod ids;
 mod inexact;
 pub mod key_bitmaps;
 mod lineage;
-pub mod loans;
 mod memo;
 mod order;
 mod ties;

@@ -32,7 +32,6 @@ async fn each_pass_is_taken_and_changes_no_row() {
                 workers: *[1, 4, 600].choose(rng).unwrap(),
                 always_split: rng.random_bool(0.6),
                 join_filters: *[None, Some(true)].choose(rng).unwrap(),
-                borrowed_columns: *[None, Some(true)].choose(rng).unwrap(),
                 keys: KeyUse::Always,
                 ..Options::default()
             };
