@@ -16,7 +16,7 @@
 //!
 //! The kernel divides the cores between the two sets of threads. It favours short queries, and never starves long ones.
 //! The background has heavy queries, and those past 150 ms for each thread. Such a query is **batch** work if it is
-//! no dashboard's: its coordinator says so, or it is past 1.5 s for each thread.
+//! no dashboard's: its coordinator says so, or it is past 5 s for each thread.
 //!
 //! Invariant: a job has at most one quantum queued. A job that is dropped goes to the front, to free its memory at once.
 
@@ -49,9 +49,10 @@ use crate::slowdown::SlowdownMeter;
 const BEGUN_FOR_EACH_THREAD: usize = 8;
 /// ...but for one step each time that a query has used this much, or a very long one would hold up all the rest.
 const TURN_US_FOR_EACH_THREAD: u64 = 3_000_000;
-/// A query that has used more than this cannot be a dashboard that is still in time.
-const BATCH_US_FOR_EACH_THREAD: u64 = 1_500_000;
-/// Such a query, or a large write, counts so many times against its share. So it gets a fifth of what it has to share
+/// Nobody waits for a tile that has used more than this. As batch work, a shorter one would hardly end on a busy worker.
+const BATCH_US_FOR_EACH_THREAD: u64 = 5_000_000;
+const LONG_WORK_US_FOR_EACH_THREAD: u64 = 1_500_000;
+/// A query that has used that much, or a large write, counts so many times against its share. So it gets a fifth of what it has to share
 /// with shorter batch work.
 const LONG_WORK_PRICE: u64 = 4;
 
@@ -176,7 +177,7 @@ impl Cpu {
         account.query_us.load(Relaxed) / self.threads as u64
     }
 
-    fn tier(&self, account: &CpuAccount) -> Tier {
+    pub fn tier(&self, account: &CpuAccount) -> Tier {
         account.tier_at(self.used_us(account))
     }
 
@@ -264,7 +265,9 @@ impl CpuAccount {
     /// Here and below, `used_us` is its query's, for each thread.
     fn tier_at(&self, used_us: u64) -> Tier {
         match self.is_background_at(used_us) {
-            true if self.is_batch_if_long || self.is_long_work_at(used_us) => Tier::Batch,
+            true if self.is_batch_if_long || self.is_write || used_us > BATCH_US_FOR_EACH_THREAD => {
+                Tier::Batch
+            }
             true => Tier::Background,
             false => Tier::Foreground,
         }
@@ -275,7 +278,7 @@ impl CpuAccount {
     }
 
     fn is_long_work_at(&self, used_us: u64) -> bool {
-        self.is_write && self.is_background_at(used_us) || used_us > BATCH_US_FOR_EACH_THREAD
+        self.is_write && self.is_background_at(used_us) || used_us > LONG_WORK_US_FOR_EACH_THREAD
     }
 }
 

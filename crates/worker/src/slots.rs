@@ -5,7 +5,7 @@
 //! Each tier has slots of its own, so that no attempt waits for one that it would pass on the cores.
 //!
 //! Invariant: a slot is taken back after its tenure, so no attempt keeps the others waiting for ever. The time for which
-//! other work keeps it from the cores does not count, since to begin another then would only take more memory.
+//! other work keeps it from the cores does not count, unless it has left its tier: to begin another would only take more memory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::cpu::{Cpu, CpuAccount};
+use crate::run_queue::Tier;
 
 /// A shorter attempt needs no slot: it has no time to fill any memory.
 const COST_US_MIN: u64 = 4_000;
@@ -68,32 +69,32 @@ impl AllSlots {
         if cost_us < COST_US_MIN {
             return None;
         }
-        let tier = cpu.expected_tier(account) as usize;
-        let (cost_us, tenure) = (
-            cost_us.min(TENURE[tier].as_micros() as u64),
-            tenure(cpu.clone(), account.clone(), TENURE[tier]),
-        );
-        Some(
-            self.0[tier]
-                .take(account.share, cpu.expected_deadline_us(account), cost_us, tenure.boxed())
-                .await,
-        )
+        let (tier, deadline_us) = (cpu.expected_tier(account), cpu.expected_deadline_us(account));
+        let (slots, time) = (&self.0[tier as usize], TENURE[tier as usize]);
+        let tenure = tenure(cpu.clone(), account.clone(), tier, time).boxed();
+        Some(slots.take(account.share, deadline_us, cost_us.min(time.as_micros() as u64), tenure).await)
     }
 }
 
-/// Ends when the attempt has had this long, without the time for which other work kept it from the cores.
-pub async fn tenure(cpu: Arc<Cpu>, account: Arc<CpuAccount>, mut left: Duration) {
+/// Ends when the attempt has had this long in a slot of `tier`.
+pub async fn tenure(cpu: Arc<Cpu>, account: Arc<CpuAccount>, tier: Tier, mut left: Duration) {
     while !left.is_zero() {
         let (step, before_us) = (left.min(LOOK_EVERY), account.used_us());
         tokio::time::sleep(step).await;
         let used = Duration::from_micros(account.used_us() - before_us) / cpu.threads() as u32;
-        left = left.saturating_sub(counted(step, used, cpu.idle_threads()));
+        left = left.saturating_sub(counted(step, used, cpu.idle_threads(), [tier, cpu.tier(&account)]));
     }
 }
 
-/// Of a `step` in which an attempt has `used` so much of each thread.
-fn counted(step: Duration, used: Duration, idle_threads: usize) -> Duration {
-    if used.is_zero() || idle_threads > 0 { step } else { used }
+/// Of a `step` in which an attempt has `used` so much of each thread. The tiers are its slot's and its own.
+fn counted(step: Duration, used: Duration, idle_threads: usize, [slots, own]: [Tier; 2]) -> Duration {
+    match own > slots {
+        // It was misjudged, and those that wait for its slot would pass it on the cores.
+        true if own == Tier::Batch => Duration::MAX,
+        true => step,
+        false if used.is_zero() || idle_threads > 0 => step,
+        false => used,
+    }
 }
 
 impl Slots {
@@ -172,7 +173,8 @@ mod tests {
     #[tokio::test]
     async fn an_attempt_that_never_ends_loses_its_slot() {
         let (slots, cpu) = (Slots::new(1, 1), Cpu::new(1, || false));
-        let brief = || tenure(cpu.clone(), account(&cpu, false), Duration::from_millis(1)).boxed();
+        let brief =
+            || tenure(cpu.clone(), account(&cpu, false), Tier::Foreground, Duration::from_millis(1)).boxed();
         let _endless = slots.take(Share::of_role(""), 0, 0, brief()).await;
         let next = slots.take(Share::of_role(""), 0, 0, brief());
         tokio::time::timeout(Duration::from_secs(60), next).await.unwrap();
@@ -182,8 +184,17 @@ mod tests {
     fn one_that_is_only_kept_from_the_cores_keeps_it() {
         let [step, little] = [600, 24].map(Duration::from_millis);
         let (starved, stuck, waiting_for_disk) = ((little, 0), (Duration::ZERO, 0), (little, 1));
-        let counts = [starved, stuck, waiting_for_disk].map(|(used, idle)| counted(step, used, idle));
+        let counts = [starved, stuck, waiting_for_disk]
+            .map(|(used, idle)| counted(step, used, idle, [Tier::Batch; 2]));
         assert_eq!(counts, [little, step, step]);
+    }
+
+    #[test]
+    fn but_not_a_slot_of_shorter_work() {
+        let [step, little] = [600, 24].map(Duration::from_millis);
+        let counts =
+            [Tier::Background, Tier::Batch].map(|own| counted(step, little, 0, [Tier::Foreground, own]));
+        assert_eq!(counts, [step, Duration::MAX]);
     }
 
     #[tokio::test]

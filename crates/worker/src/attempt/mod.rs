@@ -185,8 +185,9 @@ impl Attempt {
         let program = &prepared.program;
         let take_slot = || self.worker.slots.take(&self.worker.cpu, &self.account, self.run.cost_us);
         let (slot, mut gathering) = (take_slot().await, std::pin::pin!(self.gather(program)));
-        let patience =
-            std::pin::pin!(tenure(self.worker.cpu.clone(), self.account.clone(), GATHERS_IN_SLOT_MAX));
+        let (cpu, account) = (self.worker.cpu.clone(), self.account.clone());
+        let tier = cpu.expected_tier(&account);
+        let patience = std::pin::pin!(tenure(cpu, account, tier, GATHERS_IN_SLOT_MAX));
         let (mut inputs, _slot) = match select(&mut gathering, patience).await {
             Either::Left((inputs, _)) => (inputs?, slot),
             Either::Right(_) => {
