@@ -26,7 +26,6 @@ mod fast_paths;
 mod groups;
 mod holding;
 mod join;
-mod key_table;
 mod leaves;
 mod like;
 mod memoize;

@@ -6,6 +6,7 @@ mod chunks;
 #[allow(dead_code)]
 #[path = "../common/mod.rs"]
 mod common;
+mod phases;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::cast;

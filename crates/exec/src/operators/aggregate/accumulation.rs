@@ -1,12 +1,13 @@
 //! One call's states for all groups, and the ways by which a chunk's rows get into them.
 //!
 //! ```text
-//!  count, sum, min, max ─► subtotals ── as states ──────┐
+//!  count, sum, min, max ─► subtotals ── as states ──────┐   (their states go the same way)
 //!  DISTINCT, other extremes ─► values not yet seen ─────┼─► the accumulator
 //!  anything ─► all rows, in Arrow ──────────────────────┘
 //! ```
 
-use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{BooleanArray, RecordBatch, UInt32Array, new_empty_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
 use arrow::datatypes::FieldRef;
 use berth_columns::{Chunk, Column, bits};
@@ -111,20 +112,8 @@ impl<'a> Accumulation<'a> {
                 limits.admit_arguments(std::slice::from_ref(values))?;
             }
             return counts.add(&values[0], wanted.as_ref(), grouping, self.seen.as_deref_mut());
-        } else if let Some(fold) = self.call.fold {
-            if self.subtotals.is_none() {
-                self.update_some(&values[0], UInt32Array::from_value(0, 0), grouping)?;
-            }
-            let new = || Subtotals::new(fold, self.call.function.field().data_type().clone());
-            let mut earlier = None;
-            let added = self.subtotals.get_or_insert_with(new).add(
-                &values[0],
-                wanted.as_ref(),
-                grouping,
-                &mut earlier,
-            );
-            self.merge(earlier, grouping.count)?;
-            if added.is_some() {
+        } else if self.call.fold.is_some() {
+            if self.add_to_subtotals((&values[0], Form::Values), wanted.as_ref(), grouping)? {
                 return Ok(());
             }
         } else if let Some(seen) = &mut self.seen
@@ -133,6 +122,42 @@ impl<'a> Accumulation<'a> {
             return self.update_some(&values[0], rows, grouping);
         }
         self.update(&values, wanted.map(BooleanArray::from), grouping)
+    }
+
+    pub fn add_states(&mut self, chunk: &Chunk, grouping: &Grouping) -> Result<()> {
+        let own = &chunk.columns[self.call.states.clone()];
+        if self.add_to_subtotals((&own[0], Form::States), None, grouping)? {
+            return Ok(());
+        }
+        let mut own = Vec::from_iter(own.iter().map(Column::to_arrow));
+        if self.keeps_nested() {
+            own.iter_mut().for_each(|states| *states = Compaction::ToKeep.column(states));
+        }
+        self.call.limits.map_or(Ok(()), |limits| limits.admit_states(&own))?;
+        self.has_rows = true;
+        match &mut self.states {
+            States::Ungrouped(states) => states.merge_batch(&own),
+            States::Grouped(states) => states.merge_batch(&own, grouping.wide(), grouping.count),
+            States::Distinct(states) => states.merge_batch(&own, grouping.wide(), grouping.count),
+        }
+    }
+
+    /// Says whether it could.
+    fn add_to_subtotals(
+        &mut self,
+        values: (&Column, Form),
+        wanted: Option<&BooleanBuffer>,
+        grouping: &Grouping,
+    ) -> Result<bool> {
+        let Some(fold) = self.call.fold else { return Ok(false) };
+        if self.subtotals.is_none() {
+            let none = Column::Plain(new_empty_array(&self.call.kinds[0]));
+            self.update_some(&none, UInt32Array::from_value(0, 0), grouping)?;
+        }
+        let new = || Subtotals::new(fold, self.call.function.field().data_type().clone());
+        let mut earlier = None;
+        let added = self.subtotals.get_or_insert_with(new).add(values, wanted, grouping, &mut earlier);
+        self.merge(earlier, grouping.count).map(|()| added.is_some())
     }
 
     /// The columns of so many groups.

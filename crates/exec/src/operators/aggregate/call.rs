@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{filter_record_batch, take};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use berth_columns::{Chunk, Column, Grain};
 use berth_sql::functions::aggregate::distinct_numerics::reads_fixed;
 use berth_sql::functions::number::casts::TO_NUMERIC;
@@ -39,6 +39,8 @@ pub(super) struct Call {
     pub function: Arc<AggregateFunctionExpr>,
     /// Its arguments, and then the keys of its ORDER BY.
     values: Arc<[Program]>,
+    /// Of those.
+    pub kinds: Vec<DataType>,
     filter: Option<Arc<Program>>,
     /// If it can have subtotals.
     pub fold: Option<Fold>,
@@ -88,13 +90,11 @@ impl Call {
         };
         let function = build(functions.udaf(&call.function)?)?;
         let function = Arc::new(distinct::in_place_of(&function).map_or(Ok(function), build)?);
+        let arguments = arguments.into_iter().map(|argument| as_it_was(argument, &function));
+        let values = Vec::from_iter(arguments.chain(function.order_bys().iter().map(|key| key.expr.clone())));
         Ok(Call {
-            values: arguments
-                .into_iter()
-                .map(|argument| as_it_was(argument, &function))
-                .chain(function.order_bys().iter().map(|key| key.expr.clone()))
-                .map(|value| Program::new(value, raw))
-                .collect(),
+            kinds: values.iter().map(|value| value.data_type(raw)).collect::<Result<_>>()?,
+            values: values.into_iter().map(|value| Program::new(value, raw)).collect(),
             filter: filter
                 .as_ref()
                 .map(|filter| decode(filter, raw, functions))
@@ -163,12 +163,11 @@ impl Call {
     }
 
     /// An accumulator learns of `groups` only from rows, so each gets one that a filter rejects.
-    pub fn over_no_rows(&self, groups: &[usize], input: &SchemaRef) -> Result<Box<dyn GroupsAccumulator>> {
-        let values =
-            self.values.iter().map(|value| Ok(new_null_array(&value.expr.data_type(input)?, groups.len())));
+    pub fn over_no_rows(&self, groups: &[usize]) -> Result<Box<dyn GroupsAccumulator>> {
+        let values = Vec::from_iter(self.kinds.iter().map(|kind| new_null_array(kind, groups.len())));
         let (mut accumulator, none) =
             (self.groups_accumulator()?, BooleanArray::from(vec![false; groups.len()]));
-        accumulator.update_batch(&values.collect::<Result<Vec<_>>>()?, groups, Some(&none), groups.len())?;
+        accumulator.update_batch(&values, groups, Some(&none), groups.len())?;
         Ok(accumulator)
     }
 

@@ -22,7 +22,7 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use super::bitmaps::Bitmaps;
 use super::grouping::Grouping;
 use super::seen::SeenValues;
-use crate::operators::groups::Groups;
+use crate::operators::groups::{Groups, note_changes};
 use crate::operators::narrow::{truths_of, within};
 use crate::operators::streams::BATCH_ROWS;
 
@@ -159,7 +159,10 @@ impl DistinctCounts {
             self.give_up_bitmaps()?;
         }
         let new = || seen.and_then(|seen| seen.new_numbers(&numbers, counted, grouping));
-        let rows = left.map(UInt32Array::from).or_else(new).or_else(|| listed().map(UInt32Array::from));
+        let unrepeated = || {
+            Some(bits::positions(&changes(&numbers, groups, counted))).filter(|it| it.len() < groups.len())
+        };
+        let rows = left.map(UInt32Array::from).or_else(new).or_else(|| unrepeated().map(UInt32Array::from));
         each_width!(&numbers.offsets, offsets => {
             let value = move |offset| base.wrapping_add_unsigned(Width::wide(offset));
             match rows.as_ref().map(|rows| rows.values().iter().map(|row| *row as usize)) {
@@ -185,6 +188,19 @@ impl DistinctCounts {
         let EmitTo::All = emit else { return internal_err!("distinct values are emitted all at once") };
         Ok(std::mem::replace(self, DistinctCounts::new(self.item.clone())?))
     }
+}
+
+/// The rows that are `counted`, but for those that repeat the value and the group of such a row just before them, as a
+/// join's rows do.
+fn changes(values: &Numbers, groups: &[u32], counted: Option<&BooleanBuffer>) -> BooleanBuffer {
+    let mut differ = vec![0u8; groups.len()];
+    differ[0] = 1;
+    note_changes(groups, &mut differ);
+    each_width!(&values.offsets, offsets => note_changes(offsets, &mut differ));
+    if let Some(counted) = counted {
+        note_changes(&bits::bytes(counted).into_iter().map(|it| it.min(1)).collect::<Vec<_>>(), &mut differ);
+    }
+    within(bits::test(&differ, |it| it != 0), counted)
 }
 
 impl GroupsAccumulator for DistinctCounts {

@@ -25,6 +25,8 @@ pub(super) struct Grouping {
     pub rows: usize,
     /// Of the groups so far.
     pub count: usize,
+    /// Those from this number on each have a row here.
+    pub known: usize,
     /// If groups come in long runs of rows, as periods of the sort column do.
     pub runs: Option<Runs>,
     few: OnceCell<Few>,
@@ -45,6 +47,7 @@ impl Grouping {
         Grouping {
             rows: groups.len(),
             count,
+            known: count,
             runs: runs_of(&groups),
             narrow: groups.into(),
             ..Grouping::default()
@@ -53,7 +56,7 @@ impl Grouping {
 
     /// All are of the only group.
     pub fn single(rows: usize) -> Grouping {
-        Grouping { rows, count: 1, runs: Some(vec![(0, 0..rows)]), ..Grouping::default() }
+        Grouping { rows, count: 1, known: 1, runs: Some(vec![(0, 0..rows)]), ..Grouping::default() }
     }
 
     /// If the codes and ranges of `keys` have few combinations. `number` is given the first row of each that occurs, and says
@@ -79,7 +82,12 @@ impl Grouping {
         let (groups, count) = number(&UInt32Array::from_iter_values(firsts.iter().map(|(row, ..)| *row)))?;
         let used =
             firsts.into_iter().zip(groups).map(|((_, slot, rows), group)| (slot, group as usize, rows));
-        Ok(Some(Grouping { count, few: Few { slots, used: used.collect() }.into(), ..grouping }))
+        Ok(Some(Grouping {
+            count,
+            known: count,
+            few: Few { slots, used: used.collect() }.into(),
+            ..grouping
+        }))
     }
 
     /// Neighbouring runs may be of one group, as the days of a week are.
@@ -95,6 +103,7 @@ impl Grouping {
         Ok(Grouping {
             rows: runs.last().map_or(0, |run| run.1.end),
             count,
+            known: count,
             runs: Some(runs),
             ..Grouping::default()
         })

@@ -25,6 +25,7 @@ mod bitmaps;
 mod by_slice;
 mod call;
 mod correction;
+mod counted;
 mod decomposed;
 mod distinct;
 mod grouping;
@@ -47,7 +48,6 @@ use self::accumulation::{Accumulation, States};
 use self::call::{Call, Form};
 pub use self::correction::has_forms;
 use self::decomposed::Decomposed;
-use self::grouping::Grouping;
 use self::grouping_sets::GroupingSets;
 use self::long_sets::Shed;
 use self::table::Table;
@@ -78,8 +78,6 @@ struct Aggregate {
     /// With grouping sets, the keys of the groups that there are even without a row.
     empty_sets: Option<Vec<ArrayRef>>,
     expansion: Arc<Expansion>,
-    /// Of the rows that the first phase reads.
-    raw: SchemaRef,
     of_values: SchemaRef,
     of_states: SchemaRef,
 }
@@ -125,7 +123,7 @@ fn aggregate(
     }
     let [of_values, of_states] = [of_values, of_states].map(|fields| Arc::new(Schema::new(fields)));
     let expansion = Arc::new(keeps.expansion);
-    Ok(Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, raw, of_values, of_states })
+    Ok(Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, of_values, of_states })
 }
 
 impl Operator for Aggregate {
@@ -163,7 +161,8 @@ impl Operator for Aggregate {
         let input = match self.reads {
             Form::Values => self.input.clone().start_chunks(run, runtime_filters, self.grains()),
             Form::States => {
-                self.cut(self.input.clone().start(run, runtime_filters).map_ok(Chunk::from).boxed())
+                let grains = vec![Grain::Exact; self.input.schema().fields().len()];
+                self.cut(self.input.clone().start_chunks(run, runtime_filters, grains))
             }
         };
         let input = self.expansion.clone().portions(input).boxed();
@@ -272,15 +271,9 @@ impl Aggregate {
         while rows_left > 0
             && let Some(chunk) = input.next().await?
         {
-            let (rows, count) = (chunk.to_batch(self.input.schema())?, chunk.rows);
-            let each_alone = Grouping::new(Vec::from_iter(0..count as u32), count);
-            let mut columns: Vec<_> =
-                self.keys.iter().map(|key| Column::Plain(rows.column(*key).clone())).collect();
-            for call in &self.calls {
-                let mut states = Accumulation::new(call, States::Grouped(call.groups_accumulator()?));
-                states.add_batch((&rows, self.reads), &each_alone)?;
-                columns.extend(states.finish(count, Form::States)?);
-            }
+            let mut columns = Vec::from_iter(self.keys.iter().map(|key| chunk.columns[*key].clone()));
+            columns.extend(self.table()?.each_alone(&chunk, self.input.schema(), self.reads)?);
+            let count = chunk.rows;
             output.give(Chunk { columns, rows: count }).await;
             rows_left = rows_left.saturating_sub(count);
         }
@@ -291,7 +284,7 @@ impl Aggregate {
         let Some(key) = keys.first() else { return self.finish(self.table()?, form) };
         let (numbers, mut columns) = (Vec::from_iter(0..key.rows()), keys);
         for call in &self.calls {
-            let states = States::Grouped(call.over_no_rows(&numbers, &self.raw)?);
+            let states = States::Grouped(call.over_no_rows(&numbers)?);
             columns.extend(Accumulation::new(call, states).finish(numbers.len(), form)?);
         }
         Ok(Chunk { columns, rows: numbers.len() })

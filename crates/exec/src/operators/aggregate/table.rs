@@ -61,26 +61,47 @@ impl<'a> Table<'a> {
     }
 
     pub fn add(&mut self, chunk: &Chunk, schema: &SchemaRef, keys: &[usize], form: Form) -> Result<()> {
-        let (old, grouping) = (self.count() as u32 / 2, self.group(chunk, keys)?);
-        if old as usize >= MANY_GROUPS {
+        let (known, mut grouping) = (self.count(), self.group(chunk, keys)?);
+        grouping.known = known;
+        if known / 2 >= MANY_GROUPS {
+            let old = (known / 2) as u32;
             self.rows_of_old_groups +=
                 bits::test(grouping.narrow(), move |group| group < old).count_set_bits();
         }
         self.rows_read += chunk.rows;
-        if form == Form::States || chunk.rows < ROWS_MIN && grouping.count < MANY_GROUPS {
+        self.accumulate(chunk, schema, form, &grouping)?;
+        self.measure();
+        Ok(())
+    }
+
+    /// Each call's states, if each row is a group of its own. It must be empty.
+    pub fn each_alone(mut self, chunk: &Chunk, schema: &SchemaRef, form: Form) -> Result<Vec<Column>> {
+        let mut grouping = Grouping::new(Vec::from_iter(0..chunk.rows as u32), chunk.rows);
+        grouping.known = 0;
+        self.accumulate(chunk, schema, form, &grouping)?;
+        let states = self.calls.into_iter().map(|call| call.finish(chunk.rows, Form::States));
+        Ok(states.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    fn accumulate(
+        &mut self,
+        chunk: &Chunk,
+        schema: &SchemaRef,
+        form: Form,
+        grouping: &Grouping,
+    ) -> Result<()> {
+        if chunk.rows < ROWS_MIN && grouping.count < MANY_GROUPS {
             let mut rows = chunk.to_batch(schema)?;
             if self.calls.iter().any(Accumulation::keeps_nested) {
                 rows = Compaction::ToKeep.batch(&rows);
             }
-            self.calls.iter_mut().try_for_each(|call| call.add_batch((&rows, form), &grouping))?;
-        } else {
-            let mut last_filter = None;
-            for call in &mut self.calls {
-                call.add_chunk(chunk, &grouping, (&mut self.memos, &mut last_filter))?;
-            }
+            return self.calls.iter_mut().try_for_each(|call| call.add_batch((&rows, form), grouping));
         }
-        self.measure();
-        Ok(())
+        let mut last_filter = None;
+        self.calls.iter_mut().try_for_each(|call| match form {
+            Form::Values => call.add_chunk(chunk, grouping, (&mut self.memos, &mut last_filter)),
+            Form::States => call.add_states(chunk, grouping),
+        })
     }
 
     /// Gives up what it keeps only for speed, unless its bytes fit.

@@ -9,6 +9,7 @@
 //!
 //! Keys that come as codes are looked up [once for each combination of those](slots::ByCode).
 
+mod key_table;
 mod packed;
 mod slots;
 mod texts;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Schema};
-use berth_columns::{Column, Numbers};
+use berth_columns::{Column, Numbers, Width, simd};
 use berth_types::hash::seed;
 use datafusion::error::Result;
 use datafusion::logical_expr::EmitTo;
@@ -156,6 +157,13 @@ fn masked(key: &ArrayRef) -> ArrayRef {
     Arc::new(
         decimals.unary::<_, Decimal128Type>(|value| value ^ mask).with_data_type(key.data_type().clone()),
     )
+}
+
+/// Sets the flag of each row whose item is not that of the row before. There must be a row.
+pub(super) fn note_changes<W: Width>(items: &[W], flags: &mut [u8]) {
+    simd!(for ((flag, item), before) in flags[1..].iter_mut().zip(&items[1..]).zip(items) {
+        *flag |= u8::from(item != before);
+    })
 }
 
 #[cfg(test)]

@@ -21,8 +21,8 @@ use berth_columns::{Coded, Column, Numbers, Offsets, bits, simd};
 use datafusion::error::Result;
 
 use super::Groups;
+use super::key_table::KeyTable;
 use super::slots::{SLOTS_MAX, Slots};
-use crate::operators::key_table::KeyTable;
 
 /// So that a few rows never pay for the clearing of a large table.
 const SLOTS_FOR_EACH_ROW: usize = 8;

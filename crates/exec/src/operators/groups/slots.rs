@@ -112,7 +112,7 @@ impl Slots {
         let firsts = if self.unknown == self.numbers.len() {
             self.firsts(slots.iter().copied().zip(0..slots.len() as u32))
         } else {
-            let mut numbers = self.look_up(slots);
+            let mut numbers = gather(&self.numbers, slots);
             if self.unknown == 0 || simd!(numbers.iter().fold(0, |most, it| most.max(*it))) != UNKNOWN {
                 return Ok(numbers);
             }
@@ -125,18 +125,13 @@ impl Slots {
             return Ok(numbers);
         };
         self.learn(slots, &firsts, number(&firsts)?);
-        Ok(self.look_up(slots))
+        Ok(gather(&self.numbers, slots))
     }
 
     fn learn<W: Width>(&mut self, slots: &[W], rows: &UInt32Array, numbers: Vec<u32>) {
         for (row, number) in rows.values().iter().zip(numbers) {
             self.numbers[slots[*row as usize].wide() as usize] = number;
         }
-    }
-
-    fn look_up<W: Width>(&self, slots: &[W]) -> Vec<u32> {
-        let numbers = &self.numbers[..];
-        slots.iter().map(move |slot| numbers[slot.wide() as usize]).collect()
     }
 
     /// Of `rows`, each of which comes after its slot.
@@ -159,4 +154,20 @@ impl Slots {
         firsts.truncate(count);
         firsts.into()
     }
+}
+
+/// The items of `table` at some `places`. Their bounds are checked together, so that the loop is vectorised.
+pub(super) fn gather<W: Width>(table: &[u32], places: &[W]) -> Vec<u32> {
+    #[inline(always)]
+    fn fill<W: Width>(table: &[u32], places: &[W], items: &mut [u32]) -> W {
+        let (mut furthest, last) = (W::default(), table.len() - 1);
+        for row in 0..places.len().min(items.len()) {
+            (items[row], furthest) =
+                (table[(places[row].wide() as usize).min(last)], furthest.max(places[row]));
+        }
+        furthest
+    }
+    let mut items = vec![0; places.len()];
+    assert!(places.is_empty() || simd!(fill(table, places, &mut items)).wide() < table.len() as u64);
+    items
 }
