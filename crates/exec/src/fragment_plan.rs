@@ -43,12 +43,19 @@ pub struct FragmentPlan {
     pub(crate) parts: usize,
     pub(crate) shared: Option<Arc<Shared>>,
     borrows: bool,
+    ends_in_reduction: bool,
 }
 
 /// For the process that has built it.
 impl From<crate::Plan> for FragmentPlan {
     fn from(plan: crate::Plan) -> FragmentPlan {
-        FragmentPlan { root: plan.into_operator(), parts: 0, shared: None, borrows: false }
+        FragmentPlan {
+            root: plan.into_operator(),
+            parts: 0,
+            shared: None,
+            borrows: false,
+            ends_in_reduction: false,
+        }
     }
 }
 
@@ -70,7 +77,9 @@ impl FragmentPlan {
             }
             let root = operators.pop().expect("a plan has a step");
             let parts = steps.len() + DECODED_PARTS.get() - parts_before;
-            Ok(FragmentPlan { root, parts, shared: None, borrows: false })
+            let last = steps.iter().rfind(|step| !matches!(step, Step::Line(_) | Step::Project(_)));
+            let ends_in_reduction = last.is_some_and(Step::is_reduction);
+            Ok(FragmentPlan { root, parts, shared: None, borrows: false, ends_in_reduction })
         };
         contain(|| meter::folding(decode))
     }
@@ -78,6 +87,12 @@ impl FragmentPlan {
     /// About what it takes, without the values of its constants.
     pub fn structure_bytes(&self) -> usize {
         self.parts * PART_BYTES
+    }
+
+    /// Whether each run gives states or a top N of its own, so that the output grows with the number of runs. All else
+    /// that holds rows then goes by morsels.
+    pub fn ends_in_reduction(&self) -> bool {
+        self.ends_in_reduction
     }
 
     /// The same plan, for runs of one query that are each given all the rows of the inputs that are `same`. A join's

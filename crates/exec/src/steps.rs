@@ -245,6 +245,13 @@ impl Step {
             _ => 1,
         }
     }
+
+    pub fn is_reduction(&self) -> bool {
+        matches!(
+            self,
+            Step::Aggregate(Aggregate { phase: Phase::Partial, .. }) | Step::Sort { fetch: Some(_), .. }
+        )
+    }
 }
 
 impl SortKey {

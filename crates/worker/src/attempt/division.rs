@@ -20,6 +20,8 @@ pub struct Estimates {
     pub repeated_bytes: u64,
     pub driver_bytes_max: u64,
     pub threads: usize,
+    /// The plan holds its groups or its first rows, and not all that it reads. Each more driver gives those once more.
+    pub is_reduced: bool,
 }
 
 impl Estimates {
@@ -28,7 +30,7 @@ impl Estimates {
             self.stored_bytes.min(self.cost_us.saturating_mul(HELD_BYTES_A_US_MAX)) + self.shuffled_bytes;
         let worth_repeating = read_bytes / (2 * self.repeated_bytes).max(1);
         let for_speed = (self.cost_us / DRIVER_COST_US_MIN).min(self.threads as u64);
-        let for_memory = read_bytes.div_ceil(self.driver_bytes_max);
+        let for_memory = if self.is_reduced { 1 } else { read_bytes.div_ceil(self.driver_bytes_max) };
         for_speed.max(for_memory).min(worth_repeating).max(1)
     }
 }
@@ -80,6 +82,7 @@ mod tests {
         repeated_bytes: 0,
         driver_bytes_max: 1000,
         threads: 4,
+        is_reduced: false,
     };
 
     fn sizes(assignment: &Assignment, estimates: Estimates) -> Vec<usize> {
@@ -93,6 +96,14 @@ mod tests {
         assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, ..LIGHT }), [5; 4]);
         assert_eq!(sizes(&assignment, Estimates { driver_bytes_max: 100, ..LIGHT }), [2; 10]);
         assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, repeated_bytes: 900, ..LIGHT }), [20]);
+    }
+
+    #[test]
+    fn a_plan_that_reduces_its_rows_gets_drivers_only_for_idle_threads() {
+        let (assignment, tight) =
+            (Assignment::of(0..20), Estimates { driver_bytes_max: 100, is_reduced: true, ..LIGHT });
+        assert_eq!(sizes(&assignment, Estimates { ..tight }), [20]);
+        assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, ..tight }), [5; 4]);
     }
 
     #[test]

@@ -197,7 +197,7 @@ impl Attempt {
         };
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
         let assignment = self.split_by_files(&mut inputs);
-        let assignments = self.divide(&assignment, &program.inputs, &inputs, self.teams(program).await?);
+        let assignments = self.divide(&assignment, &prepared, &inputs, self.teams(program).await?);
         let is_in_ranges = self.run.export.as_ref().is_some_and(|orders| orders.is_sorted);
         let assignments = if is_in_ranges { files::consecutive(&assignments) } else { assignments };
         let inputs: Arc<[LocalInput]> = inputs.into();
@@ -369,14 +369,14 @@ impl Attempt {
     fn divide(
         &self,
         assignment: &Assignment,
-        inputs: &[Input],
+        prepared: &Prepared,
         ready: &[LocalInput],
         teams: Option<Teams>,
     ) -> Vec<Assignment> {
         if self.run.limits.is_sorted {
             return vec![assignment.clone()];
         }
-        let cpu = &self.worker.cpu;
+        let (cpu, inputs) = (&self.worker.cpu, &prepared.program.inputs);
         let stored_bytes =
             input_bytes(inputs, ready, |input| input.is_partitioned() && matches!(input, Input::Scan(_)));
         let estimates = Estimates {
@@ -387,6 +387,7 @@ impl Attempt {
             driver_bytes_max: (self.memory_bytes_max / 8 / self.drivers_at_once() as u64)
                 .clamp(1 << 20, DRIVER_BYTES_MAX),
             threads: cpu.idle_threads() + 1,
+            is_reduced: prepared.plan.ends_in_reduction() || teams.is_some(),
         };
         let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
         let rows = |partition| partitioned().filter_map(|(_, ready)| ready.rows_of(partition)).sum();

@@ -41,8 +41,6 @@ pub(super) fn divide(
     let mut firsts =
         Assignment { whole: by_first.keys().copied().chain(left).collect(), ..assignment.clone() };
     firsts.whole.sort_unstable();
-    // Each more driver is one more partial for every slab. The aggregate holds its groups, and not the stored rows.
-    let estimates = Estimates { driver_bytes_max: u64::MAX, ..estimates };
     let mut drivers =
         division::divide(&firsts, &estimates, |first| members(first).into_iter().map(&weight).sum());
     for driver in &mut drivers {
