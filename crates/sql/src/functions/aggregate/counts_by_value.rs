@@ -212,33 +212,33 @@ pub(super) fn pairs_in(mut bytes: &[u8]) -> impl Iterator<Item = (i64, u64)> {
 fn all_pairs(bytes: &[u8]) -> Result<Vec<(i64, u64)>> {
     let next = |at: &usize| bytes.get(*at).map(|first| lengths_of(*first)).map(|(a, b)| at + 1 + a + b);
     let count = std::iter::successors(Some(0), next).count() - 1;
-    // A sort takes half as much room again.
-    meter::admit(count * size_of::<(i64, u64)>() * 3 / 2, count as f64)?;
+    // A sort takes as much room again.
+    meter::admit(count * size_of::<(i64, u64)>() * 2, count as f64)?;
     let mut pairs = Vec::with_capacity(count);
     pairs.extend(pairs_in(bytes));
     Ok(pairs)
 }
 
-/// By their digits if those are few, as they are of integers and of money.
-fn sort(values: &mut Vec<i64>) {
+/// By the digits of each one's `value` if those are few, as they are of integers and of money, and else `by_comparing`.
+fn sort<T: Copy + Default>(items: &mut Vec<T>, value: impl Fn(&T) -> i64, by_comparing: fn(&mut [T])) {
     const DIGIT_BITS: usize = 11;
     let (least, greatest) =
-        values.iter().fold((i64::MAX, i64::MIN), |(low, high), it| (low.min(*it), high.max(*it)));
+        items.iter().map(&value).fold((i64::MAX, i64::MIN), |(low, high), it| (low.min(it), high.max(it)));
     let bits = (u64::BITS - greatest.abs_diff(least).leading_zeros()) as usize;
-    if values.len() < 1 << DIGIT_BITS || bits > 3 * DIGIT_BITS {
-        return values.sort_unstable();
+    if items.len() < 1 << DIGIT_BITS || bits > 3 * DIGIT_BITS {
+        return by_comparing(items);
     }
-    let mut sorted = vec![0; values.len()];
+    let mut sorted = vec![T::default(); items.len()];
     for shift in (0..bits).step_by(DIGIT_BITS) {
-        let digit = |value: i64| (value.wrapping_sub(least) as usize >> shift) % (1 << DIGIT_BITS);
+        let digit = |item: &T| (value(item).wrapping_sub(least) as usize >> shift) % (1 << DIGIT_BITS);
         let mut next = [0usize; 1 << DIGIT_BITS];
-        values.iter().for_each(|value| next[digit(*value)] += 1);
+        items.iter().for_each(|item| next[digit(item)] += 1);
         next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        for value in values.iter() {
-            sorted[next[digit(*value)]] = *value;
-            next[digit(*value)] += 1;
+        for item in items.iter() {
+            sorted[next[digit(item)]] = *item;
+            next[digit(item)] += 1;
         }
-        std::mem::swap(values, &mut sorted);
+        std::mem::swap(items, &mut sorted);
     }
 }
 
@@ -278,7 +278,7 @@ impl Counts {
         if let Some(pairs) = tallied(values.iter().map(|value| (*value, 1))) {
             self.append(pairs);
         } else {
-            sort(&mut values);
+            sort(&mut values, |value| *value, <[_]>::sort_unstable);
             self.append(values.chunk_by(i64::eq).map(|same| (same[0], same.len() as u64)));
         }
         if self.sorted_pairs == 0 {
@@ -304,8 +304,8 @@ impl Counts {
         if let Some(pairs) = tallied(pairs.iter().copied()) {
             self.append(pairs);
         } else {
-            // This sort finds the runs that are sorted already.
-            pairs.sort_by_key(|(value, _)| *value);
+            // A stable sort finds the runs that are sorted already.
+            sort(&mut pairs, |(value, _)| *value, |pairs| pairs.sort_by_key(|(value, _)| *value));
             let total = |same: &[(i64, u64)]| (same[0].0, same.iter().map(|(_, count)| count).sum());
             self.append(pairs.chunk_by(|a, b| a.0 == b.0).map(total));
         }
