@@ -127,6 +127,21 @@ def test_bitmaps_of_any_density_are_right_with_any_number_of_labels(db, duckdb, 
     duckdb.execute("RESET integer_division")
 
 
+@pytest.mark.parametrize("labels", [1, 3, 20])
+def test_blocks_that_lack_few_keys_travel_as_those(db, duckdb, labels):
+    label = f"CASE WHEN k % 101 = 0 THEN k % {labels} ELSE 0 END"
+    dimension = f"(SELECT k, {label} AS label FROM large WHERE k % 997 <> 0 AND k < 196608) d"
+    db.execute(overrides.statements(FORCED) + "; SET berth.query_cache = off")
+    for sql in [
+        f"SELECT label, count(*), sum(id) FROM facts LEFT JOIN {dimension} USING (k) GROUP BY 1",
+        f"SELECT day, sum(id) FROM facts JOIN {dimension} USING (k) WHERE label = 0 GROUP BY 1",
+    ]:
+        assert "key_bitmap" in checked_plan(db, duckdb, sql)
+    plan = "\n".join(line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}"))
+    # As bits, each of the three blocks would take 8,192 bytes.
+    assert 0 < int(re.search(r"output: broadcast.*?bytes sent (\d+)", plan, re.DOTALL)[1]) < 8192, plan
+
+
 @pytest.mark.parametrize("label", ["day", "risk"])
 def test_a_filter_on_the_dimension_reaches_the_scan_of_the_facts(db, duckdb, label):
     sql = f"SELECT {label}, sum(greatest(amount, length({label}::text))) FROM facts JOIN large USING (k) WHERE name LIKE '%7' GROUP BY 1"

@@ -14,7 +14,7 @@
 //!
 //! Invariant: a bitmap forgets how often it has had a key. So the keys are unique, or the join only asks whether one is there.
 
-use berth_sql::functions::aggregate::key_bitmaps::{DENSE_BYTES, KEY_BITMAP};
+use berth_sql::functions::aggregate::key_bitmaps::{BLOCK_KEYS, DENSE_BYTES, KEY_BITMAP};
 
 use super::cost::Volume;
 use super::join::JoinExchanges;
@@ -38,6 +38,8 @@ const ROW_BYTES: f64 = 100.0;
 const KEY_NS: [f64; 2] = [3.0, 20.0];
 /// For each worker to note the labels of a key that comes in a list.
 const LISTED_KEY_NS: f64 = 6.0;
+/// And to lay a block out.
+const BLOCK_NS: f64 = 2000.0;
 /// Facts that move also lose their stored forms and their summary, which no cost counts.
 const MOVED_COST_RATIO: f64 = 3.0;
 
@@ -75,11 +77,12 @@ impl Distributor<'_> {
             let blocks = dimension.estimate.value(&block([left, right][side])).distinct;
             let rows = combinations * blocks;
             let bytes_of = |keys: f64| (2.0 * keys).min(rows * DENSE_BYTES as f64);
-            let bitmaps = Volume { distribution, rows, row_bytes: bytes_of(keys) / rows };
+            let lacking = (rows * BLOCK_KEYS as f64 - keys).max(0.0);
+            let bitmaps = Volume { distribution, rows, row_bytes: bytes_of(keys).min(2.0 * lacking) / rows };
             let tables = self.costs.tables(&facts.distribution);
             let listed =
-                if bitmaps.row_bytes < DENSE_BYTES as f64 && !labels.is_empty() { keys } else { 0.0 };
-            let own_cost = listed * tables * LISTED_KEY_NS
+                if bytes_of(keys) < rows * DENSE_BYTES as f64 && !labels.is_empty() { keys } else { 0.0 };
+            let own_cost = (listed * LISTED_KEY_NS + blocks * BLOCK_NS) * tables
                 + self.costs.bitmaps_broadcast(keys, bitmaps, &facts.distribution)
                 + keys * KEY_NS[labels.len().min(1)];
             // If they spilled, so would the facts. Its filters may pass every row.

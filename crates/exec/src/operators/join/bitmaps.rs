@@ -71,7 +71,7 @@ impl Members {
     /// Or if they are in long lists, which would take longer to mark than a filter could save.
     pub fn new(bitmaps: &[ArrayRef], blocks: &Numbers, share: &mut Share) -> Result<Option<Members>> {
         let count = (blocks.greatest.abs_diff(blocks.least) as usize).saturating_add(1);
-        let bytes: usize = each_of(bitmaps).map(<[u8]>::len).sum();
+        let bytes: usize = each_of(bitmaps).map(|it| Bitmap::of(it).unpacked_bytes()).sum();
         let blocks_max =
             (SPANNED_BLOCKS_MAX * blocks.rows()).min(PAGE_OVER_BITMAPS_MAX * bytes / DENSE_BYTES);
         if blocks.nulls.is_some()
@@ -99,7 +99,8 @@ impl Pages {
         let each = Vec::from_iter(rows.chunk_by(|a, b| a.0.0 == b.0.0));
         let ranks = each.iter().map(|own| own.len()).max().unwrap_or(1);
         let width = (ranks.ilog2() + 1).next_power_of_two().ilog2();
-        let bytes_of = |own: &[(_, &[u8])]| own.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        let bytes_of =
+            |own: &[(_, &[u8])]| own.iter().map(|(_, it)| Bitmap::of(it).unpacked_bytes()).sum::<usize>();
         let has_page = |own: &[_]| PAGE_OVER_BITMAPS_MAX * bytes_of(own) >= DENSE_BYTES << width;
         let (page_words, pages) =
             ((BLOCK_KEYS << width) / WORD_BITS, 1 + each.iter().filter(|own| has_page(own)).count());
@@ -134,6 +135,11 @@ impl Pages {
 
     /// Says whether one of its keys had a rank already.
     fn mark(&mut self, page: Range<usize>, bitmap: Bitmap, rank: u32) -> bool {
+        if let Bitmap::Lacking(_) = bitmap {
+            let mut words = [0; _];
+            bitmap.add_to(&mut words);
+            return self.mark(page, Bitmap::Dense(&words.map(u64::to_le_bytes)), rank);
+        }
         // To store a byte takes no shift, and no wait for its neighbours.
         if self.width == u8::BITS.ilog2() && cfg!(target_endian = "little") {
             let (ranks, mut clashes) = (&mut self.pages[size_of::<u32>() * page.start..][..BLOCK_KEYS], 0);

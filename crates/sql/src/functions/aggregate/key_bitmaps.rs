@@ -1,7 +1,13 @@
 //! Sets of integer keys, as which a large dimension or the ids of a distinct count travel (journal/key-bitmaps.md). Only the planner calls these.
 //!
 //! A *block* is 65,536 neighbouring keys, and a key's *place* in it is its low 16 bits. A *bitmap* is some places of one
-//! block: a bit for each, or else a list of two bytes each if that is shorter. Its length tells which.
+//! block, in the shortest of three forms. Its length tells which:
+//!
+//! | Form | Bytes |
+//! |---|---|
+//! | a bit for each place | 8,192 |
+//! | a list of the places that it has | two for each |
+//! | a list of those that it lacks, as most blocks of a surrogate key are | two for each, and one more |
 //!
 //! Invariant: a result's list ascends, so equal sets are equal bytes. A state's may be in any order, and have repeats.
 
@@ -65,14 +71,22 @@ pub const KEY_COUNT: Scalar = Scalar {
 pub enum Bitmap<'a> {
     Listed(&'a [[u8; 2]]),
     Dense(&'a [[u8; 8]]),
+    /// Ascending.
+    Lacking(&'a [[u8; 2]]),
 }
 
 impl<'a> Bitmap<'a> {
     pub fn of(bytes: &'a [u8]) -> Bitmap<'a> {
         match bytes.len() {
             DENSE_BYTES => Bitmap::Dense(bytes.as_chunks().0),
+            length if length % 2 == 1 => Bitmap::Lacking(bytes.as_chunks().0),
             _ => Bitmap::Listed(bytes.as_chunks().0),
         }
+    }
+
+    /// What it takes as bits or as a list of its places.
+    pub fn unpacked_bytes(self) -> usize {
+        if let Bitmap::Listed(places) = self { size_of_val(places) } else { DENSE_BYTES }
     }
 
     #[inline]
@@ -80,6 +94,7 @@ impl<'a> Bitmap<'a> {
         match self {
             Bitmap::Listed(places) => places.iter().for_each(|place| each(u16::from_le_bytes(*place))),
             Bitmap::Dense(words) => list(words.iter().map(|word| u64::from_le_bytes(*word)), each),
+            Bitmap::Lacking(places) => list(all_but(places).into_iter(), each),
         }
     }
 
@@ -90,6 +105,7 @@ impl<'a> Bitmap<'a> {
     fn count(self) -> usize {
         match self {
             Bitmap::Listed(places) => places.len(),
+            Bitmap::Lacking(places) => BLOCK_KEYS - places.len(),
             Bitmap::Dense(words) => {
                 words.iter().map(|word| u64::from_le_bytes(*word).count_ones() as usize).sum()
             }
@@ -101,11 +117,20 @@ impl<'a> Bitmap<'a> {
             Bitmap::Listed(places) => {
                 places.binary_search_by_key(&place, |it| u16::from_le_bytes(*it)).is_ok()
             }
+            Bitmap::Lacking(places) => !Bitmap::Listed(places).has(place),
             Bitmap::Dense(words) => {
                 u64::from_le_bytes(words[usize::from(place) / 64]) >> (place % 64) & 1 == 1
             }
         }
     }
+}
+
+fn all_but(places: &[[u8; 2]]) -> [u64; WORDS] {
+    let mut words = [u64::MAX; WORDS];
+    for place in places.iter().map(|place| u16::from_le_bytes(*place)) {
+        words[usize::from(place) / 64] &= !(1 << (place % 64));
+    }
+    words
 }
 
 #[inline]
@@ -146,6 +171,9 @@ fn combine(words: &mut [u64; WORDS], bitmap: Bitmap, with: impl Fn(u64, u64) -> 
     match bitmap {
         Bitmap::Dense(own) => {
             words.iter_mut().zip(own).for_each(|(all, own)| *all = with(*all, u64::from_le_bytes(*own)))
+        }
+        Bitmap::Lacking(places) => {
+            words.iter_mut().zip(all_but(places)).for_each(|(all, own)| *all = with(*all, own))
         }
         listed => listed.for_each(|place| {
             let word = &mut words[usize::from(place) / 64];
@@ -201,12 +229,16 @@ impl Places {
             return std::mem::take(places).into_flattened();
         }
         let words = self.dense();
-        if bits::count_ones(words) > LISTED_MAX {
-            return words.map(u64::to_le_bytes).as_flattened().to_vec();
+        let listed = |words: &[u64]| {
+            let mut places = Vec::new();
+            bits::list(0, words, &mut places);
+            Vec::from_iter(places.iter().map(|place| (*place as u16).to_le_bytes())).into_flattened()
+        };
+        match bits::count_ones(words) {
+            ..=LISTED_MAX => listed(words),
+            count if BLOCK_KEYS - count <= LISTED_MAX => [listed(&words.map(|word| !word)), vec![0]].concat(),
+            _ => words.map(u64::to_le_bytes).as_flattened().to_vec(),
         }
-        let mut places = Vec::new();
-        bits::list(0, words, &mut places);
-        Vec::from_iter(places.iter().map(|place| (*place as u16).to_le_bytes())).into_flattened()
     }
 }
 
@@ -260,9 +292,9 @@ impl GroupsAccumulator for Groups {
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         self.all.resize(count, Places::Listed(Vec::new()));
         for (bytes, group) in states[0].as_binary::<i32>().iter().zip(groups) {
-            let bytes = bytes.unwrap_or_default();
-            self.all[*group].merge(Bitmap::of(bytes));
-            self.keys += bytes.len() / size_of::<u16>();
+            let bitmap = Bitmap::of(bytes.unwrap_or_default());
+            self.all[*group].merge(bitmap);
+            self.keys += bitmap.unpacked_bytes() / size_of::<u16>();
         }
         Ok(())
     }
@@ -337,9 +369,14 @@ mod tests {
     #[test]
     fn a_set_has_the_same_bytes_however_it_was_put_together() {
         let sizes = [0, 1, SORTED_MAX, SORTED_MAX + 1, 3000, LISTED_MAX, LISTED_MAX + 1, 9000];
-        for (first, second) in sizes.into_iter().flat_map(|first| sizes.map(|second| (first, second))) {
+        let nearly_all = [0, 1, LISTED_MAX, LISTED_MAX + 1].map(|lacking| BLOCK_KEYS - lacking);
+        let pairs = sizes.into_iter().flat_map(|first| sizes.map(|second| (first, second)));
+        let long = nearly_all.into_iter().flat_map(|all| [(all, 0), (all - 9000, 9000), (9, all - 9)]);
+        for ((first, second), one_in) in pairs.map(|it| (it, 9)).chain(long.zip([9, 300].into_iter().cycle()))
+        {
             let keys = Vec::from_iter((0..first + second).map(|n| n as i64 * 40_503 % 0x10000 - 0x10000));
-            let gone = Vec::from_iter(keys.iter().copied().filter(|key| mix(*key as u64).is_multiple_of(9)));
+            let gone =
+                Vec::from_iter(keys.iter().copied().filter(|key| mix(*key as u64).is_multiple_of(one_in)));
             let mut merged = Groups::default();
             for part in [&keys[..first], &keys[first..], &keys[first..]] {
                 merged.merge_batch(&grouped(part).state(EmitTo::All).unwrap(), &[0], 1).unwrap();
@@ -354,6 +391,11 @@ mod tests {
             assert_eq!(&left, &grouped(&Vec::from_iter(kept.iter().copied())).emit(EmitTo::All, true));
             let (left, whole) = (left.as_binary::<i32>().value(0), grouped(&keys).emit(EmitTo::All, true));
             assert!(keys.iter().all(|key| Bitmap::of(left).has(*key as u16) == kept.contains(key)));
+            assert_eq!(Bitmap::of(left).count(), kept.len());
+            assert!(left.len() <= 2 * kept.len().min(BLOCK_KEYS - kept.len()) + 1);
+            let mut listed = BTreeSet::new();
+            Bitmap::of(left).for_each(|place| _ = listed.insert(place));
+            assert_eq!(listed, kept.iter().map(|key| *key as u16).collect());
             let mut differing = BTreeSet::new();
             flipped([left, whole.as_binary::<i32>().value(0)].into_iter(), |it| _ = differing.insert(it));
             assert_eq!(differing, gone.iter().map(|key| *key as u16).collect());
