@@ -142,6 +142,7 @@ impl Distributor<'_> {
         });
         let merged_max = if are_quick { MERGED_INTEGERS_MAX } else { MERGED_VALUES_MAX };
         if distinct_values(aggregate, input) <= merged_max.min(fitting)
+            || self.keeps_sets_in_buckets(aggregate, input)
             || !are_sets_slow
             || !self.options.runs(Pass::DistinctByGroups)
             || aggregate.sets.is_some()
@@ -196,6 +197,22 @@ impl Distributor<'_> {
             (!plain.is_empty()).then(|| grouped(aggregate.groups.clone(), plain, input.clone())),
         );
         parts.into_iter().reduce(|all, part| Node::side_by_side(all, part, &aggregate.groups, self.columns))
+    }
+
+    /// Whether it only counts its distinct values, in many groups that are each in one bucket. Those sets do not travel, are
+    /// held a few buckets at a time, and can spill.
+    pub(super) fn keeps_sets_in_buckets(&self, aggregate: &Aggregate, input: &Tree) -> bool {
+        let is_bucket_key = |group: &Col| {
+            let source = input.source_of(*group, self.columns);
+            source.is_some_and(|(scan, at)| {
+                scan.is_bucketed_within(&[scan.columns[at].0]) && !input.moves_beside(scan)
+            })
+        };
+        let is_count =
+            |call: &Expr| matches!(call, Expr::AggregateFunction(call) if call.func.name() == "count");
+        aggregate.groups.iter().any(is_bucket_key)
+            && input.estimate.groups(&aggregate.groups) > SETS_MAX
+            && aggregate.calls.iter().all(|(_, call)| !is_distinct(call) || is_count(call))
     }
 
     /// For many groups, `array_agg` keeps every value and the copies are dropped afterwards.

@@ -4,7 +4,6 @@
 //! [claim](crate::claims) it. An aggregate of those groups then runs beside the scan, and can have a summary
 //! (journal/local-keys.md).
 
-use berth_types::Layout;
 use datafusion::logical_expr::Expr;
 
 use super::distinct::is_distinct;
@@ -37,7 +36,7 @@ impl Distributor<'_> {
 
     /// An aggregate that counts distinct ids, as one of a group for each id.
     pub(super) fn distinct_ids_first(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
-        if !self.options.runs(Pass::LocalKeys) {
+        if !self.options.runs(Pass::LocalKeys) || self.keeps_sets_in_buckets(aggregate, input) {
             return None;
         }
         let (distinct, plain): (Vec<_>, Vec<_>) =
@@ -49,10 +48,6 @@ impl Distributor<'_> {
         };
         let id = Col::of(argument).filter(|id| !aggregate.groups.contains(id) && aggregate.sets.is_none())?;
         let (_, ids) = self.of_local_id(input, id)?;
-        let travels = |node: &&Node| {
-            matches!(&node.op, Op::Scan(Scan { state, .. })
-                if state.table.layout != Layout::Replicated && state.table.group != ids.state.table.group)
-        };
         let mut levels =
             Levels { above: vec![(*count, call.func.call(vec![id.expr()]))], ..Levels::default() };
         for (column, call) in plain {
@@ -61,7 +56,7 @@ impl Distributor<'_> {
         let by_id = Aggregate::new([&aggregate.groups[..], &[id]].concat(), levels.below);
         let by_id = Node::new(Op::Aggregate(by_id), vec![input.clone()]);
         let pays = by_id.rows() >= DISTINCT_IDS_MIN || self.options.summaries() == Summaries::Always;
-        (pays && !input.nodes().iter().any(travels) && by_id.is_repeatable(self.columns)).then(|| {
+        (pays && !input.moves_beside(ids) && by_id.is_repeatable(self.columns)).then(|| {
             let counts = Aggregate::new(aggregate.groups.clone(), levels.above);
             Node::compute(Node::new(Op::Aggregate(counts), vec![by_id]), levels.results)
         })

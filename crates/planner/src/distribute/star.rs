@@ -134,9 +134,5 @@ fn way_to_facts(node: &Node, is_placed: bool) -> Option<(f64, Vec<(&Node, usize)
 
 /// Those of a dimension that has to be sent to the facts.
 fn travelling_rows(dimension: &Node, region: &Region) -> f64 {
-    let travels = |node: &&Node| {
-        matches!(&node.op, Op::Scan(scan) if scan.state.table.layout != berth_types::Layout::Replicated
-            && scan.state.table.group != region.scan.state.table.group)
-    };
-    if dimension.nodes().iter().any(travels) { dimension.rows() } else { 0.0 }
+    if dimension.moves_beside(&region.scan) { dimension.rows() } else { 0.0 }
 }

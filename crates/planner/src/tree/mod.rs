@@ -292,6 +292,14 @@ impl Node {
         }
     }
 
+    /// Whether it reads a table whose rows are not where those of `scan` are.
+    pub fn moves_beside(&self, scan: &Scan) -> bool {
+        self.nodes().iter().any(|node| {
+            matches!(&node.op, Op::Scan(Scan { state, .. })
+                if state.table.layout != Layout::Replicated && state.table.group != scan.state.table.group)
+        })
+    }
+
     pub fn largest_scan_rows(&self) -> f64 {
         let scans = self.nodes().into_iter().filter_map(|node| match &node.op {
             Op::Scan(scan) => Some(scan.rows()),

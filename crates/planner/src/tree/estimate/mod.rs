@@ -14,7 +14,7 @@ use berth_sql::rules::compares;
 use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Spread, Value};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan};
 
 pub use filter::selectivity;
 pub use join::{KeyPair, matches};
@@ -173,12 +173,30 @@ impl Estimate {
                 let otherwise = case.else_expr.as_ref().map_or(1.0, |value| self.value(value).distinct);
                 Values::unknown(case.when_then_expr.len() as f64 + otherwise)
             }
+            Expr::Case(case @ Case { expr: None, .. }) if !expr.is_volatile() => {
+                let all = Values::unknown(self.combinations(expr));
+                Values { distinct: all.distinct.min(self.of_branches(case)), ..all }
+            }
             _ => match Col::of(expr) {
                 Some(column) => self.column(column),
                 None if expr.is_volatile() => Values::unknown(self.rows),
                 None => Values::unknown(self.combinations(expr)),
             },
         }
+    }
+
+    /// A branch gives no more values than it has rows. So a top N with "others" has few.
+    fn of_branches(&self, case: &Case) -> f64 {
+        let values = |value: &Expr, part: f64| self.value(value).distinct.min(part * self.rows).max(1.0);
+        let (mut all, mut left) = (0.0, 1.0);
+        for (when, then) in &case.when_then_expr {
+            // A condition's operands are looked at several times, which would add up in a deep nest.
+            let is_flat = when.exists(|part| Ok(matches!(part, Expr::Case(_)))).is_ok_and(|found| !found);
+            let part = is_flat.then(|| selectivity(when, self));
+            all += values(then, left * part.unwrap_or(1.0));
+            left *= 1.0 - part.unwrap_or(0.0);
+        }
+        all + case.else_expr.as_ref().map_or(1.0, |otherwise| values(otherwise, left))
     }
 
     /// A function has no more values than its operands together, or than its columns.
@@ -340,11 +358,12 @@ impl Estimate {
                 sets.nulled.iter().map(set).sum()
             }
         };
-        let picked = aggregate.calls.iter().filter_map(|(column, call)| match call {
-            Expr::AggregateFunction(call) => {
-                Some((*column, self.picked(call.func.name(), &call.params.args)?))
-            }
-            _ => None,
+        let results = aggregate.calls.iter().map(|(column, call)| {
+            let picked = match call {
+                Expr::AggregateFunction(call) => self.picked(call.func.name(), &call.params.args),
+                _ => None,
+            };
+            (*column, picked.unwrap_or(Values::unknown(rows)))
         });
         Estimate {
             uneven: Vec::new(),
@@ -353,7 +372,7 @@ impl Estimate {
                 .groups
                 .iter()
                 .map(|group| (*group, self.column(*group)))
-                .chain(picked)
+                .chain(results)
                 .collect(),
         }
     }

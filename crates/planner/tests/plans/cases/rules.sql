@@ -107,3 +107,11 @@ SELECT count(*) FROM claims a WHERE amount > (SELECT 1.2 * avg(amount) FROM clai
 -- Even of a few thousand rows, only the first are looked up in a large table.
 SELECT happened_at, country FROM events e LEFT JOIN users u ON u.user_id = e.session_id WHERE e.user_id IN (2, 3, 4)
 ORDER BY happened_at DESC LIMIT 20
+
+-- Sets stay with their groups, if those are many and each in one bucket.
+SELECT customer_id, charged_on, count(DISTINCT kind), count(DISTINCT shipment_id), sum(amount) FROM charges GROUP BY 1, 2
+
+-- A top N with "others" has few groups, which are neither shuffled nor sorted in ranges.
+SELECT CASE WHEN top.n IS NULL THEN 'Others' ELSE c.customer_name END, count(*) FROM customers c
+LEFT JOIN (SELECT customer_name, count(*) AS n FROM customers GROUP BY 1 ORDER BY 2, 1 LIMIT 5) top USING (customer_name)
+GROUP BY 1 ORDER BY 2
