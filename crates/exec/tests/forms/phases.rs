@@ -18,11 +18,9 @@ const BYPASSING_ROWS: usize = 80_000;
 /// The whole aggregate, its two phases, and the columns that they read. `None` unless the query is one aggregate by columns.
 fn planned(sql: &str) -> Option<([FragmentPlan; 3], Vec<usize>)> {
     let logical = session().optimize(&common::lowered(sql, "t", schema()).unwrap()).unwrap();
-    let mut nodes = std::iter::successors(Some(&logical), |node| node.inputs().first().copied());
-    let Some(LogicalPlan::Aggregate(aggregate)) = nodes.find(|it| matches!(it, LogicalPlan::Aggregate(_)))
-    else {
-        return None;
-    };
+    let nodes = std::iter::successors(Some(&logical), |node| node.inputs().first().copied());
+    let aggregates = Vec::from_iter(nodes.filter(|node| matches!(node, LogicalPlan::Aggregate(_))));
+    let [LogicalPlan::Aggregate(aggregate)] = aggregates[..] else { return None };
     let (names, mut read) = (aggregate.input.schema(), Vec::new());
     let keys = aggregate.group_expr.iter().map(|key| names.maybe_index_of_column(key.try_as_col()?));
     let keys = keys.collect::<Option<Vec<_>>>()?;
@@ -97,7 +95,14 @@ async fn nor_to_the_states_between_two_phases() {
             in_any_form(all.into(), &mut draws)
         }));
         let actual = answer(&last, draws.pick(&[1 << 30, 1 << 30, 2 << 20]), move |_| copies.clone()).await;
-        assert!(actual == Ok(expected), "{seed}: {sql}: {:?}", actual.err());
+        let actual = actual.expect(&sql);
+        let lacking = |own: &[String], other: &[String]| own.iter().find(|row| !other.contains(row)).cloned();
+        assert!(
+            actual == expected,
+            "{seed}: {sql}: {:?}, but {:?}",
+            lacking(&expected, &actual),
+            lacking(&actual, &expected)
+        );
         compared += 1;
     }
     assert!(compared > CASES / 2, "{compared}");

@@ -250,11 +250,11 @@ impl Aggregate {
                 };
                 let mut states = portions(self.cut(shed.into_states(self, table)?));
                 while let Some(states) = states.try_next().await? {
-                    spilled.push(&states.to_batch(&self.of_states)?).await?;
+                    spilled.push_chunk(states).await?;
                 }
             }
             for partition in spilled.map(|spilled| spilled.finish()).transpose()?.into_iter().flatten() {
-                let states = self.cut(partition.read().map_ok(Chunk::from).boxed());
+                let states = self.cut(partition.read_chunks());
                 let states = self.expansion.of_states().portions(states).boxed();
                 pending.push((Reader::new(states), Form::States, level + 1));
             }
