@@ -42,3 +42,18 @@ So a median of over three million rows was refused, on 0.7% of Monday's pages. P
 
 `reach` takes 0.6 to 0.8 of what it did, and about as much as ClickHouse, where the goal is 0.8 of that. Of its workers' time, zstd is 15%, the kernel's reads 9%, and numbering texts 15%:
 a small row group repeats so few cities that nearly every row's string is hashed.
+
+## Sets that stay in their buckets
+
+Many groups with a distinct text were always rewritten: one scan for the sums, one for the groups of each value, and a join of the two results. That is meant to keep sets from travelling.
+But where the groups have the bucket key, sets do not travel anyway, and the rewrite shuffled both results only to join them. A count of distinct ids likewise became a group for each id, which spilled in a large bucket.
+Such counts now keep their sets. Workers' CPU ms for Monday's jobs at a quarter of the real size, the least of two runs in turn, with [the quicker table](group-numbers.md#lookups-with-vectors), which is worth a fifth:
+
+| | Before | After |
+|---|---|---|
+| Distinct countries beside sums, in 2 million groups; in 6 million | 4,926; 6,278 | 1,384; 2,024 |
+| Distinct bookings likewise | 3,038; 5,806 | 2,348; 2,871 |
+
+The last row's first figure is from a later run, since the pair was spoiled by the making of borrowed columns. With the old table, sets took 2,450 and 3,890 in the fragments where groups took 2,970 and 6,940.
+A value that repeats the row before it, as a join's do, is no longer appended. Settling the sets is still a fifth of such a job.
+Comparing up to 32 values with vectors, and settling less often, gave 0.75 to 1.1 of the time in a scratch program, and was dropped.

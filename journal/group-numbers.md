@@ -56,7 +56,34 @@ The goals of 0.33 and 10 ns are missed. Of the trend, the kernel's reads are a f
 - I took a lookup's branchless append to stop the processor from overlapping its misses. A loop with a mask instead was no quicker: 3.9 ns against 3.7, in a table of 4 MiB.
 - I expected more for millions of groups. There, the table is a fifth of the query, and the exchange between the two phases about half.
 
+## Lookups with vectors
+
+Aggregates were over half of the CPU time of Monday's jobs, and the hash table a fifth to a third of it. A key that was there, in a table that fitted a core's cache, took 15 ns.
+The floor is two dependent loads, which overlap between rows: about 1 ns. The loop had sixty instructions for a row, since its iterators and its loop over words were not compiled away.
+
+| In a scratch program on a busy host, ns a key of one word | 300 keys | 7,000 | 50,000 | A million | 80,000, all new | 300,000, all new |
+|---|---|---|---|---|---|---|
+| Before | 4.5 | 5.5 | 7.5 | 29 | 12 | 20 |
+| Lines of eight slots, compared at once | 7.0 | 7.7 | 10 | 38 | 16 | 19 |
+| **Passes over 256 rows: hash, gather the slots, gather and compare each word** | 1.3 | 2.0 | 4.2 | 17 | 13 | 10 |
+
+I expected lines to win, since they spare the branch of a collision. The compiler did not make one comparison of them, and they were not tried with intrinsics. The passes are safe code, which is vectorised where the processor has gathers.
+
+With it came two changes to subtotals. A sum no longer counts its rows: it keeps a byte for each group, and only once some group may have no value. That halves what a group takes, and the cells are the result as they stand.
+And states are merged by the same loops, in the forms in which they come. Before, they were widened to Arrow for DataFusion's accumulators.
+
+Workers' CPU ms on a quarter of the real size, the least of three runs in turn, for these three changes together:
+
+| | Before | After |
+|---|---|---|
+| Lines by account, two labels and booking: 11 million groups | 2,452 | 1,921 |
+| Legs by account and two labels: 2 million groups; with two ids, 6 million | 748; 1,107 | 617; 822 |
+| Lines by account, currency and status | 579 | 463 |
+| Three tables of facts, two of them grouped by booking | 2,804 | 2,649 |
+| A tile by account and currency; one by booking | 438; 1,521 | 339; 1,420 |
+
+Pages gain about 1%: by call stacks, aggregates and expressions are 11% of a tile's samples, and no function of theirs has half a percent.
+
 ## What is left
 
-A new group takes 40 to 80 ns, where a miss and its share of growing need about 15. A partial aggregate's
-states still go into an exchange as Arrow, so an interned text is hashed and packed again for each group.
+A new group still takes about 10 ns in the table, a third of it for growing. A table could start at the size that the last morsel's reached. The greatest of numerics whose scales differ has no subtotal.

@@ -57,6 +57,29 @@ With dashboards never seen it was 293 and 229, against 269 and 226. With three w
 - A shift by 16 bits was one more than the quick way for stored forms allowed, and took 4 ns a row.
 - The first lookup went through three tables even where no label is read. Such a join now tests one bitmap, which also filters the scan of the facts.
 
+## Blocks that lack few keys
+
+A tool that joins all its dimensions often reads and filters nothing of this one. Nearly every block of a surrogate key is then full, and 600 workers were each sent 4 MB of ones.
+A block now travels as the list of what it lacks, if that is shortest. At the real size the broadcast of such a tile went from 1.1 MB to 10 kB for each worker. Bitmaps of a label or a filter are near their entropy, and stay as they were.
+
+## Beside a narrow shuffle
+
+The planner took a moved fact to cost three times what it had counted, which was about right. [Narrow exchanges](narrow-exchanges.md) ended that, and bitmaps were then chosen where they lose.
+Workers' CPU ms at the real size, with no summaries, the less of two runs on a host with three times as much work as cores:
+
+| Facts, and the dimension's columns | Bitmaps | Shuffle |
+|---|---|---|
+| 0.6 to 0.8 million, none | 401 to 506 | 198 to 424 |
+| 1.9 million, none | 425 | 351 |
+| 0.9 to 1.8 million, a label of three values | 469 to 1,041 | 285 to 465 |
+| 6 million, a label of 87 | 2,946 | 939 |
+| 15 million, a filter | 632 to 910 | 3,567 to 4,155 |
+| 23 million, a label of three | 2,271 | 4,864 |
+
+So a shuffled fact now takes about the 90 ns that are counted, and twice that once the shuffle spills. The ratio is now 1.5, for that and for the lost summary.
+A key without labels was counted at 3 ns, and takes 12 or more with its scan and its exchange. By these costs, 24 workers choose bitmaps from about 1, 2.5 and 16 million facts, for the three kinds.
+On 600 workers with 33 million keys it is about 12 million facts for none, and 35 million for a filter. Those two were not measured.
+
 ## What is left
 
 - Each tile sends the dimension again, for about 100 ms at the real size, though all the tiles of a page want the same bitmaps.

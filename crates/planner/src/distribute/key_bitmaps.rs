@@ -34,14 +34,14 @@ const KEYS_FOR_EACH_BITMAP_MIN: f64 = 16.0;
 const KEYS_FOR_EACH_BLOCK_MIN: f64 = 256.0;
 /// Of a bitmap's row in the join's table.
 const ROW_BYTES: f64 = 100.0;
-/// To put a key in its bitmap, beyond what any join spends on it: without labels, and with some.
-const KEY_NS: [f64; 2] = [3.0, 20.0];
+/// To read a key, to put it in its bitmap and to merge that: without labels, and with some.
+const KEY_NS: [f64; 2] = [12.0, 20.0];
 /// For each worker to note the labels of a key that comes in a list.
 const LISTED_KEY_NS: f64 = 6.0;
 /// And to lay a block out.
-const BLOCK_NS: f64 = 2000.0;
-/// Facts that move also lose their stored forms and their summary, which no cost counts.
-const MOVED_COST_RATIO: f64 = 3.0;
+const BLOCK_NS: f64 = 4000.0;
+/// Facts that move also lose their summary, and may spill, which no cost counts.
+const MOVED_COST_RATIO: f64 = 1.5;
 
 impl Distributor<'_> {
     /// The same join with one side as broadcast bitmaps, if that takes less than the `usual` exchanges.

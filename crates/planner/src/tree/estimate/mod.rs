@@ -169,13 +169,14 @@ impl Estimate {
             Expr::ScalarFunction(call) if call.name() == BIN.name => {
                 Values::unknown(self.combinations(expr).min(USUAL_BINS))
             }
-            Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
-                let otherwise = case.else_expr.as_ref().map_or(1.0, |value| self.value(value).distinct);
-                Values::unknown(case.when_then_expr.len() as f64 + otherwise)
-            }
-            Expr::Case(case @ Case { expr: None, .. }) if !expr.is_volatile() => {
-                let all = Values::unknown(self.combinations(expr));
-                Values { distinct: all.distinct.min(self.of_branches(case)), ..all }
+            Expr::Case(case) => {
+                let most = if expr.is_volatile() {
+                    self.rows
+                } else {
+                    self.groups(&Vec::from_iter(Col::used_by([expr])))
+                };
+                let [distinct, domain] = self.of_branches(case).map(|count| count.min(most));
+                Values { distinct, ..Values::unknown(domain) }
             }
             _ => match Col::of(expr) {
                 Some(column) => self.column(column),
@@ -185,18 +186,23 @@ impl Estimate {
         }
     }
 
-    /// A branch gives no more values than it has rows. So a top N with "others" has few.
-    fn of_branches(&self, case: &Case) -> f64 {
-        let values = |value: &Expr, part: f64| self.value(value).distinct.min(part * self.rows).max(1.0);
-        let (mut all, mut left) = (0.0, 1.0);
+    /// How many values they are likely to give, and how many they could. None gives more than it has rows, so a top N with
+    /// "others" has few.
+    fn of_branches(&self, case: &Case) -> [f64; 2] {
+        let (mut likely, mut possible, mut left) = (0.0, 0.0, 1.0);
+        let mut add = |value: Option<&Expr>, part: f64| {
+            let values = value.map_or(1.0, |value| self.value(value).distinct);
+            (likely, possible) = (likely + values.min(part * self.rows).max(1.0), possible + values);
+        };
         for (when, then) in &case.when_then_expr {
             // A condition's operands are looked at several times, which would add up in a deep nest.
             let is_flat = when.exists(|part| Ok(matches!(part, Expr::Case(_)))).is_ok_and(|found| !found);
-            let part = is_flat.then(|| selectivity(when, self));
-            all += values(then, left * part.unwrap_or(1.0));
+            let part = (is_flat && case.expr.is_none()).then(|| selectivity(when, self));
+            add(Some(then), left * part.unwrap_or(1.0));
             left *= 1.0 - part.unwrap_or(0.0);
         }
-        all + case.else_expr.as_ref().map_or(1.0, |otherwise| values(otherwise, left))
+        add(case.else_expr.as_deref(), left);
+        [likely, possible]
     }
 
     /// A function has no more values than its operands together, or than its columns.
