@@ -145,7 +145,7 @@ impl<'a> Accumulation<'a> {
     /// Says whether it could.
     fn add_to_subtotals(
         &mut self,
-        values: (&Column, Form),
+        (values, form): (&Column, Form),
         wanted: Option<&BooleanBuffer>,
         grouping: &Grouping,
     ) -> Result<bool> {
@@ -155,7 +155,7 @@ impl<'a> Accumulation<'a> {
             self.update_some(&none, UInt32Array::from_value(0, 0), grouping)?;
         }
         let new = || Subtotals::new(fold, self.call.function.field().data_type().clone());
-        let mut earlier = None;
+        let (values, mut earlier) = ((values, form == Form::States), None);
         let added = self.subtotals.get_or_insert_with(new).add(values, wanted, grouping, &mut earlier);
         self.merge(earlier, grouping.count).map(|()| added.is_some())
     }

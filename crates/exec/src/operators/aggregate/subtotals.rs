@@ -14,7 +14,6 @@ use berth_sql::functions::aggregate::counts_by_value::in_order;
 use berth_types::NUMERIC;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use super::call::Form;
 use super::counted::{Counted, NO_FLOATS};
 use super::grouping::Grouping;
 use crate::operators::narrow::{Exact, within};
@@ -83,20 +82,20 @@ impl Subtotals {
     /// Adds all of the `wanted` rows, or else none. It may first put its states so far in `earlier`, and start again.
     pub fn add(
         &mut self,
-        (values, form): (&Column, Form),
+        (values, are_states): (&Column, bool),
         wanted: Option<&BooleanBuffer>,
         grouping: &Grouping,
         earlier: &mut Option<Vec<Column>>,
     ) -> Option<()> {
         let present = values.nulls().map(|nulls| within(nulls.into_inner(), wanted));
         let counted = &Counted::new(grouping, present.as_ref().or(wanted));
-        match (self.fold, form) {
-            (Fold::Count, Form::Values) => {
+        match (self.fold, are_states) {
+            (Fold::Count, false) => {
                 self.magnitude = self.magnitude.saturating_add(grouping.rows as u64);
                 counted.count(self.cells(counted, 0))
             }
             (Fold::Count | Fold::Sum, _) => self.add_exact(&Exact::of(values.clone())?, counted, earlier)?,
-            (Fold::FloatMean, Form::States) => return None,
+            (Fold::FloatMean, true) => return None,
             (Fold::FloatSum | Fold::FloatMean, _) => {
                 let floats = values.to_arrow();
                 let floats = floats.as_primitive_opt::<Float64Type>()?.values();
