@@ -16,9 +16,12 @@ use crate::log::disk_error;
 const PACKED_BYTES_MAX: u64 = 512 << 10;
 /// Unsorted rows are read a column at a time, so they are packed only while Parquet's metadata would outweigh them.
 const UNSORTED_PACKED_BYTES_MAX: u64 = 64 << 10;
+/// More are quicker to scan as Parquet, however narrow they are.
+const PACKED_ROWS_MAX: usize = 8191;
 /// A row group's column is cached as one. With several, the newest rows can be there without the rest.
 const GROUPS: u64 = 8;
-const GROUP_ROWS_MIN: u64 = 4096;
+/// Each column of one is a read and a dictionary, which cost as much as some thousands of values (journal/file-format.md).
+const GROUP_ROWS_MIN: u64 = 8192;
 const GROUP_ROWS_MAX: u64 = 32_768;
 /// As Arrow. A scan holds a few copies of one, which no query has reserved. A longer row is a row group by itself.
 pub const GROUP_BYTES_MAX: u64 = 16 << 20;
@@ -94,7 +97,7 @@ impl<'a, W: Write> Writer<'a, W> {
     pub fn finish(mut self) -> Result<(W, Outline)> {
         let packed_bytes_max =
             if self.shape.sort_by.is_empty() { UNSORTED_PACKED_BYTES_MAX } else { PACKED_BYTES_MAX };
-        if self.bytes() == 0 && self.group_bytes <= packed_bytes_max {
+        if self.bytes() == 0 && self.rows <= PACKED_ROWS_MAX && self.group_bytes <= packed_bytes_max {
             let columns = self.take_group()?;
             let (bytes, outline) = packed::write(self.shape, &columns, self.earlier_bytes, self.effect);
             let mut out = self.file.into_inner();

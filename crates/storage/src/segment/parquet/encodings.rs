@@ -115,12 +115,18 @@ pub fn deltas<T: Width>(bytes: &mut &[u8], base: i64, out: &mut [T]) -> Option<(
     *first = value;
     while !out.is_empty() {
         let least_delta = signed(bytes)? as u64;
-        for &width in bytes.split_off(..miniblocks)? {
+        // Neighbours of one width are added up in one call, which costs as much as a miniblock does.
+        for widths in bytes.split_off(..miniblocks)?.chunk_by(u8::eq) {
             if out.is_empty() {
                 break;
             }
-            let (from, own) = (*bytes, out.split_off_mut(..miniblock_values.min(out.len()))?);
-            bytes.split_off(..miniblock_values / 8 * usize::from(width)).filter(|_| width <= 64)?;
+            let (width, count) = (widths[0], out.len().min(miniblock_values * widths.len()));
+            let (from, own) = (*bytes, out.split_off_mut(..count)?);
+            // Those after the last value have no bytes, whatever their widths.
+            let stored = if out.is_empty() { count.div_ceil(miniblock_values) } else { widths.len() };
+            bytes
+                .split_off(..stored * (miniblock_values / 8) * usize::from(width))
+                .filter(|_| width <= 64)?;
             value = lanes::add_up(from, width, least_delta, value, own);
         }
     }
